@@ -241,7 +241,9 @@ class Site(unittest.TestCase):
         )
 
     def start_other_cache(self) -> None:
-        self.other = sites.write_nginx(sites.Place(self.folder, self.folder / "run" / "gate", free_port()), "")
+        self.other = sites.write_nginx(
+            sites.Place(self.folder, self.folder / "run" / "gate", free_port()), ""
+        )
         self.start_on_machine("other", *sites.nginx_command(self.other))
         self.await_caches(2)
 

@@ -11,7 +11,7 @@ pub use larkspur_intake::publishers::messages::{Action, FileState, Saved};
 use larkspur_intake::publishers::messages::{
     CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest, READ_PATH, Standing,
 };
-use larkspur_protocol::{CityStatus, IntakeStatus};
+use larkspur_protocol::IntakeStatus;
 use larkspur_publishers::PublishersFile;
 use larkspur_runtime::Report;
 use larkspur_service::{Secrets, Status, random_u64, sign};
@@ -92,8 +92,7 @@ impl Intakes {
 
     /// Also waits for each edge that is out of touch, which would go on asking a former origin.
     pub fn await_reroute(&self, version: u64, patience: Duration) -> Outcome {
-        let has_it = |city: &CityStatus| city.live >= city.servers && city.table_version >= version;
-        self.await_status(patience, |status| status.table_done >= version && status.cities.iter().all(has_it))
+        self.await_status(patience, |status| status.table_done.min(status.routes_done) >= version)
     }
 
     fn await_status(&self, patience: Duration, is_everywhere: impl Fn(&IntakeStatus) -> bool) -> Outcome {

@@ -22,7 +22,7 @@ use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
 use crate::census::counts::Census;
-use crate::census::keeper;
+use crate::census::{keeper, registrar};
 use crate::disk::DiskFailure;
 use crate::health::disks;
 use crate::health::record::Health;
@@ -50,6 +50,7 @@ const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
 const CENSUS_FILE: &str = "census.json";
 const HOLDS_FILE: &str = "holds";
+const REGISTER_FILE: &str = "servers";
 const SUCCESSION_FILE: &str = "succession.json";
 const BASELINE_FILE: &str = "last-file";
 
@@ -122,7 +123,15 @@ impl Daemon {
         let peers =
             Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
         let (failure, health) = (DiskFailure::default(), Arc::new(Health::new(intake_config.index)));
-        answerer::start(&node.questions, recorder.clone(), Arc::clone(&census), Arc::clone(&failure));
+        let reroutes =
+            registrar::start(settings.data.join(HISTORY_FOLDER).join(REGISTER_FILE), peers.clone());
+        answerer::start(
+            &node.questions,
+            recorder.clone(),
+            Arc::clone(&census),
+            Arc::clone(&reroutes),
+            Arc::clone(&failure),
+        );
         tokio::spawn(
             protocol.stopped().run_until_cancelled_owned(disks::watch(Arc::clone(&health), peers.clone())),
         );
@@ -200,6 +209,7 @@ impl Daemon {
                     recorder: recorder.clone(),
                     bulk: node.bulk.clone(),
                     census,
+                    routes: reroutes,
                     health,
                     holds,
                     roster,

@@ -10,31 +10,31 @@ use larkspur_protocol::{Intake, Positions, PurgeId, Receipt, Terms};
 use larkspur_service::LivePublishers;
 use larkspur_types::Time;
 
-use crate::census::counts::Census;
+use crate::census::routes::Routes;
 
 pub struct Done {
     publishers: LivePublishers,
-    census: Arc<Census>,
-    /// With the versions of the table that it was worked out for: this intake's, and the one that every city has had.
+    routes: Arc<Routes>,
+    /// With the versions of the table that it was worked out for: this intake's, and the one that every server has had.
     misrouted: ([u64; 2], Exceptions),
 }
 
 impl Done {
-    pub fn new(publishers: LivePublishers, census: Arc<Census>) -> Self {
-        Self { publishers, census, misrouted: Default::default() }
+    pub fn new(publishers: LivePublishers, routes: Arc<Routes>) -> Self {
+        Self { publishers, routes, misrouted: Default::default() }
     }
 
     pub fn positions(&self, intake: &Intake, now: Time, publisher: &str) -> Positions {
-        match self.misrouting(publisher).is_empty() {
-            true => intake.done_for_readers(now, self.terms(publisher)),
-            false => Positions::default(),
+        match self.is_misrouted(publisher) {
+            true => Positions::default(),
+            false => intake.done_for_readers(now, self.terms(publisher)),
         }
     }
 
     pub fn receipt(&self, intake: &Intake, now: Time, publisher: &str, id: PurgeId) -> Receipt {
         let mut receipt = intake.receipt(now, id, self.terms(publisher));
-        let misrouting = self.misrouting(publisher);
-        if !misrouting.is_empty() {
+        if self.is_misrouted(publisher) {
+            let misrouting = self.routes.lacking(self.publishers.current().rerouted_at(publisher));
             (receipt.pending, receipt.barred) = (receipt.pending + receipt.barred, 0);
             receipt.lagging.retain(|city| !misrouting.contains(city));
             receipt.lagging.extend(misrouting);
@@ -42,18 +42,22 @@ impl Done {
         Receipt { done: id.is_within(&self.positions(intake, now, publisher)), ..receipt }
     }
 
-    /// The cities in which an edge may still ask a former origin for the publisher's pages.
-    pub fn misrouting(&self, publisher: &str) -> Vec<String> {
-        match self.publishers.current().rerouted_at(publisher) {
-            0 => Vec::new(),
-            version => self.census.lacking(version),
-        }
+    /// Whether an edge may still ask a former origin for the publisher's pages.
+    pub fn is_misrouted(&self, publisher: &str) -> bool {
+        let version = self.publishers.current().rerouted_at(publisher);
+        version > 0 && version > self.routes.everywhere()
     }
 
-    /// The publishers for whom there are such cities.
+    /// No edge asks an origin that this version of the table, or an earlier one, has replaced.
+    pub fn routes_done(&self) -> u64 {
+        let (table, everywhere) = (self.publishers.current(), self.routes.everywhere());
+        if everywhere < table.last_rerouted_at() { everywhere } else { table.version() }
+    }
+
+    /// Every publisher that [`Self::is_misrouted`].
     pub fn misrouted(&mut self) -> &Exceptions {
         let table = self.publishers.current();
-        let everywhere = self.census.version_everywhere().min(table.version());
+        let everywhere = self.routes.everywhere().min(table.version());
         if self.misrouted.0 != [table.version(), everywhere] {
             let is_misrouted = |id: &&String| table.rerouted_at(id) > everywhere;
             let all = (table.last_rerouted_at() > everywhere).then(|| table.iter().map(|it| &it.id));

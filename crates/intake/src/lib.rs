@@ -31,6 +31,7 @@ pub mod publishers;
 mod roster;
 mod service;
 mod settings;
+mod state_file;
 mod succession;
 mod waiters;
 

@@ -20,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::admission::Allowance;
 use crate::census::counts::Census;
+use crate::census::routes::Routes;
 use crate::done::Done;
 use crate::health::record::Health;
 use crate::holds::HoldsFile;
@@ -90,6 +91,7 @@ pub struct Services {
     pub recorder: Recorder,
     pub bulk: Bulk,
     pub census: Arc<Census>,
+    pub routes: Arc<Routes>,
     pub health: Arc<Health>,
     pub holds: HoldsFile,
     pub roster: watch::Sender<Roster>,
@@ -111,6 +113,7 @@ pub struct IntakeMachine {
     waiters: Arc<Waiters>,
     allowance: Arc<Allowance>,
     census: Arc<Census>,
+    routes: Arc<Routes>,
     health: Arc<Health>,
     holds: HoldsFile,
     roster: watch::Sender<Roster>,
@@ -148,7 +151,7 @@ impl IntakeMachine {
         mut intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, bulk, census, health, holds, roster, succession, one_disk_trial }: Services,
+        Services { recorder, bulk, census, routes, health, holds, roster, succession, one_disk_trial }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -157,7 +160,7 @@ impl IntakeMachine {
             intake.succeed(succession);
         }
         Self {
-            done: Done::new(table.publishers.clone(), Arc::clone(&census)),
+            done: Done::new(table.publishers.clone(), Arc::clone(&routes)),
             intake,
             disk,
             table,
@@ -170,6 +173,7 @@ impl IntakeMachine {
             waiters,
             allowance,
             census,
+            routes,
             health,
             holds,
             roster,
@@ -222,9 +226,9 @@ impl IntakeMachine {
         self.done.receipt(&self.intake, now, publisher, id)
     }
 
-    /// As in [`Done::misrouting`].
-    pub fn misrouting(&self, publisher: &str) -> Vec<String> {
-        self.done.misrouting(publisher)
+    /// As in [`Done::is_misrouted`].
+    pub fn is_misrouted(&self, publisher: &str) -> bool {
+        self.done.is_misrouted(publisher)
     }
 
     fn free_waiters(&mut self, now: Time) {
@@ -333,7 +337,9 @@ impl Machine for IntakeMachine {
             *self.disk.spare.lock() = self.intake.spare_frames(now);
             let status = self.intake.status(now);
             self.census.count(&status.cities);
-            self.intake.expect_servers(self.census.counts().servers());
+            let counts = self.census.counts();
+            self.routes.count(&mut self.intake, now, &self.table.publishers.current(), &counts);
+            self.intake.expect_servers(counts.servers());
             self.health.note_loss(now, &status.cities);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
@@ -350,6 +356,8 @@ impl Machine for IntakeMachine {
         let mut status = self.intake.status(now);
         status.cities = self.census.show(status.cities);
         self.health.add_to(&mut status);
+        status.routes_done = self.done.routes_done();
+        status.misrouting = self.routes.lacking(self.table.publishers.current().last_rerouted_at());
         status.is_timing_out = match self.last_save {
             LastSave::Fine => false,
             LastSave::JustRefused => true,

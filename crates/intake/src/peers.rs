@@ -34,6 +34,10 @@ pub enum Question {
     },
     HasDiskFailed,
     Holdings,
+    /// Its register of servers, unless that has this digest.
+    Register {
+        unless: u64,
+    },
 }
 
 #[derive(Clone)]

@@ -2,6 +2,7 @@
 //! never makes a purge `done`.
 
 mod hearing;
+mod hearsay;
 mod holds;
 mod lag;
 
@@ -18,7 +19,7 @@ use self::lag::Lag;
 use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
-use crate::status::{CityStatus, Receipt};
+use crate::status::{CityStatus, LiveServer, Receipt};
 use crate::symptom::Symptom;
 use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
 use crate::wire::{About, Nonce, Sighting};
@@ -67,6 +68,8 @@ pub(crate) struct Fleet {
     homes: FxHashMap<EdgeId, String>,
     hearing: Hearing,
     holds: Holds,
+    /// The process that said goodbye, of each edge that has not been heard since.
+    departures: BTreeMap<EdgeId, u64>,
     /// When this process first had a majority, through which it hears of every server.
     in_touch_since: Option<Time>,
     /// The most servers that this process has known of at once, in each city of the census.
@@ -81,12 +84,13 @@ impl Fleet {
         let same = held.filter(|server| server.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
             // Its next process may have been heard already.
-            let is_last = same.is_some();
+            let is_last = same.is_some() || held.is_none();
             if same.is_some_and(Server::is_unguarded) {
                 self.holds.end(edge, nonce);
             }
             if is_last {
                 self.remove(edge);
+                self.departures.insert(edge, nonce.incarnation);
             }
             return;
         }
@@ -120,6 +124,7 @@ impl Fleet {
         }
         let city = self.cities.get_mut(home).expect("a server's home has a row");
         self.holds.set(edge, server.is_unguarded());
+        self.departures.remove(&edge);
         city.heard = city.heard.max(server.heard);
         city.is_sound &= server.obeys() && server.is_live(now);
         city.servers.insert(edge, server);
@@ -188,6 +193,21 @@ impl Fleet {
     pub fn live_in(&self, now: Time, city: &str) -> impl Iterator<Item = SocketAddr> {
         let servers = self.cities.get(city).into_iter().flat_map(|city| city.servers.values());
         servers.filter(move |server| server.is_live(now)).map(|server| server.about.address)
+    }
+
+    pub fn live(&self, now: Time) -> impl Iterator<Item = LiveServer<'_>> {
+        let servers = self.cities.values().flat_map(|city| &city.servers);
+        servers.filter(move |(_, server)| server.is_live(now)).map(move |(&edge, server)| LiveServer {
+            edge,
+            incarnation: server.nonce.incarnation,
+            city: &server.about.city.name,
+            table_version: server.progress.table,
+            silent_for: now - server.heard,
+        })
+    }
+
+    pub fn take_departures(&mut self) -> Vec<(EdgeId, u64)> {
+        std::mem::take(&mut self.departures).into_iter().collect()
     }
 
     pub fn remove(&mut self, edge: EdgeId) {

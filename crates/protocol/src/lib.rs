@@ -68,7 +68,8 @@ pub use roster::{Member, Roster, RosterChange, RosterRefusal, SignedRoster, Stan
 pub use span::{Span, SpanSet};
 pub use start::Bookmark;
 pub use status::{
-    CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,
+    CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, LiveServer, NodeStatus, PeerStatus,
+    Receipt, Role,
 };
 pub use streams::{Dates, Holding, LinkedRun, MAX_LINKED_RUNS};
 pub use symptom::Symptom;

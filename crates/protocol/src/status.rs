@@ -144,6 +144,23 @@ pub struct IntakeStatus {
     /// The daemon sets it: the last purge that it took, moments ago, was not saved in time.
     #[serde(default)]
     pub is_timing_out: bool,
+    /// The daemon sets it: every server that may be running has had the changes of origin up to this version.
+    #[serde(default)]
+    pub routes_done: u64,
+    /// The cities with a server that has not had the latest.
+    #[serde(default)]
+    pub misrouting: Vec<String>,
+}
+
+/// What an intake last heard from one server.
+#[derive(Clone, Copy, Debug)]
+pub struct LiveServer<'a> {
+    pub edge: crate::EdgeId,
+    pub incarnation: u64,
+    pub city: &'a str,
+    /// The version of the table that it has in force, or zero if it has none yet.
+    pub table_version: u64,
+    pub silent_for: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

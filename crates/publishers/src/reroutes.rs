@@ -1,9 +1,10 @@
 //! Notes each version that sends a host's readers to another origin. An edge that is cut off goes on asking the
 //! former one, whose pages the publisher no longer changes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use url::Url;
+use larkspur_keys::Host;
 
 use crate::{Change, Publishers};
 
@@ -25,23 +26,36 @@ impl Publishers {
         if ids.is_empty() {
             return;
         }
-        let records = ids.iter().flat_map(|id| [old.by_id(id), self.by_id(id)]).flatten();
-        let present =
-            records.flat_map(|record| &record.hosts).filter_map(|host| Some((host, origin_of(old, host)?)));
-        // A host moves in two steps, between which it has no origin.
-        let patches = old.history.steps().flat_map(|step| &step.undo).flat_map(|(_, patch)| patch);
-        let past = patches.flat_map(|patch| patch.routes()).filter(|(host, _)| old.by_host(host).is_none());
-        let owners = present.chain(past).filter_map(|(host, former)| {
-            self.by_host(host)
-                .filter(|site| *site.publisher.origin != *former)
-                .map(|site| site.publisher.id.clone())
+        let records = || ids.iter().flat_map(|id| [old.by_id(id), self.by_id(id)]).flatten();
+        let hosts = || records().flat_map(|record| &record.hosts);
+        let present = hosts().filter_map(|host| {
+            let former = old.by_host(host)?.publisher;
+            Some((host, &former.id, &*former.origin))
         });
-        for id in owners.collect::<Vec<_>>() {
-            Arc::make_mut(&mut self.rerouted).insert(id, self.version);
+        // A host moves in two steps, between which it has no origin. Before them it may have been under a wildcard.
+        let mut uncovered = BTreeMap::<_, Vec<_>>::new();
+        for host in hosts().filter(|host| old.by_host(host).is_none()) {
+            for wildcard in Host::parse_pattern(host).iter().flat_map(Host::wildcards) {
+                uncovered.entry(wildcard.as_str().to_owned()).or_default().push(host);
+            }
+        }
+        let patches = old.history.steps().flat_map(|step| &step.undo);
+        let routes =
+            patches.flat_map(|(id, patch)| patch.iter().flat_map(|it| it.routes()).map(move |it| (id, it)));
+        let past = routes.flat_map(|(id, (name, origin))| {
+            let itself = Some(name).filter(|name| old.by_host(name).is_none());
+            let beneath = uncovered.get(name).into_iter().flatten().copied();
+            itself.into_iter().chain(beneath).map(move |host| (host, id, origin))
+        });
+        let versions = present.chain(past).filter_map(|(host, former_owner, former_origin)| {
+            let owner = self.by_host(host)?.publisher;
+            // An edge may not even have had the former owner's last change.
+            let version =
+                if *owner.origin == *former_origin { old.rerouted_at(former_owner) } else { self.version };
+            (version > self.rerouted_at(&owner.id)).then(|| (version, owner.id.clone()))
+        });
+        for (version, id) in BTreeSet::from_iter(versions) {
+            Arc::make_mut(&mut self.rerouted).insert(id, version);
         }
     }
-}
-
-fn origin_of<'a>(table: &'a Publishers, host: &str) -> Option<&'a Url> {
-    table.by_host(host).map(|site| &*site.publisher.origin)
 }

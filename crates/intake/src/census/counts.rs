@@ -20,12 +20,9 @@ struct Entry {
     revision: u32,
     servers: u32,
     location: Option<(f32, f32)>,
-    /// The version of the table that all its servers had, when all were last heard together.
-    #[serde(default)]
-    table_version: u64,
 }
 
-/// By city.
+/// By city. Intakes exchange it in postcard, so a change to its fields needs a new question.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counts(BTreeMap<String, Entry>);
 
@@ -42,6 +39,11 @@ impl Counts {
         self.0.into_iter().map(|(city, entry)| (city, entry.servers))
     }
 
+    /// How often the city has been counted afresh.
+    pub fn revision(&self, city: &str) -> u32 {
+        self.0.get(city).map_or(0, |entry| entry.revision)
+    }
+
     fn raise(&mut self, reported: &[CityStatus], servers: fn(&CityStatus) -> u32) {
         for city in reported {
             // However briefly a new city was heard, it has a server.
@@ -49,9 +51,6 @@ impl Counts {
             let entry = self.0.entry(city.name.clone()).or_insert(first);
             entry.location = city.location;
             entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { servers(city) } else { 0 });
-            if city.silent_ms < FRESH_MS && servers(city) >= entry.servers {
-                entry.table_version = entry.table_version.max(city.table_version);
-            }
         }
     }
 }
@@ -90,28 +89,14 @@ impl Census {
         let mut counts = self.counts.lock();
         for (name, entry) in theirs.0 {
             let own = counts.0.entry(name).or_default();
-            let table_version = own.table_version.max(entry.table_version);
             if (entry.revision, entry.servers) > (own.revision, own.servers) {
                 *own = entry;
             }
-            own.table_version = table_version;
         }
     }
 
     pub fn count(&self, reported: &[CityStatus]) {
         self.counts.lock().raise(reported, |city| city.together);
-    }
-
-    /// The cities with a server that may never have had this version of the table.
-    pub fn lacking(&self, version: u64) -> Vec<String> {
-        let lacks = |(_, entry): &(&String, &Entry)| entry.servers > 0 && entry.table_version < version;
-        self.counts.lock().0.iter().filter(lacks).map(|(name, _)| name.clone()).collect()
-    }
-
-    /// The newest version that no city is [`Self::lacking`].
-    pub fn version_everywhere(&self) -> u64 {
-        let counts = self.counts.lock();
-        counts.0.values().filter(|it| it.servers > 0).map(|it| it.table_version).min().unwrap_or(u64::MAX)
     }
 
     /// The cities as reported, with the servers and cities that should be there too.
@@ -209,17 +194,10 @@ mod tests {
     }
 
     #[test]
-    fn a_city_lacks_a_version_until_all_its_servers_have_had_it_or_it_is_forgotten() {
-        let folder = tempfile::tempdir().unwrap();
-        let census = Census::open(folder.path().join("census"));
-        let at = |table_version, city| CityStatus { table_version, ..city };
-        let brief = CityStatus { together: 0, ..at(1, city("lima", 1, 0)) };
-        census.count(&[brief.clone(), at(1, city("oslo", 2, 0))]);
-        census.count(&[at(2, city("oslo", 1, 0))]);
-        assert_eq!(census.lacking(2), ["lima", "oslo"]);
-        census.forget("lima").unwrap();
-        census.count(&[brief, at(2, city("oslo", 2, 0))]);
-        assert_eq!(census.lacking(2), [""; 0]);
+    fn counts_travel_as_they_do_in_0_3_0() {
+        let entry = Entry { revision: 1, servers: 2, location: None };
+        let counts = Counts([("lima".into(), entry)].into());
+        assert_eq!(postcard::to_stdvec(&counts).unwrap(), b"\x01\x04lima\x01\x02\x00");
     }
 
     #[test]

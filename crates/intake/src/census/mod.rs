@@ -2,6 +2,11 @@
 //!
 //! Heads and intakes forget whoever is gone when they restart, and an outage would then look like a smaller
 //! fleet. So `keeper` saves the `counts` on disk, and copies them from the other intakes. Only an operator lowers one.
+//!
+//! A count cannot tell one server from another, so `routes` also keeps a `register` of them by name.
 
 pub mod counts;
 pub mod keeper;
+mod register;
+pub mod registrar;
+pub mod routes;

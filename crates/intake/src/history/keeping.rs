@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use larkspur_history::{Claim, Holdings, Lane, Recorder};
-use larkspur_protocol::{Roster, Standing};
+use larkspur_protocol::{IntakeState, PeerStatus, Roster, Standing};
 use larkspur_service::CancellationToken;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -33,8 +33,9 @@ pub struct Keeping {
 struct View {
     roster: Roster,
     others: HashMap<u8, Other>,
-    /// Those that the protocol hears. It takes a detour round a cut link, and the history's questions do not.
-    up: HashSet<u8>,
+    /// Since when each has been silent to the protocol, while this one had a majority. The protocol takes a detour round
+    /// a cut link, and the history's questions do not.
+    silent_since: HashMap<u8, Instant>,
     /// Those that answer a survey with nothing, as an earlier release does. Waiting for them would stall an upgrade.
     earlier: HashSet<u8>,
 }
@@ -75,14 +76,26 @@ fn kept_by(roster: &Roster, intake: u8) -> Vec<u8> {
 }
 
 impl View {
+    /// Without a majority, silence says nothing of the others.
+    fn note_silence(&mut self, intakes: &[PeerStatus], has_majority: bool) {
+        for (index, intake) in (0..).zip(intakes) {
+            let is_silent = !intake.is_heard() && !intake.is_up() || self.earlier.contains(&index);
+            if has_majority && is_silent {
+                self.silent_since.entry(index).or_insert_with(Instant::now);
+            } else {
+                self.silent_since.remove(&index);
+            }
+        }
+    }
+
     /// Whether another intake has yet to say what it holds, since this one began or was last given a stream to keep.
-    fn is_asking(&self, own: u8, has_just_started: bool) -> bool {
+    fn is_asking(&self, own: u8) -> bool {
         let kept = kept_by(&self.roster, own);
         let has_said = |index| {
             self.others.get(&index).is_some_and(|other| kept.iter().all(|stream| other.kept.contains(stream)))
         };
         let is_awaited =
-            |index| has_just_started || self.up.contains(&index) && !self.earlier.contains(&index);
+            |index| self.silent_since.get(&index).is_none_or(|since| since.elapsed() < OUT_OF_REACH_AFTER);
         let mut others = self.roster.with_indexes().map(|(index, _)| index).filter(|&index| index != own);
         others.any(|index| self.roster.has(index) && !has_said(index) && is_awaited(index))
     }
@@ -128,15 +141,18 @@ impl Keeping {
     async fn run(self: Arc<Self>) {
         let mut running = HashMap::new();
         loop {
-            if let (Ok(roster), Ok(intakes)) = (self.peers.roster().await, self.peers.statuses().await) {
+            let look = self
+                .peers
+                .protocol
+                .call(|machine, now| (machine.core().roster().clone(), machine.core().status(now)));
+            if let Some((roster, status)) = look.await {
                 if roster.has(self.peers.own) {
                     self.recorder.outlive_removal();
                 }
                 self.note_removals(&roster).await;
                 let mut view = self.view.lock();
                 view.roster = roster;
-                let up = (0..).zip(&intakes).filter(|(_, it)| it.is_heard() || it.is_up());
-                view.up = up.map(|(index, _)| index).collect();
+                view.note_silence(&status.intakes, status.state == IntakeState::Accepting);
                 self.recorder.name_stand_in(self.stand_in(&view));
                 let held = self.recorder.holdings();
                 self.refill(&mut view, &held);
@@ -191,7 +207,7 @@ impl Keeping {
         {
             return None;
         }
-        let is_asking = view.is_asking(self.peers.own, self.started.elapsed() < OUT_OF_REACH_AFTER);
+        let is_asking = view.is_asking(self.peers.own);
         (!is_asking).then(|| self.refill(&mut view, &self.recorder.holdings()))
     }
 
@@ -270,20 +286,43 @@ mod tests {
     fn an_intake_that_is_given_a_stream_to_keep_waits_for_those_that_it_hears_to_answer_again() {
         let roster =
             Roster::founding((0..4).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
-        let mut view = View { roster, up: [1, 2, 3].into(), ..View::default() };
+        let mut view = View { roster, ..View::default() };
         let survey = |view: &mut View, index| {
             let (now, kept, (holdings, backlog)) =
                 (Instant::now(), kept_by(&view.roster, 0), Default::default());
             view.others.insert(index, Other { holdings, heard: now, worked: now, backlog, kept });
         };
         (1..4).for_each(|index| survey(&mut view, index));
-        assert!(!view.is_asking(0, false));
+        assert!(!view.is_asking(0));
 
         // Stream 2 passes from the leaver to this intake, whose link to that stream's own has been cut.
         view.roster.members[3].standing = Standing::Removed;
         survey(&mut view, 1);
-        assert!(view.is_asking(0, false));
+        assert!(view.is_asking(0));
         survey(&mut view, 2);
-        assert!(!view.is_asking(0, false));
+        assert!(!view.is_asking(0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_intake_that_was_cut_off_from_its_start_does_not_take_the_others_for_dead() {
+        let roster =
+            Roster::founding((0..3).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
+        let silent = |member: &larkspur_protocol::Member| PeerStatus {
+            city: member.city.clone(),
+            standing: member.standing,
+            address: member.address,
+            epoch: 0,
+            recovered: false,
+            table_version: 0,
+            silent_ms: None,
+            disk_failed: false,
+        };
+        let intakes = Vec::from_iter(roster.members.iter().map(silent));
+        let mut view = View { roster, ..View::default() };
+        for has_majority in [false, true] {
+            view.note_silence(&intakes, has_majority);
+            sleep(OUT_OF_REACH_AFTER).await;
+            assert_eq!(view.is_asking(0), !has_majority);
+        }
     }
 }

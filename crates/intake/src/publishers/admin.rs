@@ -81,9 +81,8 @@ impl Port {
                 tracing::info!(version, "saved a command's change to the publishers");
             }
             // A command that is repeated changes nothing, and waits for the same edges.
-            let is_waiting = move |machine: &mut IntakeMachine, _| {
-                named.iter().any(|id| !machine.misrouting(id).is_empty())
-            };
+            let is_waiting =
+                move |machine: &mut IntakeMachine, _| named.iter().any(|id| machine.is_misrouted(id));
             let reroutes = table.version_made_by(request) == Some(table.last_rerouted_at())
                 || port.editor.protocol.call(is_waiting).await == Some(true);
             blocking(move || {

@@ -8,6 +8,7 @@ mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]
 mod network;
 mod publishers;
+mod reroutes;
 mod restore;
 mod revocation;
 mod site;

@@ -16,7 +16,7 @@ use crate::thief::Thief;
 const SECOND_EDGE: usize = 4;
 
 /// Enrols an edge in the first one's city, as the guide says, and starts it.
-fn add_edge(machines: &Machines, name: &str) -> Daemon {
+pub fn add_edge(machines: &Machines, name: &str) -> Daemon {
     let site = &machines.site;
     site.ok(&format!("node enrol {name}"));
     let config = fs::read_to_string(site.path().join("edge-lima-1/edge-lima-1.toml")).unwrap();

@@ -5,13 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use larkspur_credentials::EdgeId;
-use larkspur_types::Time;
 
-use super::{Fleet, Server};
-use crate::position::Progress;
-use crate::symptom::Symptom;
-use crate::timing::SERVER_SILENT_AFTER;
-use crate::wire::{About, Hold, Nonce, UnguardedCache};
+use crate::wire::{Hold, Nonce};
 
 /// Of one edge. To forget an end can only bring a hold back.
 const MAX_ENDED_PROCESSES: usize = 8;
@@ -28,7 +23,7 @@ pub(super) struct Holds {
     /// The last open one that was told.
     told: EdgeId,
     /// Rises whenever a hold begins or ends.
-    changes: u64,
+    pub changes: u64,
 }
 
 impl Holds {
@@ -54,8 +49,30 @@ impl Holds {
         }
     }
 
+    pub fn correct(&mut self, edge: EdgeId) {
+        self.to_correct.insert(edge);
+    }
+
+    /// The ends and the open holds that are to be told next.
+    pub fn take_turn(&mut self) -> (Vec<Hold>, Vec<EdgeId>) {
+        let turn = self.open().filter(|&edge| edge > self.told).chain(self.open.range(..=self.told).copied());
+        let turn = Vec::from_iter(turn.take(MAX_TOLD_AT_ONCE));
+        self.told = turn.last().copied().unwrap_or_default();
+        let corrected = std::mem::take(&mut self.to_correct).into_iter().take(MAX_TOLD_AT_ONCE);
+        (corrected.flat_map(|edge| self.ends_of(edge)).collect(), turn)
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = EdgeId> {
+        self.open.iter().copied()
+    }
+
+    pub fn ends(&self) -> impl Iterator<Item = Hold> {
+        self.ended.keys().flat_map(|&edge| self.ends_of(edge))
+    }
+
+    /// The oldest comes first, so that they are taken in their order.
     fn ends_of(&self, edge: EdgeId) -> impl Iterator<Item = Hold> {
-        self.ended.get(&edge).into_iter().flatten().map(move |&nonce| Hold { edge, nonce, cache: None })
+        self.ended.get(&edge).into_iter().flatten().rev().map(move |&nonce| Hold { edge, nonce, cache: None })
     }
 }
 
@@ -63,68 +80,5 @@ impl Nonce {
     /// Whether it is from the same process as `other`, and no later.
     pub(super) fn is_up_to(self, other: Self) -> bool {
         self.incarnation == other.incarnation && self.sent <= other.sent
-    }
-}
-
-impl Fleet {
-    /// Takes another intake's word, or this one's last process's.
-    pub fn hear_hold(&mut self, now: Time, Hold { edge, nonce, cache }: Hold) {
-        let known = self.server(edge).map(|server| (server.nonce, server.is_unguarded()));
-        let Some(UnguardedCache { name, city, address }) = cache else {
-            self.holds.end(edge, nonce);
-            if known.is_some_and(|(last, is_unguarded)| is_unguarded && last.is_up_to(nonce)) {
-                self.remove(edge);
-            }
-            return;
-        };
-        if let Some((last, false)) = known.filter(|&(last, _)| nonce.is_up_to(last)) {
-            self.holds.end(edge, last);
-        }
-        if self.holds.has_ended(edge, nonce) {
-            self.holds.to_correct.insert(edge);
-        } else if known.is_none_or(|(_, is_unguarded)| !is_unguarded) {
-            // Processes have no order. If this one is not the latest, that one's next ask ends the hold.
-            let heard = self.server(edge).map_or(now - SERVER_SILENT_AFTER, |server| server.heard);
-            let about = About {
-                address,
-                city,
-                is_confirmed: false,
-                aged_table: 0,
-                loss_percent: None,
-                repaired_frames_per_s: 0,
-                health: Symptom::CacheUnguarded as u16,
-                unguarded_as: Some(name),
-            };
-            let progress = self.server(edge).map_or(Progress::zero(0), |server| server.progress.clone());
-            self.insert(now, edge, Server { nonce, arrived: heard, heard, lag: None, progress, about });
-        }
-    }
-
-    fn hold_of(&self, edge: EdgeId) -> Option<Hold> {
-        let Server { nonce, about, .. } = self.server(edge)?;
-        let (name, city) = (about.unguarded_as.clone()?, about.city.clone());
-        Some(Hold { edge, nonce: *nonce, cache: Some(UnguardedCache { name, city, address: about.address }) })
-    }
-
-    /// The ends that another intake lacks, and then the open holds in turn.
-    pub fn take_holds_to_tell(&mut self) -> Vec<Hold> {
-        let corrected = std::mem::take(&mut self.holds.to_correct);
-        let Holds { open, told, .. } = &self.holds;
-        let turn = open.iter().filter(|&edge| edge > told).chain(open.range(..=told));
-        let turn = Vec::from_iter(turn.copied().take(MAX_TOLD_AT_ONCE));
-        self.holds.told = turn.last().copied().unwrap_or_default();
-        let ends = corrected.into_iter().take(MAX_TOLD_AT_ONCE).flat_map(|edge| self.holds.ends_of(edge));
-        ends.chain(turn.into_iter().filter_map(|edge| self.hold_of(edge))).collect()
-    }
-
-    pub fn all_holds(&self) -> Vec<Hold> {
-        // The oldest end comes first, so that they are read back in their order.
-        let ends = self.holds.ended.keys().flat_map(|&edge| self.holds.ends_of(edge));
-        let open = self.holds.open.iter().filter_map(|&edge| self.hold_of(edge));
-        Vec::from_iter(ends).into_iter().rev().chain(open).collect()
-    }
-
-    pub fn hold_changes(&self) -> u64 {
-        self.holds.changes
     }
 }

@@ -475,6 +475,8 @@ impl Intake {
             cities: self.fleet.cities(now, &self.receipts),
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
+            routes_done: 0,
+            misrouting: Vec::new(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Starts confirmations, and turns the progress that comes back into receipts.
 
+use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 
 use super::Intake;
@@ -7,7 +8,7 @@ use crate::frame::PurgeId;
 use crate::host::IntakeHost;
 use crate::lease::{Succession, Terms};
 use crate::position::{Positions, Progress};
-use crate::status::Receipt;
+use crate::status::{LiveServer, Receipt};
 use crate::timing::next_beat;
 use crate::wire::Hold;
 
@@ -38,6 +39,15 @@ impl Intake {
     /// How many servers each city should have. Receipts count those too that this process has never heard.
     pub fn expect_servers(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
         self.fleet.expect(census);
+    }
+
+    pub fn live_servers(&self, now: Time) -> impl Iterator<Item = LiveServer<'_>> {
+        self.fleet.live(now)
+    }
+
+    /// The edges that have said goodbye since the last call, each with the process that did.
+    pub fn take_departures(&mut self) -> Vec<(EdgeId, u64)> {
+        self.fleet.take_departures()
     }
 
     /// Takes what [`Self::holds`] gave, here or at another intake.

@@ -63,6 +63,31 @@ fn a_publisher_is_rerouted_only_when_one_of_its_hosts_has_had_another_origin() {
 }
 
 #[test]
+fn a_change_of_origin_follows_its_host_to_another_publisher() {
+    for is_in_two_steps in [false, true] {
+        let mut network = Network::with(&["a", "b"]);
+        let moved = |id| set(id, Fields { origin: "http://new.example".parse().ok(), ..Fields::default() });
+        network.run(&[moved("b")]).unwrap();
+        network.run(&[moved("a")]).unwrap();
+        let steps = [set_hosts("a", &["other.example"]), set_hosts("b", &["a.example"])];
+        steps.chunks(if is_in_two_steps { 1 } else { 2 }).for_each(|step| network.run(step).unwrap());
+        assert_eq!(["a", "b"].map(|id| network.intake.rerouted_at(id)), [3, 3]);
+    }
+}
+
+#[test]
+fn a_host_that_was_under_a_wildcard_is_rerouted_when_it_is_listed_again() {
+    let mut network = Network::with(&["a", "b"]);
+    network.run(&[set_hosts("a", &["*.shop.example"])]).unwrap();
+    network
+        .run(&[set("b", Fields { origin: "http://new.example".parse().ok(), ..Fields::default() })])
+        .unwrap();
+    network.run(&[set_hosts("a", &["a.example"])]).unwrap();
+    network.run(&[set_hosts("b", &["news.shop.example"])]).unwrap();
+    assert_eq!(network.intake.rerouted_at("b"), 5);
+}
+
+#[test]
 fn terms_date_from_the_last_change_of_hosts_origin_or_bound() {
     let mut network = Network::with(&["a"]);
     for (operation, dates) in [

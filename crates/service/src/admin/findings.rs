@@ -33,6 +33,9 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     }
     let unguarded = intake.cities.iter().flat_map(|city| &city.unguarded).collect();
     add("receipts_held", "mend or stop the cache, or use `larkspur node revoke`", unguarded);
+    let advice = "a server may ask an origin that has been changed, which holds that publisher's receipts. \
+                  If it is gone for good, use `larkspur forget`";
+    add("former_origin", advice, intake.misrouting.iter().collect());
     add("heavy_loss", "so many packets are lost that purges are late", cities(&|city| city.has_heavy_loss));
     lines
 }
