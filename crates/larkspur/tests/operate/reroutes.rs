@@ -46,7 +46,8 @@ fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_o
         assert_eq!(receipt(machine)["done"], false, "at intake {machine}");
     }
     assert_eq!((&listed()["done"], &listed()["done_at"]), (&false.into(), &Value::Null), "in the history");
-    let said = machines.site.refused(&machines.on(0, &format!("{REROUTE} --timeout-s 1")));
+    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 1"))).stderr;
+    let said = String::from_utf8_lossy(&said);
     assert!(said.contains("may go on asking the old origin"), "{said}");
     let findings = client().get(format!("http://{}:7401/readyz", machines.site.ip(0))).send().unwrap();
     assert!(findings.text().unwrap().contains("former_origin: in lima"));
