@@ -13,7 +13,7 @@ to fetch for another, and a node that relays waits for no reader.
 The test showed a second fault. After a minute's split both sides had forgotten each other, apart from the intakes and former parents, so a way back through any other city was never found.
 A site now forgets nobody while it lacks routes to most intakes.
 
-**What remains.** A reader that has passed over its way up asks any other site to relay, and that can still make a circle for a while. The last three runs of the tester's case took 5, 16 and 31 s, and lost no cache.
+At first a reader that had passed over its way up asked any other site to relay. That still made circles, and the tester's case took 5, 16 and 31 s. It now leaves out the sites that are reading, and three runs took under 2 s.
 
 **Cost.** None seen.
 

@@ -297,7 +297,9 @@ impl Sources {
             Some(_) if upstreams.is_empty() && self.logs.is_empty() => None,
             Some(sites) => {
                 let logs = self.logs.iter().map(|log| log.address);
-                upstreams.iter().copied().chain(logs).chain(sites.iter().map(|it| it.address)).find(is_open)
+                // One that is reading may have this node for its way up, and the two would relay for each other.
+                let others = sites.iter().map(|it| it.address).filter(|it| !self.heard.contains_key(it));
+                upstreams.iter().copied().chain(logs).chain(others).find(is_open)
             }
             None => self.choose_further(name, &is_passed).or_else(|| intakes.iter().copied().find(is_open)),
         }
