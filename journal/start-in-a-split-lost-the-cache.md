@@ -9,12 +9,12 @@
 | A cut-off intake answered without a date. The frame that it vouched for then kept the edge from taking its peer's word. | Any grant is a start, dated or not. |
 | The peer named a frame that was never saved. Its intake wrote it off, so no link led back to it. | A node names the frame that it had proven a confirmation and half a second earlier. |
 | Retention deleted a quiet or removed stream's last frame, so a restarted intake knew no link for it. No first word was then complete, or none could be proven. | The log writes each stream's last frame again when its segment goes. |
+| A head that had itself started in the split had proven no frame, so it named none to a later member. | It repeats the frames that it was told of. The member tests their links for itself, so no more is trusted. |
 
 Taking a position without a link on a peer's word was considered. A lying edge could then make a new one skip purges.
 
 **Cost.** Such an edge reads up to two seconds more of each stream, and checks the copies that those purges match. The log's format is unchanged.
 
-**What remains.** A head that has itself started in the split can name no frame, so a member that starts after it still loses its copies: `known_issue_an_edge_whose_head_started_in_the_same_split_loses_its_copies`.
-A link that an earlier release has already deleted does not come back, and an intake that was added later never had it. Such a stream has a link again at its next frame, which a removed intake's never gets.
+**What remains.** A link that an earlier release has already deleted does not come back, and an intake that was added later never had it. Such a stream has a link again at its next frame, which a removed intake's never gets.
 
-**Tests.** `an_edge_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning`, in `crates/protocol/tests/scripted`, and `a_quiet_streams_last_frame_outlives_the_retention`, in `crates/log/tests`.
+**Tests.** `an_edge_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning` and `an_edge_whose_head_started_in_the_same_split_keeps_its_copies`, in `crates/protocol/tests/scripted`, and `a_quiet_streams_last_frame_outlives_the_retention`, in `crates/log/tests`.

@@ -212,7 +212,10 @@ impl Streams {
     pub fn digest_for(&self, now: Time, theirs: &Digest, floor: Position) -> Digest {
         let mut digest = self.digest(now);
         for ((own, theirs), stream) in digest.iter_mut().zip(theirs).zip(&self.streams) {
-            own.start = stream.start(floor).filter(|_| theirs.prefix == Position(0));
+            if theirs.prefix == Position(0) {
+                // The asker tests the link for itself, so the word that this node started on will do.
+                own.start = stream.start(floor).or_else(|| stream.proof.presumed());
+            }
         }
         digest
     }

@@ -217,6 +217,11 @@ impl Proof {
         }
     }
 
+    /// What it has taken a peer's word for, while that is in doubt.
+    pub(super) fn presumed(&self) -> Option<Tip> {
+        self.doubted.iter().find(|(_, frame)| frame.after == Position(0)).map(|(&tip, _)| tip)
+    }
+
     pub(super) fn receive(
         &mut self,
         now: Time,

@@ -201,10 +201,9 @@ fn an_edge_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning() 
     }
 }
 
-/// Only the head's answer counts as a first word, and one that has itself started in the split has proven no frame.
+/// Such a head has proven no frame.
 #[test]
-#[should_panic(expected = "the cache is emptied at the heal")]
-fn known_issue_an_edge_whose_head_started_in_the_same_split_loses_its_copies() {
+fn an_edge_whose_head_started_in_the_same_split_keeps_its_copies() {
     let mut net = Net::new(3);
     let edges: [_; 3] = net.add_city("north");
     let [first, second, last] = edges;
