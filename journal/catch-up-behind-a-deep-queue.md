@@ -17,7 +17,7 @@ The first builds made `slow_edges_do_not_drag_the_rest_down` take 13.7 to 16.3 s
 **Result.** The tester's case now takes 22 to 30 s and no cache is lost, on a machine with a load of over 100. A third of that link carries the push, and with a short queue 0.3.0 took 20 to 22 s.
 **It was not run again on 4,000 processes**, so it is not known whether this was the cause there.
 
-That window proved too eager. [Its mending](catch-up-when-delay-varies.md) took this case to 24 to 39 s.
+That window proved too eager. [Its mending](catch-up-when-delay-varies.md) took this case to 24 to 39 s, until [the rest of the traffic made way](catch-up-shared-its-link-with-copies.md).
 
 **Cost.** A transfer takes a few round trips to reach its speed, and some seconds if its path has just grown by over 80 ms.
 

@@ -17,4 +17,4 @@ At first a reader that had passed over its way up asked any other site to relay.
 
 **Cost.** None seen.
 
-**Test.** `a_region_that_is_back_only_through_a_far_city_reads_up_the_routes`, in `crates/protocol/tests/scripted`.
+**Test.** `a_region_that_is_back_only_through_a_far_city_reads_up_the_routes`, in `crates/protocol/tests/scripted`. No script was found that makes the last circle, so a unit test in `catch_up/sources.rs` shows its rule.

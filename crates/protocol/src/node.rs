@@ -439,7 +439,7 @@ impl Node {
         repair_source: impl Fn(Need, u8) -> Option<Source>,
         network: &mut impl Network,
     ) -> Time {
-        self.multicast.leave_backlog(self.catch_up.fills_link());
+        self.multicast.leave_backlog(self.catch_up.effort());
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
         self.catch_up.notice_push(pushed_bytes);
         self.multicast.due()

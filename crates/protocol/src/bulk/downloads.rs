@@ -55,7 +55,7 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         transfers.filter(|transfer| counts(&transfer.name)).map(Transfer::pieces_come).sum()
     }
 
-    /// Whether the way from some source has had a deep queue.
+    /// Whether the way from some source has had a queue that was deep, or that overflowed.
     pub fn has_met_queue(&self) -> bool {
         self.links.values().any(Link::has_met_queue)
     }

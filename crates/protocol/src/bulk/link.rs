@@ -104,7 +104,7 @@ impl<Name: Clone> Link<Name> {
     }
 
     pub fn has_met_queue(&self) -> bool {
-        self.window.has_met_queue()
+        self.window.has_met_queue() || self.pace.has_overflowed()
     }
 
     fn has_room(&self) -> bool {
@@ -278,11 +278,12 @@ impl<Name: Clone> Link<Name> {
         self.next_request = self.next_request.wrapping_add(1);
         let burst = self.pace.burst_bytes() / self.limits.piece_bytes;
         let room = burst.min(self.window.pieces() / 2) / indexes.len();
-        let copies = (1_usize << tries.saturating_sub(1).min(MOST_COPIES.ilog2() as u8)).min(room).max(1);
+        let repeats = 1_usize << tries.saturating_sub(1).min(MOST_COPIES.ilog2() as u8);
+        let copies = repeats.min(room).max(1);
         let fetch =
             Fetch { name: self.transfers[&transfer].name.clone(), ticket, copies: copies as u8, indexes };
-        // Between cities a lost request costs far more than a second one does.
-        for _ in 0..copies + usize::from(self.least_round_trip > TARGET_QUEUEING / 2) {
+        // A request is small and is answered once, so it needs no room. Between cities a lost one costs the most.
+        for _ in 0..repeats + usize::from(self.least_round_trip > TARGET_QUEUEING / 2) {
             send(&fetch);
         }
         let Fetch { indexes, .. } = fetch;

@@ -24,6 +24,8 @@ const LEAST_BYTES_PER_S: f32 = 16e3;
 const FLOOR_BYTES_PER_S: f32 = 32e6;
 /// So many late answers in a row are no accident.
 const LEAST_STREAK: usize = 4;
+/// Among fewer, an overflow cannot be told from chance. On a thin link each answer is a single piece.
+const LEAST_PIECES_JUDGED: usize = 32;
 /// What "a little" multiplies or divides by.
 const STEP: f32 = 1.25;
 /// Far from any queue that it has met. Each leap takes a round trip.
@@ -54,6 +56,7 @@ pub(super) struct Pace {
     /// About what came when it last met a queue.
     safe_bytes_per_s: f32,
     floor_bytes_per_s: f32,
+    has_overflowed: bool,
     /// Earlier requests say nothing of the present pace.
     changed: Time,
     /// On time, since then.
@@ -80,6 +83,7 @@ impl Pace {
             most_bytes_per_s,
             safe_bytes_per_s: 0.0,
             floor_bytes_per_s: FLOOR_BYTES_PER_S,
+            has_overflowed: false,
             changed: now,
             answered_bytes: 0,
             streak: Streak::default(),
@@ -97,6 +101,11 @@ impl Pace {
         self.bytes_per_s = bytes_per_s.max(LEAST_BYTES_PER_S).min(self.most_bytes_per_s);
         self.bucket.set_rate(self.bytes_per_s as u64, BULK_BURST);
         (self.changed, self.answered_bytes) = (now, 0);
+    }
+
+    /// Whether it has ever met a queue that lost much.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
     }
 
     pub fn ready_at(&self) -> Time {
@@ -141,7 +150,8 @@ impl Pace {
         streak.answers += 1;
         streak.behind_growth += usize::from(delay.grown > TARGET_QUEUEING);
         let lasted = now - *streak.began.get_or_insert(now);
-        if streak.answers >= LEAST_STREAK && lasted >= TARGET_QUEUEING {
+        let is_unclear = streak.pieces_come < streak.pieces_sent && streak.pieces_sent < LEAST_PIECES_JUDGED;
+        if !is_unclear && streak.answers >= LEAST_STREAK && lasted >= TARGET_QUEUEING {
             self.follow_queue(now);
         }
     }
@@ -153,6 +163,7 @@ impl Pace {
         // A few pieces more or less are chance.
         let overflows = (streak.pieces_come + LEAST_STREAK) as f32 * STEP < streak.pieces_sent as f32;
         if overflows {
+            self.has_overflowed = true;
             self.floor_bytes_per_s = self.floor_bytes_per_s.min(come / 2.0);
         }
         if !overflows && streak.behind_growth < streak.answers {

@@ -16,6 +16,8 @@ use crate::timing::{
     DEEP_QUEUEING, HARMFUL_QUEUEING, ORDER_INTERVAL, QUEUE_STANDS_AFTER, ROUND_TRIPS_KEPT_FOR,
 };
 
+/// About as many as TCP begins with. A whole region begins at once, with several sources each, and may share one link.
+const FIRST_PIECES: usize = 12;
 /// A piece that comes shows the loss of those before it.
 const LEAST_PIECES: usize = 4;
 /// A slow source is kept this busy.
@@ -47,7 +49,7 @@ pub(super) struct Sample {
 impl Window {
     pub fn new() -> Self {
         Self {
-            pieces: PIECES_IN_A_FETCH as f32,
+            pieces: FIRST_PIECES as f32,
             too_many: 0.0,
             halved: Time::ZERO,
             streak: None,

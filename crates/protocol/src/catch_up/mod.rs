@@ -35,6 +35,18 @@ pub(crate) use chunk::Chunk;
 pub(crate) use sources::Surroundings;
 pub use worker::ChunkWorker;
 
+/// How hard a node is catching up. It only rises until that ends.
+///
+/// A chunk crosses a link once for a whole region, and a push or a repair once for each feeder. So those make way.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Effort {
+    /// Pull repair can fetch all that it lacks, if anything.
+    Short,
+    Long,
+    /// Its link has no room for more.
+    FillsLink,
+}
+
 pub(crate) struct CatchUp {
     backlog: Backlog,
     /// On an intake: its log has dropped the frames up to here.
@@ -52,8 +64,7 @@ pub(crate) struct CatchUp {
     awaits_tally: bool,
     is_worker_busy: bool,
     worker_bytes: usize,
-    /// Since this catch-up began.
-    has_met_queue: bool,
+    effort: Effort,
     /// How far the last view let the worker apply each stream, and how far it may be doing so.
     allowed: [Position; MAX_INTAKES],
     applying: [Position; MAX_INTAKES],
@@ -80,7 +91,7 @@ impl CatchUp {
             awaits_tally: false,
             is_worker_busy: false,
             worker_bytes: 0,
-            has_met_queue: false,
+            effort: Effort::Short,
             allowed: Default::default(),
             applying: Default::default(),
             log_reads: VecDeque::new(),
@@ -98,9 +109,15 @@ impl CatchUp {
         &self.backlog
     }
 
-    /// Whether it is reading chunks over a link that has no room for more.
-    pub fn fills_link(&self) -> bool {
-        self.has_met_queue && self.backlog.target().is_some()
+    pub fn effort(&self) -> Effort {
+        self.effort
+    }
+
+    /// The link has no room for more. Short gaps are no reason to change anything for that.
+    pub fn notice_full_link(&mut self) {
+        if self.effort == Effort::Long {
+            self.effort = Effort::FillsLink;
+        }
     }
 
     /// Some intake's log held these positions after `asked`.
@@ -117,6 +134,11 @@ impl CatchUp {
     pub fn review(&mut self, now: Time, streams: &Streams, events: &mut Events) {
         if let Some(event) = self.backlog.review(now, streams) {
             events.emit(now, event);
+        }
+        if self.backlog.target().is_none() {
+            self.effort = Effort::Short;
+        } else if self.backlog.is_long() {
+            self.effort = self.effort.max(Effort::Long);
         }
     }
 
@@ -203,7 +225,9 @@ impl CatchUp {
     fn handle_tally(&mut self, now: Time, tally: Tally, cx: &mut Context) {
         (self.awaits_tally, self.applying) = (false, self.allowed);
         (self.is_worker_busy, self.worker_bytes) = (tally.is_busy, tally.state_bytes);
-        self.has_met_queue = self.backlog.target().is_some() && (self.has_met_queue || tally.has_met_queue);
+        if tally.has_met_queue {
+            self.notice_full_link();
+        }
         self.backlog.notice_pieces(now, tally.pieces_come);
         if let Some(gone) = tally.gone {
             self.gone.raise_to(&gone);

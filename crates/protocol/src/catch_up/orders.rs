@@ -155,6 +155,17 @@ impl Orders {
         }
     }
 
+    /// Neighbours begin to read moments apart, and until they hear of each other all fetch the same first chunks.
+    fn yield_to_neighbours(&mut self, sources: &Sources) {
+        for order in self.all.values_mut().filter(|order| order.passed.is_empty() && order.relays == 0) {
+            if matches!(order.stage, Stage::Fetching(source) if sources.is_intake(source))
+                && sources.is_outranked(order.name)
+            {
+                order.stage = Stage::Unplaced;
+            }
+        }
+    }
+
     /// Chooses sources, and returns the orders to send. At the start of a round it repeats those without an answer.
     pub fn place(&mut self, is_new_round: bool, sources: &Sources, waiters: &Waiters) -> Vec<Batch> {
         let mut batches = BTreeMap::<_, Vec<ChunkName>>::new();
@@ -162,8 +173,11 @@ impl Orders {
         let silent =
             Vec::from_iter(self.suppliers.iter().filter(|(_, it)| it.is_silent()).map(|(&it, _)| it));
         if is_new_round {
-            let reviews_all =
-                reminds || std::mem::replace(&mut self.sources_seen, sources.changes) != sources.changes;
+            let has_changes = std::mem::replace(&mut self.sources_seen, sources.changes) != sources.changes;
+            if has_changes {
+                self.yield_to_neighbours(sources);
+            }
+            let reviews_all = reminds || has_changes;
             let is_due = |order: &Order| match order.stage {
                 Stage::Unplaced | Stage::Placed(_) => true,
                 Stage::Awaited(source) | Stage::Offered(source) => {

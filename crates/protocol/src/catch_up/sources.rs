@@ -223,6 +223,13 @@ impl Sources {
             || !self.is_site() && self.around.feeders.contains(&reader) && self.is_second(name, reader)
     }
 
+    /// Whether it is a near reader's turn to fetch the chunk from the logs, and not this edge's.
+    pub fn is_outranked(&self, name: ChunkName) -> bool {
+        let own_rank = rank(name, hash(self.own));
+        let mut readers = self.readers.iter().flatten();
+        !self.has_log && !self.prefers_logs && readers.any(|&(_, hash)| rank(name, hash) > own_rank)
+    }
+
     /// Whether another feeder brings the chunk into this one's city.
     fn is_second(&self, name: ChunkName, feeder: SocketAddr) -> bool {
         self.around.feeders.iter().any(|&other| rank(name, hash(other)) > rank(name, hash(feeder)))
@@ -366,6 +373,26 @@ mod tests {
         );
         sources.review(Time::ZERO, around());
         sources
+    }
+
+    #[test]
+    fn a_site_that_is_reading_is_asked_to_relay_only_if_it_lies_up_the_route() {
+        let [own, upstream, reading, idle] =
+            [1, 2, 3, 4].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
+        let mut sources = Sources::new(own, false);
+        for site in [upstream, reading] {
+            let word = Reading { is_done: false, wants_neighbours: false, standing: Standing::Feeder };
+            sources.hear_reading(Time::ZERO, site, word);
+        }
+        let sites = [upstream, reading, idle].map(|address| Source { address, round_trip: Duration::ZERO });
+        let upstreams = [upstream].into_iter().collect();
+        sources.review(
+            Time::ZERO,
+            Surroundings { sites: Some(sites.into()), upstreams, ..Surroundings::default() },
+        );
+        let name = ChunkName { stream: 0, position: Position::new(1, 1) };
+        assert_eq!(sources.choose_relay(name, |_| false), Some(upstream));
+        assert_eq!(sources.choose_relay(name, |it| it == upstream), Some(idle));
     }
 
     #[test]

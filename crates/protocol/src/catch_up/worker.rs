@@ -338,6 +338,7 @@ impl ChunkWorker {
         if self.sources.is_site() || self.sources.knows_logs() || self.rounds > 4 {
             self.send_orders(now, true, network);
         }
+        self.downloads.retain(|&name| self.orders.is_fetching(name));
     }
 
     fn send_tally(&mut self, now: Time) {
@@ -360,7 +361,6 @@ impl ChunkWorker {
             self.waiters.to_relay().chain(unreadable).filter(|&(it, _)| !self.shelf.has(it, &self.view));
         let own = self.view.lacking().map(|name| (name, 0));
         self.orders.renew(own.take(MOST_ORDERS).chain(for_others.take(MOST_ORDERS)));
-        self.downloads.retain(|&name| self.orders.is_fetching(name));
     }
 
     /// Only one feeder is asked for the list of readers, since that is long, and only in every other round.

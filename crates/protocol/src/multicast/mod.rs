@@ -22,6 +22,7 @@ pub(crate) use direct::DirectPush;
 pub(crate) use forwarding::{forward, send_to_intake};
 pub(crate) use overlay::{Overlay, Turn};
 
+use crate::catch_up::Effort;
 use crate::config::Config;
 use crate::contact::{Need, Source};
 use crate::context::Context;
@@ -76,10 +77,8 @@ impl Multicast {
         }
     }
 
-    /// A chunk crosses a link once for a whole region, and a repair once for each feeder. So on a full link only the
-    /// newest frames are pulled.
-    pub fn leave_backlog(&mut self, is_left: bool) {
-        self.puller.leave_backlog(is_left);
+    pub fn leave_backlog(&mut self, effort: Effort) {
+        self.puller.leave_backlog(effort);
     }
 
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {

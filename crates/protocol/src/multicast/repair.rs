@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
+use crate::catch_up::Effort;
 use crate::contact::{Need, Source};
 use crate::position::{MAX_INTAKES, PerIntake, Position};
 use crate::span::{Span, SpanSet};
@@ -56,7 +57,7 @@ pub(super) struct Puller {
     /// Pulls share datagrams as pushes do, so each round of them is followed by half a spacing's rest.
     rests_until: Time,
     backoff: u32,
-    leaves_backlog: bool,
+    catch_up: Effort,
     /// Since the last review.
     pushed_frames: usize,
     ordered_frames: usize,
@@ -76,7 +77,7 @@ impl Puller {
             spacings: PerIntake::new(),
             rests_until: Time::ZERO,
             backoff: 0,
-            leaves_backlog: false,
+            catch_up: Effort::Short,
             pushed_frames: 0,
             ordered_frames: 0,
             repaired_frames: 0,
@@ -150,15 +151,13 @@ impl Puller {
         if span.is_empty() || stream.held.contains(span) {
             return;
         }
-        let left = match self.leaves_backlog {
-            true => Position(span.through.max(stream.held.highest()).0.saturating_sub(SHORT_GAP_FRAMES)),
-            false => left_to_catch_up(stream, span.through),
-        };
+        let left = self.left_to_catch_up(stream, span.through);
         let mut settled = SpanSet::through(left);
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| stream.held.gaps(span));
-        let wants = lacking.map(|span| Want {
+        let is_full = self.catch_up == Effort::FillsLink;
+        let wants = lacking.filter(|gap| !is_full || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
             stream: index,
             span,
             holder,
@@ -168,6 +167,13 @@ impl Puller {
             ordered_bytes: 0,
         });
         self.wants.extend(wants.take(MAX_WANTS - self.wants.len()));
+    }
+
+    /// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
+    fn left_to_catch_up(&self, stream: &Stream, known: Position) -> Position {
+        let newest = known.max(stream.held.highest());
+        let is_left = self.catch_up > Effort::Short || has_long_gap(stream, newest);
+        Position(if is_left { newest.0.saturating_sub(LONG_GAP_FRAMES / 2) } else { 0 })
     }
 
     /// Backs off while much is ordered in vain. Then nodes are slow or the link is full, and asking more makes it worse.
@@ -185,11 +191,10 @@ impl Puller {
         self.backoff = self.backoff.max(MAX_BACKOFF / 2);
     }
 
-    pub fn leave_backlog(&mut self, is_left: bool) {
-        if is_left && !self.leaves_backlog {
-            self.wants.clear();
+    pub fn leave_backlog(&mut self, effort: Effort) {
+        if std::mem::replace(&mut self.catch_up, effort) != effort && effort == Effort::FillsLink {
+            self.wants.retain(|want| !want.is_backlog);
         }
-        self.leaves_backlog = is_left;
     }
 
     pub fn due(&self) -> Time {
@@ -258,7 +263,8 @@ impl Puller {
             let next = source(want.need(), want.tries).filter(|_| !is_offered);
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
             // A whole region pulls its backlog at once, and may share a link on which the answers queue.
-            let least = if want.is_backlog { LONGEST_QUEUE } else { Duration::ZERO };
+            let may_queue = want.is_backlog || self.catch_up == Effort::FillsLink;
+            let least = if may_queue { LONGEST_QUEUE } else { Duration::ZERO };
             want.due = now + self.timeout(round_trip, want.tries - 1).max(least);
         }
         remainders.append(&mut wants);
@@ -280,15 +286,12 @@ impl Puller {
     }
 }
 
-/// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
-fn left_to_catch_up(stream: &Stream, known: Position) -> Position {
-    let newest = known.max(stream.held.highest());
+fn has_long_gap(stream: &Stream, newest: Position) -> bool {
     let mut missing = 0;
-    let is_long = stream.held.gaps(Span { after: Position(0), through: newest }).any(|gap| {
+    stream.held.gaps(Span { after: Position(0), through: newest }).any(|gap| {
         missing += gap.len();
         missing > LONG_GAP_FRAMES
-    });
-    Position(if is_long { newest.0 - LONG_GAP_FRAMES / 2 } else { 0 })
+    })
 }
 
 #[cfg(test)]

@@ -281,8 +281,7 @@ fn a_gap_of_many_epochs_takes_only_a_few_round_trips() {
 
 /// The purges take a fifth of the link, and the backlog would take six seconds of it.
 #[test]
-#[should_panic(expected = "the push leaves no room to catch up")]
-fn known_issue_an_edge_on_a_link_of_one_megabit_does_not_catch_up_beside_the_push() {
+fn an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push() {
     let (mut net, edges) = far_cities(1, Tuning::default());
     let purge_for = |net: &mut Net, seconds: usize| {
         for step in 0..seconds * 1000 / 3 {

@@ -198,31 +198,64 @@ fn a_region_that_is_back_only_through_a_far_city_reads_up_the_routes() {
     }
 }
 
+/// Cities that are near each other, and this far from the intakes.
+fn region(cities: usize, per_city: usize, delay: Duration) -> (Net, Vec<NodeId>) {
+    let mut net = Net::new(3);
+    let edges =
+        Vec::from_iter((0..cities * per_city).map(|it| net.add_edge(&format!("city-{}", it % cities))));
+    edges.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, delay)));
+    net.settle();
+    net.run(secs(3));
+    (net, edges)
+}
+
+/// All that the intakes send to edges passes one link.
+fn share_link(net: &mut Net, mbit_s: f64, queue: Duration) {
+    let mut free_at = Duration::ZERO;
+    net.filter(move |packet| {
+        if packet.from >= 3 || packet.to < 3 {
+            Fate::Deliver
+        } else if free_at > packet.sent + queue {
+            Fate::Drop
+        } else {
+            let sending = Duration::from_secs_f64(packet.bytes.len() as f64 * 8e-6 / mbit_s);
+            free_at = packet.sent.max(free_at) + sending;
+            Fate::Delay(free_at - packet.sent)
+        }
+    });
+}
+
 #[test]
 fn edges_that_share_a_link_with_a_deep_queue_do_not_fill_it() {
-    for (cities, per_city, delay, mbit_s) in [(4, 3, ms(1), 10.0), (1, 12, ms(1), 10.0), (4, 2, ms(60), 10.0)]
-    {
-        let mut net = Net::new(3);
-        let edges =
-            Vec::from_iter((0..cities * per_city).map(|it| net.add_edge(&format!("city-{}", it % cities))));
-        edges.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, delay)));
-        net.settle();
-        net.run(secs(3));
+    for (cities, per_city, delay) in [(4, 3, ms(1)), (1, 12, ms(1)), (4, 2, ms(60))] {
+        let (mut net, edges) = region(cities, per_city, delay);
         miss_a_minute(&mut net, &edges);
-        let mut free_at = Duration::ZERO;
-        net.filter(move |packet| {
-            if packet.from >= 3 || packet.to < 3 {
-                Fate::Deliver
-            } else if free_at > packet.sent + secs(3) {
-                Fate::Drop
-            } else {
-                let sending = Duration::from_secs_f64(packet.bytes.len() as f64 * 8e-6 / mbit_s);
-                free_at = packet.sent.max(free_at) + sending;
-                Fate::Delay(free_at - packet.sent)
-            }
-        });
+        share_link(&mut net, 10.0, secs(3));
         // The link carries the backlog in 3.2 s.
         finish(&mut net, &edges, secs(20));
+    }
+}
+
+#[test]
+fn the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills() {
+    for queue in [secs(2), ms(20)] {
+        let (mut net, edges) = region(4, 3, ms(1));
+        net.checks_promises = false;
+        net.isolate(&edges);
+        for _ in 0..4800 {
+            (0..3).for_each(|intake| _ = net.submit(intake, 140));
+            net.run(ms(2));
+        }
+        net.run(secs(4));
+        net.heal();
+        // It carries the backlog in 7.3 s.
+        share_link(&mut net, 19.0, queue);
+        for step in 0..14 * 30 {
+            net.submit(step % 3, 100);
+            net.run(ms(33));
+        }
+        assert!(edges.iter().all(|&edge| net.is_serving(edge)), "behind {queue:?} of queue");
+        assert!(edges.iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
     }
 }
 

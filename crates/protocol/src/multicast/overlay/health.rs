@@ -50,6 +50,8 @@ pub(super) struct Health {
     thin: Option<Range<Time>>,
     /// Since then.
     peak_purges_per_s: u32,
+    /// Catch-up needs all the room that the link has.
+    pub is_filled: bool,
 }
 
 impl Health {
@@ -99,7 +101,7 @@ impl Health {
     }
 
     pub fn state(&self, now: Time) -> LinkState {
-        if self.thin.as_ref().is_some_and(|thin| thin.contains(&now)) {
+        if self.is_filled || self.thin.as_ref().is_some_and(|thin| thin.contains(&now)) {
             LinkState::Thin
         } else if self.lost.is_bad || now < self.late_until {
             LinkState::Impaired

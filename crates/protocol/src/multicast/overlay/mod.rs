@@ -188,6 +188,11 @@ impl Overlay {
         self.health.hear_queue(now, queue);
     }
 
+    /// Takes whether catch-up fills the link. The push cannot show a queue that loses nothing, or that stood before it.
+    pub fn hear_catch_up(&mut self, fills_link: bool) {
+        self.health.is_filled = fills_link;
+    }
+
     pub fn hear_rate(&mut self, now: Time, purges_per_s: u32) {
         self.health.hear_rate(now, purges_per_s);
     }

@@ -1,0 +1,32 @@
+# Catch-up shared a full link with copies of everything
+
+**Found by** a model tester, with [twelve edges behind one deep queue](catch-up-behind-a-deep-queue.md). `chaos` seed 703742 had shown a lone edge on 1 Mbit/s.
+
+**How it showed.** A backlog that the link carries in 7 s took 24 to 39 s. The edge on 1 Mbit/s never caught up.
+
+**Cause.** The pace had been suspected, and patched three times. But the link was full all along. Counted by kind, half of one real run's 59 MB was chunks, and a third was the push.
+
+| What filled the link | Why | Fix |
+|---|---|---|
+| The push, to every feeder from two parents, with repeats | A feeder shed its copies only when frames were both late and lost. A deep queue loses none, and one that stands from the heal on is taken for the path. | Catch-up knows the round trip from before the split. Once it meets a deep or overflowing queue, the link is thin until catch-up ends. |
+| Repairs, once for each feeder | The last 1,024 frames of a long gap counted as short, and pulls were repeated after the path's least round trip. | A gap stays catch-up's to the end. On a full link only short gaps are pulled, 250 ms apart. |
+| The first requests | Eight feeders began with 44 pieces from each of three logs. Behind that queue the logs seemed silent, and probes asked for five copies. | A window begins at 12 pieces. A probe repeats the request, which is small, before it asks for copies. |
+| The first chunks, once for each feeder | Feeders began before they had heard of each other. | One that hears of a higher rank drops its download from a log. |
+| On 1 Mbit/s, pieces beyond the link's rate | Each answer was one piece, so four answers could show no loss below 60%. | Loss is judged over 32 pieces. |
+
+Waiting 9 s and not 3 for a neighbour's chunk gained 0.3 s, and was left out.
+
+**Result.** The tester's case took 14 and 15 s, at a load of about 110 on 32 cores. [The swinging delay](catch-up-when-delay-varies.md) took 3 s. Scripted, one run each:
+
+| Case | Before | After |
+|---|---|---|
+| The tester's, with 2 s of queue; with 20 ms | 19.6 s; 18.5 s | 10.8 s; 10.5 s |
+| Twelve edges, 3 s of queue, no purges meanwhile | 17.9 s | 6.4 s |
+| One edge on 1 Mbit/s, with 50 ms of queue | Over 30 s | 17 s |
+
+**Cost.** While catch-up fills a link, its cities get each fresh frame once, so a lost one comes later. A blob of over 12 pieces takes one more round trip from a new source.
+
+**What remains.** Where the push alone overfills a link that also has a deep queue, hardly a piece arrives to show that. On 1 Mbit/s with 1 s of queue an edge took 47 to 49 s, and kept its cache. Before, it was not done after 60 s.
+Nothing was run on 4,000 processes.
+
+**Tests.** `the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills` and `an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.
