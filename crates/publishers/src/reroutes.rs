@@ -1,10 +1,11 @@
 //! Notes each version that sends a host's readers to another origin. An edge that is cut off goes on asking the
 //! former one, whose pages the publisher no longer changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_keys::Host;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Change, Publishers};
 
@@ -32,21 +33,17 @@ impl Publishers {
             let former = old.by_host(host)?.publisher;
             Some((host, &former.id, &*former.origin))
         });
-        // A host moves in two steps, between which it has no origin. Before them it may have been under a wildcard.
-        let mut uncovered = BTreeMap::<_, Vec<_>>::new();
-        for host in hosts().filter(|host| old.by_host(host).is_none()) {
-            for wildcard in Host::parse_pattern(host).iter().flat_map(Host::wildcards) {
-                uncovered.entry(wildcard.as_str().to_owned()).or_default().push(host);
-            }
-        }
-        let patches = old.history.steps().flat_map(|step| &step.undo);
+        // A host moves in two steps, between which it has no origin.
+        let added = Added::new(hosts().filter(|host| old.by_host(host).is_none()));
+        let steps = old.history.steps().filter(|_| !added.by_name.is_empty());
+        let patches = steps.flat_map(|step| &step.undo).filter_map(|(id, patch)| Some((id, patch.as_ref()?)));
         let routes =
-            patches.flat_map(|(id, patch)| patch.iter().flat_map(|it| it.routes()).map(move |it| (id, it)));
-        let past = routes.flat_map(|(id, (name, origin))| {
-            let itself = Some(name).filter(|name| old.by_host(name).is_none());
-            let beneath = uncovered.get(name).into_iter().flatten().copied();
-            itself.into_iter().chain(beneath).map(move |host| (host, id, origin))
-        });
+            patches.flat_map(|(id, patch)| patch.routes().map(move |(name, origin)| (name, id, origin)));
+        let past = routes
+            .flat_map(|(name, id, origin)| {
+                added.sharing_readers_with(name).map(move |host| (host, id, origin))
+            })
+            .filter(|(host, ..)| old.by_host(host).is_none());
         let versions = present.chain(past).filter_map(|(host, former_owner, former_origin)| {
             let owner = self.by_host(host)?.publisher;
             // An edge may not even have had the former owner's last change.
@@ -57,5 +54,36 @@ impl Publishers {
         for (version, id) in BTreeSet::from_iter(versions) {
             Arc::make_mut(&mut self.rerouted).insert(id, version);
         }
+    }
+}
+
+/// The hosts and wildcards that a change gives an origin, where they had none. Every host that was ever dropped is held
+/// against them, also when a start replays a thousand changes, so that must take no parsing.
+struct Added<'a> {
+    /// Each under its own name, and under every wildcard that covers it.
+    by_name: FxHashMap<String, Vec<&'a String>>,
+    /// What follows the star of each wildcard.
+    suffixes: FxHashSet<&'a str>,
+}
+
+impl<'a> Added<'a> {
+    fn new(hosts: impl Iterator<Item = &'a String>) -> Self {
+        let mut added = Self { by_name: FxHashMap::default(), suffixes: FxHashSet::default() };
+        for host in hosts {
+            let parsed = Host::parse_pattern(host);
+            let wildcards = parsed.iter().flat_map(Host::wildcards).map(|it| it.as_str().to_owned());
+            wildcards
+                .chain([host.clone()])
+                .for_each(|name| added.by_name.entry(name).or_default().push(host));
+            added.suffixes.extend(host.strip_prefix('*'));
+        }
+        added
+    }
+
+    /// The narrower of `name` and each added one that overlaps it.
+    fn sharing_readers_with(&self, name: &'a String) -> impl Iterator<Item = &'a String> {
+        let is_beneath = !self.suffixes.is_empty()
+            && name.match_indices('.').any(|(at, _)| self.suffixes.contains(&name[at..]));
+        self.by_name.get(name).into_iter().flatten().copied().chain(is_beneath.then_some(name))
     }
 }

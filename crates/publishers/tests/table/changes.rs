@@ -1,3 +1,5 @@
+use std::time::Instant;
+
 use larkspur_publishers::{Fields, Operation, Publishers};
 use proptest::prelude::*;
 
@@ -245,4 +247,23 @@ proptest! {
             }
         }
     }
+}
+
+/// A start replays up to a thousand changes.
+#[test]
+fn a_change_of_hosts_does_not_look_up_every_host_that_was_ever_dropped() {
+    let mut network = Network::with(&["a", "b"]);
+    let dropped = Vec::from_iter((0..20_000).map(|number| format!("site-{number}.shop.example")));
+    network.run(&[set_hosts("a", &Vec::from_iter(dropped.iter().map(String::as_str)))]).unwrap();
+    network.run(&[set_hosts("a", &["a.example"])]).unwrap();
+    let table = &network.intake;
+    let change = table.plan(network.request(), &[set_hosts("b", &["new.example"])]).unwrap();
+    // The quickest of many runs is the same on a busy machine.
+    let least = |work: &dyn Fn()| {
+        let timed = |_| Some(Instant::now()).inspect(|_| work()).unwrap().elapsed();
+        (0..100).map(timed).min().unwrap()
+    };
+    let changing = least(&|| drop(table.after(table.version() + 1, &change).unwrap()));
+    let looking_up = least(&|| assert!(dropped.iter().all(|host| table.by_host(host).is_none())));
+    assert!(changing * 3 < looking_up, "{changing:?} against {looking_up:?}");
 }
