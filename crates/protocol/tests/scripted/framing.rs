@@ -4,7 +4,7 @@ use larkspur_protocol::{
     Batch, Frame, IntakeState, MAX_FRAME_PURGES, MAX_REQUEST_PURGES, Position, Refusal, Tuning,
 };
 
-use crate::network::{Net, NodeId, Told, ms, secs};
+use crate::network::{Disk, Net, NodeId, Told, ms, secs};
 
 fn batches(net: &Net, intake: NodeId) -> impl Iterator<Item = &Batch> {
     net[intake].host.told.iter().filter_map(|(_, told)| match told {
@@ -54,6 +54,33 @@ fn refused_frames_are_written_off() {
     let purge = net.acknowledged_purge(0);
     net.run_until(secs(5), |net| net.is_done(purge));
     assert_eq!(net[edge].host.last_resorts(), []);
+}
+
+#[test]
+#[should_panic(expected = "a shield that lacks the child's purge meets its demand")]
+fn known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand() {
+    let mut net = Net::new(3);
+    let ([child], [shield]) = (net.add_city("north"), net.add_city("south"));
+    net.isolate(&[0, child]);
+    let refused = net.submit(0, 1);
+    net.run(secs(3));
+    assert_eq!(net.outcome(refused), Some(Err(Refusal::NoMajority)));
+    net.heal();
+    net.isolate(&[child]);
+    net[0].host.disk = Disk::empty(3);
+    net.restart(0);
+    net.run(secs(3));
+    net.heal();
+    net.run(secs(10));
+
+    let has_purged = |edge: NodeId| {
+        let is_purge = |told: &Told| matches!(told, Told::Apply { frame, .. } if frame.purges().len() > 0);
+        net[edge].host.told.iter().any(|(_, told)| is_purge(told))
+    };
+    let held = |edge: NodeId| net[edge].edge().unwrap().held().unwrap().next().unwrap().1;
+    let is_met = held(child).runs().iter().all(|run| run.through <= held(shield).proven());
+    assert!(has_purged(child));
+    assert!(has_purged(shield) || !is_met, "a shield that lacks the child's purge meets its demand");
 }
 
 /// A log that holds the first write-off need not hold the refused frame, so edges could not prove one that followed it.
