@@ -200,9 +200,8 @@ impl Fetch {
     }
 
     /// The tags are those of the publishers of the copy, which after a 304 may be more than this reader's.
-    fn keys_of_reply(&self, region: &Region, stamp: &Stamp) -> Vec<Fingerprint> {
-        let tags = stamp.owners(region).flat_map(|owner| self.tags.iter().map(move |tag| owner.tag(tag)));
-        tags.chain(self.label_keys().iter().copied()).collect()
+    fn keys_of_tags(&self, region: &Region, stamp: &Stamp) -> Vec<Fingerprint> {
+        stamp.owners(region).flat_map(|owner| self.tags.iter().map(move |tag| owner.tag(tag))).collect()
     }
 
     fn keys_of_new_copy(&self, region: &Region, stamp: &Stamp) -> Vec<Fingerprint> {
@@ -211,7 +210,7 @@ impl Fetch {
         }
         let keys =
             stamp.owners(region).map(|owner| owner.everything()).chain(self.asked.keys.iter().copied());
-        distinct(keys.chain(self.keys_of_reply(region, stamp)))
+        distinct(keys.chain(self.keys_of_tags(region, stamp)).chain(self.label_keys().iter().copied()))
     }
 
     /// Makes `stamp` that of the old body, and returns the keys that the 304 adds. `None` if the body is dead.
@@ -244,8 +243,9 @@ impl Fetch {
             return None;
         }
         // It gains no spellings, or readers with random queries would make it grow for ever.
-        let mut added = distinct(self.keys_of_reply(region, &renewed));
-        added.retain(|&key| !carried.contains(key) && !self.asked.keys.contains(&key));
+        let labelled = self.label_keys().iter().copied().filter(|&key| !self.asked.is_spelling(key));
+        let mut added = distinct(labelled.chain(self.keys_of_tags(region, &renewed)));
+        added.retain(|&key| !carried.contains(key));
         if added.iter().any(|&key| region.ledger().clean_from(key) > renewed.at_origin) {
             return None;
         }

@@ -1,5 +1,7 @@
 //! A reader's request, and the keys whose purges that reader must see.
 
+use std::ops::Range;
+
 use larkspur_keys::{Host, PublisherKeys, Tag, Url};
 use larkspur_types::Fingerprint;
 use memchr::memchr;
@@ -148,11 +150,13 @@ impl Request<'_> {
             canonical.add_url(region, url);
             found.page_owner = canonical.owners().next();
         }
-        let RequestKeys { hosts, keys, .. } = &mut found;
+        let RequestKeys { hosts, keys, of_earlier_reply, .. } = &mut found;
+        let start = keys.len();
         keys.extend_from_slice(self.label_keys);
         for line in self.headers {
             line.read_tags(|tag| keys.extend(hosts.iter().filter_map(|host| Some(host.owner?.tag(&tag)))));
         }
+        *of_earlier_reply = start..keys.len();
         found
     }
 }
@@ -169,6 +173,8 @@ pub(crate) struct RequestKeys {
     pub hosts: SmallVec<[Listing; 4]>,
     /// Those that publishers can purge. Some may be there twice.
     pub keys: SmallVec<[Fingerprint; 24]>,
+    /// Which of `keys` are from a reply that led to the lookup.
+    of_earlier_reply: Range<usize>,
     /// The publisher of a canonical URL.
     pub page_owner: Option<PublisherKeys>,
 }
@@ -199,6 +205,11 @@ impl RequestKeys {
                     .for_each(|key| self.keys.push(key));
             }
         }
+    }
+
+    /// Whether it is one of these keys, and no tag of an earlier reply, which the page may have as well.
+    pub fn is_spelling(&self, key: Fingerprint) -> bool {
+        self.keys.contains(&key) && !self.keys[self.of_earlier_reply.clone()].contains(&key)
     }
 
     pub fn tenures(&self) -> impl Iterator<Item = Fingerprint> {

@@ -154,6 +154,17 @@ fn the_tags_of_a_reply_that_led_to_the_lookup_purge_it() {
 }
 
 #[test]
+fn a_304_adds_a_tag_that_the_reply_which_led_to_it_has_too() {
+    let mut site = Site::with_www(ROOMY);
+    let (copy, headers) = (site.cache.fill("a"), [HeaderLine { name: b"Cache-Tag", value: b"new" }]);
+    let fetch = site.cache.0.begin_fetch(&Request { headers: &headers, ..HOME });
+    let renewed = reply(fetch, &[("Cache-Tag", "a, new")], Some(&copy));
+    assert_eq!(site.cache.verdict(&renewed), Verdict::Serve);
+    site.purge("new", false);
+    assert_eq!(site.cache.verdict(&renewed), Verdict::Refetch);
+}
+
+#[test]
 fn random_queries_take_no_slots_and_cost_one_fetch_each_time_the_ledger_fills() {
     const LEDGER_ENTRIES: usize = ROOMY / 32 / 8 * 7;
     let mut site = Site::with_www(ROOMY);

@@ -187,6 +187,23 @@ fn a_child_learns_whether_the_reply_was_made_for_its_own_reader() {
 }
 
 #[test]
+fn a_shields_304_adds_a_hidden_tag_that_the_reply_which_led_to_it_has_too() {
+    let mut tiers = Tiers::settled();
+    let (child, shield) = (&tiers.child.cache, &tiers.shield.cache);
+    let (copy, headers) = (child.fill("a"), [HeaderLine { name: b"Cache-Tag", value: b"new" }]);
+    let mut fetch = child.0.begin_fetch(&Request { headers: &headers, ..HOME });
+    let (demand, admitted) = tiers.ask(&fetch);
+    assert_eq!(shield.0.standing(&admitted), Standing::Met);
+    let sent = Request { child: Some(&admitted), ..HOME };
+    let label = shield.0.label(&sent, shield.fill("a, new").as_bytes(), Making::default()).unwrap();
+    assert!(fetch.accept_label(&demand, label.as_bytes()));
+    let renewed = fetch.stamp(Some(Renewal { stamp: copy.as_bytes(), by_etag: true }));
+    assert_eq!(child.verdict(&renewed), Verdict::Serve);
+    tiers.child.purge("new", false);
+    assert_eq!(tiers.child.cache.verdict(&renewed), Verdict::Refetch);
+}
+
+#[test]
 fn an_unconfirmed_child_does_not_vouch_for_a_spelling() {
     let mut tiers = Tiers::settled();
     tiers.read("/?a");
