@@ -8,6 +8,10 @@ while another's origin did not read a large one.
 **Fix.** The connection's window covers all 100 streams. Each stream pays for what it can leave unread, from the server's memory
 and from its publisher's share of waiting readers.
 
+At first the server's charge lasted until the reply had ended. A second tester showed that 1,680 event streams after a `POST` then had
+other publishers' hits refused. It now ends when the reply begins, and the publisher's share lasts as long as the upload.
+
 **Cost.** An upload counts for up to 256 KiB more, so a small edge refuses uploads sooner.
 
-**Test.** `an_upload_that_its_origin_does_not_read_holds_up_no_other_on_the_connection` in `crates/proxy`.
+**Tests.** `an_upload_that_its_origin_does_not_read_holds_up_no_other_on_the_connection` and
+`uploads_that_have_ended_take_no_memory_while_their_replies_go_on` in `crates/proxy`.

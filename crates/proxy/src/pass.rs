@@ -20,7 +20,7 @@ use crate::rules::fields;
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Response {
     proxy.metrics.forwarded(Reason::Bypass).inc();
-    let Some(_place) = proxy.waiting.admit(&read) else { return fail(Failure::Overloaded) };
+    let Some(place) = proxy.waiting.admit(&read).map(Arc::new) else { return fail(Failure::Overloaded) };
     let mut headers = read.headers.clone();
     // The framing is stated anew, so the origin cannot read the body differently from the edge.
     match body.size_hint().exact() {
@@ -34,7 +34,9 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
     let body = if body.is_end_stream() {
         Body::EMPTY
     } else {
-        Body::stream(body.into_data_stream().map_err(io::Error::other))
+        // An origin may answer first, and leave the upload unread.
+        let place = Arc::clone(&place);
+        Body::stream(body.into_data_stream().map_err(io::Error::other).inspect_ok(move |_| _ = &place))
     };
     proxy.metrics.fetches.inc();
     match proxy.origins.send(&read, read.method.clone(), headers, body).await {

@@ -184,6 +184,26 @@ async fn an_upload_that_its_origin_does_not_read_holds_up_no_other_on_the_connec
 }
 
 #[tokio::test]
+async fn uploads_that_have_ended_take_no_memory_while_their_replies_go_on() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let mut replies = Vec::new();
+    for _ in 0..3 {
+        let mut sender = plain_http2(&rig).await;
+        for _ in 0..50 {
+            let request = Request::post("http://p0.example/").body(()).unwrap();
+            let (mut reply, mut body) = sender.send_request(request, false).unwrap();
+            body.send_data("a".into(), true).unwrap();
+            let mut asked = tokio::select! {
+                asked = rig.asked() => asked,
+                _ = &mut reply => panic!("it was refused, beside {} others", replies.len()),
+            };
+            asked.start(200, "").await;
+            replies.push((asked, reply.await.unwrap()));
+        }
+    }
+}
+
+#[tokio::test]
 async fn streams_with_long_heads_are_refused_before_they_fill_the_memory() {
     let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
     let (sender, padding) = (plain_http2(&rig).await, "x".repeat(100_000));

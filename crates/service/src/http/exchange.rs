@@ -34,6 +34,8 @@ pub fn unread_bytes(version: Version, body: &impl Body) -> usize {
 pub(super) struct Exchange {
     activity: Arc<Activity>,
     charged_bytes: usize,
+    /// Charged until the reply begins. A handler that keeps the body for longer must count it itself.
+    upload_bytes: AtomicUsize,
     is_working: AtomicBool,
     unsent_chunks: AtomicUsize,
     sender: AtomicWaker,
@@ -42,7 +44,7 @@ pub(super) struct Exchange {
 impl Exchange {
     /// `None` if there is no memory for another stream.
     pub fn begin(activity: &Arc<Activity>, request: &Request<impl Body>) -> Option<Arc<Self>> {
-        let mut charged_bytes = 0;
+        let (mut charged_bytes, upload_bytes) = (0, unread_bytes(request.version(), request.body()));
         if request.version() == Version::HTTP_2 {
             let headers = request
                 .headers()
@@ -50,8 +52,7 @@ impl Exchange {
                 .map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
             let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
             charged_bytes = STREAM_BYTES + 3 * (target + headers.sum::<usize>());
-            charged_bytes += unread_bytes(request.version(), request.body());
-            if !activity.capacity.charge(charged_bytes, Need::Required) {
+            if !activity.capacity.charge(charged_bytes + upload_bytes, Need::Required) {
                 return None;
             }
         }
@@ -60,6 +61,7 @@ impl Exchange {
         Some(Arc::new(Self {
             activity: Arc::clone(activity),
             charged_bytes,
+            upload_bytes: upload_bytes.into(),
             is_working: true.into(),
             unsent_chunks: 0.into(),
             sender: AtomicWaker::new(),
@@ -69,6 +71,9 @@ impl Exchange {
     /// The reply's head is ready, so the request's body has been read if it ever will be.
     pub fn answered(&self) {
         self.set_working(false);
+        if self.charged_bytes > 0 {
+            self.activity.capacity.release(self.upload_bytes.swap(0, AcqRel));
+        }
         self.activity.state.lock().head_bytes = 0;
     }
 
@@ -96,7 +101,7 @@ impl Exchange {
 impl Drop for Exchange {
     fn drop(&mut self) {
         if self.charged_bytes > 0 {
-            self.activity.capacity.release(self.charged_bytes);
+            self.activity.capacity.release(self.charged_bytes + *self.upload_bytes.get_mut());
         }
         let mut state = self.activity.state.lock();
         state.working -= usize::from(*self.is_working.get_mut());
