@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_types::VERSIONS_IN_AN_ERA;
+use larkspur_types::reports_loss;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -214,10 +214,7 @@ impl Publishers {
     /// Moves on to `version` by an encoded change. On an edge `secret` is empty. If `public` is empty
     /// too, only the version rises.
     pub fn apply(&mut self, version: u64, public: &[u8], secret: &[u8]) -> Result<()> {
-        let begins_era = version % VERSIONS_IN_AN_ERA == 1;
-        let lost_after = self
-            .lost_after()
-            .or((version.saturating_sub(self.version) > 1 && !begins_era).then_some(self.version));
+        let lost_after = self.lost_after().or(reports_loss(self.version, version).then_some(self.version));
         if public.is_empty() {
             (self.version, self.history.lost_after) = (version, lost_after);
             return Ok(());

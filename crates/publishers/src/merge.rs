@@ -98,6 +98,13 @@ impl Publishers {
         Ok(Merge { change, is_taken: merge.is_taken, dispute: merge.dispute })
     }
 
+    /// For a file that is refused. Its lines that revoke mean the same whatever it was made from, and wherever it ends.
+    pub fn revocations_in(&self, request: u64, file: &PublishersFile) -> Result<Change> {
+        let mut change = self.also_revoking_as(Change::new(request, Vec::new()), &file.publishers)?;
+        change.former.clear();
+        Ok(change)
+    }
+
     /// Whether the table has had every edit of the file, whoever made them.
     pub fn has_had(&self, file: &PublishersFile) -> bool {
         file.publishers.digest == self.digest || self.version_having(file).is_some()
@@ -202,13 +209,22 @@ impl Publishers {
                  made elsewhere"
             );
         }
+        // Nor may it get what was meant for the former one.
+        for id in self.reused_since(ancestor.version) {
+            let (edited, former) = (wanted.by_id(id), ancestor.publishers.by_id(id));
+            ensure!(
+                former.is_none() || edited == former || edited == self.by_id(id),
+                "it edits {id}, but that ID has been given to a new publisher since the file was made"
+            );
+        }
         // Another intake may have taken up a later copy, of which this file has some edits, or all, or none.
         let latest = self.copies_since(&mark, ancestor.version).next();
         let (before, after) =
             match latest.filter(|it| it.is_partial || it.digest != ancestor.publishers.digest) {
                 Some(latest) => {
                     let before = self.content_of(latest).context(TOO_OLD)?;
-                    let after = before.with(before.updates_for(&ancestor.publishers, wanted)?)?;
+                    // Where both set a field, either may be the later. So that is a dispute too, and holds nothing back.
+                    let after = before.with(before.updates_and_conflicts(&ancestor.publishers, wanted).0)?;
                     (before, after)
                 }
                 None => (ancestor.publishers.clone(), wanted.clone()),
@@ -224,6 +240,11 @@ impl Publishers {
         let had_until = latest.map_or(ancestor.version, |latest| latest.version);
         let known_until = if ancestor.is_certain { ancestor.version } else { pulled };
         edit.refuse_old_copy(known_until, if is_on_record { had_until } else { u64::MAX })?;
+        if before.digest != ancestor.publishers.digest {
+            // `after` has the later copy's edits, which hide the file's age.
+            let own = Edit { before: &ancestor.publishers, after: wanted, ..edit };
+            own.refuse_old_copy(known_until, if is_on_record { ancestor.version } else { u64::MAX })?;
+        }
 
         let dispute = self.lacked(wanted, &after).map(|names| {
             format!("it lacks edits of {names} that came from another copy of it. They stay in force beside its own")

@@ -1,6 +1,9 @@
 //! Tells a publisher from an earlier one that had the same ID, since the history of purges is kept by ID.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
 
 use crate::{Change, Publisher, Publishers};
 
@@ -30,8 +33,21 @@ impl Publishers {
 
     /// The publishers that a change adds under an ID that was used before.
     pub(crate) fn reusers<'a>(&'a self, change: &'a Change) -> impl Iterator<Item = &'a Arc<Publisher>> {
+        // Release 0.3.0 noted no former publishers, so only the history shows those that it removed.
+        let known = LazyCell::new(|| {
+            FxHashSet::from_iter(self.history.steps().flat_map(|step| &step.undo).map(|(id, _)| id))
+        });
         let added = change.updates.iter().flat_map(|(_, record)| record);
-        added.filter(|new| self.by_id(&new.id).is_none() && self.former.contains_key(&new.id))
+        added.filter(move |new| {
+            self.by_id(&new.id).is_none() && (self.former.contains_key(&new.id) || known.contains(&new.id))
+        })
+    }
+
+    /// The IDs that have been given to new publishers after `version`, as far as the history shows.
+    pub(crate) fn reused_since(&self, version: u64) -> impl Iterator<Item = &String> {
+        let added =
+            self.history.since(version).flat_map(|step| &step.undo).filter(|(_, former)| former.is_none());
+        added.map(|(id, _)| id).filter(|id| self.tenure_began_ms(id) > 0)
     }
 
     /// The entries of `other` that say more than this table's.
@@ -42,5 +58,19 @@ impl Publishers {
     pub(crate) fn note_former(&mut self, id: &str, began_ms: u64) {
         let noted = Arc::make_mut(&mut self.former).entry(id.to_owned()).or_default();
         *noted = began_ms.max(*noted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_that_was_removed_with_no_note_of_it_is_known_as_reused() {
+        let line = br#"{"id": "a", "hosts": ["a.example"], "origin": "http://origin.example"}"#;
+        let record = crate::PublishersFile::parse(line).unwrap().publishers.by_id("a").cloned();
+        let [add, remove] = [record, None].map(|record| Change::new(0, vec![("a".into(), record)]));
+        let table = Publishers::default().after(1, &add).unwrap().after(2, &remove).unwrap();
+        assert_eq!(table.after(3, &table.dated(add, 77)).unwrap().tenure_began_ms("a"), 77);
     }
 }

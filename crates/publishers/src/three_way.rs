@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use ipnet::IpNet;
 use rustc_hash::FxHashSet;
 
@@ -51,23 +51,36 @@ fn unshared<'a, T: Eq + Hash>(one: &'a [T], other: &'a [T]) -> impl Iterator<Ite
 }
 
 impl Publishers {
-    /// The updates that make here the edits which turned `base` into `edited`.
+    /// The updates that make here the edits which turned `base` into `edited`. A conflict refuses them all.
     pub(crate) fn updates_for(&self, base: &Self, edited: &Self) -> Result<Vec<Update>> {
+        let (updates, conflicts) = self.updates_and_conflicts(base, edited);
+        match conflicts.first() {
+            Some(id) => bail!("its edit of {id} conflicts with a change that was made elsewhere"),
+            None => Ok(updates),
+        }
+    }
+
+    /// The same, but what conflicts stays as it is here, and those publishers are named.
+    pub(crate) fn updates_and_conflicts(&self, base: &Self, edited: &Self) -> (Vec<Update>, Vec<String>) {
+        let mut conflicts = Vec::new();
         let update = |(id, record): Update| {
-            let merged = merge_records(base.by_id(&id), record, self.by_id(&id)).with_context(|| {
-                format!("its edit of {id} conflicts with a change that was made elsewhere")
-            })?;
-            Ok((id, merged))
+            let (current, mut has_conflict) = (self.by_id(&id), false);
+            let merged = merge_records(base.by_id(&id), record, current, &mut has_conflict);
+            if has_conflict || merged.is_none() {
+                conflicts.push(id.clone());
+            }
+            (id, merged.unwrap_or(current.cloned()))
         };
-        edited.updates_since(base).into_iter().map(update).collect()
+        (edited.updates_since(base).into_iter().map(update).collect(), conflicts)
     }
 }
 
-/// The record with both the file's edit and the changes made elsewhere, or `None` if they conflict.
+/// The record with both the file's edit and the changes made elsewhere, or `None` if they conflict as wholes.
 fn merge_records(
     base: Option<&Arc<Publisher>>,
     edited: Option<Arc<Publisher>>,
     current: Option<&Arc<Publisher>>,
+    has_conflict: &mut bool,
 ) -> Option<Option<Arc<Publisher>>> {
     if base == current || edited.as_ref() == current {
         return Some(edited);
@@ -85,24 +98,28 @@ fn merge_records(
         hosts: merge_sets(&base.hosts, &edited.hosts, &current.hosts),
         tokens: merge_sets(&base.tokens, &edited.tokens, &current.tokens),
         purge_from: merge_sets(&base.purge_from, &edited.purge_from, &current.purge_from),
-        origin: merge_values(&base.origin, &edited.origin, &current.origin)?,
-        purges_per_s: merge_values(&base.purges_per_s, &edited.purges_per_s, &current.purges_per_s)?,
-        www_alias: merge_values(&base.www_alias, &edited.www_alias, &current.www_alias)?,
+        origin: merge_values(&base.origin, &edited.origin, &current.origin, has_conflict),
+        purges_per_s: merge_values(
+            &base.purges_per_s,
+            &edited.purges_per_s,
+            &current.purges_per_s,
+            has_conflict,
+        ),
+        www_alias: merge_values(&base.www_alias, &edited.www_alias, &current.www_alias, has_conflict),
         staleness_bound_s: merge_values(
             &base.staleness_bound_s,
             &edited.staleness_bound_s,
             &current.staleness_bound_s,
-        )?,
+            has_conflict,
+        ),
     };
     merged.normalise().ok()?;
     Some(Some(Arc::new(merged)))
 }
 
-fn merge_values<T: PartialEq + Clone>(base: &T, edited: &T, current: &T) -> Option<T> {
-    if edited == base {
-        return Some(current.clone());
-    }
-    (current == base || current == edited).then(|| edited.clone())
+fn merge_values<T: PartialEq + Clone>(base: &T, edited: &T, current: &T, has_conflict: &mut bool) -> T {
+    *has_conflict |= edited != base && current != base && current != edited;
+    if current == base { edited } else { current }.clone()
 }
 
 fn merge_sets<T: Eq + Hash + Clone>(base: &[T], edited: &[T], current: &[T]) -> Vec<T> {

@@ -210,7 +210,9 @@ impl Watcher {
                     }
                     match self.save(notes, found).await {
                         Err(EditError::Refused(error)) => {
-                            return Ok(Some(self.refuse(notes, found, &error).await));
+                            let report = self.refuse(notes, found, &error).await;
+                            self.revoke_as(found).await?;
+                            return Ok(Some(report));
                         }
                         saved => saved?,
                     }
@@ -244,6 +246,18 @@ impl Watcher {
         }
         let (is_taken, dispute) = std::mem::take(&mut *verdict.lock());
         Ok((table, is_taken, dispute))
+    }
+
+    /// A first version is left to a file that can be taken whole.
+    async fn revoke_as(&self, found: &Arc<Found>) -> Result<(), EditError> {
+        let (request, found) = (random_u64(), Arc::clone(found));
+        if self.editor.table().version() > 0
+            && let Err(EditError::Unavailable) =
+                self.editor.commit(request, move |table| table.revocations_in(request, &found.file)).await
+        {
+            return Err(EditError::Unavailable);
+        }
+        Ok(())
     }
 
     async fn load_notes(&self, table_id: u64) -> Result<Notes, EditError> {

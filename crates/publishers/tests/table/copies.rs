@@ -154,3 +154,32 @@ fn an_edit_that_timed_out_and_was_saved_after_all_can_be_taken_back() {
     assert_eq!(watcher.sees(&mut network, &by_hand(&file, &[set_rate("a", 5)])), Ok(1));
     assert!(network.intake.by_token(b"withdrawn").is_none());
 }
+
+#[test]
+fn a_field_that_is_set_again_at_another_intake_holds_back_no_revocation() {
+    let (mut network, mut london, file) = start(&["a", "b"]);
+    let mut chicago = london.clone();
+    let first = by_hand(&file, &[set_rate("a", 5), Operation::Add(publisher("c"))]);
+    london.sees(&mut network, &first).unwrap();
+    let second = by_hand(&first, &[set_rate("a", 6), set_rate("c", 6), revoke("a"), revoke("b")]);
+    assert_refused(chicago.sees(&mut network, &second), "lacks edits of a, c that");
+    assert!(network.intake.by_token(b"a").is_none() && network.intake.by_token(b"b").is_none());
+    // It may as well be the older of the two, so London's rate stays until London has it.
+    assert_eq!(network.intake.by_id("a").unwrap().purges_per_s, Some(5));
+    assert_eq!(london.sees(&mut network, &second), Ok(2));
+    assert_eq!(network.intake.digest(), second.publishers.digest());
+    assert_eq!(chicago.sees(&mut network, &second), Ok(0));
+}
+
+#[test]
+fn an_edited_old_copy_is_refused_though_another_intake_has_had_a_later_one() {
+    for later in [set_rate("a", 6), set_rate("b", 6)] {
+        let (mut network, mut chicago, old) = start(&["a", "b"]);
+        let first = by_hand(&old, &[add_token("a", "new"), set_rate("a", 5)]);
+        chicago.sees(&mut network, &first).unwrap();
+        chicago.clone().sees(&mut network, &by_hand(&first, &[later])).unwrap();
+        let outcome = chicago.sees(&mut network, &by_hand(&old, &[Operation::Add(publisher("z"))]));
+        assert!(network.intake.by_token(b"new").is_some(), "{outcome:?}");
+        assert_refused(outcome, "old copy");
+    }
+}

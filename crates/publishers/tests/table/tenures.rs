@@ -52,3 +52,18 @@ fn a_new_publisher_inherits_no_token_that_the_former_one_got_elsewhere() {
     network.commit(&network.intake.plan_replacement(1, &file.publishers).unwrap());
     assert!(network.run(&[add_token("a", "former")]).unwrap_err().contains("revoked"));
 }
+
+#[test]
+fn an_edit_of_the_former_publisher_does_not_reach_the_new_one() {
+    let (mut network, watcher, file) = start(&["a", "b"]);
+    network.run(&[remove("a")]).unwrap();
+    network.run(&[add_again("a")]).unwrap();
+    network.reload();
+    for late in [by_offline_command(&file, add_token("a", "late")), by_hand(&file, &[add_token("a", "late")])]
+    {
+        assert_refused(watcher.clone().sees(&mut network, &late), "given to a new publisher");
+    }
+    assert_eq!(watcher.clone().sees(&mut network, &by_hand(&file, &[add_token("b", "other")])), Ok(1));
+    let pulled = by_hand(&PublishersFile::of(&network.intake), &[add_token("a", "new")]);
+    assert_eq!(watcher.clone().sees(&mut network, &pulled), Ok(1));
+}
