@@ -7,9 +7,17 @@ That happened with an edge in reach that had restarted, and with one that held t
 
 **Fix.** An intake that knows of a higher version than it holds backs no era. An edge keeps its version and the proof of it in its memory file, and tells the intakes until they have it.
 
-**Still open.** With no such edge in reach, nothing tells the copy from a restart. The only sure rule would be to found no era without an operator, which gives up the promise that a majority goes on.
-The intake that returns with the lost change also raises no alarm. That was not tried.
+**Second fix.** The first attempt held that nothing tells a copy from a restart. That is untrue of a copied *folder*, since the file system dates each file's creation. `table/original` holds its own such date,
+and is made anew after each change. An intake whose mark does not match neither draws nor backs an era until it has recovered. The time of the last change to the inode was no use, since `chown` moves it.
 
-**Cost.** An edge writes its memory file after each change to the publishers, at most twice a second.
+An intake or a feeder that returns with a version which an era's first change passed over now has a version skipped, which raises `CHANGES LOST`, and lost revocations of tokens are made again.
+The model checker found the feeder's case, when only the intake's had been mended.
 
-**Tests.** `an_edge_that_has_had_a_lost_change_holds_up_an_era_through_any_intake_and_after_a_restart`, and `known_issue_a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach`.
+**Still open.** A snapshot of a whole disk keeps the dates. Let intakes A and B save a change while C is down, let B die, and put A back to before the change, with no edge in reach that has had it.
+A and C then hold, bit for bit, what they would if B had died and A had restarted with no change made. They must go on in that history, so they do in this one. Only giving up eras would stop it.
+The alarm needs the era's first change among the changes that the intakes still keep, which is up to 1,024.
+
+**Cost.** An edge writes its memory file after each change to the publishers, and an intake its mark, at most twice a second. An intake whose folder was moved to another disk counts towards no era in its first start there.
+
+**Tests.** `an_edge_that_has_had_a_lost_change_holds_up_an_era_through_any_intake_and_after_a_restart`, `a_copied_folder_founds_no_era_that_would_undo_a_revocation`, the two of
+`..._returns_with_a_change_that_an_era_passed_over_...`, and for a snapshot `known_issue_a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach`.

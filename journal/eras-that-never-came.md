@@ -8,7 +8,7 @@ Model testers of the core found three ways in which a majority went on refusing 
 | Two intakes drew at once, and the wait doubled | Each counted its turn from its own start | An intake also keeps a second clear of the turns of those below it |
 | A survivor that had missed a second era never recovered with two empty replacements | It had strayed, so all could not recover, and empty disks found no era | When every voter answers they may found one |
 
-The model checker has the last rule. It already let any intake draw at any time, so the others add no state to it.
+The model checker has the first rule and the last. It lets any intake draw at any time, and has no clock for the second.
 
 **Cost.** Two bytes or so in a report.
 

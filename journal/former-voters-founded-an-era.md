@@ -8,8 +8,11 @@ recovered in its era, and confirmed that edge without the purges that it had mis
 **Fix.** They recover in a drawn era only if one of them has recovered in it before, which its count of writes shows. Otherwise they found the next, and every edge empties its cache.
 Putting a hash of the voters into the era's name was dropped, since it would have made two draws likelier to share a name.
 
-**Still open.** While they are cut off, the old copies are a second network. To them that is a restart of a bare majority, so only giving up eras would stop it.
-The model checker has no former voters, so this rule is checked by a script alone. It only takes a way to recover away.
+A second attempt stopped the second network too, where the old machines start on copied folders: [a copy now shows](a-copied-disk-undid-a-revocation.md), and founds no era.
+Their own last disks never could, since a majority of each list of voters has saved the next.
+
+**Still open.** Snapshots of whole disks form a second network while they are cut off. Such a majority has the same bits, and hears the same silence, as one that restarted just after the snapshots
+while the rest had died. That one must go on, so only giving up eras would stop this. Copies of the folders of *every* former voter go on too, as every voter answers.
 
 **Cost.** 20 s without purges at such a heal.
 

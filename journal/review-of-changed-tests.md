@@ -154,7 +154,7 @@ Also model-written, from the diff of 8ad45fd to 1be685b and its authors' lists. 
 |---|---|
 | bcbd38e: `has_fresh_keys` in the simulator and the lab | **Looser for time.** A deployed network's first receipts now wait 9 s, which is over a publisher's own bound. The lab skips that wait, so no check of `receipt-time` sees it. It excuses no early `done`, and a script in `networks.rs` covers the wait. |
 | `test_a_purge_ends_a_download_unless_…` | **Two cases gained, one workload lost.** Its first slice used to be a hit. No test now purges in the middle of such a download. |
-| `a_file_cut_short_drops_nobody_until_…` | **Slightly looser.** It no longer asserts that the message counts the removals, and no other test does. That nobody is dropped is still asserted. |
+| `a_file_cut_short_drops_nobody_until_…` | **Was slightly looser, and is tightened.** It had stopped asserting that the message counts the removals. It now asserts both the count and the cause. |
 | 5c82ff0, from before 0.3.0: five tries for a receipt's `understood` | **Looser.** It cannot hide a lost record or a receipt that is not `done`. But it hid a look-up that gave up too soon, which 93f8b44 has since mended. One try should do again. |
 
 ### Changed with the rule

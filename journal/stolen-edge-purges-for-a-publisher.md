@@ -8,7 +8,15 @@
 
 **Fix.** In part. Purges on an edge's word have an account of their own, so those with a token or sent straight to an intake are not held up. A publisher that uses both ways gets its rate twice.
 
-The rest is open. Redirecting the sender to an intake would lose the purges of every client that follows no redirect, and refusing all such purges would end `purge_from` at edges.
-The thief's other powers have the same root. An edge must apply a purge before it is proven, to be fast, and only an edge can tell that its cache is unguarded.
+The rest is open. A second look, for each of the thief's three powers:
 
-**Test.** `they_do_not_use_up_the_rate_of_the_publishers_own`, and `known_issue_they_are_taken_until_the_edge_is_revoked`.
+| Power | Can it be mended? |
+|---|---|
+| Purging for a publisher | Not while edges take `PURGE` by address. Let an honest edge get one from a listed address, or a thief make one up. The sender has no secret, so all that the edge passes on follows from the request and the edge's keys, and the thief has both. The intake gets the same bytes, must take the first, and so takes the second. Redirecting the sender to an intake would lose the purges of every client that follows no redirect. |
+| Holding up every receipt | Not while `done` covers unguarded caches. Only an edge's agent can see that its cache skips the gate. The thief runs the same agent beside such a cache, and then the claim is even true. An intake that passed over it would pass over an honest one, and say `done` beside an old page. |
+| Emptying every cache | Yes, but only with a new wire and log format, which was not tried. An edge applies a frame before it is proven, since proof takes a confirmation's round trip and `fast` leaves no time for that. So the frame would have to carry a signature, which [was weighed](true-frames.md) at 64 bytes and 12% of a core. |
+
+**Test.** `they_do_not_use_up_the_rate_of_the_publishers_own` and `a_revoked_edge_holds_up_no_receipt`. Expected to fail: `known_issue_they_are_taken_until_the_edge_is_revoked`,
+`known_issue_a_stolen_edge_can_hold_up_every_receipt` and `known_issue_a_stolen_edge_can_empty_other_caches_with_false_purges`.
+
+Writing the last showed that the scripted impostors had been in another network ever since networks have identities, so some of their messages were dropped for that alone. They are now in the same one, and their tests still pass.

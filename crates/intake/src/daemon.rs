@@ -39,7 +39,7 @@ use crate::publishers::{Confirmation, Editor, Watcher, salvage_revocations};
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
-use crate::{Limits, Settings, answerer, owner, roster};
+use crate::{Limits, Settings, answerer, original, owner, roster};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -89,6 +89,8 @@ impl Daemon {
         table_storage: impl Storage + 'static,
         trust_disks: bool,
     ) -> Result<Self> {
+        let (store, stored_table) = open_table(table_storage, &config.role)?;
+        let config = &roster::with_recorded_index(config, &stored_table);
         let settings = &config.role;
         let intake_config = IntakeConfig {
             index: config.intake_index().context("[[intakes]] does not list this intake")?,
@@ -99,7 +101,6 @@ impl Daemon {
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config, seams)?;
         let (log, stored) = open_log(storage, settings, intake_config, &node)?;
-        let (store, stored_table) = open_table(table_storage, settings)?;
         owner::check_parts(&settings.data, &stored, &stored_table)?;
         let threads = workers::start(config.http_threads()?)?;
         let listeners = workers::listen(settings.listen, &threads).context("for `listen`")?;
@@ -176,6 +177,13 @@ impl Daemon {
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
         let holds = settings.data.join(HISTORY_FOLDER).join(HOLDS_FILE);
         let holds = HoldsFile::open(holds, node.clock.now(), &mut intake);
+        let table_path = settings.data.join(TABLE_FOLDER);
+        if original::is_copy(&table_path) {
+            tracing::info!("the data folder is a copy, so it counts as old until this intake has recovered");
+            intake.distrust_disk();
+        }
+        let mark = original::keep_marked(protocol.clone(), table_path);
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(mark));
         let claim =
             owner::claim_once_recovered(protocol.clone(), settings.data.clone(), node.fingerprint_key);
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));

@@ -24,6 +24,7 @@ mod machine;
 mod meaning;
 mod metrics;
 mod order;
+mod original;
 mod outcomes;
 mod owner;
 mod peers;

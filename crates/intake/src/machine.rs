@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_history::{Claim, Recorder};
 use larkspur_protocol::{
-    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
-    Receipt, Refusal, Roster, RosterChange, RosterRefusal, Standing, TableBatch, TableContent, TableHost,
-    TableRefusal, TableUpdate,
+    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId, Positions,
+    PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, SignedRoster, Standing, TableBatch,
+    TableContent, TableHost, TableRefusal, TableUpdate,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
@@ -366,6 +366,10 @@ impl Machine for IntakeMachine {
         Report::Intake(status)
     }
 
+    fn hear_of_roster(&mut self, now: Time, network: NetworkId, signed: SignedRoster, outbox: &mut Outbox) {
+        self.intake.hear_of_roster(now, network, signed, outbox);
+    }
+
     fn stop(self, now: Time, outbox: &mut Outbox) {
         if let Some(succession) = self.intake.leave(now, outbox) {
             self.succession.write(&succession);
@@ -439,7 +443,7 @@ fn explain(status: &IntakeStatus) {
             ?recovering,
             "not accepting purges yet: too few intakes have answered to show that this disk is up to date. \
              Start the silent ones. A majority goes on by itself after 20 s, and every edge then refetches its \
-             cache. It waits on if one of its disks is empty or old, or if an edge has newer publishers"
+             cache. It waits on if one of its disks is empty, old or a copy, or if an edge has newer publishers"
         ),
         IntakeState::NoMajority => {
             tracing::warn!(?silent, ?recovering, "refusing purges: cannot reach a majority of intakes");
@@ -455,7 +459,8 @@ fn explain(status: &IntakeStatus) {
         ),
         IntakeState::Unlisted => tracing::warn!(
             "refusing purges: the network has no intake with this `city` and `index`, or none has answered yet. \
-             See `larkspur intakes list`"
+             See `larkspur intakes list`. After a restore, start an edge, or list every intake in each config and take \
+             out `index`"
         ),
         IntakeState::DiskFailed => {
             tracing::error!(

@@ -48,6 +48,16 @@ impl Config {
         self.roster = Roster::default();
     }
 
+    /// An address with no port stands for a name that did not resolve. That intake is where an earlier start found it.
+    pub(crate) fn recall_addresses(&mut self, earlier: &Roster) {
+        let places = self.roster.members.iter_mut().zip(&mut self.intakes).zip(&earlier.members);
+        for ((member, address), known) in places {
+            if member.address.port() == 0 && member.city == known.city {
+                (member.address, *address) = (known.address, known.address);
+            }
+        }
+    }
+
     /// Returns the indexes whose addresses it has set.
     pub(crate) fn follow(&mut self, roster: Roster) -> Vec<u8> {
         // A first roster is only some intake's config, and no better than this one's.

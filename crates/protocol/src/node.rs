@@ -146,8 +146,7 @@ impl Node {
             message.tail = tail?;
         }
         if self.is_outside || era.network() != self.network() {
-            self.introduce(now, message.from, &message.body, network);
-            return Some(Decoded::Foreign(era, message));
+            return Some(self.meet_foreigner(now, era, message, network));
         }
         // An intake that is outside speaks in the network of its table, or in the one with no identity.
         if matches!(message.body, Body::Introduction(_)) {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_protocol::{EdgeKeys, Events, MAX_DATAGRAM_BYTES, is_patient};
+use larkspur_protocol::{EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, SignedRoster, is_patient};
 use larkspur_types::Time;
 
 use crate::batch::Inbox;
@@ -37,6 +37,16 @@ pub trait Machine: Send + Sized + 'static {
     /// An edge has been enrolled anew.
     fn set_edge_keys(&mut self, _keys: EdgeKeys) {}
 
+    /// An edge whose packet key this node may lack has shown a roster. Anyone can have sent it.
+    fn hear_of_roster(
+        &mut self,
+        _now: Time,
+        _network: NetworkId,
+        _signed: SignedRoster,
+        _outbox: &mut Outbox,
+    ) {
+    }
+
     /// Called once, by [`crate::Protocol::stop`].
     fn stop(self, _now: Time, _outbox: &mut Outbox) {}
 }
@@ -63,6 +73,10 @@ impl<M: Machine> Driver<M> {
 
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.outbox
+    }
+
+    pub fn hear_of_roster(&mut self, network: NetworkId, signed: SignedRoster) {
+        self.machine.hear_of_roster(self.clock.now(), network, signed, &mut self.outbox);
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {

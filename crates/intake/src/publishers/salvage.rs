@@ -1,4 +1,5 @@
-//! Revokes again the tokens whose revocations were lost with the intakes' disks, as far as edges remember them.
+//! Revokes again the tokens whose revocations were lost with the intakes' disks, as far as edges or this
+//! intake remember them.
 //!
 //! An edge is never sent the hash of a token that works, so one that names a hash has seen it revoked.
 
@@ -10,71 +11,83 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use larkspur_publishers::{Operation, TokenHash};
 use larkspur_service::{Questions, RevokedTokens, random_u64};
+use larkspur_types::VERSIONS_IN_AN_ERA;
 use tokio::time::sleep;
 
 use super::Editor;
 
 const INTERVAL: Duration = Duration::from_millis(100);
+/// Once every edge has answered.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 const EDGES_AT_ONCE: usize = 16;
-/// Edges hold the same list unless they have restarted, so a few of a city speak for it.
-const EDGES_PER_CITY: usize = 3;
+const LISTS_REMEMBERED: usize = 16;
 /// No edge can keep an intake asking for ever.
 const MAX_PAGES: usize = 2048;
 
+/// Every edge is asked once, since a loss need not show in the versions. Nearly all have a list that is known
+/// already, and say so in one datagram.
 pub async fn salvage_revocations(editor: Arc<Editor>, questions: Questions) {
-    let (mut asked, mut found, mut loss) = (HashSet::new(), Vec::new(), None);
+    let (mut asked, mut known, mut found, mut lineage) = (HashSet::new(), Vec::new(), Vec::new(), None);
     loop {
-        sleep(INTERVAL).await;
         let table = editor.table();
-        let latest = table.lost_after().map(|version| (table.id(), version));
-        if std::mem::replace(&mut loss, latest) != latest {
+        let works = |token: &TokenHash| table.by_token_hash(token).is_some();
+        // A revoked token can have come back only if one of these has changed.
+        let latest = (table.id(), table.is_empty(), table.version() / VERSIONS_IN_AN_ERA, table.lost_after());
+        if lineage.replace(latest) != Some(latest) {
             asked.clear();
+            known.clear();
+            found.extend(editor.publishers.all_revoked_tokens().into_iter().filter(works));
         }
-        if loss.is_some() {
-            let edges = some_edges(&editor).await.into_iter().filter(|edge| !asked.contains(edge));
-            let ask = async |edge| Some((edge, working_tokens_known_to(edge, &editor, &questions).await?));
-            for (edge, tokens) in join_all(edges.take(EDGES_AT_ONCE).map(ask)).await.into_iter().flatten() {
+        let mut edges = live_edges(&editor).await;
+        edges.retain(|edge| !asked.contains(edge) && !table.is_empty());
+        // Silent ones must keep no others from being asked.
+        edges.sort_by_cached_key(|_| random_u64());
+        if !edges.is_empty() {
+            let own = RevokedTokens::digest(&editor.publishers.all_revoked_tokens());
+            let unless = Vec::from_iter(known.iter().copied().rev().take(LISTS_REMEMBERED).chain([own]));
+            let ask = async |&edge| Some((edge, revoked_tokens_at(edge, &unless, &questions).await?));
+            for (edge, tokens) in
+                join_all(edges.iter().take(EDGES_AT_ONCE).map(ask)).await.into_iter().flatten()
+            {
                 asked.insert(edge);
-                found.extend(tokens);
+                known.extend(Some(RevokedTokens::digest(&tokens)).filter(|digest| !known.contains(digest)));
+                found.extend(tokens.into_iter().filter(works));
             }
         }
         if !found.is_empty() && revoke(&editor, found.clone()).await {
             found.clear();
         }
+        let is_idle = edges.is_empty() && table.lost_after().is_none();
+        sleep(if is_idle { IDLE_INTERVAL } else { INTERVAL }).await;
     }
 }
 
-/// In a new order each time, so that silent ones keep no others from being asked.
-async fn some_edges(editor: &Editor) -> Vec<SocketAddr> {
+async fn live_edges(editor: &Editor) -> Vec<SocketAddr> {
     let edges = editor.protocol.call(|machine, now| {
-        let of_city = |name: String| machine.core().edges_in(now, &name).into_iter().take(EDGES_PER_CITY);
-        Vec::from_iter(machine.core().status(now).cities.into_iter().flat_map(|city| of_city(city.name)))
+        let cities = machine.core().status(now).cities;
+        Vec::from_iter(cities.into_iter().flat_map(|city| machine.core().edges_in(now, &city.name)))
     });
-    let mut edges = edges.await.unwrap_or_default();
-    edges.sort_by_cached_key(|_| random_u64());
-    edges
+    edges.await.unwrap_or_default()
 }
 
 /// `None` if it did not answer. One of an earlier release knows of none.
-async fn working_tokens_known_to(
+async fn revoked_tokens_at(
     edge: SocketAddr,
-    editor: &Editor,
+    unless: &[u64],
     questions: &Questions,
 ) -> Option<Vec<TokenHash>> {
-    let (mut working, mut after) = (Vec::new(), None);
+    let mut tokens = Vec::new();
     for _ in 0..MAX_PAGES {
-        let question = serde_json::to_vec(&RevokedTokens { after }).ok()?;
-        let answer = questions.ask_edge(edge, &question, PATIENCE).await?;
-        let (page, table) =
-            (serde_json::from_slice::<Vec<TokenHash>>(&answer).unwrap_or_default(), editor.table());
-        working.extend(page.iter().filter(|token| table.by_token_hash(token).is_some()));
-        after = page.last().copied();
-        if after.is_none() {
+        let question = RevokedTokens { after: tokens.last().copied(), unless: unless.into() };
+        let answer = questions.ask_edge(edge, &serde_json::to_vec(&question).ok()?, PATIENCE).await?;
+        let page = serde_json::from_slice::<Vec<TokenHash>>(&answer).unwrap_or_default();
+        if page.is_empty() {
             break;
         }
+        tokens.extend(page.into_iter().take(RevokedTokens::PAGE));
     }
-    Some(working)
+    Some(tokens)
 }
 
 async fn revoke(editor: &Editor, tokens: Vec<TokenHash>) -> bool {
@@ -87,7 +100,7 @@ async fn revoke(editor: &Editor, tokens: Vec<TokenHash>) -> bool {
         return false;
     };
     if let Some(version) = table.version_made_by(request) {
-        tracing::warn!(version, "revoked tokens again that edges had seen revoked before changes were lost");
+        tracing::warn!(version, "revoked tokens again that had been revoked before changes were lost");
     }
     true
 }

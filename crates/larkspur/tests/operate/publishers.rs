@@ -77,18 +77,48 @@ fn a_command_beside_an_empty_intake_with_no_majority_changes_nothing() {
     assert_eq!(machines.file(0), before);
 }
 
-#[test]
-#[should_panic(expected = "the revoked token works again")]
-fn known_issue_a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarted() {
-    let mut machines = Machines::start(62);
+/// Every node dies, and the intakes start from a backup that lacks a revocation. The edge stays off.
+fn restore_from_before_a_revocation(subnet: usize) -> Machines {
+    let mut machines = Machines::start(subnet);
     let backup = machines.file(0);
     machines.run(0, &format!("token revoke {}", machines.tokens[0]));
+    let data = machines.site.path().join(NODES[EDGE]).join("data").join(NODES[EDGE]);
+    eventually("the edge has kept the revocation and its version", || {
+        let memory = fs::read(data.join("edge-memory.json")).unwrap_or_default();
+        let memory: serde_json::Value = serde_json::from_slice(&memory).unwrap_or_default();
+        !memory["table"].is_null() && data.join("edge-revoked-tokens.json").exists()
+    });
     machines.daemons.fill_with(|| None);
     for name in &NODES[..3] {
         fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
     }
     machines.put_file(0, &backup);
-    machines.restart(&[0, 1, 2, EDGE]);
+    machines.restart(&[0, 1, 2]);
+    machines
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarted() {
+    let mut machines = restore_from_before_a_revocation(62);
+    machines.restart(&[EDGE]);
+    machines.purge(0, &machines.tokens[1], "b.example");
+    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[0]) == 401);
+}
+
+#[test]
+fn an_edge_that_returns_after_the_restored_table_has_passed_its_version_still_brings_the_revocation() {
+    let mut machines = restore_from_before_a_revocation(58);
+    for rate in 5..8 {
+        machines.run(1, &format!("publisher set b --purges-per-s {rate} --no-wait"));
+    }
+    machines.restart(&[EDGE]);
+    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[0]) == 401);
+}
+
+#[test]
+#[should_panic(expected = "the revoked token works again")]
+fn known_issue_a_restore_from_an_older_backup_revives_a_token_until_an_edge_is_reached() {
+    let machines = restore_from_before_a_revocation(57);
     machines.purge(0, &machines.tokens[1], "b.example");
     assert_eq!(machines.site.purge(0, &machines.tokens[0]), 401, "the revoked token works again");
 }
@@ -122,6 +152,7 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
         .site
         .await_status(0, |status| status["publishers"] == 10 || status["reload_errors"][0].is_string());
     machines.site.await_status(EDGE, |status| status["publishers"] == 22);
+    machines.await_file_error(0, "remove 12 publishers");
     machines.await_file_error(0, "cut short");
     assert!(machines.read("p19.example").is_ok());
 
@@ -142,6 +173,20 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
     machines.run(0, "publisher push --force");
     assert_eq!(machines.read("p19.example"), Err(421));
     machines.site.await_status(0, |status| status["reload_errors"][0].is_null());
+}
+
+#[test]
+fn a_file_that_is_refused_still_revokes() {
+    let machines = Machines::start(59);
+    let site = &machines.site;
+    machines.run(1, "publisher set b --purges-per-s 5");
+    site.ok("publisher set b --purges-per-s 6 --file-only");
+    site.ok(&format!("token revoke {} --file-only", machines.tokens[0]));
+    machines.put_file(0, &fs::read_to_string(site.path().join("publishers.jsonl")).unwrap());
+    machines.await_file_error(0, "conflicts");
+    eventually("the token is refused", || site.purge(0, &machines.tokens[0]) == 401);
+    machines.run(2, "publisher pull");
+    assert!(machines.file(2).contains(r#""purges_per_s":5"#));
 }
 
 #[test]

@@ -1,8 +1,12 @@
 //! The guide's restore, with an edge that runs throughout.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
+use larkspur_harness::Signal;
+
+use crate::common::eventually;
 use crate::machines::{EDGE, Machines};
 use crate::site::NODES;
 
@@ -39,17 +43,74 @@ fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
     assert_eq!(machines.read("a.example"), Ok(page));
 }
 
+/// The guide of release 0.3.0 left `index` in the configs.
 #[test]
-#[should_panic(expected = "intakes with an index have not learned the roster from the edge")]
-fn known_issue_restored_intakes_that_keep_their_index_wait_if_an_edge_was_ever_revoked() {
-    let mut machines = lose_every_intake(54);
-    for (index, name) in NODES[..EDGE].iter().enumerate() {
-        let path = machines.site.path().join(format!("{name}/{name}.toml"));
-        fs::write(&path, format!("index = {index}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_later_packet_key() {
+    for (subnet, is_edge_restarted) in [(54, false), (55, true)] {
+        let mut machines = lose_every_intake(subnet);
+        for (index, name) in NODES[..EDGE].iter().enumerate() {
+            let path = machines.site.path().join(format!("{name}/{name}.toml"));
+            fs::write(&path, format!("index = {index}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+        }
+        start_intakes(&mut machines);
+        machines.restart(if is_edge_restarted { &[EDGE] } else { &[] });
+        machines.site.await_status(0, |status| status["ready"] == true);
+        let page = machines.change_pages();
+        machines.purge(0, &machines.tokens[0], "a.example");
+        machines.site.await_status(EDGE, |status| status["ready"] == true);
+        assert_eq!(machines.read("a.example"), Ok(page));
     }
-    start_intakes(&mut machines);
-    machines.site.await_status(0, |status| status["uptime_s"].as_u64() >= Some(1));
-    std::thread::sleep(Duration::from_secs(5));
-    let state = machines.site.status(0)["intake"]["state"].take();
-    assert!(state != "unlisted", "intakes with an index have not learned the roster from the edge");
+}
+
+/// Tokyo's folder is put back from a copy that lacks a revocation, and Chicago was down for that. No edge runs.
+#[test]
+fn a_copied_folder_founds_no_era_that_would_undo_a_revocation() {
+    let mut machines = Machines::start(56);
+    let data = machines.site.path().join(NODES[1]).join("data");
+    let copy = data.with_extension("copy");
+    eventually("the folder is marked", || data.join(NODES[1]).join("table/original").exists());
+    machines.daemons[2..].fill_with(|| None);
+    machines.signal(1, Signal::STOP);
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    machines.signal(1, Signal::CONT);
+    eventually("the token is revoked", || {
+        let revoke = machines.on(0, &format!("token revoke {} --no-wait", machines.tokens[0]));
+        machines.site.run(&revoke).status.success()
+    });
+    machines.daemons.fill_with(|| None);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(copy, data).unwrap();
+    for intake in [1, 2] {
+        machines.daemons[intake] = Some(machines.site.start(&format!("{0}/{0}", NODES[intake])));
+    }
+    // An era would come after 20 s.
+    std::thread::sleep(Duration::from_secs(25));
+    assert_eq!(machines.site.purge(1, &machines.tokens[0]), 503);
+    machines.restart(&[0]);
+    eventually("the token is refused", || machines.site.purge(1, &machines.tokens[0]) == 401);
+}
+
+/// The guide's way back from a start on empty folders. London has left, so no place in the list is an index any more.
+#[test]
+fn intakes_that_have_only_their_tables_find_their_indexes_in_them() {
+    let mut machines = Machines::start(63);
+    machines.site.ok(&format!("intakes remove london --admin {}", machines.site.admin(1)));
+    machines.daemons[..EDGE].fill_with(|| None);
+    for name in &NODES[1..EDGE] {
+        let london = format!("[[intakes]]\ncity = \"london\"\naddress = \"{}:7400\"\n", machines.site.ip(0));
+        let path = machines.site.path().join(format!("{name}/{name}.toml"));
+        let config = fs::read_to_string(&path).unwrap();
+        assert!(config.contains(&london), "{config}");
+        fs::write(path, config.replace(&london, "")).unwrap();
+        let files = fs::read_dir(machines.site.path().join(name).join("data").join(name)).unwrap();
+        files
+            .map(|file| file.unwrap().path())
+            .filter(|it| it.is_file())
+            .for_each(|it| fs::remove_file(it).unwrap());
+    }
+    for _ in 0..2 {
+        machines.daemons[..EDGE].fill_with(|| None);
+        machines.restart(&[1, 2]);
+    }
+    machines.purge(1, &machines.tokens[0], "a.example");
 }

@@ -101,11 +101,13 @@ impl Edge {
         if self.follow_roster(now) {
             self.node.spread_roster([].into_iter(), host);
         }
-        let decoded = decoded.and_then(|decoded| match decoded {
-            Decoded::Own(message) => Some(message),
-            Decoded::Foreign(era, message) => self.hear_foreigner(now, era.network(), message, host),
-        });
-        let Some(Message { from, body, tail }) = decoded else { return };
+        let Message { from, body, tail } = match decoded {
+            Some(Decoded::Own(message)) => message,
+            Some(Decoded::Foreign(era, message)) => {
+                return self.hear_foreigner(now, era.network(), message, host);
+            }
+            None => return,
+        };
         let (node, city) = (&mut self.node, &mut self.city);
         let is_on_own_way = matches!(body, Body::Push { .. }) && city.hear_push(now, from);
         match body {

@@ -21,23 +21,18 @@ impl Edge {
         self.node.network()
     }
 
-    /// Returns the message if it is to be handled as one from its own network.
-    pub(super) fn hear_foreigner<'a>(
+    pub(super) fn hear_foreigner(
         &mut self,
         now: Time,
         theirs: NetworkId,
-        message: Message<'a>,
+        message: Message,
         host: &mut impl EdgeHost,
-    ) -> Option<Message<'a>> {
-        match &message.body {
-            // It names no position, and the other edge has been sent an introduction first.
-            Body::Join(_) => return Some(message),
-            Body::Introduction(introduction) if self.should_follow(theirs, introduction) => {
-                self.follow_network(now, message.from, theirs, introduction, host);
-            }
-            _ => {}
+    ) {
+        if let Body::Introduction(introduction) = &message.body
+            && self.should_follow(theirs, introduction)
+        {
+            self.follow_network(now, message.from, theirs, introduction, host);
         }
-        None
     }
 
     /// One that has yet to find a network takes any, since it may have started in a split.
@@ -49,8 +44,12 @@ impl Edge {
             && self.leaves_by == Time::NEVER
     }
 
-    fn holds_anything(&self) -> bool {
+    fn has_started(&self) -> bool {
         !matches!(self.start, Start::Unheard { .. } | Start::Resuming { .. })
+    }
+
+    fn holds_anything(&self) -> bool {
+        self.has_started()
             || self.node.table.installed() > 0
             || self.node.streams.iter().any(|(_, stream)| stream.held.highest() > Position(0))
     }
@@ -80,7 +79,7 @@ impl Edge {
         }
         self.past.table = self.table_claim();
         self.past.has_foreign_table |= self.node.table.installed() > 0;
-        let has_started = !matches!(self.start, Start::Unheard { .. } | Start::Resuming { .. });
+        let has_started = self.has_started();
         if has_started {
             host.withdraw_confirmation();
             self.take_last_resort(now, Skip::NewNetwork, host);

@@ -32,7 +32,7 @@ use crate::seats::Seat;
 use crate::status::{IntakeState, IntakeStatus, NodeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, PATIENT_ROUND_TRIP, TICK, nearest_beat};
-use crate::wire::{Ask, Body, Message, OverlayRole, Profile, Report, Sighting};
+use crate::wire::{Ask, Body, FormerTable, Message, OverlayRole, Profile, Report, Sighting};
 use table::TableDuties;
 
 pub struct Intake {
@@ -54,6 +54,8 @@ pub struct Intake {
     done_abreast: Positions,
     capacity: Capacity,
     has_fresh_keys: bool,
+    /// From its config or its log. Otherwise it takes the latest that anyone shows, until it is in a network.
+    began_with_roster: bool,
     next_tick: Time,
     next_count: Time,
     /// Set once it has begun to hand over.
@@ -67,6 +69,8 @@ impl Intake {
             config.follow(roster.clone());
         } else if config.roster.is_unknown() {
             config.follow(Roster::unknown(stored.held.len() as u8 - 1));
+        } else if let Some(roster) = &stored.marks.roster {
+            config.recall_addresses(roster);
         }
         let (intakes, incarnation) = (config.intakes.len(), config.incarnation);
         let predates_table = table.version() == 0 && stored.marks.fences[usize::from(own.index)].epoch > 0;
@@ -94,6 +98,7 @@ impl Intake {
             next_holds: now,
             done_abreast: Positions::default(),
             has_fresh_keys: own.has_fresh_keys,
+            began_with_roster: !node.cx.roster().is_unknown(),
             next_tick: now,
             next_count: now,
             leaves_by: None,
@@ -106,10 +111,15 @@ impl Intake {
         intake
     }
 
+    /// Its disk is a copy, of any age. Call it before any input.
+    pub fn distrust_disk(&mut self) {
+        self.replication.is_on_copy = true;
+    }
+
     /// Takes an authenticated message. `now` is read after it was received.
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl IntakeHost) {
         if self.replication.has_failed() {
-            return;
+            return self.hear_roster_alone(now, message, host);
         }
         let decoded = self.node.decode(now, message, host);
         self.replication.meet_era(self.node.era());
@@ -161,7 +171,7 @@ impl Intake {
                 self.node.cx.outbox.send(from, &Body::Seat(Box::new(seat)), host);
             }
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
-            Body::FormerTable(former) => self.table.hear_former(now, former),
+            Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
             Body::TableOffer => self.table.hear_offer(now, tail),
             Body::Push { .. } | Body::DirectPush | Body::Repair | Body::ChunkPiece { .. }
                 if self.replication.is_full() => {}
@@ -170,7 +180,9 @@ impl Intake {
     }
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
-        self.table.hear_rumour(now, ask);
+        if let Some(voucher) = ask.table_voucher {
+            self.table.hear_claim(now, FormerTable { version: ask.table, voucher }, &self.node.table);
+        }
         self.overlay.hear_ask(now, from, ask);
         if let Some(index) = ask.profile.as_ref().and_then(Profile::intake) {
             self.replication.hear_of(now, index, from);
@@ -333,6 +345,7 @@ impl Intake {
         }
         if self.replication.has_failed() {
             self.table.give_up(host);
+            self.ask_for_roster(now, host);
             self.replication.announce(now, &mut self.node.cx.events);
             return now + TICK;
         }

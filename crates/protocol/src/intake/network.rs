@@ -6,7 +6,7 @@ use super::Intake;
 use crate::datagram::Network;
 use crate::era::Era;
 use crate::network_id::NetworkId;
-use crate::roster::RosterProof;
+use crate::roster::{RosterProof, SignedRoster};
 use crate::wire::{Body, Introduction, Message, Profile};
 
 impl Intake {
@@ -28,8 +28,6 @@ impl Intake {
     ) -> Option<Message<'a>> {
         let (from, theirs) = (message.from, era.network());
         match &message.body {
-            // It names no position, and the edge has been sent an introduction first.
-            Body::Join(_) => return Some(message),
             Body::Report(report)
                 if self.is_blank() && self.replication.should_join(theirs, report, self.node.cx.config()) =>
             {
@@ -55,13 +53,31 @@ impl Intake {
         None
     }
 
+    /// Takes an edge's roster that came by another way than a message.
+    pub fn hear_of_roster(
+        &mut self,
+        now: Time,
+        theirs: NetworkId,
+        signed: SignedRoster,
+        network: &mut impl Network,
+    ) {
+        if !self.began_with_roster {
+            self.find_roster(theirs, &RosterProof(Some(Box::new(signed))), false);
+            self.follow_roster(now, network);
+        }
+    }
+
     fn hear_introduction(&mut self, now: Time, theirs: NetworkId, introduction: &Introduction) {
         let Introduction { ref roster, is_confirmed, is_intake, .. } = *introduction;
         let lists_removed = roster
             .0
             .as_ref()
             .is_some_and(|signed| self.roster().with_indexes().any(|(index, _)| !signed.roster.has(index)));
-        self.find_roster(theirs, roster, is_intake || is_confirmed && lists_removed);
+        // Until then its lease may be from intakes that were stopped for a restore.
+        let is_at_work = is_confirmed && self.replication.has_outwaited_leases(now);
+        let is_wanted =
+            roster.0.as_ref().is_some_and(|it| self.replication.has_blank_peer(it.roster.voters()));
+        self.find_roster(theirs, roster, is_intake || (is_at_work || is_wanted) && lists_removed);
         // The intakes that were added may still be at work. The leases of a network that is lost soon run out.
         if is_confirmed && self.is_later_roster(roster) && self.node.check_roster(theirs, roster).is_some() {
             self.replication.put_off_birth(now);
@@ -85,7 +101,7 @@ impl Intake {
     fn find_roster(&mut self, theirs: NetworkId, shown: &RosterProof, is_current: bool) {
         let own = self.roster();
         let is_better = self.replication.is_outside() && own.is_unknown()
-            || self.is_later_roster(shown) && (is_current || own.version > 0);
+            || self.is_later_roster(shown) && (is_current || own.version > 0 || !self.began_with_roster);
         if is_better
             && shown.0.as_ref().is_some_and(|signed| signed.roster.members.len() >= own.members.len())
             && let Some(roster) = self.node.check_roster(theirs, shown)

@@ -6,6 +6,9 @@ use super::Intake;
 use crate::datagram::Network;
 use crate::era::Era;
 use crate::roster::{Roster, RosterChange, RosterRefusal, Standing};
+use crate::status::IntakeState;
+use crate::timing::HOUSEKEEPING_INTERVAL;
+use crate::wire::{Body, Message};
 
 impl Intake {
     pub fn roster(&self) -> &Roster {
@@ -53,6 +56,25 @@ impl Intake {
             self.node.vouch_for_roster(&self.roster().clone());
         }
         self.follow_roster(now, network);
+    }
+
+    /// One whose disk has failed says nothing else, but must learn when it is removed. Any peer answers an older roster.
+    pub(super) fn ask_for_roster(&mut self, now: Time, network: &mut impl Network) {
+        if self.next_tick <= now && self.replication.state() == IntakeState::DiskFailed {
+            self.next_tick = now + HOUSEKEEPING_INTERVAL;
+            let peers = self.overlay.other_intakes().map(|index| self.overlay.intake_address(index));
+            self.node.show_roster(&Vec::from_iter(peers), network);
+        }
+    }
+
+    pub(super) fn hear_roster_alone(&mut self, now: Time, message: &[u8], network: &mut impl Network) {
+        if let Ok((Message { body: Body::Roster(shown), .. }, era)) =
+            Message::decode(message, self.node.streams.count())
+            && era.network() == self.network()
+        {
+            self.node.learn_roster(&shown);
+            self.follow_roster(now, network);
+        }
     }
 
     pub(super) fn follow_roster(&mut self, now: Time, network: &mut impl Network) {

@@ -21,7 +21,7 @@ use crate::table::{
     TableRequest, Voter, Voting, is_vouched_for,
 };
 use crate::timing::INTAKE_OVERDUE_AFTER;
-use crate::wire::{Ask, Body, FormerTable, Report};
+use crate::wire::{Body, FormerTable, Report};
 
 /// What is encrypted between intakes, since it holds the hashes of tokens.
 const SECRETS: &str = "table secrets";
@@ -117,18 +117,17 @@ impl TableDuties {
         self.wake();
     }
 
-    /// Unproven, a claim to hold the last version would end all changes.
-    pub fn hear_rumour(&mut self, now: Time, ask: &Ask) {
-        if ask.table > self.rumoured()
-            && ask.table_voucher.is_some_and(|voucher| is_vouched_for(ask.table, &voucher, &self.keys))
-        {
-            self.voter.hear_rumour(now, ask.table);
-        }
-    }
-
-    pub fn hear_former(&mut self, now: Time, former: FormerTable) {
-        if former.version > self.rumoured() && is_vouched_for(former.version, &former.voucher, &self.keys) {
-            self.voter.hear_rumour(now, former.version);
+    /// Takes an edge's word of a version that it has had. Unproven, a claim to hold the last would end all changes.
+    pub fn hear_claim(
+        &mut self,
+        now: Time,
+        FormerTable { version, voucher }: FormerTable,
+        replica: &Replica,
+    ) {
+        let is_news = version > self.rumoured() || replica.hides_loss_of(version);
+        if is_news && is_vouched_for(version, &voucher, &self.keys) {
+            self.voter.hear_rumour(now, version);
+            self.voter.look_for_loss(version, replica);
         }
     }
 

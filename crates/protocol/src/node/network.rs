@@ -4,13 +4,14 @@ use std::net::SocketAddr;
 
 use larkspur_types::Time;
 
-use super::Node;
+use super::{Decoded, Node};
 use crate::datagram::Network;
+use crate::era::Era;
 use crate::event::Event;
 use crate::network_id::NetworkId;
 use crate::roster::{Roster, RosterProof};
 use crate::signed_era::EraProofs;
-use crate::wire::{Body, Introduction};
+use crate::wire::{Body, Introduction, Message};
 
 impl Node {
     pub fn network(&self) -> NetworkId {
@@ -40,6 +41,21 @@ impl Node {
     /// Goes by another network's roster as it would by a config, and shows it to nobody.
     pub fn borrow_roster(&mut self, roster: &Roster) {
         self.take_roster(roster, RosterProof::default());
+    }
+
+    pub(super) fn meet_foreigner<'a>(
+        &mut self,
+        now: Time,
+        era: Era,
+        message: Message<'a>,
+        network: &mut impl Network,
+    ) -> Decoded<'a> {
+        self.introduce(now, message.from, &message.body, network);
+        match message.body {
+            // It names no position, and its answer follows the introduction.
+            Body::Join(_) => Decoded::Own(message),
+            _ => Decoded::Foreign(era, message),
+        }
     }
 
     pub(super) fn introduce(&mut self, now: Time, to: SocketAddr, heard: &Body, network: &mut impl Network) {

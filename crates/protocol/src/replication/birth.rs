@@ -25,7 +25,7 @@ pub(super) enum Stage {
 pub(super) struct Birth {
     pub stage: Stage,
     own: IntakeConfig,
-    started: Time,
+    pub started: Time,
     pub not_before: Time,
     /// The network of the table that it started with, unless that was empty.
     table: Option<NetworkId>,

@@ -13,10 +13,10 @@ pub(super) struct EraTimer {
 
 impl EraTimer {
     /// An era stands in for a lost purge, but nothing stands in for a lost change to the table. So the wait goes on
-    /// while an edge holds a version that this intake lacks, and a missing one may have it.
-    pub fn is_due(&mut self, now: Time, own: u8, quorum: &Quorum, edges_version: u64) -> bool {
+    /// while this intake may lack one that a missing intake has.
+    pub fn is_due(&mut self, now: Time, own: u8, quorum: &Quorum, may_lack_change: bool) -> bool {
         let is_stuck = quorum.needs_era(now, Time::ZERO)
-            && (edges_version <= quorum.synced_version() || quorum.hears_everyone(now))
+            && (!may_lack_change || quorum.hears_everyone(now))
             && quorum.in_touch(now).all(|report| !report.has_majority);
         for (index, since) in (0..).zip(&mut self.stuck_since) {
             let waits = index == own || quorum.in_touch(now).any(|it| it.index == index && !it.recovered);

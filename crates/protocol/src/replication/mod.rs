@@ -90,6 +90,8 @@ pub(crate) struct Replication {
     holds_requests: bool,
     /// The highest version of the table that any edge has claimed.
     edges_version: u64,
+    /// Whether its host has found that the disk is a copy, and it has yet to recover.
+    pub is_on_copy: bool,
     announced_state: Option<IntakeState>,
 }
 
@@ -142,6 +144,7 @@ impl Replication {
             silence_excused_until: Time::ZERO,
             holds_requests: config.present_intakes().count() == 1,
             edges_version: 0,
+            is_on_copy: false,
             announced_state: None,
         }
     }
@@ -185,6 +188,11 @@ impl Replication {
         !self.mileages.is_outdated(self.index)
     }
 
+    /// It then neither draws nor backs an era, unless every voter answers.
+    fn may_lack_change(&self) -> bool {
+        self.is_on_copy || self.edges_version > self.quorum.synced_version()
+    }
+
     pub fn is_held_elsewhere(&self) -> bool {
         self.claimer.is_held_elsewhere()
     }
@@ -219,6 +227,7 @@ impl Replication {
         match self.quorum.phase() {
             _ if self.is_outlived => IntakeState::Outlived,
             _ if self.quorum.is_stuck => IntakeState::DiskFailed,
+            Phase::DiskFailed => IntakeState::DiskFailed,
             _ if self.is_unlisted => IntakeState::Unlisted,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
             Phase::Recovered => IntakeState::NoMajority,
@@ -226,7 +235,6 @@ impl Replication {
             Phase::Recovering => IntakeState::AwaitingPeers,
             Phase::Superseded if self.claimer.is_replaced() => IntakeState::Replaced,
             Phase::Superseded => IntakeState::AwaitingPeers,
-            Phase::DiskFailed => IntakeState::DiskFailed,
         }
     }
 
@@ -298,6 +306,7 @@ impl Replication {
         let may_open = phase == Phase::Recovering && self.guard.allows_opening(now, &self.quorum);
         let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
         if recovery.is_some() {
+            self.is_on_copy = false;
             self.mileages.count_write(self.index, self.quorum.epoch());
             self.framer =
                 Some(Framer::open(now, self.index, streams.get(self.index), self.quorum.epoch(), cx));
@@ -416,7 +425,9 @@ impl Replication {
         self.edges_version = edges_version;
         avoid_forgotten_epoch(streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
         // An intake with a full disk could not open its era, and the others would wait for it.
-        if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) && !self.quorum.is_stuck {
+        if self.era_timer.is_due(now, self.index, &self.quorum, self.may_lack_change())
+            && !self.quorum.is_stuck
+        {
             self.quorum.draw_era(rng.u32(1..));
         }
         if !self.is_unlisted && !self.is_outside() {

@@ -2,14 +2,15 @@
 
 use std::net::SocketAddr;
 
-use larkspur_types::Time;
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use super::Replication;
 use super::birth::Stage;
 use super::quorum::Phase;
 use crate::config::Config;
 use crate::network_id::NetworkId;
-use crate::position::Position;
+use crate::position::{MAX_INTAKES, Position};
+use crate::roster::Voters;
 use crate::streams::Streams;
 use crate::timing::INTAKE_DOWN_AFTER;
 use crate::wire::{Blank, Report};
@@ -47,6 +48,16 @@ impl Replication {
         self.birth.draw(now, self.quorum.voters(), rng).filter(|_| !self.is_unlisted)
     }
 
+    /// Whether every lease from before this process has run out.
+    pub fn has_outwaited_leases(&self, now: Time) -> bool {
+        now - self.birth.started > lease_wait(STALENESS_BOUND)
+    }
+
+    /// Whether another intake waits to begin a network with these voters.
+    pub fn has_blank_peer(&self, voters: Voters) -> bool {
+        (0..MAX_INTAKES as u8).any(|index| self.birth.heard(index, voters).is_some())
+    }
+
     pub fn put_off_birth(&mut self, now: Time) {
         self.birth.not_before = now + INTAKE_DOWN_AFTER;
     }
@@ -54,7 +65,9 @@ impl Replication {
     pub fn hear_blank(&mut self, now: Time, from: SocketAddr, blank: Blank) {
         if blank.receiver == self.index && blank.index != self.index {
             self.birth.hear(now, blank);
-            self.reporter.notice_stranger(blank.index, from);
+            if usize::from(blank.index) < self.quorum.fences().len() {
+                self.reporter.notice_stranger(blank.index, from);
+            }
         }
     }
 

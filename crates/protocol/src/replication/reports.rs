@@ -92,7 +92,7 @@ impl Replication {
             let theirs = self.quorum.latest(index).map(|(report, _)| report);
             let (echo, mut standing) = self.quorum.answer_for(index);
             // The intake that would draw an era may hear no edge itself.
-            standing.is_outdated |= self.edges_version > self.quorum.synced_version();
+            standing.is_outdated |= self.may_lack_change();
             let report = Body::Report(Box::new(Report {
                 index: self.index,
                 receiver: index,

@@ -8,6 +8,7 @@ use super::entry::{Base, TableEntry};
 use super::history::History;
 use super::rules::{Registers, Revision};
 use crate::network_id::NetworkId;
+use crate::roster::Roster;
 
 /// No entry begins with it.
 const NETWORK_FOLLOWS: u8 = 0x80;
@@ -86,6 +87,10 @@ impl StoredTable {
     /// `None` if it is empty.
     pub fn network(&self) -> Option<NetworkId> {
         Some(self.network).filter(|_| !Registers::default().holds_all_of(&self.registers))
+    }
+
+    pub fn roster(&self) -> Option<&Roster> {
+        self.history.roster().map(AsRef::as_ref)
     }
 
     /// The newest version that it holds as chosen.

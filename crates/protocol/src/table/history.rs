@@ -2,9 +2,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use larkspur_credentials::IntakeKeys;
-use larkspur_types::Time;
+use larkspur_types::{Time, begins_era, reports_loss};
 
-use super::entry::TableEntry;
+use super::entry::{Base, TableEntry};
 use super::rules::Revision;
 use crate::roster::Roster;
 use crate::timing::TABLE_CHANGES_KEPT_FOR;
@@ -67,6 +67,17 @@ impl History {
     /// The newest entry up to this version.
     pub fn newest_through(&self, version: u64) -> Option<&TableEntry> {
         self.changes.iter().rev().chain(&self.snapshot).find(|entry| entry.version() <= version)
+    }
+
+    /// Whether an era's first change was made without `version`, and no skip has reported a loss since.
+    pub fn hides_loss_of(&self, version: u64) -> bool {
+        let base = |change: &TableEntry| match change.base {
+            Base::Revision(base) => base.version,
+            Base::Nothing { .. } => change.version(),
+        };
+        let mut later = self.changes_above(version);
+        later.next().is_some_and(|next| begins_era(next.version()) && base(next) < version)
+            && later.all(|change| !reports_loss(base(change), change.version()))
     }
 
     fn changes_above(&self, version: u64) -> std::collections::vec_deque::Iter<'_, TableEntry> {

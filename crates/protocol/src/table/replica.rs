@@ -176,6 +176,10 @@ impl Replica {
         proposal
     }
 
+    pub fn hides_loss_of(&self, version: u64) -> bool {
+        self.history.hides_loss_of(version)
+    }
+
     /// The answer to a request. Only intakes are given secrets, unreleased versions and `proposal`.
     pub fn answer(
         &mut self,

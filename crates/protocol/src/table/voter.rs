@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_types::{Time, VERSIONS_IN_AN_ERA};
+use larkspur_types::{Time, VERSIONS_IN_AN_ERA, next_version};
 
 use super::disk::{Recorder, StoredTable, TableBatch};
 use super::entry::{Base, TableContent, TableEntry};
@@ -46,6 +46,8 @@ pub(crate) struct Voter {
     /// The highest version that any edge has claimed, and when. It is above all that the intakes hold only if
     /// more of their disks were lost than the rules allow for. Edges would ignore the versions up to it.
     rumoured: (u64, Time),
+    /// A version that it or an edge has had, and that an era may have begun without.
+    passed_over: Option<u64>,
     rng: fastrand::Rng,
 }
 
@@ -59,6 +61,7 @@ impl Voter {
             recorder,
             proposer: Proposer::default(),
             rumoured: (0, now),
+            passed_over: None,
             rng,
         }
     }
@@ -98,8 +101,18 @@ impl Voter {
     }
 
     pub fn hear_rumour(&mut self, now: Time, version: u64) {
+        if version / VERSIONS_IN_AN_ERA > self.rumoured.0 / VERSIONS_IN_AN_ERA {
+            self.passed_over = self.passed_over.max(Some(self.rumoured.0));
+        }
         if version > self.rumoured.0 {
             self.rumoured = (version, now);
+        }
+    }
+
+    /// Takes a version that is known to have been chosen.
+    pub fn look_for_loss(&mut self, version: u64, replica: &Replica) {
+        if replica.history.hides_loss_of(version) {
+            self.passed_over = Some(version);
         }
     }
 
@@ -112,6 +125,7 @@ impl Voter {
     /// Call it after each piece, with any proposal that the replica has returned.
     pub fn receive(&mut self, now: Time, proposal: Option<(Ballot, TableEntry)>, replica: &mut Replica) {
         let newest = replica.history.newest();
+        self.look_for_loss(self.registers.committed.version, replica);
         self.update(now, replica, |registers| registers.commit(newest));
         let Some((ballot, entry)) = proposal.filter(|(_, entry)| entry.follows(newest)) else { return };
         let proposal = Proposal { ballot, revision: entry.revision };
@@ -170,8 +184,11 @@ impl Voter {
         }
 
         let base = self.registers.committed;
-        let is_forgotten =
-            (1..self.rumoured.0).contains(&base.version) && self.rumoured.1 < voting.confirmed_as_of;
+        self.look_for_loss(self.rumoured.0, replica);
+        let hides_loss = self.passed_over.is_some_and(|version| replica.history.hides_loss_of(version));
+        self.passed_over.take_if(|&mut version| version <= base.version && !hides_loss);
+        let is_forgotten = hides_loss
+            || (1..self.rumoured.0).contains(&base.version) && self.rumoured.1 < voting.confirmed_as_of;
         let is_abandoned = self.accepted.as_ref().is_some_and(|&(_, since)| now - since > CHANGE_DUE_AFTER);
         // A table's first version is the host's to make.
         let next_roster = voting.next_roster.filter(|_| base.version > 0);
@@ -190,7 +207,9 @@ impl Voter {
             return None;
         }
         if self.accepted.is_none() {
-            let used = base.version.max(self.rumoured.0).max(voting.roster.version);
+            // A skip is how every intake's host learns of a loss.
+            let own = base.version.saturating_add(hides_loss.into());
+            let used = own.max(self.rumoured.0).max(voting.roster.version);
             let version = next_version(base.version, used, voting.era)?;
             let revision = Revision { version, id: self.rng.u64(..) };
             let change = self.proposer.take_change(base, revision);
@@ -218,27 +237,5 @@ impl Voter {
             "a vote names content that is not held"
         );
         self.recorder.next_batch(self.registers, &replica.history, accepted, done, network)
-    }
-}
-
-/// A version that follows neither its base nor the start of an era tells the host that versions were lost. So one that
-/// passes over any that were `used` is never the first of an era.
-fn next_version(base: u64, used: u64, era: u64) -> Option<u64> {
-    let version = used.max(era * VERSIONS_IN_AN_ERA).checked_add(1)?;
-    version.checked_add(u64::from(used > base && version % VERSIONS_IN_AN_ERA == 1))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_skip_past_used_versions_reads_as_a_loss() {
-        let era = VERSIONS_IN_AN_ERA;
-        for (base, used, number, expected) in
-            [(4, 4, 0, 5), (4, 4, 1, era + 1), (4, 6, 0, 7), (4, 6, 1, era + 2)]
-        {
-            assert_eq!(next_version(base, used, number), Some(expected));
-        }
     }
 }

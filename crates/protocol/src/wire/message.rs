@@ -249,7 +249,8 @@ impl Body {
             Self::ChunkOrder(order) => order.names.iter().all(|name| name.fits(intakes)),
             Self::ChunkOffer(offer) => offer.gone.as_ref().is_none_or(|gone| gone.len() <= intakes),
             Self::ChunkFetch(fetch) => fetch.name.fits(intakes),
-            Self::Blank(blank) => exists(blank.index),
+            // It may come from an intake that was added, of which the receiver has yet to learn.
+            Self::Blank(blank) => usize::from(blank.index) < crate::position::MAX_INTAKES,
             Self::Seat(seat) => exists(seat.index),
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),

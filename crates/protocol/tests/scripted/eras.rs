@@ -415,6 +415,50 @@ fn an_edge_that_has_had_a_lost_change_holds_up_an_era_through_any_intake_and_aft
 }
 
 #[test]
+fn a_disk_that_its_host_knows_for_a_copy_neither_draws_nor_backs_an_era() {
+    for copied in [0, 2] {
+        let mut net = Net::new(3);
+        lose_change_to_a_copy(&mut net, |_| ());
+        net.with_intake(copied, |intake, _, _| intake.distrust_disk());
+        net.run_while(secs(45), |net| [0, 2].iter().all(|&it| net.state(it) == IntakeState::AwaitingPeers));
+        net.restart(1);
+        net.run_until(secs(5), |net| net.all_have(2) && all_accept(net, 0..3));
+
+        net.run(secs(1));
+        net.crash(1);
+        net.restart(2 - copied);
+        net.run_until(secs(25), |net| net.state(2 - copied) == IntakeState::Accepting);
+    }
+}
+
+#[test]
+fn an_intake_that_returns_with_a_change_that_an_era_passed_over_reports_the_loss_once() {
+    let mut net = Net::new(3);
+    net.checks_promises = false;
+    lose_change_to_a_copy(&mut net, |_| ());
+    net.run_until(secs(25), |net| net.takes_tokens(0));
+    let first = net.acknowledged_change(0, b"c");
+    for _ in 0..2 {
+        net.restart(1);
+        net.run(secs(5));
+        assert!(net.all_have(first + 2), "{}", net.table(0).version);
+    }
+}
+
+#[test]
+fn an_edge_that_returns_with_a_change_that_an_era_passed_over_has_the_loss_reported() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.checks_promises = false;
+    lose_change_to_a_copy(&mut net, |net| net.isolate(&[edge]));
+    net.run_until(secs(25), |net| net.takes_tokens(0));
+    let first = net.acknowledged_change(0, b"c");
+    net.heal();
+    net.run_until(secs(5), |net| net.all_have(first + 2));
+}
+
+/// No host can tell a snapshot of a whole disk from the disk.
+#[test]
 #[should_panic(expected = "a copied disk has undone a change")]
 fn known_issue_a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach() {
     let mut net = Net::new(3);

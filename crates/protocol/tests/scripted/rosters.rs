@@ -496,6 +496,7 @@ fn an_era_of_former_voters_does_not_stand_in_for_the_present_voters_purges() {
     assert!(!net.lacks(edge, purge));
 }
 
+/// No host can tell a snapshot of a whole disk from the disk.
 #[test]
 #[should_panic(expected = "former voters have formed a second network")]
 fn known_issue_copies_of_former_voters_form_a_second_network_while_they_are_cut_off() {
@@ -545,4 +546,68 @@ fn intakes_that_have_an_index_and_have_lost_their_logs_find_the_roster() {
         }
         net.settle();
     }
+}
+
+/// Every intake dies, and the first three start on empty disks at once. Returns the edge.
+fn restore_after_a_move(net: &mut Net, keeps_index: bool) -> NodeId {
+    let [edge] = net.add_city("north");
+    let added = add(net, 0, "oslo");
+    remove(net, 0, 2);
+    net.run(secs(1));
+    [0, 1, added].into_iter().for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.forget_network();
+    for intake in if keeps_index { [0, 1, added] } else { [0, 1, 2] } {
+        let machine = &mut net[intake];
+        let index = machine.intake_config.unwrap().index;
+        if keeps_index {
+            machine.config.roster = Roster::unknown(index);
+            machine.config.intakes = machine.config.roster.addresses();
+            machine.config.seeds = vec![address(edge)];
+        }
+        machine.host.disk = Disk::empty(machine.config.intakes.len());
+        net.restart(intake);
+    }
+    edge
+}
+
+#[test]
+fn a_restore_to_intakes_of_which_one_was_removed_does_not_go_by_a_lease_from_the_lost_ones() {
+    let mut net = network(3);
+    let edge = restore_after_a_move(&mut net, false);
+    net.run_until(secs(12), |net| (0..3).all(|intake| net.state(intake) == IntakeState::Accepting));
+    net.run_until(secs(3), |net| net.is_serving(edge));
+}
+
+#[test]
+fn intakes_that_were_restored_under_the_edges_roster_can_change_it() {
+    let mut net = network(3);
+    restore_after_a_move(&mut net, true);
+    net.settle();
+    net.acknowledged_change(0, b"restored");
+    let added = add(&mut net, 0, "madrid");
+    remove(&mut net, 0, added);
+}
+
+#[test]
+fn an_intake_whose_disk_has_failed_learns_that_it_is_removed() {
+    let mut net = network(3);
+    net.run(secs(1));
+    net.with_intake(2, |intake, _, _| intake.handle_disk_failure());
+    net.run(secs(3));
+    change(&mut net, 0, removal("intake-2"), "intake-2", Standing::Removed);
+    net.run_until(secs(2), |net| net[2].intake().unwrap().standing() == Standing::Removed);
+    assert_eq!(net.state(2), IntakeState::DiskFailed);
+}
+
+#[test]
+fn a_name_that_does_not_resolve_at_a_restart_blocks_no_era() {
+    let mut net = network(3);
+    net.run(secs(1));
+    (0..3).for_each(|intake| net.crash(intake));
+    let config = &mut net[0].config;
+    config.roster.members[1].address = ([0, 0, 0, 2], 0).into();
+    config.intakes = config.roster.addresses();
+    (0..2).for_each(|intake| net.restart(intake));
+    net.run_until(secs(25), |net| (0..2).all(|intake| net.state(intake) == IntakeState::Accepting));
 }

@@ -1,13 +1,13 @@
 //! A node that has an edge's keys, and so can send datagrams, has none of an intake's powers.
 
-use larkspur_protocol::{Credentials, EdgeId, IntakeKeys, IntakeState};
+use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeKeys, IntakeState, Symptom};
 
-use crate::network::{Net, NodeId, Packet, intake_keys, kind, ms, secs};
+use crate::network::{Net, NodeId, Packet, Told, intake_keys, kind, ms, secs};
 
-/// The same three intakes and two edges at the same addresses, under the best key that an edge has.
+/// The same three intakes and two edges at the same addresses and in the same network, under the best key that an edge has.
 fn impostors() -> Net {
     let keys = IntakeKeys::new(&intake_keys().edge_secret(EdgeId(3)));
-    let mut net = Net::starting(3, Default::default());
+    let mut net = Net::new(3);
     let edges = [net.add_edge("north"), net.add_edge("north")];
     for node in net.ids() {
         net[node].config.credentials = match edges.contains(&node) {
@@ -17,6 +17,7 @@ fn impostors() -> Net {
         net.restart(node);
     }
     net.settle();
+    assert_eq!(net.status(0).network, Net::new(3).status(0).network);
     net
 }
 
@@ -173,4 +174,49 @@ fn frames_from_before_the_intake_key_was_replaced_raise_no_alarm() {
     old.iter().filter(|packet| packet.carries_frames()).for_each(|packet| net.inject(2, &packet.bytes));
     net.settle();
     assert_eq!([0, 1, 2].map(|intake| net.status(intake).counters.false_frames), [0; 3]);
+}
+
+/// With the fingerprint key, the false purge can be of all that a publisher has.
+#[test]
+#[should_panic(expected = "an edge has applied a purge that no intake made")]
+fn known_issue_a_stolen_edge_can_empty_other_caches_with_false_purges() {
+    let forged = impostors().record(|net| {
+        net.acknowledged_purge(0);
+        net.run(ms(100));
+    });
+    let (mut net, [_, member]) = honest();
+    net.checks_promises = false;
+    let pushes = forged.iter().filter(|it| it.to == member && it.carries_frames());
+    pushes.for_each(|packet| net.inject(member, &packet.bytes));
+    let has_purges = |(_, told): &(_, Told)| matches!(told, Told::Apply { frame, .. } if frame.borrowed().purges().len() > 0);
+    assert!(!net[member].host.told.iter().any(has_purges), "an edge has applied a purge that no intake made");
+}
+
+/// Whether a purge gets a receipt that says done, while an edge that has no cache at all calls it unguarded.
+fn is_done_beside_a_false_claim(is_revoked: bool) -> bool {
+    let (mut net, [_, thief]) = honest();
+    let id = EdgeId::named("stolen");
+    net[thief].config.credentials =
+        Credentials::Edge(EdgeKeys { name: "stolen".into(), ..intake_keys().enrol(id) });
+    net.restart(thief);
+    net[thief].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run(secs(1));
+    for intake in (0..3).filter(|_| is_revoked) {
+        net.with_intake(intake, |intake, _, _| intake.set_revoked([id].into()));
+    }
+    let purge = net.acknowledged_purge(0);
+    let purge = net.outcome(purge).unwrap().unwrap();
+    net.run(secs(15));
+    net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None).done)
+}
+
+#[test]
+#[should_panic(expected = "one edge's word holds up a receipt")]
+fn known_issue_a_stolen_edge_can_hold_up_every_receipt() {
+    assert!(is_done_beside_a_false_claim(false), "one edge's word holds up a receipt");
+}
+
+#[test]
+fn a_revoked_edge_holds_up_no_receipt() {
+    assert!(is_done_beside_a_false_claim(true));
 }

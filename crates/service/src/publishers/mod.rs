@@ -4,6 +4,7 @@ pub mod file;
 mod install;
 mod revocations;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
@@ -41,6 +42,15 @@ impl LivePublishers {
     /// Those of every table that has been in force here.
     pub fn revoked_tokens(&self, question: RevokedTokens) -> Vec<TokenHash> {
         self.revocations.page(question)
+    }
+
+    pub fn all_revoked_tokens(&self) -> Vec<TokenHash> {
+        self.revocations.all()
+    }
+
+    /// Takes up those of earlier processes, and returns the task that keeps them for later ones.
+    pub(crate) fn keep_revoked_tokens(&self, path: PathBuf) -> impl Future<Output = ()> + use<> {
+        Arc::clone(&self.revocations).keep_in(path, self.changes())
     }
 
     /// Wakes after each version from the network, and once at first.

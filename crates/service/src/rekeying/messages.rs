@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_credentials::{Cipher, EdgeId, Mac, MacKey};
+use larkspur_protocol::{NetworkId, SignedRoster};
 use larkspur_runtime::REKEYING_MARK;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,9 @@ pub enum Message {
         mac: Mac,
         trail: Vec<SocketAddr>,
     },
+    /// For an intake that has lost its disk and knows only its index. It can work out no packet key until it has
+    /// found the others. The signature is all the proof that this needs.
+    Roster(NetworkId, Box<SignedRoster>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

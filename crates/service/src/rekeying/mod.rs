@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_credentials::{Credentials, EdgeId, IntakeKeys, Mac, MacKey, Secret};
-use larkspur_protocol::{Network, NodeStatus};
+use larkspur_protocol::{Network, NetworkId, NodeStatus, SignedRoster};
 use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_runtime::{Keyring, Machine, Protocol, Unsealed};
 use tokio::sync::{mpsc, watch};
@@ -84,6 +84,8 @@ pub(crate) struct Rekeyer<M: Machine> {
     wanted_version: u64,
     is_starved: bool,
     contacts: Contacts,
+    /// The newest that it has had, in this process or an earlier one.
+    roster: Option<(NetworkId, SignedRoster)>,
     /// New after each grant, so that none counts twice.
     nonce: u64,
     unanswered: usize,
@@ -95,6 +97,7 @@ impl<M: Machine> Rekeyer<M> {
         Self {
             version: parts.memory.version(),
             contacts: Contacts::new(&parts.configured_intakes, &parts.seeds, &parts.memory),
+            roster: parts.memory.roster().map(|signed| (parts.memory.network(), signed.clone())),
             parts,
             protocol,
             schedule,
@@ -179,6 +182,9 @@ impl<M: Machine> Rekeyer<M> {
     async fn follow_status(&mut self, status: &NodeStatus) {
         self.is_starved = status.confirmation_age_ms.is_none_or(|age| age > STARVED_AFTER_MS);
         self.contacts.follow(status);
+        if let Some(signed) = &status.signed_roster {
+            self.roster = Some((status.network, signed.clone()));
+        }
         let peers = if self.is_starved { Vec::new() } else { self.contacts.worth_remembering() };
         let newest = Key(self.schedule.newest());
         self.parts.memory.update(status, &peers, newest, self.version).await;
@@ -201,6 +207,10 @@ impl<M: Machine> Rekeyer<M> {
         for peer in self.contacts.go_betweens(turn).filter(|_| self.unanswered > 1) {
             self.send_unsealed(peer, &Message::ask(Ask { via: Some(peer), ..ask }, &key)).await;
         }
+        if let Some((network, signed)) = self.roster.clone().filter(|_| edge.is_some() && self.unanswered > 1)
+        {
+            self.send_unsealed(self.contacts.intake(turn), &Message::Roster(network, Box::new(signed))).await;
+        }
         self.unanswered += 1;
         if is_behind { RETRY_INTERVAL } else { REVIEW_INTERVAL }
     }
@@ -214,6 +224,9 @@ impl<M: Machine> Rekeyer<M> {
             Some(Message::Grant(sealed)) => self.handle_grant(&sealed),
             Some(Message::PassBack { to, grant, trail }) if *has_packet_key => {
                 self.pass_back(to, grant, trail).await
+            }
+            Some(Message::Roster(network, signed)) if self.is_starved => {
+                self.protocol.call_driver(move |driver| driver.hear_of_roster(network, *signed)).await;
             }
             _ => {}
         }
