@@ -1,5 +1,5 @@
-//! Models of how intakes save, open epochs, recover and confirm, of [`leases`], of [`rosters`], and of the table of
-//! [`publishers`]. README.md says what they cover.
+//! Models of how intakes save, open epochs, recover and confirm, of [`leases`], of [`rosters`], of the table of
+//! [`publishers`], and of the birth and eras of [`networks`]. README.md says what they cover.
 
 mod bounds;
 #[path = "../../../crates/protocol/src/lease/holders.rs"]
@@ -7,6 +7,7 @@ mod holders;
 mod invariants;
 pub mod leases;
 mod lockstep;
+pub mod networks;
 #[path = "../../../crates/protocol/src/lease/peer_clocks.rs"]
 #[allow(dead_code, reason = "the model shows no disagreements")]
 mod peer_clocks;
