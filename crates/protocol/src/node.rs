@@ -23,6 +23,7 @@ use crate::frame::FrameRef;
 use crate::host::TableHost;
 use crate::lease::{Lease, PeerClocks};
 use crate::multicast::{Multicast, Overlay};
+use crate::network_id::NetworkId;
 use crate::position::Progress;
 use crate::roster::RosterProof;
 use crate::seats::Seats;
@@ -52,6 +53,8 @@ pub(crate) struct Node {
     eras: EraProofs,
     seats: Seats,
     roster_proof: RosterProof,
+    /// What an earlier process of this edge could show, until this one is in a network.
+    pub remembered: Option<(NetworkId, RosterProof)>,
     /// Present from when it has taken a roster until the edge or intake has followed: the indexes with new addresses.
     moved_intakes: Option<Vec<u8>>,
     /// New frames, which the edge applies or the intake saves.
@@ -83,6 +86,7 @@ impl Node {
             eras: EraProofs::default(),
             seats: Seats::new(&config.intakes),
             roster_proof: RosterProof::default(),
+            remembered: None,
             moved_intakes: None,
             arrivals: Vec::new(),
             largest_digest_bytes: 0,

@@ -19,6 +19,7 @@ impl Edge {
             config.follow(roster.clone());
             self.past.latest = self.past.latest.max(network);
             self.begin_again(now, config, false);
+            self.node.remembered = Some((network, proof));
         }
     }
 

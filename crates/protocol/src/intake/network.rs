@@ -40,6 +40,9 @@ impl Intake {
             Body::Ask(ask) => {
                 let index = ask.profile.as_ref().and_then(Profile::intake);
                 index.into_iter().for_each(|index| self.replication.hear_of(now, index, from));
+                if ask.profile.is_some() {
+                    self.replication.note_go_between(from, era);
+                }
             }
             Body::Introduction(introduction) => self.hear_introduction(now, theirs, introduction),
             // Release 0.3.0 makes no introductions.
@@ -61,8 +64,13 @@ impl Intake {
         signed: SignedRoster,
         network: &mut impl Network,
     ) {
-        if !self.began_with_roster {
-            self.find_roster(theirs, &RosterProof(Some(Box::new(signed))), false);
+        if self.replication.is_outside() {
+            let roster = RosterProof(Some(Box::new(signed)));
+            self.hear_introduction(
+                now,
+                theirs,
+                &Introduction { roster, is_confirmed: false, is_intake: false, is_reply: true },
+            );
             self.follow_roster(now, network);
         }
     }

@@ -26,7 +26,7 @@ impl Node {
 
     pub fn set_network(&mut self, network: NetworkId) {
         (self.eras, self.roster_proof) = (EraProofs::default(), RosterProof::default());
-        self.cx.outbox.era = self.eras.era().within(network);
+        (self.cx.outbox.era, self.remembered) = (self.eras.era().within(network), None);
         self.catch_up.restart_worker();
     }
 
@@ -63,12 +63,19 @@ impl Node {
             Body::Introduction(theirs) if theirs.is_reply => return,
             heard => matches!(heard, Body::Introduction(_)),
         };
-        let introduction = Introduction {
-            roster: self.roster_proof.clone(),
-            is_confirmed: self.lease.is_valid(now),
-            is_intake: self.cx.intake_keys().is_some(),
-            is_reply,
+        // An intake with no roster to show may begin a network, which must be later than the one that this edge was in.
+        let is_blank =
+            matches!(heard, Body::Introduction(theirs) if theirs.is_intake && theirs.roster.0.is_none());
+        let own = self.era();
+        let (era, roster) = match self.remembered.as_ref().filter(|_| is_blank) {
+            Some((network, proof)) => (Era::default().within(*network), proof.clone()),
+            None => (own, self.roster_proof.clone()),
         };
+        let is_intake = self.cx.intake_keys().is_some();
+        let introduction =
+            Introduction { roster, is_confirmed: self.lease.is_valid(now), is_intake, is_reply };
+        self.cx.outbox.era = era;
         self.cx.outbox.send(to, &Body::Introduction(introduction), network);
+        self.cx.outbox.era = own;
     }
 }

@@ -3,15 +3,17 @@
 //! It stays outside, where it neither votes nor holds anything, until it has heard a report. If every voter says that
 //! it is outside too, no log is left of any network, and the first of them draws a new identity.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::Time;
 
 use crate::config::IntakeConfig;
+use crate::era::Era;
 use crate::network_id::NetworkId;
 use crate::position::MAX_INTAKES;
 use crate::roster::Voters;
-use crate::timing::{BIRTH_WAIT, INTAKE_UNHEARD_AFTER};
+use crate::timing::{BIRTH_WAIT, INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 use crate::wire::Blank;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +33,10 @@ pub(super) struct Birth {
     table: Option<NetworkId>,
     latest: NetworkId,
     peers: [Option<(Blank, Time)>; MAX_INTAKES],
+    /// Since when each has said so without a break.
+    blank_since: [Time; MAX_INTAKES],
+    /// The last node that has shown itself to be in some network's overlay, and its era.
+    pub go_between: Option<(SocketAddr, Era)>,
 }
 
 impl Birth {
@@ -44,6 +50,8 @@ impl Birth {
             table,
             latest: table.unwrap_or_default(),
             peers: [None; _],
+            blank_since: [now; _],
+            go_between: None,
         }
     }
 
@@ -51,9 +59,14 @@ impl Birth {
         Blank { index: self.own.index, receiver, voters, table: self.table, latest: self.latest }
     }
 
-    pub fn hear(&mut self, now: Time, blank: Blank) {
+    /// Returns for how long that peer has been outside.
+    pub fn hear(&mut self, now: Time, blank: Blank) -> Duration {
         self.hear_of(blank.latest);
-        self.peers[usize::from(blank.index)] = Some((blank, now));
+        let index = usize::from(blank.index);
+        if self.peers[index].replace((blank, now)).is_none_or(|(_, heard)| now - heard > INTAKE_DOWN_AFTER) {
+            self.blank_since[index] = now;
+        }
+        now - self.blank_since[index]
     }
 
     /// When a peer with the same voters last said that it was outside.

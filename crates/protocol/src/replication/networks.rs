@@ -8,12 +8,14 @@ use super::Replication;
 use super::birth::Stage;
 use super::quorum::Phase;
 use crate::config::Config;
+use crate::datagram::Network;
+use crate::era::Era;
 use crate::network_id::NetworkId;
 use crate::position::{MAX_INTAKES, Position};
 use crate::roster::Voters;
 use crate::streams::Streams;
-use crate::timing::INTAKE_DOWN_AFTER;
-use crate::wire::{Blank, Report};
+use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
+use crate::wire::{Blank, Body, MAX_TRANSIT_CITIES, Outbox, Report};
 
 impl Replication {
     pub fn is_outside(&self) -> bool {
@@ -64,11 +66,39 @@ impl Replication {
 
     pub fn hear_blank(&mut self, now: Time, from: SocketAddr, blank: Blank) {
         if blank.receiver == self.index && blank.index != self.index {
-            self.birth.hear(now, blank);
+            let waited = self.birth.hear(now, blank);
             if usize::from(blank.index) < self.quorum.fences().len() {
                 self.reporter.notice_stranger(blank.index, from);
+                // One report would have let it in. No route leads to it, since it answers no ask.
+                if waited > INTAKE_UNHEARD_AFTER && !self.is_outside() {
+                    self.reporter.notice_overdue(now, blank.index);
+                }
             }
         }
+    }
+
+    pub fn note_go_between(&mut self, address: SocketAddr, era: Era) {
+        self.birth.go_between = Some((address, era));
+    }
+
+    /// An intake that is outside knows no routes. If it is left waiting, it has a node that does pass its word on.
+    pub(super) fn send_blank_round(
+        &self,
+        now: Time,
+        blank: Blank,
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) {
+        let Some((relay, era)) =
+            self.birth.go_between.filter(|_| now - self.birth.started > INTAKE_UNHEARD_AFTER)
+        else {
+            return;
+        };
+        let forward = Body::Forward { intake: blank.receiver, hops_left: MAX_TRANSIT_CITIES as u8 };
+        let message = outbox.encode(&Body::Blank(blank), &[]).to_vec();
+        let own = std::mem::replace(&mut outbox.era, era);
+        outbox.send_with_tail(relay, &forward, &message, network);
+        outbox.era = own;
     }
 
     /// Whether a proof of this network would tell it anything.

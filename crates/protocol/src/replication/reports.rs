@@ -84,7 +84,9 @@ impl Replication {
                 continue;
             }
             if self.is_outside() {
-                let blank = Body::Blank(self.birth.blank_for(index, self.quorum.voters()));
+                let blank = self.birth.blank_for(index, self.quorum.voters());
+                self.send_blank_round(now, blank, &mut cx.outbox, network);
+                let blank = Body::Blank(blank);
                 self.send(now, overlay, index, &blank, cx, network);
                 stranger.into_iter().for_each(|stranger| cx.outbox.send(stranger, &blank, network));
                 continue;

@@ -161,20 +161,46 @@ fn an_edge_that_hears_two_networks_goes_to_the_later_and_the_earlier_stops() {
 
 #[test]
 fn a_network_is_born_later_than_its_edges_last_one_though_the_clocks_have_gone_back() {
-    let mut net = Net::new(3);
-    let set_clocks = |net: &mut Net, wall_time| {
-        for index in 0..3 {
-            net[usize::from(index)].intake_config =
-                Some(IntakeConfig { wall_time, ..IntakeConfig::new(index) });
+    for is_restarted in [false, true] {
+        let mut net = Net::new(3);
+        let set_clocks = |net: &mut Net, wall_time| {
+            for index in 0..3 {
+                net[usize::from(index)].intake_config =
+                    Some(IntakeConfig { wall_time, ..IntakeConfig::new(index) });
+            }
+        };
+        set_clocks(&mut net, secs(86_400));
+        restore(&mut net);
+        let [edge] = net.add_city("north");
+        set_clocks(&mut net, secs(0));
+        if is_restarted {
+            (0..3).for_each(|intake| net.crash(intake));
+            net.run(ms(100));
+            let status = net.status(edge);
+            net.restart(edge);
+            let now = net[edge].now();
+            net[edge].edge_mut().unwrap().recall_roster(now, status.network, status.signed_roster.unwrap());
+            net.run(secs(10));
         }
-    };
-    set_clocks(&mut net, secs(86_400));
-    restore(&mut net);
-    let [edge] = net.add_city("north");
-    set_clocks(&mut net, secs(0));
-    restore(&mut net);
-    let purge = net.acknowledged_purge(0);
-    net.run_until(secs(3), |net| net.is_serving(edge) && !net.lacks(edge, purge));
+        restore(&mut net);
+        let purge = net.acknowledged_purge(0);
+        net.run_until(secs(3), |net| net.is_serving(edge) && !net.lacks(edge, purge));
+    }
+}
+
+#[test]
+fn an_empty_intake_that_reaches_the_others_only_through_a_city_recovers() {
+    let mut net = Net::new(3);
+    net.add_city::<2>("north");
+    (1..3).for_each(|other| net.cut(0, other));
+    net.run(secs(5));
+    net.acknowledged_purge(0);
+    net.crash(0);
+    net.run(secs(3));
+    net[0].host.disk = Disk::empty(3);
+    net.restart(0);
+    net.run_until(secs(8), |net| net.state(0) == IntakeState::Accepting);
+    net.acknowledged_purge(0);
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# An empty intake never recovered on a detour
+
+**Found by** a model tester of the core. It came with [the network's identity](a-restore-used-positions-again.md).
+
+**Seen.** An intake that reached the others only through cities of edges got an empty disk, and waited until its own links returned.
+
+**Cause.** It is outside every network until it hears a report, and so neither learns a route nor is the end of one.
+
+**Fix.** After a second it has a feeder that has asked it pass its word on. A peer that has heard it outside for a second sends its reports through other cities too.
+Joining on a confirmed edge's word was dropped on paper, since a stolen edge could then lead restored intakes into the lost network.
+
+**Still open.** Once an edge has been revoked, such an intake also lacks the packet key, and can ask for it only through its `seeds`. That was so in 0.3.0 too, and no fix was tried.
+
+**Cost.** It takes about 2 s longer than in 0.3.0.
+
+**Test.** `an_empty_intake_that_reaches_the_others_only_through_a_city_recovers`.
