@@ -115,15 +115,13 @@ impl Stored {
         }
     }
 
-    /// Whether it holds no frame, and has no sign of having held one.
+    /// Whether it holds no frame, and has no sign of having held one of any network. Damage alone is no such sign, or
+    /// a log that was damaged before it joined one would be taken for a log of the network that has no identity.
     pub fn is_blank(&self) -> bool {
-        let mut ends = self
-            .held
-            .iter()
-            .map(SpanSet::highest)
-            .chain(self.once_held.iter().copied())
-            .chain(self.marks.mileages.counts);
-        ends.all(|end| end == Position(0)) && self.era_marks().era.number() == 0
+        let era = self.era_marks().era;
+        let lost = self.once_held.iter().copied().filter(|_| era.network().is_named());
+        let mut ends = self.held.iter().map(SpanSet::highest).chain(lost).chain(self.marks.mileages.counts);
+        ends.all(|end| end == Position(0)) && era.number() == 0
     }
 
     /// If damage has cost the record of the newest era, its name is lost, and only its epochs show its number.

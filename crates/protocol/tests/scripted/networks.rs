@@ -1,6 +1,6 @@
 //! Intakes that begin again on empty disks are a new network, and nothing of the old one passes for a part of it.
 
-use larkspur_protocol::{IntakeConfig, IntakeState, NetworkId, Skip};
+use larkspur_protocol::{IntakeConfig, IntakeState, NetworkId, Position, Skip};
 
 use crate::network::{Disk, Net, NodeId, ms, secs};
 
@@ -245,4 +245,22 @@ fn a_resumed_edge_does_not_go_back_to_an_earlier_network() {
     net.add_city::<1>("north");
     net.resume(edge, later[edge].edge().unwrap().bookmark());
     net.run_while(secs(20), |net| !net.is_serving(edge));
+}
+
+#[test]
+fn a_log_that_was_damaged_before_it_was_in_any_network_joins_its_peers() {
+    for others_restart in [false, true] {
+        let mut net = Net::new(3);
+        let ([edge], network) = (net.add_city("north"), network_of(&net, 0));
+        net.acknowledged_purge(0);
+        // As a log reads that has lost its checkpoint.
+        let mut disk = Disk::empty(3);
+        disk.marks.fences[0].epoch = 1000;
+        disk.once_held[0] = Position::new(1001, 0).previous();
+        net[0].host.disk = disk;
+        (0..if others_restart { 3 } else { 1 }).for_each(|intake| net.restart(intake));
+        net.settle();
+        net.acknowledged_purge(0);
+        assert_eq!((network_of(&net, 0), net[edge].host.last_resorts()), (network, Vec::new()));
+    }
 }
