@@ -25,8 +25,10 @@ Waiting 9 s and not 3 for a neighbour's chunk gained 0.3 s, and was left out.
 | One edge on 1 Mbit/s, with 50 ms of queue | Over 30 s | 17 s |
 
 **Cost.** While catch-up fills a link, its cities get each fresh frame once, so a lost one comes later. A blob of over 12 pieces takes one more round trip from a new source.
+[After 90% loss](slow-to-acknowledge-after-heavy-loss.md) intakes are slower still to acknowledge: 12,000 to 17,000 purges were late in six seeds, against 7,000 to 11,000 with the main changes undone.
 
 **What remains.** Where the push alone overfills a link that also has a deep queue, hardly a piece arrives to show that. On 1 Mbit/s with 1 s of queue an edge took 47 to 49 s, and kept its cache. Before, it was not done after 60 s.
+`known_issue_an_edge_on_a_thin_link_with_a_deep_queue_catches_up_late` shows it.
 Nothing was run on 4,000 processes.
 
 **Tests.** `the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills` and `an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.
