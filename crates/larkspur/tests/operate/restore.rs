@@ -32,15 +32,20 @@ fn start_intakes(machines: &mut Machines) {
     }
 }
 
-#[test]
-fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
-    let mut machines = lose_every_intake(53);
-    start_intakes(&mut machines);
+#[track_caller]
+fn assert_a_purge_reaches_the_edge(machines: &Machines) {
     machines.site.await_status(0, |status| status["ready"] == true);
     let page = machines.change_pages();
     machines.purge(0, &machines.tokens[0], "a.example");
     machines.site.await_status(EDGE, |status| status["ready"] == true);
     assert_eq!(machines.read("a.example"), Ok(page));
+}
+
+#[test]
+fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
+    let mut machines = lose_every_intake(53);
+    start_intakes(&mut machines);
+    assert_a_purge_reaches_the_edge(&machines);
 }
 
 /// The guide of release 0.3.0 left `index` in the configs.
@@ -54,11 +59,7 @@ fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_l
         }
         start_intakes(&mut machines);
         machines.restart(if is_edge_restarted { &[EDGE] } else { &[] });
-        machines.site.await_status(0, |status| status["ready"] == true);
-        let page = machines.change_pages();
-        machines.purge(0, &machines.tokens[0], "a.example");
-        machines.site.await_status(EDGE, |status| status["ready"] == true);
-        assert_eq!(machines.read("a.example"), Ok(page));
+        assert_a_purge_reaches_the_edge(&machines);
     }
 }
 
