@@ -11,7 +11,11 @@ anyway, since every refill is from the origin.
 most are, nothing changes. Making a child refuse any body older than its own was the other option. A shield's age is good only to
 a fifth, so it would have refused the very copy that it holds.
 
-**Cost.** For a page that is purged twice within half a second, the checker cannot tell which purge a child has. It might miss
-[the restarted child](a-restarted-child-went-back.md), which has its own test.
+A model tester who had not written it agreed that the old check was wrong, and made the new one stricter: a purge does not count if the copy
+was a hit after its receipt, its bound, or a read that only it explains.
+
+**Cost.** A copy that was fetched within half a second of one purge lets that purge excuse the next. In three records that lowered the version
+due after 6,004 of 35,974 such reads at children, nearly all of hot pages. It might miss [the restarted child](a-restarted-child-went-back.md),
+which has its own test.
 
 **Test.** `test_a_child_may_lose_only_a_change_that_no_purge_has_told_it_of` in `tests/promises/test_check.py`.

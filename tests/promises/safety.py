@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 
-from history import STALENESS_BOUND_S, Finding, Floors, History, settled_at
+from history import STALENESS_BOUND_S, Finding, Floors, History, purge_keys, settled_at
 from reach import RESTARTS
 from record import NO_REPLY, Command, Fault, Purge, Read, Recall, Receipt, Stall, Visit
 
@@ -17,6 +17,8 @@ ABANDONED_S = 4
 DOUBT_PER_S_OF_LATENESS = 0.002
 # A catch-up is long if it has more frames than this, and a frame holds up to this many keys.
 LONG_CATCH_UP_FRAMES, FRAME_KEYS = 3072, 137
+# By edge, page and purge, the end of the first read that only this purge explains.
+Applied = dict[tuple[str, str, int], float]
 
 
 def bound_of(history: History, read: Read) -> int:
@@ -110,10 +112,18 @@ def no_going_back(history: History) -> Finding:
     """An edge that calls a copy purged has applied a purge. Later reads there must respect it on every page."""
     finding = Finding()
     witnesses: dict[tuple[str, str], list[tuple[Read, int]]] = defaultdict(list)
+    applied: Applied = {}
+    done = {each.purge: each.at for each in sorted(history.done_receipts(), key=lambda each: -each.at)}
     for read in history.answered:
         if "purged" not in read.cache_status:
             continue
-        witnesses[read.edge, read.url].append((read, version_witnessed(history, read)))
+        removers = possible_removers(history, read, applied, done)
+        if len(removers) == 1:
+            applied.setdefault((read.edge, read.url, removers[0].number), read.end)
+        # A child may have had this read from the origin, with a change that no purge has told it of. Its shield then
+        # owes it only the version of the earliest purge that can have removed the copy.
+        owed = history.version_at(read.url, removers[0].sent) if removers else read.version
+        witnesses[read.edge, read.url].append((read, min(read.version, owed)))
         if purge := only_explanation(history, read):
             for url in history.matched[purge.number] - {read.url}:
                 witnesses[read.edge, url].append((read, history.version_at(url, purge.sent)))
@@ -128,20 +138,44 @@ def no_going_back(history: History) -> Finding:
     return finding
 
 
-def version_witnessed(history: History, read: Read) -> int:
-    """The oldest version that an edge may still get, once it has called its copy purged.
-
-    A child may have had this read from the origin, with a change that no purge has told it of. Its shield then owes it
-    only the version of the earliest purge that can have removed the copy.
-    """
+def possible_removers(history: History, read: Read, applied: Applied, done: dict[int, float]) -> list[Purge]:
+    """The purges that can have made a child call its copy purged, oldest first."""
     held = last_stored(history, read)
     body_fetch = held and history.fetches.get(held.body_fetch)
     if not history.shields_of[read.edge] or not held or not body_fetch:
-        return read.version
+        return []
     fetched = min(held.start, body_fetch.asked)
-    purges = (each for each in history.purges_of[read.url] if each.sent <= read.end)
-    earliest = next((each for each in purges if fetched <= issued_by(history, each, read)), None)
-    return min(read.version, history.version_at(read.url, earliest.sent)) if earliest else read.version
+    # Only an agent's ledger takes a soft purge for a hard one.
+    needs_hard = "detail=purged" in read.cache_status and read.edge not in history.agents
+    return [
+        purge
+        for purge in history.purges_of[read.url]
+        if purge.sent <= read.end
+        and not (purge.soft and needs_hard)
+        and fetched <= issued_by(history, purge, read)
+        and not has_spared(history, purge, held, read, applied, done)
+    ]
+
+
+def has_spared(
+    history: History, purge: Purge, held: Read, read: Read, applied: Applied, done: dict[int, float]
+) -> bool:
+    """The copy was a hit when the child surely had this purge, and nothing can have brought the purge again."""
+
+    def is_undisturbed(since: float) -> bool:
+        is_connected = history.reach.connected.throughout(read.edge, since, read.end)
+        return is_connected and not history.restarted(read.edge, since, read.end)
+
+    if not held.hit:
+        return False
+    bound = purge.end + STALENESS_BOUND_S if purge.acknowledged else math.inf
+    due = min(bound, done.get(purge.number, math.inf))
+    if due < held.start and not hid_the_deadline(history, held, due, purge.end):
+        return is_undisturbed(held.start)
+    # Several keys may come in several frames.
+    is_one_frame = len(list(purge_keys(purge.host, purge.request))) + purge.filler == 1
+    shown = applied.get((read.edge, read.url, purge.number), math.inf)
+    return is_one_frame and shown < held.start and is_undisturbed(purge.sent)
 
 
 def last_stored(history: History, read: Read) -> Read | None:

@@ -400,6 +400,21 @@ class CheckerTest(unittest.TestCase):
                 story.doctor("refilled", body=f"{ONE} {version}")
                 self.assertEqual(len(safety.no_going_back(story.history()).violations), violations)
 
+    def test_a_purge_that_a_child_has_shown_excuses_no_later_step_back(self) -> None:
+        story = Story().with_shield()
+        story.doctor("after receipt", start=10.2, end=10.3)
+        story.read("spared", "far", ONE, 11.5, "hit")
+        story.events += [Change(ONE, 3, 17.9), Purge(900, "b", "site", {"hosts": ["site"]}, 18, 18.1, 200)]
+        story.read("second", "far", ONE, 18.2, "fwd=miss; detail=purged; stored")
+        story.doctor("second", body=f"{ONE} 3")
+        story.read("back", "far", ONE, 19, "fwd=stale; detail=unconfirmed; stored")
+        first = story.named["after receipt"].fetch
+        story.events = [
+            replace(each, asked=10.2) if isinstance(each, Fetch) and each.number == first else each
+            for each in story.events
+        ]
+        self.assertEqual(len(safety.no_going_back(story.history()).violations), 1)
+
     def test_behind_a_shield_only_a_purge_that_a_split_kept_away_counts_from_its_arrival(self) -> None:
         for split, violations in [((9, 14), 0), ((5, 9), 1)]:
             with self.subTest(split=split):
