@@ -90,6 +90,7 @@ impl Proxy {
         self.budget.arriving.resize(self.shares.arriving_bodies / divisor);
         self.budget.lingering.resize(self.shares.lingering_bodies / divisor);
         self.readers.resize(self.shares.readers / divisor);
+        self.readers.set_exhausted(room == 0);
         self.waiting.resize(self.shares.readers / divisor);
         self.origins.resize(self.shares.fetches / divisor);
     }

@@ -44,7 +44,8 @@ impl Proxy {
                 response
             })
         };
-        larkspur_service::http::serve(listener, tls, Default::default(), readers, shutdown, handler).await;
+        let limits = larkspur_service::http::Limits { uploads_may_stall: true, ..Default::default() };
+        larkspur_service::http::serve(listener, tls, limits, readers, shutdown, handler).await;
     }
 
     async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {

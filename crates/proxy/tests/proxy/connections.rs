@@ -204,6 +204,22 @@ async fn uploads_that_have_ended_take_no_memory_while_their_replies_go_on() {
 }
 
 #[tokio::test]
+async fn uploads_wait_in_their_sockets_while_the_process_has_no_memory() {
+    let rig = Rig::new().await;
+    let request = Request::post("http://p0.example/").header("content-length", 2 << 20).body(()).unwrap();
+    let (_reply, mut body) = plain_http2(&rig).await.send_request(request, false).unwrap();
+    let (mut asked, mut half) = (rig.asked().await, vec![0; 1 << 20]);
+    body.send_data(half.clone().into(), false).unwrap();
+    asked.stream.read_exact(&mut half).await.unwrap();
+    rig.proxy.fit(usize::MAX / 2);
+    body.send_data(half.clone().into(), true).unwrap();
+    let mut rest = std::pin::pin!(asked.stream.read_exact(&mut half));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut rest).await.is_err(), "it was read");
+    rig.proxy.fit(0);
+    rest.await.unwrap();
+}
+
+#[tokio::test]
 async fn streams_with_long_heads_are_refused_before_they_fill_the_memory() {
     let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
     let (sender, padding) = (plain_http2(&rig).await, "x".repeat(100_000));

@@ -91,7 +91,9 @@ impl Activity {
         state.head_bytes += bytes;
         let is_in_body = !state.is_http2 && state.working > 0;
         if state.is_wide {
-            usize::MAX
+            // An unread frame keeps the whole buffer that it was read into, which no window or charge can bound.
+            let may_be_unread = state.is_http2 && state.working > 0;
+            if may_be_unread && self.capacity.is_exhausted() { 0 } else { usize::MAX }
         } else if state.head_bytes > NARROW_HEAD_BYTES && !is_in_body {
             if self.widen(&mut state, Need::Required) { usize::MAX } else { 0 }
         } else if bytes == NARROW_READ_BYTES && self.widen(&mut state, Need::Optional) {
@@ -101,7 +103,7 @@ impl Activity {
         }
     }
 
-    /// Pays for the longest head, with its copies. The buffer never shrinks again.
+    /// Pays for the longest head, or one window of HTTP/2, with their copies. The buffer never shrinks again.
     fn widen(&self, state: &mut State, need: Need) -> bool {
         let bytes = 3 * self.limits.max_head_bytes;
         state.is_wide = self.capacity.charge(bytes, need);

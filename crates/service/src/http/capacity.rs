@@ -1,8 +1,8 @@
 //! The connections and the memory that all of a server's listeners share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tokio::time::Instant;
 
@@ -13,6 +13,7 @@ pub struct Capacity {
     max_bytes: AtomicUsize,
     connections: AtomicUsize,
     bytes: AtomicUsize,
+    is_exhausted: AtomicBool,
 }
 
 /// How much of the memory may be in use after a charge. The last eighth is kept for new connections.
@@ -31,11 +32,21 @@ impl Capacity {
             max_bytes: max_bytes.into(),
             connections: 0.into(),
             bytes: 0.into(),
+            is_exhausted: false.into(),
         })
     }
 
     pub fn resize(&self, max_bytes: usize) {
         self.max_bytes.store(max_bytes, Relaxed);
+    }
+
+    /// While the process has no more memory, HTTP/2 uploads are not read from their sockets.
+    pub fn set_exhausted(&self, is_exhausted: bool) {
+        self.is_exhausted.store(is_exhausted, Relaxed);
+    }
+
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.is_exhausted.load(Relaxed)
     }
 
     pub fn connections(&self) -> usize {

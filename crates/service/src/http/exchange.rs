@@ -44,7 +44,7 @@ pub(super) struct Exchange {
 impl Exchange {
     /// `None` if there is no memory for another stream.
     pub fn begin(activity: &Arc<Activity>, request: &Request<impl Body>) -> Option<Arc<Self>> {
-        let (mut charged_bytes, upload_bytes) = (0, unread_bytes(request.version(), request.body()));
+        let (mut charged_bytes, mut upload_bytes) = (0, 0);
         if request.version() == Version::HTTP_2 {
             let headers = request
                 .headers()
@@ -52,6 +52,9 @@ impl Exchange {
                 .map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
             let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
             charged_bytes = STREAM_BYTES + 3 * (target + headers.sum::<usize>());
+            if activity.limits.uploads_may_stall {
+                upload_bytes = unread_bytes(request.version(), request.body());
+            }
             if !activity.capacity.charge(charged_bytes + upload_bytes, Need::Required) {
                 return None;
             }

@@ -14,6 +14,8 @@ pub struct Limits {
     pub stall_timeout: Duration,
     /// How long requests in progress may go on after a shutdown begins.
     pub drain_timeout: Duration,
+    /// Bodies may lie unread for long, so each HTTP/2 stream needs a window that it shares with no other.
+    pub uploads_may_stall: bool,
 }
 
 impl Default for Limits {
@@ -25,6 +27,7 @@ impl Default for Limits {
             idle_timeout: Duration::from_secs(75),
             stall_timeout: Duration::from_secs(60),
             drain_timeout: Duration::from_secs(5),
+            uploads_may_stall: false,
         }
     }
 }

@@ -69,11 +69,11 @@ impl Session {
         });
         let (io, max_head_bytes) = (TokioIo::new(stream), self.activity.limits.max_head_bytes);
         if is_http2 {
+            let windows = if self.activity.limits.uploads_may_stall { MAX_STREAMS } else { 1 };
             let connection = http2::Builder::new(TokioExecutor::new())
                 .max_concurrent_streams(MAX_STREAMS)
                 .max_header_list_size(max_head_bytes as u32)
-                // With less, uploads that nobody reads would hold up every other on the connection.
-                .initial_connection_window_size(MAX_STREAMS * STREAM_WINDOW_BYTES)
+                .initial_connection_window_size(windows * STREAM_WINDOW_BYTES)
                 .initial_stream_window_size(STREAM_WINDOW_BYTES)
                 .serve_connection(io, service);
             // Boxed, so that an HTTP/1 connection does not carry the room for it.
