@@ -118,7 +118,7 @@ impl Daemon {
         let connections = affordable(settings.limits.connections, threads.len());
         let limits = Limits { connections, ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
-        let confirmation = Arc::<Confirmation>::default();
+        let confirmation = Arc::new(Confirmation::new(node.clock.clone()));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let census = Arc::new(Census::open(settings.data.join(HISTORY_FOLDER).join(CENSUS_FILE)));
         let peers =

@@ -13,7 +13,7 @@ mod watcher;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use larkspur_runtime::Clock;
+use larkspur_runtime::{Clock, FreezeWatch};
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::time::{sleep, timeout};
 
@@ -26,21 +26,39 @@ pub const LOSS_ADVICE: &str = "the network may have had a newer table of publish
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The time as of which a majority has shown that this intake's table lacks no change.
-#[derive(Default)]
-pub(crate) struct Confirmation(AtomicU64);
+pub(crate) struct Confirmation {
+    as_of: AtomicU64,
+    /// The last sign of a freeze. A confirmation from before it may be much older than it looks.
+    void_through: AtomicU64,
+    freezes: FreezeWatch,
+    clock: Clock,
+}
 
 impl Confirmation {
+    pub fn new(clock: Clock) -> Self {
+        Self { as_of: 0.into(), void_through: 0.into(), freezes: FreezeWatch::new(clock.clone()), clock }
+    }
+
     pub fn raise(&self, as_of: Time) {
-        self.0.fetch_max(as_of.as_nanos(), Ordering::Release);
+        // Otherwise the next request would find an old sign, and wait needlessly.
+        self.watch_for_freeze();
+        self.as_of.fetch_max(as_of.as_nanos(), Ordering::Release);
+    }
+
+    fn watch_for_freeze(&self) {
+        self.freezes
+            .check(|| _ = self.void_through.fetch_max(self.clock.now().as_nanos(), Ordering::Release));
     }
 
     pub fn as_of(&self) -> Option<Time> {
-        Some(Time::from_nanos(self.0.load(Ordering::Acquire))).filter(|&as_of| as_of > Time::ZERO)
+        Some(Time::from_nanos(self.as_of.load(Ordering::Acquire))).filter(|&as_of| as_of > Time::ZERO)
     }
 
     /// Whether tokens may be taken. Past this, a revocation may count as confirmed without this intake.
     pub fn holds(&self, now: Time) -> bool {
-        self.as_of().is_some_and(|as_of| now < as_of + lease_term(STALENESS_BOUND))
+        self.watch_for_freeze();
+        let void_through = Time::from_nanos(self.void_through.load(Ordering::Acquire));
+        self.as_of().is_some_and(|as_of| void_through < as_of && now < as_of + lease_term(STALENESS_BOUND))
     }
 
     /// Waits until the table has every change that was saved before this call, and tells whether it does.

@@ -7,6 +7,7 @@ use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
 use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_protocol::{Position, Read, Span};
 use larkspur_publishers::Publisher;
+use larkspur_runtime::Seams;
 use larkspur_service::{Config, IntakeEntry, Secrets, new_token, publishers_file};
 use larkspur_types::{Fingerprint, Purge, Time};
 use serde_json::Value;
@@ -41,6 +42,10 @@ impl Fixture {
 
     /// Starts only the first of `intakes`.
     pub fn launch(settings: Settings, intakes: u16, trust_disks: bool) -> Self {
+        Self::launch_with(settings, intakes, trust_disks, Seams::default())
+    }
+
+    pub fn launch_with(settings: Settings, intakes: u16, trust_disks: bool, seams: Seams) -> Self {
         static NEXT: AtomicU8 = AtomicU8::new(1);
         // A loopback address of its own spares each test a race for ports.
         let [.., high, low] = std::process::id().to_be_bytes();
@@ -74,7 +79,7 @@ impl Fixture {
         );
         let daemon = runtime
             .block_on(async {
-                Daemon::start(&config, Default::default(), disk.clone(), MemoryDisk::default(), trust_disks)
+                Daemon::start(&config, seams, disk.clone(), MemoryDisk::default(), trust_disks)
             })
             .unwrap();
         let fingerprinter = Fingerprinter::new(secrets.fingerprint_key.0);

@@ -3,6 +3,7 @@
 mod admission;
 mod bad_input;
 mod fixture;
+mod frozen;
 mod http2;
 mod lifecycle;
 mod meaning;
