@@ -48,8 +48,8 @@ pub(crate) struct Proof {
     cleared: Option<Span>,
     /// Frames that have been taken out of doubt without being proven.
     forgotten: Vec<(Tip, Span)>,
-    /// When each frame first came that was forgotten because no intake vouched for it. It may be a true one above a
-    /// hole that its intake never lived to write off, and then comes again and again.
+    /// When each frame first came that has no entry of its own any more. It may be a true one that was cleared with its
+    /// neighbours, or lies above a hole that its intake never lived to write off, and then comes again.
     strays: BTreeMap<Tip, Time>,
     false_frames: u64,
     wary_until: Time,
@@ -132,9 +132,13 @@ impl Proof {
             .then_some(claim)
     }
 
-    /// When this very frame first came, if it has been forgotten as a stray.
+    /// When this very frame first came, if it has been forgotten.
     pub(super) fn first_came(&self, tip: Tip) -> Option<Time> {
         self.strays.get(&tip).copied()
+    }
+
+    pub(super) fn stray_positions(&self) -> Vec<Position> {
+        self.strays.keys().map(|tip| tip.position).collect()
     }
 
     /// How many frames have been shown to be false.
@@ -273,6 +277,8 @@ impl Proof {
             && let Some(link) = doubted.follows
             && let Some(run) = self.doubted.remove(&Tip { position: doubted.after, link })
         {
+            // The run may begin with a frame that came by push, long ago.
+            self.note_stray(Tip { position: doubted.after, link }, &run);
             doubted = run;
         }
         self.doubted.insert(tip, doubted);
@@ -292,14 +298,6 @@ impl Proof {
         if self.doubted.last_key_value().is_some_and(|(last, frame)| {
             is_stray(Span { after: frame.after, through: last.position }, frame.came)
         }) {
-            for (&tip, frame) in &self.doubted {
-                if is_stray(Span { after: frame.after, through: tip.position }, frame.came) {
-                    self.strays.entry(tip).or_insert(frame.came);
-                }
-            }
-            while self.strays.len() > MAX_STRAYS {
-                self.strays.pop_first();
-            }
             self.forget(.., is_stray);
         }
     }
@@ -354,9 +352,24 @@ impl Proof {
         let gone = self.doubted.extract_if(among, |tip, frame| is_forgotten(span(tip, frame), frame.came));
         let before = self.forgotten.len();
         self.edition += 1;
-        self.forgotten.extend(gone.map(|(tip, frame)| (tip, span(&tip, &frame))));
+        for (tip, frame) in Vec::from_iter(gone) {
+            self.forgotten.push((tip, span(&tip, &frame)));
+            self.note_stray(tip, &frame);
+        }
         self.claim.take_if(|_| self.forgotten.len() > before);
         self.forgotten.len() - before
+    }
+
+    /// For an entry that has left `doubted`.
+    fn note_stray(&mut self, tip: Tip, frame: &Doubted) {
+        let span = Span { after: frame.after, through: tip.position };
+        // A run has only the time of its first frame, and never lies beyond the last vouch.
+        if (span.len() == 1 || tip.position > self.vouched) && !self.proven.contains(span) {
+            self.strays.entry(tip).or_insert(frame.came);
+            if self.strays.len() > MAX_STRAYS {
+                self.strays.pop_first();
+            }
+        }
     }
 
     /// Drops what the proven prefix has passed.
@@ -364,6 +377,7 @@ impl Proof {
         let prefix = self.proven.prefix();
         self.forget(..=*Tip::all_at(prefix).end(), |_, _| true);
         self.wanted.extract_if(..=prefix, |_, _| true).count();
+        self.strays.extract_if(..=*Tip::all_at(prefix).end(), |_, _| true).count();
         self.ends.extract_if(..prefix, |_, _| true).count();
         self.claim.take_if(|claim| claim.position <= prefix);
         self.extend_claim();

@@ -14,6 +14,8 @@ use crate::trailer::{Link, Tip};
 pub(crate) struct Dater {
     pub(super) clock: StreamClock,
     pub(super) mentions: Mentions,
+    /// In order. Frames there may have come before, and only the stream knows when.
+    pub(super) strays: Vec<Position>,
     /// It dates only frames above this.
     pub(super) after: Position,
     /// Later frames belong in the history, or may yet be named by a vouch.
@@ -25,7 +27,8 @@ impl Dater {
     pub fn date(&self, now: Time, frame: FrameRef<'_>) -> Option<Dates> {
         let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us)?;
         let is_within = self.after < frame.position && frame.position <= self.through;
-        (is_within && frame.skipped == 0 && age >= FRAME_FRESH_FOR)
+        let is_stray = self.strays.binary_search(&frame.position).is_ok();
+        (is_within && !is_stray && frame.skipped == 0 && age >= FRAME_FRESH_FOR)
             .then(|| self.mentions.date(now, frame, age, now))
     }
 }

@@ -183,7 +183,8 @@ impl Stream {
     /// For an edge's chunk worker.
     pub fn dater(&self, after: Position) -> Dater {
         let through = Position(self.proof.vouched().0.saturating_sub(CHUNK_FRAMES));
-        Dater { clock: self.clock.clone(), mentions: self.mentions.clone(), after, through }
+        let strays = self.proof.stray_positions();
+        Dater { clock: self.clock.clone(), mentions: self.mentions.clone(), strays, after, through }
     }
 
     pub(super) fn accept_run(&mut self, now: Time, run: Run) -> bool {
