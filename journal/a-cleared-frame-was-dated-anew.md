@@ -13,4 +13,4 @@ An edge remembered when a frame had first come only if it had dropped that frame
 
 **Cost.** Up to two chunks' worth of entries for each stream, as before.
 
-**Tests.** `a_frame_that_was_cleared_and_comes_again_keeps_its_first_date` and `a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_is_cleared`, in the protocol's `streams`.
+**Test.** `a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_is_cleared`, in the protocol's `streams`.

@@ -350,23 +350,6 @@ proptest! {
     }
 }
 
-/// An edge clears the frames near one that it wants, true ones too, and fetches them again.
-#[test]
-fn a_frame_that_was_cleared_and_comes_again_keeps_its_first_date() {
-    let (mut edge, frames) = (new_node(), true_frames(9));
-    let cover = |after, through| {
-        Frame { skipped: through - after - 1, ..bare(through, Duration::ZERO, &[]) }.sealed(None, &key())
-    };
-    offer(&mut edge, frames[..3].iter().chain(&[cover(3, 8), cover(8, 10)]));
-    let later = NOW + Duration::from_secs(10);
-    vouch_at(later, &mut edge, &frames[8]);
-    edge.accept(later, frames[8].borrowed(), Via::Repair, Check::Links);
-    let dater = Dater { through: Position(9), ..edge.get(0).dater(Position(0)) };
-    assert_eq!(dater.date(later, frames[2].borrowed()), None, "the worker does not know when it first came");
-    let again = edge.accept(later, frames[2].borrowed(), Via::Repair, Check::Links);
-    assert_eq!(again.expect("the test has missed its aim").dates.heard_by, NOW);
-}
-
 /// A vouch from an intake that is behind names a frame inside the run, which is then fetched again.
 #[test]
 fn a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_is_cleared() {
@@ -376,6 +359,8 @@ fn a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_i
     let mut repair = |frame: &Frame| edge.accept(later, frame.borrowed(), Via::Repair, Check::Links);
     frames[3..7].iter().for_each(|frame| _ = repair(frame));
     vouch_at(later, &mut edge, &frames[5]);
+    let dater = Dater { through: Position(9), ..edge.get(0).dater(Position(0)) };
+    assert_eq!(dater.date(later, frames[2].borrowed()), None, "the worker does not know when it first came");
     let again = edge.accept(later, frames[2].borrowed(), Via::Repair, Check::Links);
     assert_eq!(again.expect("the test has missed its aim").dates.heard_by, NOW);
 }
