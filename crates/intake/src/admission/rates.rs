@@ -26,6 +26,8 @@ const MODEST_PER_S: u32 = 50_000;
 const MODEST_BURST: Duration = Duration::from_millis(1000 * MAX_BURST_PURGES as u64 / MODEST_PER_S as u64);
 /// A publisher this far ahead of its rate is heavy. Only those are refused while the whole allowance is overdrawn.
 const HEAVY_LEAD: Duration = Duration::from_millis(100);
+/// At a small share, one modest request gives that lead. So it must also have sent a second's worth lately, or this many.
+const HEAVY_PURGES: u32 = 5_000;
 
 /// A publisher that sends more requests than this in a window counts as busy.
 const QUIET_REQUESTS: u32 = 32;
@@ -54,6 +56,12 @@ struct Account {
 impl Account {
     fn delay(&self, now: Time) -> Duration {
         self.bucket.ready_at() - now
+    }
+
+    fn is_heavy(&self, now: Time, purges_per_s: u32) -> bool {
+        let sent_lately =
+            self.lasting_demand_per_s * DEMAND_FADES_IN.as_secs_f64() + self.purges_in_window as f64;
+        !self.bucket.is_unused(now + HEAVY_LEAD) && sent_lately >= purges_per_s.min(HEAVY_PURGES).into()
     }
 }
 
@@ -116,8 +124,7 @@ impl Rates {
         account.bucket.set_rate(purges_per_s.into(), burst);
         let delay = account.delay(now);
         let is_modest = self.modest.is_ready(now);
-        let must_give_way =
-            !is_modest && !self.total.is_ready(now) && !account.bucket.is_unused(now + HEAVY_LEAD);
+        let must_give_way = !is_modest && !self.total.is_ready(now) && account.is_heavy(now, purges_per_s);
         account.slowed_in_window |= must_give_way || !delay.is_zero();
         if must_give_way || delay > self.longest_delay {
             let delay = delay.max(self.total.ready_at() - now);
@@ -244,6 +251,18 @@ mod tests {
         assert!(!admits(0, "heavy", 1));
         assert!(admits(0, "light", 100) && admits(0, "light", 100));
         assert!(admits(51, "heavy", 1));
+    }
+
+    #[test]
+    fn a_publisher_below_a_small_share_may_send_its_requests_together() {
+        let mut rates = Rates::new(50_000, Duration::from_secs(1));
+        for ms in (0..20_000).step_by(25) {
+            rates.charge(at_ms(ms), &format!("flood-{}", ms / 25 % 40), 50_000, 10_000);
+            for _ in (0..2).filter(|_| ms % 1_000 == 0) {
+                let verdict = rates.charge(at_ms(ms), "light", 50_000, 256);
+                assert!(verdict.admitted && verdict.delay.is_zero(), "it was held back at {ms} ms");
+            }
+        }
     }
 
     #[test]
