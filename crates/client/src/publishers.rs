@@ -19,6 +19,9 @@ use reqwest::blocking::Client;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::text::printable;
+
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// Enough to take over a very large file first.
 const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
@@ -166,7 +169,12 @@ impl Intakes {
             Ok((StatusCode::OK, bytes)) => Ok(Some(bytes.into())),
             Ok((StatusCode::SERVICE_UNAVAILABLE, _)) | Err(_) => Ok(None),
             Ok((StatusCode::CONFLICT, reason)) => Err(anyhow!("{}", String::from_utf8_lossy(&reason))),
-            Ok((_, reason)) => Err(anyhow!("{}: {}", endpoint.admin, String::from_utf8_lossy(&reason))),
+            Ok((status, reason)) => {
+                let mismatch =
+                    (status == StatusCode::UNAUTHORIZED).then(|| other_release(&self.http, &endpoint.admin));
+                let reason = mismatch.flatten().unwrap_or_else(|| String::from_utf8_lossy(&reason).into());
+                Err(anyhow!("{}: {reason}", endpoint.admin))
+            }
         }
     }
 }
@@ -180,8 +188,54 @@ fn probe(http: &Client, admin: &str) -> Probe {
     }
 }
 
+/// Releases may sign in different ways, and an intake cannot tell that from a wrong key.
+fn other_release(http: &Client, admin: &str) -> Option<String> {
+    let status: serde_json::Value =
+        http.get(format!("{admin}/status")).timeout(PROBE_PATIENCE).send().ok()?.json().ok()?;
+    let theirs = printable(status["version"].as_str().filter(|&theirs| theirs != RELEASE)?);
+    Some(format!(
+        "the intake refused the signature. It is of release {theirs}, and this command of {RELEASE}: use a command \
+         of its release, or upgrade it. If that does not help, check the secrets"
+    ))
+}
+
 fn intake_status(http: &Client, admin: &str) -> Option<IntakeStatus> {
     let status: Status =
         http.get(format!("{admin}/status")).timeout(PROBE_PATIENCE).send().ok()?.json().ok()?;
     if let Report::Intake(intake) = status.report { Some(intake) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// What a command says of an intake of this release that refuses its signature.
+    fn refusal(release: &'static str) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let admin = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            let status = format!(r#"{{"version": "{release}"}}"#);
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head: String = lines.take_while(|line| !line.is_empty()).collect();
+                let (code, body) = match head.split(' ').nth(1) {
+                    Some(CHALLENGE_PATH) => (200, r#"{"challenge": "1", "standing": "ready"}"#),
+                    Some("/status") => (200, &*status),
+                    _ => (401, "wrong secrets"),
+                };
+                _ = write!(stream, "HTTP/1.1 {code} X\r\nConnection: close\r\n\r\n{body}");
+            }
+        });
+        let intakes = Intakes::new(vec![Endpoint { admin, secrets: Secrets::generate() }]).unwrap();
+        intakes.read().err().unwrap().to_string()
+    }
+
+    #[test]
+    fn a_refused_signature_is_put_down_to_the_release_if_that_differs() {
+        assert!(refusal("0.3.0").contains("of release 0.3.0"));
+        assert!(refusal(RELEASE).ends_with("wrong secrets"));
+    }
 }

@@ -18,6 +18,10 @@ use crate::secrets::random_bytes;
 
 const MAX_CHALLENGES: usize = 1024;
 const PURPOSE: &str = "admin request";
+const UNSIGNED: &str = concat!(
+    "the request is not signed with this intake's secrets, or the command is of another release than its ",
+    env!("CARGO_PKG_VERSION")
+);
 
 /// The value of `Authorization` for a POST of this body to this path.
 pub fn sign(secrets: &Secrets, challenge: &str, path: &str, body: &[u8]) -> String {
@@ -51,8 +55,7 @@ impl Verifier {
     }
 
     pub async fn signed_body(&self, request: Request, limit: usize) -> Result<Bytes, (StatusCode, String)> {
-        let refusal =
-            || (StatusCode::UNAUTHORIZED, "the request is not signed with this intake's secrets".to_owned());
+        let refusal = || (StatusCode::UNAUTHORIZED, UNSIGNED.to_owned());
         let (request, body) = request.into_parts();
         let header = request.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let permit = header.and_then(|header| self.verify(request.uri.path(), header)).ok_or_else(refusal)?;
