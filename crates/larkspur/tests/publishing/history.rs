@@ -106,6 +106,7 @@ fn any_intake_tells_a_publisher_its_own_purges_and_an_operator_all() {
     assert!(String::from_utf8(tokens).unwrap().contains(first["purges"][0]["token_id"].as_str().unwrap()));
     let (own, everyones) =
         (site.command(Some(0), &["history"]), site.command(None, &["history", "--tag", "sale"]));
+    assert!(own.1.contains("The history goes back to 20"), "{own:?}");
     assert!(
         own.0 == 0 && own.1.contains("prefix p0.example/news (soft)") && !own.1.contains(&foreign),
         "{own:?}"

@@ -67,6 +67,9 @@ pub fn run(Args { url, page, tag, id, since, publisher, limit, cursor, asker }: 
         eprintln!("There may be more: add --cursor {}", printable(cursor));
     } else if listing.purges.is_empty() {
         eprintln!("No such purge is in the history, which goes back to {}.", listing.kept_since);
+    } else if search.id.is_none() {
+        // After a restore, that may be minutes ago.
+        eprintln!("The history goes back to {}.", listing.kept_since);
     }
     listing.warnings.iter().for_each(|warning| eprintln!("warning: {}", printable(warning)));
     Ok(if listing.complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
