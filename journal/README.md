@@ -183,6 +183,7 @@ An entry's decision still stands unless the last column says otherwise.
 
 Each entry says who found it, how it showed, its cause, its fix and its test.
 
+- [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
 - [A Varnish child rewrote a request twice when its shield failed](a-request-was-rewritten-twice.md)
@@ -193,35 +194,50 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A `PURGE` at nginx waited a minute for a frozen intake](nginx-purge-hangs-on-a-frozen-intake.md)
 - [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
+- [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
+- [A burst is slow over thin city links](a-burst-over-thin-city-links.md)
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
 - [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
 - [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
 - [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
 - [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
+- [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
 - [A cut-off edge served the former origin's page after `done`](cut-off-edge-asks-former-origin.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
+- [A deleted gate was not made again](a-deleted-gate.md)
 - [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
 - [A file that was cut short was taken for whole](cut-file-taken-for-whole.md)
 - [A foreign folder replaced the table](a-foreign-folder-replaced-the-table.md)
 - [A former customer's token purged the site of the next one with its ID](reused-id-keeps-a-former-token.md)
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
 - [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
+- [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)
 - [A frozen Varnish or nginx was shown as serving](frozen-cache-shown-as-serving.md)
 - [A full disk counted as up, and hoarded purges](a-full-disk-counted-as-up.md)
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
+- [A graceful stop began the wait for old leases again](a-stop-began-the-wait-again.md)
 - [A host with two final dots took another publisher's site on every agent](a-host-with-two-dots.md)
 - [A label without keys hid that the reply was shared](a-label-without-keys-hid-a-shared-copy.md)
 - [A large chunked download was reset for a slow reader](slow-reader-of-a-large-download.md)
 - [A late ask undid a goodbye](a-late-ask-undid-a-goodbye.md)
 - [A late ask undid a server's goodbye](late-ask-undoes-a-goodbye.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
+- [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
+- [A machine that woke from a freeze trusted its old lease](frozen-intake-takes-a-revoked-token.md)
+- [A master copy that went to alternating intakes held back its revocations](master-copy-at-alternating-intakes.md)
+- [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
 - [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
 - [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
 - [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
 - [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
+- [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
+- [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
 - [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
+- [A refused purge can be undone at a child](a-refused-purge-can-be-undone-at-a-child.md)
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
+- [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
+- [A restarted child went back to an older page through its shield](a-restarted-child-went-back.md)
 - [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
 - [A restarted intake's receipts left out cut-off servers](restarted-intake-omits-silent-servers.md)
 - [A restore forgot every revocation](restore-forgets-revocations.md)
@@ -233,40 +249,63 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A second start hid a loss, and so did `--trust-disks`](a-second-start-hid-a-loss.md)
 - [A server with the same port on another address was taken for a dead cache](a-neighbour-was-taken-for-a-dead-cache.md)
 - [A shared copy was held only to the bound of the publisher that filled it](a-shared-copy-ignored-the-readers-bound.md)
+- [A sheet's row with its URL in the wrong column was skipped](a-url-in-the-wrong-column.md)
 - [A shield gave a waiting child the copy that the awaited purge had killed](a-waiting-child-got-a-purged-copy.md)
 - [A shield mixed what its child kept apart](a-shield-mixed-what-its-child-kept-apart.md)
+- [A shield stored what its child withheld](a-shield-stored-what-its-child-withheld.md)
+- [A shield's 304 had another reader's cookie](a-shields-304-had-anothers-cookie.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
+- [A start looked up every dropped host, for each change that it replayed](a-start-looked-up-every-dropped-host.md)
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)
+- [A woken feeder made dead edges count as `applied`](woken-feeder-revives-dead-edges.md)
 - [A woken intake said that dead edges had applied a purge](woken-intake-counts-dead-edges.md)
+- [A wrong clock made a hard purge act as a soft one](a-wrong-clock-softened-a-hard-purge.md)
 - [After a new intake key](after-a-new-intake-key.md)
+- [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
+- [Amid an upgrade, a command blamed the secrets](an-upgrade-blamed-the-secrets.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
 - [An edge could lose its authorities for good, and never read `origin_ca` again](authorities-for-origins.md)
 - [An edge that could not reach its parents got no others](cut-off-from-both-parents.md)
 - [An edge that restarted without a path to an intake never joined](joining-without-an-intake.md)
 - [An edge that started in a split emptied its cache at the heal](start-in-a-split-lost-the-cache.md)
+- [An edit for a former customer reached the next one with its ID](late-edit-reaches-the-next-customer.md)
 - [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
 - [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
+- [An empty intake never recovered on a detour](empty-intake-on-a-detour.md)
+- [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
+- [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An intake whose disk hung said that it was ready](hung-disk-stays-ready.md)
 - [An nginx child corrupted a `slice` download when its shield failed](nginx-child-corrupts-a-sliced-download.md)
 - [An nginx child sent a slow `POST` twice](nginx-child-sends-a-post-twice.md)
 - [An nginx child served expired pages when only its shield was dead](nginx-child-serves-stale-for-a-dead-shield.md)
 - [An nginx child stored half a page as whole](nginx-child-stores-half-a-page.md)
+- [An nginx shield mixed the variants that its built-in child keeps apart](a-shield-mixed-implied-variants.md)
 - [An older file was applied, and so was a refused one after a restart](older-or-refused-file-applied.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
+- [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
 - [Catch-up collapsed behind a deep queue](catch-up-behind-a-deep-queue.md)
 - [Catch-up crawled where a link's delay varies](catch-up-when-delay-varies.md)
 - [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
+- [Catch-up shared a full link with copies of everything](catch-up-shared-its-link-with-copies.md)
 - [Changes to a large publisher swelled the table until it could not be copied](history-swells-the-table.md)
+- [Children shared a personal page that their shield had composed](children-shared-a-page-that-their-shield-composed.md)
 - [Cloudflare's API refused a prefix with `%23`](an-escaped-hash-in-a-prefix.md)
 - [Commands aborted when their output was closed](commands-and-a-closed-output.md)
 - [Copies that nginx kept from 0.2.0 missed purges](nginx-keeps-unpurgeable-copies-from-0.2.0.md)
+- [Counts stood in for servers, and publishers for hosts](counts-stood-in-for-servers.md)
 - [Eras that came late or never](eras-that-never-came.md)
 - [Every read cost the origin a whole download](a-download-for-every-read.md)
 - [Former voters founded an era](former-voters-founded-an-era.md)
+- [Header names that collide could abort an edge](colliding-header-names-aborted-an-edge.md)
+- [Idle connections to an intake kept their largest replies](idle-connections-kept-their-replies.md)
+- [In an upgrade from 0.2.0, a cache that had yet to restart held every receipt](an-upgrade-held-every-receipt.md)
+- [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
+- [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
+- [Long reply heads stayed in every connection's memory](long-reply-heads-stayed-in-memory.md)
 - [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
 - [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
 - [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)
@@ -274,45 +313,60 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [One failed fetch failed other accounts, and a broken body destroyed the fallback](failures-that-spread.md)
 - [One flipped bit made the history name another URL](history-lists-a-flipped-bit.md)
 - [One line that no node could read back stopped the network for good](unreadable-change-stops-the-network.md)
+- [One of two caches on an agent froze unseen](one-of-two-caches-froze-unseen.md)
 - [One publisher's hung origin stopped an edge from serving the others](a-hung-origin-stalled-the-edge.md)
 - [One request with 57 header lines held every receipt](one-request-held-every-receipt.md)
 - [One shed request deleted an unconfirmed nginx's copy](nginx-deletes-a-copy-for-a-shed-request.md)
 - [One shield's 304 answered a soft purge that it never saw](another-shields-304.md)
 - [One small `PURGE` took 630 MiB of an intake](a-path-on-many-hosts.md)
+- [One stalled upload held up every other on its HTTP/2 connection](one-upload-held-up-a-connection.md)
 - [Operators' VCL restarted the module's own replies](vcl-restarted-the-modules-replies.md)
 - [Path patterns were read as plain text](patterns-read-as-text.md)
 - [Purges missed URLs that nginx made on the way](nginx-misses-urls-on-the-way.md)
+- [Random configs failed by chance](random-configs-failed-by-chance.md)
+- [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
 - [Readers of a built-in edge hung on a frozen shield](a-frozen-shield.md)
 - [Readers who log in by `X-AuthToken` counted as guests](joined-names-of-credentials.md)
 - [Relays that waited for each other](relays-that-waited-for-each-other.md)
 - [Replacing intakes one at a time lost history](history-lost-in-a-rolling-replacement.md)
 - [Requests of 10,000 keys escaped the total limit](full-requests-escaped-the-total.md)
+- [Restarted edges never joined a restored network whose clock was behind](restarted-edge-stranded-by-a-clock.md)
 - [Restores that never came up](restores-that-never-came-up.md)
 - [Revoking an edge named İzmir-1 ended backups](revoked-name-breaks-pull.md)
 - [Slow revalidations took an edge far past `memory_mib`](revalidations-held-evicted-bodies.md)
 - [Tags in a trailer never purged a child's copy](tags-in-a-trailer.md)
 - [Tags that VCL removed above the include were lost](tags-removed-above-the-include.md)
 - [The census counted a server beside its successor](census-counts-a-server-twice.md)
+- [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
 - [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
 - [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
+- [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)
 - [The history said `done` while the receipt was open](history-says-done-while-a-cache-is-unguarded.md)
 - [The history was left with one copy](history-left-with-one-copy.md)
+- [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
 - [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
+- [Three near spellings of mended requests still got 200 and missed](three-near-spellings-that-missed.md)
 - [Through a shield, every download of a changed file ended early](shield-keeps-a-sliced-download-broken.md)
+- [Two URLs on one line were purged as one](two-urls-read-as-one.md)
 - [Two clocks that raced in turn ended a wait early](two-clocks-that-race-in-turn.md)
 - [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
+- [Two restores never came up once an intake had been moved](restores-after-a-move.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
 - [What a restore still got wrong](what-a-restore-still-got-wrong.md)
 - [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
 - [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
 - [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
 - [`done` came early after a restore, and IDs repeated](done-and-ids-after-a-restore.md)
+- [`done` was false beside a cache that moved as it lost the module](a-cache-moved-as-it-lost-the-module.md)
 - [`done` was false once an unguarded cache's agent stopped, or if the cache shared it](done-beside-an-unguarded-cache.md)
+- [`explain` missed the copies that a shield keeps for its children](explain-missed-childrens-copies.md)
 - [`explain` swapped its two main verdicts](explain-swaps-its-verdicts.md)
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
 - [`larkspur status` exited 0 for a dead intake](status-falls-through-to-an-edge.md)
+- [`status` could exit 0 before the others had said what they hold](status-exits-0-after-a-change-of-keepers.md)
 - [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)
+- [`status` exited 0 when its output was lost](a-lost-status-exited-0.md)
 - [`std.rollback` undid Varnish's guard](a-rollback-undid-the-guard.md)
 - [`vcl.use` of a label held every receipt](an-active-label-held-every-receipt.md)
 - [nginx dropped a `PURGE`'s header with an underscore](nginx-drops-a-purges-header.md)

@@ -52,6 +52,9 @@ Seeds in which a check failed, before these mends. No other check did.
 After them, about 430 seeds from 2100000 at 6fb8248 failed no safety check, and 20 missed `fast`. Those were not reduced. In 2100305 the only intake's disk was full while an agent was down.
 That forces the last resort, which `no-over-purge` allows and `catch-up` and `not-hiding` count.
 
+At 2255936, 5,000 seeds from 3000000 failed `audit` in 2 (3001831 and 3000481), `fast` in 256, `in-force` in 23, `accepts` in 18, `accepts-in-split` and
+`receipt-time` in 9 each, `not-hiding` in 5, and `refuses` and `catch-up` in 1 each.
+
 ## A recovering intake waits for no edge
 
 Once other changes had slowed catch-up's start a little, the test of gappy logs failed: copying took 2.3 to 3.3 s. For over a second of that nothing came.
