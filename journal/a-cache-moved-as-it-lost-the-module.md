@@ -16,7 +16,7 @@ An instance on that roll whose workers run, and hold no lock, is unguarded. No m
 | Go by the program's name | nginx often ends TLS in front of the cache |
 
 **What is left.** Another instance or program, on other ports, that has never had the module. Nothing tells it from a server that is not Larkspur's, so no agent can wait for it.
-The old test of this bug stood a bare socket in for the moved cache, which is just that case. It now moves the real cache.
+The same goes for a cache whose processes the agent cannot see. `test_another_program_that_takes_over_on_another_port_is_waited_for` shows it, and is expected to fail.
 
 **Cost.** One more file. While a cache is absent, the agent reads `/proc` once a second. An nginx that is kept on as something other than a cache holds receipts until that file is deleted, as the agent's message says.
 

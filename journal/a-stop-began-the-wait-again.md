@@ -12,6 +12,8 @@
 They read the same files and get the same messages as a first network does, so whatever one of them says at a given moment, the other says too. `done` before that lease has run out would be false.
 A mark that `init` leaves and the first start deletes would not help, since a backup or a tool that deploys files puts it back.
 
+The tester's script therefore still waits, for 5.5 s where it was 8.6 s.
+
 **Cost.** One more field in `history/succession.json`.
 
 **Test.** `a_graceful_stop_soon_after_a_crash_delays_no_receipt` and `a_graceful_stop_does_not_cut_short_the_wait_after_a_crash`.

@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Any
 
 import sites
+from known_issue import known_issue
 from rig import (
     LARKSPUR,
     MODULES,
@@ -349,6 +350,14 @@ class AgentRestarts(Site):
         self.assert_waits_for_cache()
         self.stop("cache", signal.SIGKILL)
         eventually("the wait ends with the cache", lambda: self.receipt()["done"])
+
+    @known_issue("the cache on its new port is taken for dead")
+    def test_another_program_that_takes_over_on_another_port_is_waited_for(self) -> None:
+        self.await_caches(1)
+        self.stop("cache", signal.SIGKILL)
+        with socket.create_server(("127.0.0.1", self.port + 1)):
+            eventually("the agent has looked", lambda: not self.receipt()["servers"]["applied"])
+            self.assertFalse(self.receipt(10)["done"], "the cache on its new port is taken for dead")
 
     def test_a_gate_that_is_deleted_is_made_again(self) -> None:
         kept, changed = self.pages("kept"), self.pages("changed")
