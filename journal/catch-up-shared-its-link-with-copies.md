@@ -16,7 +16,7 @@
 
 Waiting 9 s and not 3 for a neighbour's chunk gained 0.3 s, and was left out.
 
-**Result.** The tester's case took 14 and 15 s, at a load of about 110 on 32 cores. [The swinging delay](catch-up-when-delay-varies.md) took 3 s. Scripted, one run each:
+**Result.** The tester's case took 14 and 15 s at a load of about 110 on 32 cores, and 16, 16 and 19 s at 250 to 490. [The swinging delay](catch-up-when-delay-varies.md) took 3 s. Scripted, one run each:
 
 | Case | Before | After |
 |---|---|---|

@@ -13,7 +13,7 @@ to fetch for another, and a node that relays waits for no reader.
 The test showed a second fault. After a minute's split both sides had forgotten each other, apart from the intakes and former parents, so a way back through any other city was never found.
 A site now forgets nobody while it lacks routes to most intakes.
 
-At first a reader that had passed over its way up asked any other site to relay. That still made circles, and the tester's case took 5, 16 and 31 s. It now leaves out the sites that are reading, and three runs took under 2 s.
+At first a reader that had passed over its way up asked any other site to relay. That still made circles, and the tester's case took 5, 16 and 31 s. It now leaves out the sites that are reading, and five runs took 2.5 to 5.6 s, at a load of over 200 on 32 cores.
 
 **Cost.** None seen.
 
