@@ -279,10 +279,8 @@ fn a_gap_of_many_epochs_takes_only_a_few_round_trips() {
     assert_eq!(net[edge].host.last_resorts(), []);
 }
 
-/// The purges take a fifth of the link, and the backlog would take six seconds of it.
-#[test]
-fn an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push() {
-    let (mut net, edges) = far_cities(1, Tuning::default());
+/// Whether an edge that has missed 20 s of 3,300 purges a second is back within 30 s, while they go on.
+pub fn catches_up_beside_the_push(net: &mut Net, edge: NodeId, narrow_link: impl FnOnce(&mut Net)) -> bool {
     let purge_for = |net: &mut Net, seconds: usize| {
         for step in 0..seconds * 1000 / 3 {
             net.submit(step % 3, 10);
@@ -290,10 +288,18 @@ fn an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push() {
         }
     };
     net.checks_promises = false;
-    net.isolate(&edges);
-    purge_for(&mut net, 20);
+    net.isolate(&[edge]);
+    purge_for(net, 20);
     net.heal();
-    net.throttle(edges[0], 1.0);
-    purge_for(&mut net, 30);
-    assert!(net.is_serving(edges[0]), "the push leaves no room to catch up");
+    narrow_link(net);
+    purge_for(net, 30);
+    net.is_serving(edge)
+}
+
+/// The purges take a fifth of the link, and the backlog would take six seconds of it.
+#[test]
+fn an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push() {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    assert!(catches_up_beside_the_push(&mut net, edges[0], |net| net.throttle(edges[0], 1.0)));
+    assert_eq!(net[edges[0]].host.last_resorts(), []);
 }

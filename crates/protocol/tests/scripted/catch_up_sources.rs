@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_protocol::{Role, Tuning};
 
-use crate::catch_up::{far_cities, miss_a_minute, pieces_during, thin};
+use crate::catch_up::{catches_up_beside_the_push, far_cities, miss_a_minute, pieces_during, thin};
 use crate::network::{Fate, Net, NodeId, Packet, kind, ms, secs};
 
 /// About so many pieces hold what [`miss_a_minute`] makes an edge miss.
@@ -264,19 +264,8 @@ fn the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills() {
 #[should_panic(expected = "the push makes way too late")]
 fn known_issue_an_edge_on_a_thin_link_with_a_deep_queue_catches_up_late() {
     let (mut net, edges) = region(1, 1, ms(40));
-    let purge_for = |net: &mut Net, seconds: usize| {
-        for step in 0..seconds * 1000 / 3 {
-            net.submit(step % 3, 10);
-            net.run(ms(3));
-        }
-    };
-    net.checks_promises = false;
-    net.isolate(&edges);
-    purge_for(&mut net, 20);
-    net.heal();
-    share_link(&mut net, 0.8, secs(1));
-    purge_for(&mut net, 30);
-    assert!(net.is_serving(edges[0]), "the push makes way too late");
+    let is_in_time = catches_up_beside_the_push(&mut net, edges[0], |net| share_link(net, 0.8, secs(1)));
+    assert!(is_in_time, "the push makes way too late");
 }
 
 /// How long a far city takes over 11 MB, on a link with no limit that adds this delay towards it.
