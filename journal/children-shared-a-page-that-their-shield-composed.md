@@ -10,8 +10,10 @@
 
 Counting a restart as composing only when the URL has changed would have mended one case of four, and left two rules.
 
-**Cost.** Each read of such a page takes two requests to the shield, and a fetch of the page and of each fragment. So does a public template that the shield marks `no-store` for browsers, or that has no lifetime under an nginx child with no `proxy_cache_valid`, since the child cannot tell those from a personal one. The demand's partition has given up a bit for the flag.
+**A wrong turn.** At first every composed copy counted as shared. A model tester found that an app's `private` beside `X-Accel-Redirect` then had it called twice, which used up one-time links. A stored error page under status 503 was fetched again in an outage, and the failure replaced it. So the shield now looks at what the origin said of the copy itself, and keeps a fetch for one reader under a key of its own.
 
-**Still open.** A child judges the headers that it gets. Those of a fragment, or of a reply that led to a restart, never reach it, so the shield's rules alone share these, as for its own readers, unless the child has asked again. The shield cannot run the child's rules, and has sent the page's headers before it meets a fragment. The one sure remedy is to give children no stored fragment at all, which is what ESI is for. `test_a_fragment_that_only_its_shield_would_store_reaches_no_other_reader` is expected to fail.
+**Cost.** Each read of such a page takes two requests to the shield, and a fetch of the page and of each fragment. So does a template that has no lifetime, under a child that would not store it, since nothing tells it from a personal one. It then fails while the origin does. The demand's partition has given up a bit for the flag.
+
+**Still open.** A child's own rule does not hold for a composed page whose origin has given it a lifetime, or that was reached by a redirect and has no mark of being personal. A child judges the headers that it gets. Those of a fragment, or of a reply that led to a restart, never reach it, so the shield's rules alone share these, as for its own readers, unless the child has asked again. The shield cannot run the child's rules, and has sent the page's headers before it meets a fragment. The one sure remedy is to give children no stored fragment at all, which is what ESI is for. `test_a_fragment_that_only_its_shield_would_store_reaches_no_other_reader` is expected to fail.
 
 **Tests.** `tests/caches/test_composing_tiers.py`, and for the built-in child `a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_once_more`.

@@ -47,9 +47,12 @@ static void give_cache_key(const ngx_http_cache_t *c, const fetch_t *fetch) {
     larkspur_fetch_cache_key(fetch->call, text(*key), sent, sizeof sent / sizeof *sent);
 }
 
+static bool begins(ngx_str_t name, const char *start) {
+    return name.len >= ngx_strlen(start) && !ngx_strncmp(name.data, start, ngx_strlen(start));
+}
+
 static bool is_of_reply(ngx_str_t variable) {
-    static const char start[] = "upstream_";
-    return variable.len >= sizeof start && !ngx_strncmp(variable.data, start, sizeof start - 1);
+    return begins(variable, "upstream_") || begins(variable, "sent_");
 }
 
 /* Whether the condition holds, and has asked nothing about the reply, which has yet to come. */
@@ -80,6 +83,9 @@ larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     fetch->asks_shield = true;
     if (!is_default_key(r->cache))
         give_cache_key(r->cache, fetch);
+    ngx_list_part_t rest = r->headers_in.headers.part;
+    for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));)
+        larkspur_fetch_keep_apart(fetch->call, text(line->value));
     /* The shield may store the reply, and must give it to no other reader. */
     if (is_withheld(r))
         larkspur_fetch_keep_apart(fetch->call, (larkspur_text){(const char *)&fetch->began, sizeof fetch->began});

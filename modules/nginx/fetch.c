@@ -117,7 +117,12 @@ static bool is_exempt(ngx_http_request_t *r) {
     if (!copy)
         return true;
     r->variables = copy;
+    /* For $sent_http_*, until nginx has copied the reply's headers there. */
+    ngx_list_t sent = r->headers_out.headers;
+    if (!r->headers_out.status)
+        r->headers_out.headers = r->upstream->headers_in.headers;
     ngx_int_t outcome = ngx_http_test_predicates(r, r->upstream->conf->no_cache);
+    r->headers_out.headers = sent;
     r->variables = real;
     return outcome != NGX_OK;
 }

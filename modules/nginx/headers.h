@@ -4,6 +4,8 @@
 
 #include "module.h"
 
+#define CAPABILITY_HEADER "Surrogate-Capability"
+
 static inline bool has_name(const ngx_table_elt_t *line, const char *name) {
     return line->key.len == ngx_strlen(name) && !ngx_strncasecmp(line->key.data, (u_char *)name, line->key.len);
 }

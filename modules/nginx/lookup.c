@@ -2,9 +2,12 @@
 
 #include "bare_url.h"
 #include "children.h"
+#include "headers.h"
 #include "names.h"
 #include "reader.h"
 #include "shields.h"
+
+#include <ngx_md5.h>
 
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_cache_t *c = r->cache;
@@ -79,6 +82,26 @@ static ngx_int_t reinit_request(ngx_http_request_t *r) {
     return call_with_own_parser(r, reader, reader->reinit_request);
 }
 
+/* An origin may answer it with a template, and no Vary. It joins the key's last part, since their count has a meaning. */
+static ngx_int_t add_capabilities_to_key(ngx_http_request_t *r) {
+    if (!first_line(&r->headers_in.headers, CAPABILITY_HEADER))
+        return NGX_OK;
+    /* A digest, since the key shares a buffer with the reply's headers. */
+    ngx_md5_t md5;
+    ngx_md5_init(&md5);
+    ngx_list_part_t rest = r->headers_in.headers.part;
+    for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));)
+        ngx_md5_update(&md5, line->value.data, line->value.len);
+    ngx_str_t *part = (ngx_str_t *)r->cache->keys.elts + r->cache->keys.nelts - 1;
+    u_char digest[16], *longer = ngx_pnalloc(r->pool, part->len + 1 + 2 * sizeof digest);
+    if (!longer)
+        return NGX_ERROR;
+    ngx_md5_final(digest, &md5);
+    *part = (ngx_str_t){ngx_hex_dump(ngx_sprintf(longer, "%V ", part), digest, sizeof digest) - longer, longer};
+    ngx_http_file_cache_create_key(r);
+    return NGX_OK;
+}
+
 ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
     ngx_http_upstream_t *u = r->upstream;
     reader_t *reader = ngx_palloc(r->pool, sizeof *reader);
@@ -99,7 +122,7 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         ngx_larkspur_note_slice(r) != NGX_OK)
         return NGX_ERROR;
     ngx_larkspur_keep_shields_key(r);
-    if (child && ngx_larkspur_partition(r, child) != NGX_OK)
+    if ((child ? ngx_larkspur_partition(r, child) : add_capabilities_to_key(r)) != NGX_OK)
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

@@ -29,17 +29,16 @@ static bool is_origins(ngx_http_request_t *r, const ngx_table_elt_t *line) {
 static ngx_int_t hide_tags(ngx_http_request_t *r) {
     if (!r->upstream || !r->upstream->conf || r->upstream->conf->cache <= 0)
         return NGX_OK;
-    bool has_hidden = false, is_named = false;
+    bool has_hidden = false;
     ngx_list_part_t rest = r->headers_out.headers.part;
     for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));) {
         if (larkspur_is_tag_header(text(line->key)) && is_origins(r, line)) {
             line->hash = 0;
             has_hidden = true;
         }
-        is_named |= has_name(line, "Cache-Status") && ngx_strnstr(line->value.data, "larkspur", line->value.len);
     }
     /* So that a Larkspur cache in front keeps no copy that its tags would miss. */
-    return !has_hidden || is_named || add_reply_line(r, "Cache-Status", text((ngx_str_t)ngx_string("larkspur"))) ? NGX_OK : NGX_ERROR;
+    return !has_hidden || add_reply_line(r, "Larkspur-Tags", text((ngx_str_t)ngx_string("hidden"))) ? NGX_OK : NGX_ERROR;
 }
 
 static ngx_int_t name_edge(ngx_http_request_t *r) {
@@ -64,6 +63,14 @@ static bool is_composed(ngx_http_request_t *r) {
            (r->preserve_body && (!ngx_larkspur_has_only_ssi(r) || ngx_larkspur_body_may_hold(r->cache, "<!--#")));
 }
 
+static bool may_be_personal(ngx_http_request_t *r) {
+    larkspur_sharing sharing = LARKSPUR_SHARING_UNSTATED;
+    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
+    for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
+        sharing = larkspur_add_sharing(sharing, text(line->key), text(line->value));
+    return larkspur_may_be_personal(sharing, r->err_status || ngx_larkspur_follows_fetch(r), r->headers_in.authorization);
+}
+
 /* Otherwise the body ends with its connection, and so does one that breaks off. */
 static bool will_show_its_end(ngx_http_request_t *r) {
     const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
@@ -83,6 +90,7 @@ static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
     bool has_fetched = !reader || !r->cached;
     if (!is_one_shared_copy(r, reader)) {
         larkspur_request request = {.child = child, .has_fetched = has_fetched, .is_composed = !has_fetched && is_composed(r)};
+        request.has_fetched |= request.is_composed && !may_be_personal(r);
         if (ngx_larkspur_name_request(r, &request) != NGX_OK)
             return NGX_ERROR;
         return ngx_larkspur_label(r, &request, (larkspur_text){0});

@@ -9,6 +9,7 @@
 
 #define H_FORWARDED_HOST NAME("\021X-Forwarded-Host:")
 #define H_CACHE_STATUS NAME("\015Cache-Status:")
+#define H_CAPABILITY NAME("\025Surrogate-Capability:")
 #define CACHE_LINE_BYTES 64
 /* After this, a child gets the body as it arrives, and may not keep it. */
 #define BODY_PATIENCE_S 1
@@ -196,6 +197,14 @@ VCL_BOOL vmod_is_child(VRT_CTX) {
     return reader && reader->request.child && !reader->refusal;
 }
 
+/* An origin may answer it with a template, and no Vary. A child has put its reader's in the partition. */
+static void hash_capabilities(VRT_CTX) {
+    const struct http *sent = ctx->req->http0;
+    for (unsigned line = HTTP_HDR_FIRST; line < sent->nhd; line++)
+        if (http_IsHdr(&sent->hd[line], H_CAPABILITY))
+            VRT_hashdata(ctx, TOSTRAND(sent->hd[line].b));
+}
+
 VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     struct reader *reader = reader_of(ctx, VCL_MET_HASH, "guard_lookup");
     if (!reader)
@@ -210,8 +219,10 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     ctx->req->vcf = &reader->filter;
     /* So a lookup that skips this call cannot find a stamped object. */
     VRT_hashdata(ctx, TOSTRAND(HASH_SALT));
-    if (!reader->request.child)
+    if (!reader->request.child) {
+        hash_capabilities(ctx);
         return;
+    }
     ctx->req->hash_ignore_busy |= larkspur_child_refuses_copies(reader->request.child);
     larkspur_text partition = larkspur_child_partition(reader->request.child);
     if (partition.length)
@@ -284,6 +295,21 @@ static void round_age_up(VRT_CTX, const struct objcore *object) {
     add_header(ctx->http_resp, H_Age, text(age));
 }
 
+static larkspur_text name_in(const struct http *http, unsigned line) {
+    return (larkspur_text){http->hd[line].b, strcspn(http->hd[line].b, ":")};
+}
+
+static bool may_be_personal(const struct reader *reader) {
+    const struct http *reply = reader->req->resp;
+    larkspur_sharing sharing = LARKSPUR_SHARING_UNSTATED;
+    for (unsigned line = HTTP_HDR_FIRST; line < reply->nhd; line++) {
+        larkspur_text name = name_in(reply, line);
+        const char *colon = name.data + name.length;
+        sharing = larkspur_add_sharing(sharing, name, text(*colon ? colon + 1 : NULL));
+    }
+    return larkspur_may_be_personal(sharing, !reader->is_first_lookup, header(reader->req->http, H_Authorization));
+}
+
 /*
  * A child may keep a body of unstated length only once it is whole. In HTTP/1.0 a break looks like the end, and Varnish
  * ends even a chunked body in good order if its fetch fails just before delivery begins.
@@ -293,6 +319,7 @@ static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *read
     struct objcore *object = req->objcore;
     reader->request.is_composed = is_assembled || !reader->is_first_lookup;
     bool is_own = !req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object));
+    is_own |= reader->request.is_composed && !may_be_personal(reader);
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
     bool may_keep = is_stored && !reader->request.is_composed;
     bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);
@@ -325,9 +352,12 @@ static void limit_conditions(struct req *req, bool is_assembled) {
 /* In one pass, since each http_Unset() compares every line, for over 1% of a hit. */
 static void hide_lines(struct http *reply, bool keeps_tags) {
     unsigned kept = HTTP_HDR_FIRST;
+    bool has_hidden_tags = false;
     for (unsigned line = HTTP_HDR_FIRST; line < reply->nhd; line++) {
-        larkspur_text name = {reply->hd[line].b, strcspn(reply->hd[line].b, ":")};
-        if (!strncmp(name.data, TEXT_OF(H_STAMP), name.length + 1) || (!keeps_tags && larkspur_is_tag_header(name))) {
+        larkspur_text name = name_in(reply, line);
+        bool hides_tags = !keeps_tags && larkspur_is_tag_header(name);
+        has_hidden_tags |= hides_tags;
+        if (hides_tags || !strncmp(name.data, TEXT_OF(H_STAMP), name.length + 1)) {
             VSLbt(reply->vsl, SLT_RespUnset, reply->hd[line]);
             continue;
         }
@@ -335,6 +365,8 @@ static void hide_lines(struct http *reply, bool keeps_tags) {
         reply->hdf[kept++] = reply->hdf[line];
     }
     reply->nhd = kept;
+    if (has_hidden_tags)
+        http_SetHeader(reply, "Larkspur-Tags: hidden");
 }
 
 static void add_status(VRT_CTX, const struct reader *reader) {

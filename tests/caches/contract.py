@@ -75,6 +75,12 @@ class Contract(unittest.TestCase):
             headers = self.get("/tagged").headers
             self.assertEqual([name for name in headers if headers[name] == "red"], ["Price-Tag"], step)
 
+    def test_a_page_for_a_reader_that_assembles_it_goes_to_no_other(self) -> None:
+        PAGES["/capable"].text = "template"
+        self.warm("/capable", Surrogate_Capability='corp="ESI/1.0"')
+        PAGES["/capable"].text = "page"
+        self.assertEqual(self.get("/capable").body, b"page")
+
     def test_each_kind_of_purge_removes_what_it_matches_and_no_more(self) -> None:
         page = PAGES["/kinds/a/page"] = Page(headers={"Cache-Tag": "red, Green"})
         self.warm("/kinds/ab", "p0.example")

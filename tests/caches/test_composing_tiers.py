@@ -51,6 +51,7 @@ FORBIDS_BROWSERS = {
 class Route:
     name: str
     child: Site
+    shield: Site
     way: Way
     page: Page
 
@@ -94,7 +95,7 @@ class Composing(ConfigTest):
                         PAGES[f"/{path}"].headers["X-Accel-Redirect"] = f"/{path}/file"
                     page = PAGES[f"/{path}" if way.markup else f"/{path}/file"] = Page(headers=headers)
                     with self.child(cache, shield) as child:
-                        yield Route(path, child, way, page)
+                        yield Route(path, child, shield, way, page)
 
     def test_a_template_that_only_its_shield_would_store_reaches_no_other_reader(self) -> None:
         got = {}
@@ -114,6 +115,14 @@ class Composing(ConfigTest):
             name.text = reader
             body = child.get("/greeting").body
         self.assertEqual(body, b"bob", "a reader got another's fragment")
+
+    @known_issue("the child has kept the template")
+    def test_a_child_keeps_no_template_from_a_moment_without_its_shield(self) -> None:
+        PAGES["/gap"].text, PAGES["/end"].text = WAYS["ssi"].markup, "."
+        shield = self.enterContext(self.shield("nginx", "ssi on; if ($http_hang_up) { return 444; }"))
+        child = self.enterContext(self.child("nginx", shield))
+        child.get("/gap", Hang_Up="yes")
+        self.assertEqual(child.get("/gap").body, b".", "the child has kept the template")
 
     def test_readers_of_such_a_page_do_not_wait_for_each_other(self) -> None:
         for route in self.routes("together", STORES_ALL, {"Cache-Control": "private"}):
@@ -135,6 +144,22 @@ class Composing(ConfigTest):
         for route in self.routes("marked", FORBIDS_BROWSERS, {}):
             route.write("page")
             self.assertEqual([route.read() for _ in range(3)], ["page."] * 3, route.name)
+            self.assertEqual(len(route.page.requests), 1, route.name)
+
+    def test_a_private_reply_that_leads_to_a_stored_file_is_fetched_once_for_each_read(self) -> None:
+        shield = self.enterContext(self.shield("nginx", "proxy_cache_valid 1h;"))
+        child = self.enterContext(self.child("nginx", shield))
+        permit = PAGES["/permit"] = Page(headers={"Cache-Control": "private", "X-Accel-Redirect": "/film"})
+        film = PAGES["/film"] = Page(headers={"Cache-Control": WITHHELD})
+        self.assertEqual([child.get("/permit").body for _ in range(3)], [b"1"] * 3)
+        self.assertEqual((len(permit.requests), len(film.requests)), (3, 1))
+
+    def test_a_fetch_for_one_reader_does_not_replace_the_shields_copy(self) -> None:
+        for route in self.routes("spared", STORES_ALL, {"Cache-Control": "private"}):
+            for reader in "alice", "bob":
+                route.write(reader)
+                route.read()
+            self.assertEqual(route.shield.get(f"/{route.name}").body, b"<p>alice.", route.name)
 
     def test_a_page_that_a_child_would_store_is_composed_of_the_shields_copies(self) -> None:
         for route in itertools.chain(

@@ -248,6 +248,18 @@ class Sharing(ChildTest):
         PAGES["/withheld"].text = "a guest's"
         self.assertEqual([site.get("/withheld").body for site in (child, shield)], [b"a guest's"] * 2)
 
+    def test_a_child_shares_nothing_that_a_rule_about_its_own_reply_withholds(self) -> None:
+        child = self.child(self.shield().port, "proxy_no_cache $sent_http_secret;")
+        PAGES["/secret"].headers["Secret"] = "1"
+        self.assert_each_gets_their_own(child, "/secret")
+
+    def test_a_shield_keeps_apart_the_page_for_a_reader_that_assembles_it(self) -> None:
+        child = self.child(self.shield().port)
+        PAGES["/capable"].text = "template"
+        child.get("/capable", Surrogate_Capability='corp="ESI/1.0"')
+        PAGES["/capable"].text = "page"
+        self.assertEqual(child.get("/capable").body, b"page")
+
     def test_a_rule_about_the_reply_keeps_no_child_from_its_shields_copy(self) -> None:
         shield = self.shield()
         rule = "map $upstream_http_content_type $is_not_html { default 1; text/html 0; }"

@@ -47,15 +47,15 @@ class Tags(ConfigTest):
             location /hidden { proxy_pass http://origin; add_header Other line; }
             location /added { proxy_pass http://origin; add_header Cache-Tag $upstream_http_cache_tag; }
             location /uncached { proxy_pass http://origin; proxy_cache off; add_header Other line; }""")
-        for path, tags, status in [
-            ("/hidden", None, "larkspur"),
-            ("/added", ["red"], "larkspur"),
-            ("/uncached", ["red"], ""),
+        for path, tags, mark in [
+            ("/hidden", None, "hidden"),
+            ("/added", ["red"], "hidden"),
+            ("/uncached", ["red"], None),
         ]:
             PAGES[path].headers["Cache-Tag"] = "red"
             for reply in site.get(path), site.get(path):
                 self.assertEqual(
-                    (reply.headers.get_all("Cache-Tag"), reply.cache_status), (tags, status), path
+                    (reply.headers.get_all("Cache-Tag"), reply.headers["Larkspur-Tags"]), (tags, mark), path
                 )
 
 

@@ -132,6 +132,16 @@ class VarnishTiers(unittest.TestCase):
         page.text = "the page"
         self.assertEqual(child.get("/draft").body, b"the page", "a guest got the draft")
 
+    def test_a_cache_in_front_keeps_no_page_whose_tags_were_hidden(self) -> None:
+        inner = self.varnish("sub vcl_deliver { unset resp.http.Cache-Status; }")
+        front = self.varnish(f"""backend inner {{ .host = "127.0.0.1:{inner.port}"; }}
+            sub vcl_recv {{ set req.backend_hint = inner; }}""")
+        page = PAGES["/fronted"] = Page(headers={"Cache-Tag": "fronted"})
+        front.get("/fronted")
+        page.version = 2
+        self.cluster.purge(tags=["fronted"])
+        self.assertEqual(front.get("/fronted").body, b"2")
+
     def test_a_url_that_is_added_after_try_shield_purges_the_shield_too(self) -> None:
         child = self.child(self.varnish().port, after='larkspur.add_url(bereq.http.Host, "/canonical");')
         child.warm("/alias")

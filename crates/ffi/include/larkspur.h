@@ -119,7 +119,7 @@ bool larkspur_reader_has_date(larkspur_text since, larkspur_text last_modified, 
 /* For `has_fetched`. False if a 304 to anything but a trusted ETag has renewed the copy: its body is an earlier reader's. */
 bool larkspur_is_fetchers_body(larkspur_text stamp);
 
-/* Whether a header lists tags. No reader but a child may get it. */
+/* Whether a header lists tags. No reader but a child may get it. In its place send `Larkspur-Tags: hidden`. */
 bool larkspur_is_tag_header(larkspur_text name);
 
 /* A Cache-Status member (RFC 9211) for a hit, and for a request that went to the origin after this finding. */
@@ -214,6 +214,14 @@ double larkspur_gather_s(const larkspur_gate *gate, larkspur_text host);
  * Send a child no Cache-Status, which it would store.
  */
 larkspur_text larkspur_child_label(const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
+
+typedef enum { LARKSPUR_SHARING_UNSTATED, LARKSPUR_SHARING_ALLOWED, LARKSPUR_SHARING_FORBIDDEN } larkspur_sharing;
+
+/* Give it each line of a copy's headers, starting from LARKSPUR_SHARING_UNSTATED. */
+larkspur_sharing larkspur_add_sharing(larkspur_sharing so_far, larkspur_text name, larkspur_text value);
+
+/* For a reply that is composed of that copy. If it is false, set `has_fetched`, so that the child does not ask again. */
+bool larkspur_may_be_personal(larkspur_sharing sharing, bool was_led_there, bool is_authorised);
 
 void larkspur_child_free(larkspur_child *child);
 

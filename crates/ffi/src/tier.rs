@@ -1,7 +1,7 @@
 //! The calls for shields and their children.
 
 use larkspur_shm::{Gate, Making};
-use larkspur_tier::{POLL_INTERVAL, Standing};
+use larkspur_tier::{POLL_INTERVAL, Sharing, Standing};
 
 use crate::handles::{Child, Fetch, Request, Text, slice};
 
@@ -59,7 +59,9 @@ pub extern "C" fn larkspur_fetch_ask_again(fetch: &mut Fetch) -> bool {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_child_admit(gate: &Gate, demand: Text) -> Box<Child> {
     let child = gate.admit(unsafe { demand.bytes() });
-    Box::new(Child { partition: child.partition().to_text(), child, label: String::new() })
+    // What is fetched for one reader, which may be an error, must not replace the others' copy.
+    let partition = child.partition().to_text() + if child.refuses_copies() { " larkspur-alone" } else { "" };
+    Box::new(Child { partition, child, label: String::new() })
 }
 
 #[unsafe(no_mangle)]
@@ -93,6 +95,20 @@ pub unsafe extern "C" fn larkspur_child_label(gate: &Gate, request: &Request, st
     let Some(child) = (unsafe { request.child.as_mut() }) else { return Text::of("") };
     child.label = label.unwrap_or_default();
     Text::of(&child.label)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_add_sharing(so_far: Sharing, name: Text, value: Text) -> Sharing {
+    so_far.max(unsafe { Sharing::of_line(name.bytes(), value.bytes()) })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_may_be_personal(
+    sharing: Sharing,
+    was_led_there: bool,
+    is_authorised: bool,
+) -> bool {
+    sharing.may_be_personal(was_led_there, is_authorised)
 }
 
 #[unsafe(no_mangle)]

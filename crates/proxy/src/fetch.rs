@@ -8,7 +8,7 @@ use bytes::Bytes;
 use http::header::{CACHE_STATUS, CONTENT_LENGTH, RANGE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
-use larkspur_tier::Label;
+use larkspur_tier::{HIDDEN_TAGS_HEADER, Label};
 use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -133,7 +133,8 @@ impl Job {
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
         // Another edge has taken the tags off its reply.
         let lacks_tags = reply.has_late_headers.load(Ordering::Relaxed)
-            || fields::names_larkspur(&reply.headers, &CACHE_STATUS);
+            || fields::names_larkspur(&reply.headers, &CACHE_STATUS)
+            || reply.headers.contains_key(HIDDEN_TAGS_HEADER);
         let tags = self.keys(answer).filter(|_| !lacks_tags);
         let variant = if storable.is_for_guests { variant.for_guests() } else { variant };
         let tags = tags.ok_or(Unstored::Tags)?;

@@ -6,7 +6,7 @@ use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
-use larkspur_tier::{Partition, Provenance};
+use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
@@ -142,8 +142,9 @@ impl Fetch {
 
     /// Takes one line of the reply's headers.
     pub fn add_header(&mut self, line: HeaderLine<'_>) {
-        self.is_for_one_reader |=
-            line.name.eq_ignore_ascii_case(b"cache-status") && larkspur_tier::names_larkspur(line.value);
+        self.is_for_one_reader |= line.name.eq_ignore_ascii_case(b"cache-status")
+            && larkspur_tier::names_larkspur(line.value)
+            || line.name.eq_ignore_ascii_case(HIDDEN_TAGS_HEADER.as_bytes());
         self.validators.add(line);
         line.read_tags(|tag| self.tags.push(tag));
     }

@@ -25,6 +25,7 @@ mod demand;
 mod holdings;
 pub mod key_list;
 mod partition;
+mod sharing;
 mod words;
 
 pub use demand::{
@@ -33,3 +34,7 @@ pub use demand::{
 };
 pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
 pub use partition::Partition;
+pub use sharing::Sharing;
+
+/// On a reply from which Varnish or nginx has removed tags. No purge of those could reach a copy of it.
+pub const HIDDEN_TAGS_HEADER: &str = "larkspur-tags";
