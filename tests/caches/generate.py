@@ -256,9 +256,9 @@ class Case:
         before, first = self.origin.requests, self.tiers[0]
         self.read(url)
         # A child keeps no page that its shield may have assembled.
-        if NO_QUERY in first.rewrites + first.key_folds and not any(
-            tier.assembles for tier in self.tiers[1:]
-        ):
+        is_kept = not any(tier.assembles for tier in self.tiers[1:])
+        assert not is_kept or self.origin.requests == before, "the page that was just read was fetched again"
+        if is_kept and NO_QUERY in first.rewrites + first.key_folds:
             for _ in range(3):
                 self.read(replace(url, query=f"random={self.rng.random()}"))
         return self.origin.requests == before

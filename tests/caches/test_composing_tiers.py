@@ -124,6 +124,13 @@ class Composing(ConfigTest):
         child.get("/gap", Hang_Up="yes")
         self.assertEqual(child.get("/gap").body, b".", "the child has kept the template")
 
+    def test_a_template_with_no_lifetime_reaches_no_other_reader_of_an_nginx_child(self) -> None:
+        for route in self.routes("unstated", STORES_ALL, {"Cache-Control": WITHHELD}):
+            if route.way.markup and route.name.endswith("/nginx"):
+                for reader in "alice", "bob":
+                    route.write(reader)
+                    self.assertEqual(route.read(), f"{reader}.", route.name)
+
     def test_readers_of_such_a_page_do_not_wait_for_each_other(self) -> None:
         for route in self.routes("together", STORES_ALL, {"Cache-Control": "private"}):
             route.write("first")
