@@ -253,15 +253,32 @@ mod tests {
         assert!(admits(51, "heavy", 1));
     }
 
-    #[test]
-    fn a_publisher_below_a_small_share_may_send_its_requests_together() {
-        let mut rates = Rates::new(50_000, Duration::from_secs(1));
+    /// What one publisher is told, and when, if it sends so many requests at once each second while forty flood.
+    fn bunches_in_a_flood(requests: usize, purges: usize) -> Vec<(u64, Verdict)> {
+        let (mut rates, mut verdicts) = (Rates::new(50_000, Duration::from_secs(1)), Vec::new());
         for ms in (0..20_000).step_by(25) {
             rates.charge(at_ms(ms), &format!("flood-{}", ms / 25 % 40), 50_000, 10_000);
-            for _ in (0..2).filter(|_| ms % 1_000 == 0) {
-                let verdict = rates.charge(at_ms(ms), "light", 50_000, 256);
-                assert!(verdict.admitted && verdict.delay.is_zero(), "it was held back at {ms} ms");
+            for _ in (0..requests).filter(|_| ms % 1_000 == 0) {
+                verdicts.push((ms, rates.charge(at_ms(ms), "light", 50_000, purges)));
             }
+        }
+        verdicts
+    }
+
+    #[test]
+    fn a_publisher_below_a_small_share_may_send_its_requests_together() {
+        for (ms, verdict) in bunches_in_a_flood(2, 256) {
+            assert!(verdict.admitted && verdict.delay.is_zero(), "it was held back at {ms} ms");
+        }
+    }
+
+    /// What is left of its last bunches counts with this one, and together they make it heavy.
+    #[test]
+    #[should_panic(expected = "a publisher below its share was refused")]
+    fn known_issue_a_publisher_that_sends_most_of_its_share_in_one_bunch_is_refused_in_a_flood() {
+        for (ms, verdict) in bunches_in_a_flood(10, 100) {
+            assert!(verdict.purges_per_s > 1_000, "its share is {}", verdict.purges_per_s);
+            assert!(verdict.admitted, "a publisher below its share was refused at {ms} ms");
         }
     }
 

@@ -129,3 +129,23 @@ fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
     drop(daemons.remove(0));
     assert_eq!(site.look_up(2, &token, &id), 200);
 }
+
+#[test]
+#[should_panic(expected = "a search that lacks a purge is called complete")]
+fn known_issue_a_search_of_the_time_before_a_restore_without_the_history_is_called_complete() {
+    let site = Site::init(80);
+    let token = site.add_publisher();
+    let daemons = site.start_all();
+    let id = site.take(0, &token, json!({"tags": ["lost"]}));
+    eventually("it is listed", || site.history("--since 1h").1.contains(&id));
+    drop(daemons);
+    (0..3).for_each(|machine| site.wipe(machine));
+    let _daemons = site.start_all();
+    // Until the intakes have heard from each other, a search has warnings of other kinds.
+    let (mut status, mut text) = (None, String::new());
+    eventually("the search exits 0", || {
+        (status, text) = site.history("--since 1h");
+        status == Some(0)
+    });
+    assert!(text.contains(&id), "a search that lacks a purge is called complete: {text}");
+}

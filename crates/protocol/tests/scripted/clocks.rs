@@ -503,6 +503,30 @@ fn known_issue_a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge() 
     assert!(by.is_zero(), "a hard purge only has older bodies checked");
 }
 
+/// No reading of the stream's clock comes after the purge, so the one from before the split dates it alone.
+#[test]
+#[should_panic(expected = "a hard purge only has older bodies checked")]
+fn known_issue_a_clock_that_gains_in_a_split_in_which_the_intake_stops_softens_a_purge() {
+    let softened_at = |rate| {
+        let (mut net, _, south) = network();
+        net.excused.push(south);
+        net.isolate(&[south]);
+        net[south].set_clock_rate(rate);
+        net.run(secs(5));
+        net[south].set_clock_rate(1.0);
+        let (issued, purge) = (net[south].now(), net.acknowledged_purge(0));
+        net.run(secs(1));
+        net.crash(0);
+        net.run(secs(5));
+        net.heal();
+        net.run_until(secs(10), |net| !net.lacks(south, purge));
+        softened(&net, south, purge, issued)
+    };
+    assert_eq!(softened_at(1.0), Duration::ZERO);
+    let by = softened_at(1.1);
+    assert!(by.is_zero(), "a hard purge only has older bodies checked, for {by:?}");
+}
+
 /// Only a clock could show that the copy is the later, and no clock may decide that one is served unchecked.
 #[test]
 #[should_panic(expected = "a copy from after the purge is checked")]

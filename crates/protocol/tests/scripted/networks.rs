@@ -1,6 +1,9 @@
 //! Intakes that begin again on empty disks are a new network, and nothing of the old one passes for a part of it.
 
+use std::time::Duration;
+
 use larkspur_protocol::{IntakeConfig, IntakeState, NetworkId, Position, Skip};
+use larkspur_types::reports_loss;
 
 use crate::network::{Disk, Net, NodeId, ms, secs};
 
@@ -26,6 +29,13 @@ fn begin_again(net: &mut Net, harm: impl Fn(&mut Disk)) {
 
 fn restore(net: &mut Net) {
     begin_again(net, |disk| *disk = Disk::empty(3));
+}
+
+/// The intakes' wall clocks, from their next start.
+fn set_clocks(net: &mut Net, wall_time: Duration) {
+    for index in 0..3 {
+        net[usize::from(index)].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(index) });
+    }
 }
 
 #[test]
@@ -90,6 +100,28 @@ fn the_restored_table_passes_over_the_versions_that_an_edge_had() {
     net.heal();
     net.run_until(secs(5), |net| net.all_have(lost + 1));
     assert_eq!(net.table(edge).public, b"z");
+}
+
+/// Three changes are lost in a restore, and so many others are made before the edge that had them is back.
+fn is_loss_reported(new_changes: usize) -> bool {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    (0..3).for_each(|_| _ = net.acknowledged_change(0, b"a"));
+    net.run(secs(1));
+    net.isolate(&[edge]);
+    restore(&mut net);
+    let restored = (0..new_changes).map(|_| net.acknowledged_change(0, b"z")).last().unwrap();
+    net.heal();
+    net.run(secs(30));
+    assert!(net.is_serving(edge) && net.table(edge).public == net.table(0).public);
+    reports_loss(restored, net.table(0).version)
+}
+
+#[test]
+#[should_panic(expected = "lost changes raise no alarm")]
+fn known_issue_lost_changes_raise_no_alarm_once_the_restored_table_has_passed_the_edges_version() {
+    assert!(is_loss_reported(1));
+    assert!(is_loss_reported(4), "lost changes raise no alarm");
 }
 
 #[test]
@@ -163,12 +195,6 @@ fn an_edge_that_hears_two_networks_goes_to_the_later_and_the_earlier_stops() {
 fn a_network_is_born_later_than_its_edges_last_one_though_the_clocks_have_gone_back() {
     for is_restarted in [false, true] {
         let mut net = Net::new(3);
-        let set_clocks = |net: &mut Net, wall_time| {
-            for index in 0..3 {
-                net[usize::from(index)].intake_config =
-                    Some(IntakeConfig { wall_time, ..IntakeConfig::new(index) });
-            }
-        };
         set_clocks(&mut net, secs(86_400));
         restore(&mut net);
         let [edge] = net.add_city("north");
@@ -186,6 +212,27 @@ fn a_network_is_born_later_than_its_edges_last_one_though_the_clocks_have_gone_b
         let purge = net.acknowledged_purge(0);
         net.run_until(secs(3), |net| net.is_serving(edge) && !net.lacks(edge, purge));
     }
+}
+
+#[test]
+#[should_panic(expected = "the edge stays out until it forgets its network")]
+fn known_issue_an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_stays_out() {
+    let mut net = Net::new(3);
+    set_clocks(&mut net, secs(86_400));
+    restore(&mut net);
+    let [edge] = net.add_city("north");
+    let memory = net.status(edge);
+    net.crash(edge);
+    set_clocks(&mut net, secs(0));
+    restore(&mut net);
+    net.restart(edge);
+    let now = net[edge].now();
+    net[edge].edge_mut().unwrap().recall_roster(now, memory.network, memory.signed_roster.unwrap());
+    let has_joined = net.time_until(secs(60), |net| net.is_serving(edge)).is_some();
+    // Without its memory it joins.
+    net.restart(edge);
+    net.run_until(secs(20), |net| net.is_serving(edge));
+    assert!(has_joined, "the edge stays out until it forgets its network");
 }
 
 #[test]

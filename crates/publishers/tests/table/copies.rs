@@ -183,3 +183,16 @@ fn an_edited_old_copy_is_refused_though_another_intake_has_had_a_later_one() {
         assert_refused(outcome, "old copy");
     }
 }
+
+/// Chicago never had the copy with the token, so to it this file is the same as one that never had it.
+#[test]
+#[should_panic(expected = "a token that was taken out still works")]
+fn known_issue_an_edit_by_hand_does_not_take_out_a_token_that_another_intakes_copy_added() {
+    let (mut network, mut london, file) = start(&["a", "b"]);
+    let mut chicago = london.clone();
+    let first = by_hand(&file, &[add_token("a", "leaked")]);
+    london.sees(&mut network, &first).unwrap();
+    let outcome = chicago.sees(&mut network, &by_hand(&first, &[revoke("leaked"), set_rate("b", 5)]));
+    assert_refused(outcome, "lacks edits of a that");
+    assert!(network.intake.by_token(b"leaked").is_none(), "a token that was taken out still works");
+}

@@ -67,3 +67,18 @@ fn an_edit_of_the_former_publisher_does_not_reach_the_new_one() {
     let pulled = by_hand(&PublishersFile::of(&network.intake), &[add_token("a", "new")]);
     assert_eq!(watcher.clone().sees(&mut network, &pulled), Ok(1));
 }
+
+#[test]
+#[should_panic(expected = "the former publisher's token is the new one's")]
+fn known_issue_a_late_edit_reaches_the_new_publisher_if_the_id_changed_hands_within_one_version() {
+    let (mut network, mut london, file) = start(&["a", "b"]);
+    let mut chicago = london.clone();
+    let passed_on = by_offline_command(&by_offline_command(&file, remove("a")), add_again("a"));
+    london.sees(&mut network, &passed_on).unwrap();
+    assert!(network.intake.tenure_began_ms("a") > 0);
+    let outcome = chicago.sees(&mut network, &by_offline_command(&file, add_token("a", "late")));
+    assert!(
+        network.intake.by_token(b"late").is_none(),
+        "the former publisher's token is the new one's: {outcome:?}"
+    );
+}

@@ -105,11 +105,11 @@ pub struct Running {
 }
 
 impl Running {
-    pub fn start(config: &Config<Settings>) -> Self {
+    pub fn start(config: &Config<impl RoleSettings>) -> Self {
         Self::start_with(config, Seams::default())
     }
 
-    pub fn start_with(config: &Config<Settings>, seams: Seams) -> Self {
+    pub fn start_with(config: &Config<impl RoleSettings>, seams: Seams) -> Self {
         Self::launch(config, seams, None)
     }
 
