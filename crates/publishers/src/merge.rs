@@ -98,11 +98,12 @@ impl Publishers {
         Ok(Merge { change, is_taken: merge.is_taken, dispute: merge.dispute })
     }
 
-    /// For a file that is refused. Its lines that revoke mean the same whatever it was made from, and wherever it ends.
+    /// For a file that is refused. A token's hash means the same whatever the file was made from, and wherever it ends.
+    /// An edge's name does not, since the file may be another network's.
     pub fn revocations_in(&self, request: u64, file: &PublishersFile) -> Result<Change> {
         let mut change = self.also_revoking_as(Change::new(request, Vec::new()), &file.publishers)?;
         change.former.clear();
-        Ok(change)
+        Ok(Change { revoked_edges: Default::default(), ..change })
     }
 
     /// Whether the table has had every edit of the file, whoever made them.

@@ -24,20 +24,27 @@ const EDGES_AT_ONCE: usize = 16;
 const LISTS_REMEMBERED: usize = 16;
 /// No edge can keep an intake asking for ever.
 const MAX_PAGES: usize = 2048;
+/// Nor fill its memory.
+const TOKENS_REMEMBERED: usize = 200_000;
 
 /// Every edge is asked once, since a loss need not show in the versions. Nearly all have a list that is known
 /// already, and say so in one datagram.
 pub async fn salvage_revocations(editor: Arc<Editor>, questions: Questions) {
     let (mut asked, mut known, mut found, mut lineage) = (HashSet::new(), Vec::new(), Vec::new(), None);
+    let (mut named, mut checked) = (HashSet::<TokenHash>::new(), None);
     loop {
         let table = editor.table();
         let works = |token: &TokenHash| table.by_token_hash(token).is_some();
-        // A revoked token can have come back only if one of these has changed.
+        // A revocation can have been lost only if one of these has changed.
         let latest = (table.id(), table.is_empty(), table.version() / VERSIONS_IN_AN_ERA, table.lost_after());
         if lineage.replace(latest) != Some(latest) {
             asked.clear();
             known.clear();
-            found.extend(editor.publishers.all_revoked_tokens().into_iter().filter(works));
+            named.extend(editor.publishers.all_revoked_tokens());
+        }
+        // Its token can come back in any later version, as with a backup that is put in place late.
+        if checked.replace((latest, table.version())) != Some((latest, table.version())) {
+            found.extend(named.iter().copied().filter(works));
         }
         let mut edges = live_edges(&editor).await;
         edges.retain(|edge| !asked.contains(edge) && !table.is_empty());
@@ -52,6 +59,7 @@ pub async fn salvage_revocations(editor: Arc<Editor>, questions: Questions) {
             {
                 asked.insert(edge);
                 known.extend(Some(RevokedTokens::digest(&tokens)).filter(|digest| !known.contains(digest)));
+                named.extend(tokens.iter().take(TOKENS_REMEMBERED.saturating_sub(named.len())));
                 found.extend(tokens.into_iter().filter(works));
             }
         }

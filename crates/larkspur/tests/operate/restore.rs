@@ -92,9 +92,8 @@ fn a_copied_folder_founds_no_era_that_would_undo_a_revocation() {
 }
 
 /// The guide's way back from a start on empty folders. London has left, so no place in the list is an index any more.
-#[test]
-fn intakes_that_have_only_their_tables_find_their_indexes_in_them() {
-    let mut machines = Machines::start(63);
+fn keep_only_the_tables(subnet: usize) -> Machines {
+    let mut machines = Machines::start(subnet);
     machines.site.ok(&format!("intakes remove london --admin {}", machines.site.admin(1)));
     machines.daemons[..EDGE].fill_with(|| None);
     for name in &NODES[1..EDGE] {
@@ -109,9 +108,68 @@ fn intakes_that_have_only_their_tables_find_their_indexes_in_them() {
             .filter(|it| it.is_file())
             .for_each(|it| fs::remove_file(it).unwrap());
     }
+    machines
+}
+
+#[test]
+fn intakes_that_have_only_their_tables_find_their_indexes_in_them() {
+    let mut machines = keep_only_the_tables(67);
     for _ in 0..2 {
         machines.daemons[..EDGE].fill_with(|| None);
         machines.restart(&[1, 2]);
     }
     machines.purge(1, &machines.tokens[0], "a.example");
+}
+
+#[test]
+#[should_panic(expected = "the intake with an empty disk has not returned")]
+fn known_issue_an_empty_intake_finds_its_index_after_the_way_back() {
+    let mut machines = keep_only_the_tables(68);
+    machines.restart(&[1, 2]);
+    machines.daemons[2] = None;
+    fs::remove_dir_all(machines.site.path().join(NODES[2]).join("data")).unwrap();
+    machines.daemons[2] = Some(machines.site.start(&format!("{0}/{0}", NODES[2])));
+    let has_returned = (0..150).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        machines.site.status(2)["ready"] == true
+    });
+    assert!(has_returned, "the intake with an empty disk has not returned");
+}
+
+/// If the intake died then, a backup that is copied over its folder would pass for it.
+#[test]
+#[should_panic(expected = "a change was confirmed before a majority had new marks")]
+fn known_issue_a_folder_is_marked_anew_before_its_vote_counts() {
+    let machines = Machines::start(69);
+    let mark = |name| fs::read(machines.site.path().join(format!("{name}/data/{name}/table/original"))).ok();
+    let marks = || Vec::from_iter(NODES[..EDGE].iter().map(mark));
+    eventually("the folders are marked", || marks().iter().all(Option::is_some));
+    for rate in 100..150 {
+        let before = marks();
+        machines.run(0, &format!("publisher set b --purges-per-s {rate} --no-wait"));
+        let renewed = marks().iter().zip(&before).filter(|(now, before)| now != before).count();
+        assert!(renewed >= 2, "a change was confirmed before a majority had new marks");
+    }
+}
+
+#[test]
+fn a_backup_that_comes_after_the_restore_revives_no_token_that_an_edge_saw_revoked() {
+    let mut machines = Machines::start(70);
+    let first = machines.file(0);
+    let [leaked, kept] = [(); 2].map(|()| machines.run(0, "token add a").trim().to_owned());
+    machines.run(0, "publisher pull");
+    let backup = machines.file(0);
+    machines.run(0, &format!("token revoke {leaked}"));
+    machines.daemons[..EDGE].fill_with(|| None);
+    for (intake, name) in NODES[..EDGE].iter().enumerate() {
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+        machines.put_file(intake, &first);
+    }
+    start_intakes(&mut machines);
+    assert_a_purge_reaches_the_edge(&machines);
+    // Nothing shows when the edge has been asked. A backup that came sooner would only make this test easier.
+    std::thread::sleep(Duration::from_secs(4));
+    machines.put_file(0, &backup);
+    eventually("the backup is in force", || machines.site.purge(0, &kept) == 200);
+    eventually("the token is refused", || machines.site.purge(0, &leaked) == 401);
 }

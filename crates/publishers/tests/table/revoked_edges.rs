@@ -52,3 +52,11 @@ fn every_name_that_can_be_revoked_is_read_back_from_the_file() {
     let file = PublishersFile::parse(&PublishersFile::of(&network.intake).to_text()).unwrap();
     assert_eq!(file.publishers.revoked_edges(), network.intake.revoked_edges());
 }
+
+#[test]
+fn a_refused_file_of_another_network_revokes_no_edge() {
+    let (mut staging, production) = (Network::with(&["a"]), Network::with(&["b"]));
+    staging.run(&[revoke(&["lima-1"])]).unwrap();
+    let change = production.intake.revocations_in(1, &PublishersFile::of(&staging.intake)).unwrap();
+    assert!(change.is_empty());
+}
