@@ -2,26 +2,37 @@
 
 use std::collections::HashSet;
 
+use anyhow::{Result, ensure};
 use larkspur_keys::{Host, Url};
 
 use super::key::{Key, Kind};
 
 /// `a.example/x/https://a.example/y` may be one page or two, so all three go. An address on a host that no key
 /// has is left inside, since image servers name other sites in their paths, and those would get the list refused.
-pub fn add_parts(keys: &mut Vec<Key>) {
-    let addresses = || keys.iter().filter(|key| matches!(key.kind, Kind::Url | Kind::Prefix));
-    let hosts: HashSet<_> = addresses().filter_map(|key| host(&key.text)).collect();
+///
+/// A prefix's parts cover far more than it does: `a.example/sites/a.example/` would empty the site. So one is taken as
+/// it is among the first `typed` keys, and refused in a list.
+pub fn add_parts(keys: &mut Vec<Key>, typed: usize) -> Result<()> {
+    let addresses =
+        || keys.iter().enumerate().filter(|(_, key)| matches!(key.kind, Kind::Url | Kind::Prefix));
+    let hosts: HashSet<_> = addresses().filter_map(|(_, key)| host(&key.text)).collect();
     let mut parts = Vec::new();
-    for Key { kind, text, .. } in addresses() {
+    for (index, Key { kind, text, .. }) in addresses() {
         let mut starts = inner_starts(text);
         starts.retain(|&at| host(&text[at..]).is_some_and(|host| hosts.contains(&host)));
-        if !starts.is_empty() {
+        if *kind == Kind::Prefix || text.ends_with('*') {
+            ensure!(
+                starts.is_empty() || index < typed,
+                "{text:?} may be two prefixes that have run together: put each on its own line, or if it is one, give it with --prefix"
+            );
+        } else if !starts.is_empty() {
             let bounds = [&[0], &starts[..], &[text.len()]].concat();
             // A part that is no key by itself was not a line of a list.
             parts.extend(bounds.windows(2).flat_map(|part| Key::checked(*kind, &text[part[0]..part[1]])));
         }
     }
     keys.extend(parts);
+    Ok(())
 }
 
 /// Where a scheme comes, or in a key with none, its host again. After `=` that is a parameter's value.
@@ -46,7 +57,7 @@ mod tests {
 
     fn added(texts: &[&str]) -> Vec<String> {
         let mut keys: Vec<_> = texts.iter().map(|text| Key::checked(Kind::Url, text).unwrap()).collect();
-        add_parts(&mut keys);
+        add_parts(&mut keys, 0).unwrap();
         keys.drain(texts.len()..).map(|key| key.text).collect()
     }
 
@@ -59,6 +70,20 @@ mod tests {
             ["a.example/x", "a.example/y"],
         ] {
             assert_eq!(added(&[&parts.concat(), "b.example/z"]), parts);
+        }
+    }
+
+    #[test]
+    fn a_prefix_is_never_read_apart() {
+        for (kind, text) in [
+            (Kind::Prefix, "a.example/sites/a.example/"),
+            (Kind::Prefix, "https://a.example/img/https://a.example/photos/"),
+            (Kind::Url, "a.example/sites/a.example/*"),
+        ] {
+            let mut keys = vec![Key::checked(kind, text).unwrap()];
+            add_parts(&mut keys, 1).unwrap();
+            assert_eq!(keys.len(), 1);
+            assert!(add_parts(&mut keys, 0).unwrap_err().to_string().contains("give it with --prefix"));
         }
     }
 

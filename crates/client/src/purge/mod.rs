@@ -67,10 +67,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             keys.push(Key::checked(kind, &text)?);
         }
     }
+    let typed = keys.len();
     for path in &args.file {
         list::read(path, args.kind, &mut keys)?;
     }
-    glue::add_parts(&mut keys);
+    glue::add_parts(&mut keys, typed)?;
     let cause = if args.file.is_empty() {
         "give URLs, --tag, --prefix, --host, --all or a list"
     } else {
