@@ -348,6 +348,11 @@ class AgentRestarts(Site):
         self.drop_module_and_move()
         self.start_cache()
         self.assert_waits_for_cache()
+        with ThreadPoolExecutor() as pool:
+            receipt = pool.submit(self.receipt, 12)
+            self.stop("agent", signal.SIGTERM)
+            self.start_agent()
+            self.assertFalse(receipt.result()["done"], "a new agent ended the wait")
         self.stop("cache", signal.SIGKILL)
         eventually("the wait ends with the cache", lambda: self.receipt()["done"])
 
@@ -367,6 +372,8 @@ class AgentRestarts(Site):
         self.await_agent()
         eventually("the cache attends", lambda: self.details()["cache_fault"] is None)
         self.assertEqual((self.stale(changed), self.hits(kept)), ([], len(kept)))
+        eventually("a receipt counts it as applied", lambda: self.receipt()["servers"]["applied"])
+        self.assertTrue(self.receipt(20)["done"])
 
     def test_a_dead_cache_is_not_taken_for_a_neighbour_with_its_port(self) -> None:
         eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)

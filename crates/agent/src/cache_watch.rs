@@ -53,6 +53,11 @@ impl CacheWatch {
             last_attendance: Attendance::Absent,
         };
         watch.update();
+        // The agent's first word ends any hold that the last one left.
+        if let Some(wait) = watch.roll.doubt() {
+            thread::sleep(wait);
+            watch.update();
+        }
         let run = move || {
             loop {
                 thread::sleep(INTERVAL);

@@ -40,6 +40,11 @@ impl Roll {
         (self.next_look, self.looks_for_newcomers) = (Instant::now(), LOOKS_AFTER_A_CHANGE);
     }
 
+    /// How long it will take to know, if a process has been found just once.
+    pub fn doubt(&self) -> Option<Duration> {
+        (self.truant.is_none() && !self.suspects.is_empty()).then_some(SECOND_LOOK_AFTER)
+    }
+
     /// Why the server is unguarded, if one of them serves without the module.
     pub fn call(&mut self, is_attended: bool) -> io::Result<Option<String>> {
         if self.next_look <= Instant::now() {
