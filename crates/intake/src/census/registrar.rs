@@ -7,10 +7,9 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use larkspur_protocol::MAX_INTAKES;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::register::Register;
-use super::routes::Routes;
+use super::routes::{Routes, Stored};
 use crate::peers::{Peers, Question};
 use crate::state_file;
 
@@ -34,14 +33,16 @@ pub fn start(path: PathBuf, peers: Peers) -> Arc<Routes> {
 async fn copy(routes: &Routes, index: u8, peers: &Peers) {
     loop {
         let roster = peers.roster().await.unwrap_or_default();
+        let asked_at = routes.latest();
         if roster.has(index)
             && let Some(answer) = ask(routes, index, peers).await
         {
             // An earlier release has none, and answers with nothing.
-            routes.take_answer(index, postcard::from_bytes(&answer).unwrap_or_default());
+            routes.take_answer(index, asked_at, postcard::from_bytes(&answer).unwrap_or_default());
         }
+        let rerouted = routes.rerouted.notified();
         let is_awaited = roster.is_unknown() || roster.has(index) && !routes.has_answered(index);
-        sleep(if is_awaited { FIRST_INTERVAL } else { INTERVAL }).await;
+        _ = timeout(if is_awaited { FIRST_INTERVAL } else { INTERVAL }, rerouted).await;
     }
 }
 
@@ -51,9 +52,9 @@ async fn ask(routes: &Routes, index: u8, peers: &Peers) -> Option<Vec<u8>> {
 }
 
 async fn save(routes: &Routes, path: PathBuf) {
-    let (mut saved, mut is_failing) = (Register::default(), false);
+    let (mut saved, mut is_failing) = (Stored::default(), false);
     loop {
-        let (register, path) = (routes.register(), path.clone());
+        let (register, path) = (routes.stored(), path.clone());
         if register != saved {
             let write = move || state_file::write(&path, &register, WHAT, is_failing).then_some(register);
             let written = spawn_blocking(write).await.ok().flatten();

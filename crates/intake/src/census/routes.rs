@@ -1,6 +1,6 @@
 //! Tells from the register who may still ask a former origin.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use larkspur_protocol::Intake;
@@ -8,28 +8,68 @@ use larkspur_publishers::Publishers;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
+use tokio::sync::Notify;
 
 use super::counts::Counts;
 use super::register::{Register, Version};
 
+/// An intake that was down or cut off has missed servers. So its register counts for a change of origin only once a
+/// majority has answered a question that it put after it had that change.
+#[derive(Default)]
+struct Answers {
+    /// The last change of origin that this intake has.
+    latest: Version,
+    /// What that was when each intake was last asked, and answered.
+    by_intake: BTreeMap<u8, Version>,
+    /// The last one that the register counts for.
+    whole_for: Version,
+}
+
+impl Answers {
+    /// Returns the last change of origin that the register counts for.
+    fn count(&mut self, own: u8, latest: Version, are_most: impl Fn(Vec<u8>) -> bool) -> u64 {
+        self.latest = latest;
+        self.by_intake.insert(own, latest);
+        let here = |version: &Version| if version.0 == latest.0 { version.1 } else { 0 };
+        let since = |version| self.by_intake.iter().filter(move |it| here(it.1) >= version).map(|it| *it.0);
+        let answered = self.by_intake.values().map(here).filter(|&it| are_most(since(it).collect())).max();
+        if let Some(version) = answered.filter(|&version| version > here(&self.whole_for)) {
+            self.whole_for = (latest.0, version);
+        }
+        here(&self.whole_for)
+    }
+}
+
+/// The last change of origin that the register counts for, and the register.
+pub type Stored = (Version, Register);
+
 pub struct Routes {
+    own: u8,
     register: Mutex<Register>,
-    /// This intake, and those that have answered this process.
-    answered: Mutex<BTreeSet<u8>>,
-    /// As of the last count. `None` until a majority has answered, since this disk may be empty or old.
-    versions: Mutex<Option<BTreeMap<String, u64>>>,
+    answers: Mutex<Answers>,
+    /// As of the last count: the change of origin that it holds for, and each city's least version.
+    versions: Mutex<(u64, BTreeMap<String, u64>)>,
+    /// Told of each change of origin.
+    pub rerouted: Notify,
 }
 
 impl Routes {
-    pub fn new(register: Register, own: u8) -> Self {
-        Self { register: register.into(), answered: Mutex::new([own].into()), versions: Mutex::default() }
+    pub fn new((whole_for, register): Stored, own: u8) -> Self {
+        let answers = Answers { whole_for, ..Answers::default() }.into();
+        Self { own, register: register.into(), answers, versions: Mutex::default(), rerouted: Notify::new() }
     }
 
     /// Takes what the protocol has heard.
     pub fn count(&self, intake: &mut Intake, now: Time, table: &Publishers, counts: &Counts) {
+        let latest @ (network, rerouted) = (intake.network(), table.last_rerouted_at());
+        let is_new = self.latest() != latest;
+        // Held to the end, so that what is stored has this count's servers too.
+        let mut answers = self.answers.lock();
         // Before the register is read, so that it has what they answered.
-        let is_whole = intake.roster().voters().are_most(self.answered.lock().iter().copied());
-        let (network, rerouted) = (intake.network(), table.last_rerouted_at());
+        let whole_for = answers.count(self.own, latest, |some| intake.roster().voters().are_most(some));
+        if is_new {
+            self.rerouted.notify_waiters();
+        }
         let mut register = self.register.lock();
         for server in intake.live_servers(now) {
             // One with no table asks no origin, and will get what every other has. Only changes of origin are noted, so
@@ -44,18 +84,23 @@ impl Routes {
         let here =
             |(city, version): (String, Version)| (city, if version.0 == network { version.1 } else { 0 });
         let versions = register.versions(|city| counts.revision(city)).into_iter().map(here);
-        *self.versions.lock() = is_whole.then(|| versions.collect());
+        *self.versions.lock() = (whole_for, versions.collect());
     }
 
     /// Every server that may be running has had the changes of origin up to this version.
     pub fn everywhere(&self) -> u64 {
-        self.versions.lock().as_ref().map_or(0, |cities| cities.values().copied().min().unwrap_or(u64::MAX))
+        let (whole_for, cities) = &*self.versions.lock();
+        cities.values().copied().fold(*whole_for, u64::min)
     }
 
     /// The cities that are known to have a server without the change of origin of this version.
     pub fn lacking(&self, version: u64) -> Vec<String> {
-        let versions = self.versions.lock();
-        versions.iter().flatten().filter(|(_, had)| **had < version).map(|(city, _)| city.clone()).collect()
+        let (whole_for, cities) = &*self.versions.lock();
+        cities
+            .iter()
+            .filter(|(_, had)| **had < version.min(*whole_for))
+            .map(|(city, _)| city.clone())
+            .collect()
     }
 
     /// For an intake whose own has this digest.
@@ -67,20 +112,79 @@ impl Routes {
         digest(&self.register())
     }
 
-    pub fn register(&self) -> Register {
+    pub fn stored(&self) -> Stored {
+        let whole_for = self.answers.lock().whole_for;
+        (whole_for, self.register())
+    }
+
+    /// The last change of origin that this intake has.
+    pub fn latest(&self) -> Version {
+        self.answers.lock().latest
+    }
+
+    fn register(&self) -> Register {
         self.register.lock().clone()
     }
 
     pub fn has_answered(&self, intake: u8) -> bool {
-        self.answered.lock().contains(&intake)
+        let answers = self.answers.lock();
+        answers.by_intake.get(&intake) == Some(&answers.latest)
     }
 
-    pub fn take_answer(&self, intake: u8, theirs: Option<Register>) {
+    /// `asked_at` is what [`Self::latest`] gave before the question was put.
+    pub fn take_answer(&self, intake: u8, asked_at: Version, theirs: Option<Register>) {
         self.register.lock().merge(theirs.unwrap_or_default());
-        self.answered.lock().insert(intake);
+        self.answers.lock().by_intake.insert(intake, asked_at);
     }
 }
 
 fn digest(register: &Register) -> u64 {
     FxBuildHasher.hash_one(postcard::to_stdvec(register).expect("a Vec takes any write"))
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_protocol::NetworkId;
+
+    use super::*;
+
+    const NETWORK: NetworkId = NetworkId(7);
+
+    /// Intake 0 of three, which has this change of origin.
+    fn whole_for(routes: &Routes, latest: Version) -> u64 {
+        routes.answers.lock().count(0, latest, |some| some.len() >= 2)
+    }
+
+    fn answered_for(version: u64) -> Routes {
+        let routes = Routes::new(Stored::default(), 0);
+        assert_eq!(whole_for(&routes, (NETWORK, version)), 0);
+        routes.take_answer(1, routes.latest(), None);
+        assert_eq!(whole_for(&routes, (NETWORK, version)), version);
+        routes
+    }
+
+    #[test]
+    fn an_answer_from_before_a_change_of_origin_does_not_count_for_it() {
+        let routes = answered_for(3);
+        let asked_at = routes.latest();
+        assert_eq!(whole_for(&routes, (NETWORK, 5)), 3);
+        routes.take_answer(2, asked_at, None);
+        assert_eq!((whole_for(&routes, (NETWORK, 5)), routes.has_answered(2)), (3, false));
+        routes.take_answer(2, routes.latest(), None);
+        assert_eq!((whole_for(&routes, (NETWORK, 5)), routes.has_answered(2)), (5, true));
+    }
+
+    #[test]
+    fn a_restart_needs_no_answer_for_an_earlier_change_of_origin_in_the_same_network() {
+        let restarted = Routes::new(answered_for(3).stored(), 0);
+        assert_eq!(whole_for(&restarted, (NETWORK, 3)), 3);
+        assert_eq!(whole_for(&restarted, (NetworkId(8), 3)), 0);
+    }
+
+    /// The table comes by a detour, and no answer does.
+    #[test]
+    #[should_panic(expected = "receipts wait for a direct link")]
+    fn known_issue_an_intake_on_a_detour_finishes_receipts_after_a_change_of_origin() {
+        assert_eq!(whole_for(&answered_for(3), (NETWORK, 5)), 5, "receipts wait for a direct link");
+    }
 }

@@ -46,8 +46,9 @@ fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_o
         assert_eq!(receipt(machine)["done"], false, "at intake {machine}");
     }
     assert_eq!((&listed()["done"], &listed()["done_at"]), (&false.into(), &Value::Null), "in the history");
-    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 1"))).stderr;
-    let said = String::from_utf8_lossy(&said);
+    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 1")));
+    let (code, said) = (said.status.code(), String::from_utf8_lossy(&said.stderr));
+    assert_eq!(code, Some(1), "{said}");
     assert!(said.contains("may go on asking the old origin"), "{said}");
     let findings = client().get(format!("http://{}:7401/readyz", machines.site.ip(0))).send().unwrap();
     assert!(findings.text().unwrap().contains("former_origin: in lima"));
@@ -55,4 +56,24 @@ fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_o
     machines.site.ok(&format!("forget lima --admin {}", machines.site.admin(0)));
     eventually("it is done once the edge is forgotten", || (0..3).all(|it| receipt(it)["done"] == true));
     assert_eq!(listed()["done"], true);
+}
+
+#[test]
+#[should_panic(expected = "nobody waits for the edge")]
+fn known_issue_an_edge_that_starts_in_a_split_is_waited_for() {
+    let mut machines = Machines::prepare(73);
+    machines.restart(&[0, 1, 2]);
+    machines.purge(2, &machines.tokens[0], "a.example");
+    // The two sides of the split take turns to run.
+    (machines.daemons[0], machines.daemons[1]) = (None, None);
+    machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
+    let page =
+        || client().get(format!("http://{}:8080/", machines.site.ip(EDGE))).header("host", "a.example");
+    eventually("the edge asks the origin", || page().send().is_ok_and(|reply| reply.status() == 200));
+    machines.signal(EDGE, Signal::STOP);
+    machines.daemons[2] = None;
+    machines.restart(&[0, 1]);
+
+    let changed = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 60")));
+    assert!(!changed.status.success(), "nobody waits for the edge");
 }
