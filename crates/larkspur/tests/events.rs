@@ -17,7 +17,7 @@ use site::{Daemon, NODES, Site};
 
 #[test]
 fn both_daemons_log_their_events() {
-    let site = Site::init(0);
+    let site = Site::init();
     let log = |node: usize| site.path().join(format!("{node}.log"));
     let start = |node: usize| {
         let role = NODES[node].split('-').next().unwrap();
@@ -46,7 +46,7 @@ fn both_daemons_log_their_events() {
 
 #[test]
 fn a_log_that_nobody_reads_stops_no_node() {
-    let site = Site::init(1);
+    let site = Site::init();
     let (_unread, full) = UnixStream::pair().unwrap();
     full.set_nonblocking(true).unwrap();
     while (&full).write(b"\n").is_ok() {}

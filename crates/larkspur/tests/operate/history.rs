@@ -38,7 +38,7 @@ impl Site {
 
 #[test]
 fn removing_a_dead_intake_leaves_a_warning_about_its_time_only() {
-    let site = Site::init(75);
+    let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = site.start_all();
     site.take(2, &token, json!({"tags": ["before"]}));
@@ -52,7 +52,7 @@ fn removing_a_dead_intake_leaves_a_warning_about_its_time_only() {
 
 #[test]
 fn a_run_that_could_not_open_its_history_is_owned_up_to_after_the_repair() {
-    let site = Site::init(76);
+    let site = Site::init();
     let token = site.add_publisher();
     let file = site.path().join("data/intake-tokyo/history/history.sqlite");
     fs::create_dir_all(&file).unwrap();
@@ -70,7 +70,7 @@ fn a_run_that_could_not_open_its_history_is_owned_up_to_after_the_repair() {
 
 #[test]
 fn an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not() {
-    let site = Site::init(77);
+    let site = Site::init();
     let token = site.add_publisher();
     let _daemons = site.start_all();
     let long = (0..10_000).map(|number| format!("news.example/{number}/{}", "x".repeat(150)));
@@ -88,7 +88,7 @@ fn an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not() {
 
 #[test]
 fn intakes_that_are_replaced_as_soon_as_status_exits_0_lose_no_history() {
-    let site = Site::init(78);
+    let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = Vec::from_iter(site.start_all().into_iter().map(Some));
     // Some seconds' worth of copying.
@@ -109,7 +109,7 @@ fn intakes_that_are_replaced_as_soon_as_status_exits_0_lose_no_history() {
 
 #[test]
 fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
-    let site = Site::init(79);
+    let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = site.start_all();
     let id = site.take(2, &token, json!({"tags": ["stranded"]}));
@@ -133,7 +133,7 @@ fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
 #[test]
 #[should_panic(expected = "a search that lacks a purge is called complete")]
 fn known_issue_a_search_of_the_time_before_a_restore_without_the_history_is_called_complete() {
-    let site = Site::init(80);
+    let site = Site::init();
     let token = site.add_publisher();
     let daemons = site.start_all();
     let id = site.take(0, &token, json!({"tags": ["lost"]}));

@@ -9,7 +9,7 @@ use crate::site::Site;
 
 #[test]
 fn an_intake_that_leaves_hands_over_history_of_which_it_has_the_only_copy() {
-    let site = Site::init(24);
+    let site = Site::init();
     // Tokyo is next in the list, and can keep no copy.
     fs::create_dir_all(site.path().join("data/intake-tokyo/history/history.sqlite")).unwrap();
     let mut daemons = site.start_all();
@@ -23,7 +23,7 @@ fn an_intake_that_leaves_hands_over_history_of_which_it_has_the_only_copy() {
 
 #[test]
 fn an_intake_that_began_alone_starts_no_second_network_on_an_empty_disk() {
-    let site = Site::empty(25);
+    let site = Site::empty();
     site.ok(&format!("init --dir . --one-disk-trial --intake london={}", site.ip(0)));
     let config = fs::read_to_string(site.path().join("intake-london.toml")).unwrap();
     let london = site.start("intake-london");
@@ -56,7 +56,7 @@ fn an_intake_that_began_alone_starts_no_second_network_on_an_empty_disk() {
 
 #[test]
 fn no_reply_rests_on_one_disk_unless_that_was_asked_for() {
-    let site = Site::empty(63);
+    let site = Site::empty();
     let init = format!("init --dir . --intake london={}", site.ip(0));
     assert!(site.refused(&init).contains("--one-disk-trial"));
     site.ok(&format!("{init} --intake tokyo={}", site.ip(1)));

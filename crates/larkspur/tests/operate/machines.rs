@@ -26,8 +26,8 @@ pub struct Machines {
 
 impl Machines {
     /// `a` owns a.example and moving.example, and `b` owns b.example. Then come `p0` to `p19`.
-    pub fn prepare(subnet: usize) -> Self {
-        let (site, page) = (Site::init(subnet), Arc::<AtomicU32>::default());
+    pub fn prepare() -> Self {
+        let (site, page) = (Site::init(), Arc::<AtomicU32>::default());
         let origin = serve_pages(Arc::clone(&page));
         site.ok(&format!("publisher add a --host a.example,moving.example --origin {origin}"));
         site.ok(&format!("publisher add b --host b.example --origin {origin}"));
@@ -48,8 +48,8 @@ impl Machines {
         Self { site, daemons: NODES.map(|_| None).into(), origin, tokens, page }
     }
 
-    pub fn start(subnet: usize) -> Self {
-        let mut machines = Self::prepare(subnet);
+    pub fn start() -> Self {
+        let mut machines = Self::prepare();
         machines.restart(&[0, 1, 2, EDGE]);
         machines
     }

@@ -25,7 +25,7 @@ use site::{NODES, Site};
 
 #[test]
 fn init_keeps_secrets_private_and_never_overwrites() {
-    let site = Site::init(0);
+    let site = Site::init();
     let secrets = site.path().join("secrets.toml");
     assert_eq!(fs::metadata(&secrets).unwrap().permissions().mode() & 0o777, 0o600);
     assert!(site.ok("check --config edge-lima-1.toml").starts_with("ok: edge in lima"));
@@ -43,7 +43,7 @@ fn init_keeps_secrets_private_and_never_overwrites() {
 
 #[test]
 fn edits_at_the_same_time_are_all_kept_and_a_refused_one_changes_nothing() {
-    let site = Site::init(1);
+    let site = Site::init();
     site.add_publisher();
     std::thread::scope(|scope| (0..12).for_each(|_| _ = scope.spawn(|| site.ok("token add news"))));
     assert_eq!(site.ok("token list news").lines().skip(1).count(), 13);
@@ -64,7 +64,7 @@ fn edits_at_the_same_time_are_all_kept_and_a_refused_one_changes_nothing() {
 
 #[test]
 fn tokens_change_without_a_restart() {
-    let site = Site::init(2);
+    let site = Site::init();
     let _daemons = site.start_all();
     let token = site.add_publisher();
     eventually("the token is taken", || site.purge(0, &token) == 200);
@@ -77,7 +77,7 @@ fn tokens_change_without_a_restart() {
 
 #[test]
 fn an_intake_is_replaced_by_an_empty_machine_at_a_new_address() {
-    let site = Site::init(3);
+    let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = site.start_all();
     assert_eq!(site.purge(0, &token), 200);
@@ -94,7 +94,7 @@ fn an_intake_is_replaced_by_an_empty_machine_at_a_new_address() {
 
 #[test]
 fn an_intake_is_added_by_hand_and_one_that_is_removed_stops() {
-    let site = Site::init(34);
+    let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = site.start_all();
     let oslo = format!("oslo={}:7400", site.ip(4));
@@ -124,7 +124,7 @@ fn an_intake_is_added_by_hand_and_one_that_is_removed_stops() {
 
 #[test]
 fn an_edge_with_another_list_of_intakes_goes_by_the_networks() {
-    let site = Site::init(4);
+    let site = Site::init();
     site.edit("edge-lima-1.toml", "tokyo", "osaka");
     let _daemons = site.start_all();
     assert_eq!(site.status(3)["intake_cities"], site.status(0)["intake_cities"]);
@@ -132,7 +132,7 @@ fn an_edge_with_another_list_of_intakes_goes_by_the_networks() {
 
 #[test]
 fn an_intake_with_another_list_of_intakes_has_no_vote() {
-    let site = Site::init(33);
+    let site = Site::init();
     site.edit("intake-london.toml", "tokyo", "osaka");
     let _daemons = NODES.map(|name| site.start(name));
     site.await_status(0, |status| status["uptime_s"].as_u64() >= Some(3));
@@ -146,7 +146,7 @@ fn an_intake_with_another_list_of_intakes_has_no_vote() {
 
 #[test]
 fn the_example_alerts_and_the_guide_name_only_real_metrics() {
-    let site = Site::init(5);
+    let site = Site::init();
     let token = site.add_publisher();
     let _daemons = site.start_all();
     // Series with labels appear at their first count.
@@ -167,7 +167,7 @@ fn the_example_alerts_and_the_guide_name_only_real_metrics() {
 
 #[test]
 fn intakes_are_found_by_name_or_else_through_other_nodes() {
-    let site = Site::init(21);
+    let site = Site::init();
     // The system's resolver reads a hexadecimal name as an address, so no DNS server is needed.
     let name = |machine| format!("{:#x}", site.ip(machine).parse::<std::net::Ipv4Addr>().unwrap().to_bits());
     let by_name =
@@ -193,7 +193,7 @@ fn intakes_are_found_by_name_or_else_through_other_nodes() {
 
 #[test]
 fn a_tls_edges_address_is_only_where_the_guide_says_to_change_it() {
-    let site = Site::init(22);
+    let site = Site::init();
     site.ok("init --dir tls --tls --one-disk-trial --intake oslo=192.0.2.1 --edge lima=192.0.2.11");
     let config = fs::read_to_string(site.path().join("tls/edge-lima-1.toml")).unwrap();
     let keys =
@@ -203,7 +203,7 @@ fn a_tls_edges_address_is_only_where_the_guide_says_to_change_it() {
 
 #[test]
 fn intakes_that_have_moved_are_remembered_so_that_a_restart_of_all_empties_no_cache() {
-    let mut machines = machines::Machines::start(40);
+    let mut machines = machines::Machines::start();
     let (site, new_machines) = (&machines.site, [4, 5, 6]);
     let start = |node: usize| Some(site.start(&format!("{0}/{0}", NODES[node])));
     for (intake, new) in new_machines.into_iter().enumerate() {

@@ -18,7 +18,7 @@ fn stderr(machines: &Machines, machine: usize, command: &str) -> (Option<i32>, S
 
 #[test]
 fn a_moved_host_is_purged_on_an_edge_that_never_got_the_file() {
-    let machines = Machines::start(6);
+    let machines = Machines::start();
     assert_eq!(machines.read("moving.example").as_deref(), Ok("0"));
     machines.run(0, "publisher set a --host a.example");
     machines.run(0, "publisher set b --host b.example,moving.example");
@@ -29,7 +29,7 @@ fn a_moved_host_is_purged_on_an_edge_that_never_got_the_file() {
 
 #[test]
 fn a_frozen_edge_drops_the_copies_of_a_host_that_moved_and_moved_back() {
-    let machines = Machines::start(7);
+    let machines = Machines::start();
     assert_eq!(machines.read("moving.example").as_deref(), Ok("0"));
     machines.signal(EDGE, Signal::STOP);
     machines.run(0, "publisher set a --host a.example");
@@ -45,7 +45,7 @@ fn a_frozen_edge_drops_the_copies_of_a_host_that_moved_and_moved_back() {
 
 #[test]
 fn no_receipt_is_done_while_an_edge_may_ask_a_former_origin() {
-    let machines = Machines::start(60);
+    let machines = Machines::start();
     machines.purge(0, &machines.tokens[0], "a.example");
     machines.signal(EDGE, Signal::STOP);
     machines.run(0, "publisher set a --purges-per-s 1000");
@@ -69,7 +69,7 @@ fn no_receipt_is_done_while_an_edge_may_ask_a_former_origin() {
 
 #[test]
 fn a_command_beside_an_empty_intake_with_no_majority_changes_nothing() {
-    let mut machines = Machines::prepare(61);
+    let mut machines = Machines::prepare();
     machines.daemons[0] = Some(machines.site.start(&format!("{0}/{0}", NODES[0])));
     machines.site.await_status(0, |_| true);
     let before = machines.file(0);
@@ -78,8 +78,8 @@ fn a_command_beside_an_empty_intake_with_no_majority_changes_nothing() {
 }
 
 /// Every node dies, and the intakes start from a backup that lacks a revocation. The edge stays off.
-fn restore_from_before_a_revocation(subnet: usize) -> Machines {
-    let mut machines = Machines::start(subnet);
+fn restore_from_before_a_revocation() -> Machines {
+    let mut machines = Machines::start();
     let backup = machines.file(0);
     machines.run(0, &format!("token revoke {}", machines.tokens[0]));
     let data = machines.site.path().join(NODES[EDGE]).join("data").join(NODES[EDGE]);
@@ -99,7 +99,7 @@ fn restore_from_before_a_revocation(subnet: usize) -> Machines {
 
 #[test]
 fn a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarted() {
-    let mut machines = restore_from_before_a_revocation(62);
+    let mut machines = restore_from_before_a_revocation();
     machines.restart(&[EDGE]);
     machines.purge(0, &machines.tokens[1], "b.example");
     eventually("the token is refused", || machines.site.purge(0, &machines.tokens[0]) == 401);
@@ -107,7 +107,7 @@ fn a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarte
 
 #[test]
 fn an_edge_that_returns_after_the_restored_table_has_passed_its_version_still_brings_the_revocation() {
-    let mut machines = restore_from_before_a_revocation(58);
+    let mut machines = restore_from_before_a_revocation();
     for rate in 5..8 {
         machines.run(1, &format!("publisher set b --purges-per-s {rate} --no-wait"));
     }
@@ -118,14 +118,14 @@ fn an_edge_that_returns_after_the_restored_table_has_passed_its_version_still_br
 #[test]
 #[should_panic(expected = "the revoked token works again")]
 fn known_issue_a_restore_from_an_older_backup_revives_a_token_until_an_edge_is_reached() {
-    let machines = restore_from_before_a_revocation(57);
+    let machines = restore_from_before_a_revocation();
     machines.purge(0, &machines.tokens[1], "b.example");
     assert_eq!(machines.site.purge(0, &machines.tokens[0]), 401, "the revoked token works again");
 }
 
 #[test]
 fn a_revoked_token_works_nowhere_and_an_old_file_does_not_bring_it_back() {
-    let mut machines = Machines::start(8);
+    let mut machines = Machines::start();
     let (old, token) = (machines.file(0), machines.tokens[0].clone());
     machines.run(0, &format!("token revoke {token}"));
     let statuses = |machines: &Machines| [0, 1, 2].map(|machine| machines.site.purge(machine, &token));
@@ -145,7 +145,7 @@ fn a_revoked_token_works_nowhere_and_an_old_file_does_not_bring_it_back() {
 
 #[test]
 fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
-    let machines = Machines::start(9);
+    let machines = Machines::start();
     let short: String = machines.file(0).split_inclusive('\n').take(10).collect();
     (0..4).for_each(|machine| machines.put_file(machine, &short));
     machines
@@ -177,7 +177,7 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
 
 #[test]
 fn a_file_that_is_refused_still_revokes() {
-    let machines = Machines::start(59);
+    let machines = Machines::start();
     let site = &machines.site;
     machines.run(1, "publisher set b --purges-per-s 5");
     site.ok("publisher set b --purges-per-s 6 --file-only");
@@ -191,7 +191,7 @@ fn a_file_that_is_refused_still_revokes() {
 
 #[test]
 fn a_file_with_no_bytes_is_refused_and_changes_nothing() {
-    let mut machines = Machines::start(29);
+    let mut machines = Machines::start();
     let table = machines.run(1, "publisher list");
     machines.put_file(0, "");
     machines.await_file_error(0, "has no bytes");
@@ -206,7 +206,7 @@ fn a_file_with_no_bytes_is_refused_and_changes_nothing() {
 
 #[test]
 fn a_token_outlives_its_lines_absence_from_the_file_unless_it_is_revoked_meanwhile() {
-    let machines = Machines::start(20);
+    let machines = Machines::start();
     let whole = machines.file(0);
     machines.put_file(0, &whole.split_inclusive('\n').take(21).collect::<String>());
     machines.await_file_error(0, "cut short");
@@ -222,7 +222,7 @@ fn a_token_outlives_its_lines_absence_from_the_file_unless_it_is_revoked_meanwhi
 
 #[test]
 fn a_revocation_that_reaches_only_the_file_is_no_success_unless_that_was_asked_for() {
-    let mut machines = Machines::start(23);
+    let mut machines = Machines::start();
     machines.daemons[0] = None;
     let [first, second] = machines.tokens.clone();
     for command in [&format!("token revoke {first}"), "publisher remove p0 --no-wait"] {
@@ -240,7 +240,7 @@ fn a_revocation_that_reaches_only_the_file_is_no_success_unless_that_was_asked_f
 
 #[test]
 fn intakes_that_lost_a_revocation_say_so_until_the_operator_has_checked() {
-    let mut machines = Machines::start(28);
+    let mut machines = Machines::start();
     let (old, revoke) = (machines.file(0), format!("token revoke {}", machines.tokens[0]));
     machines.run(0, &revoke);
     let shows_loss = |machines: &Machines| {
@@ -270,7 +270,7 @@ fn intakes_that_lost_a_revocation_say_so_until_the_operator_has_checked() {
 
 #[test]
 fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
-    let machines = Machines::start(19);
+    let machines = Machines::start();
     machines.run(0, "publisher remove p0");
     let old = machines.file(0);
     machines.put_file(0, &old.replace("p1.example", "edited.example"));
@@ -283,7 +283,7 @@ fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
 
 #[test]
 fn a_refused_file_stays_refused_through_a_restart_even_once_its_cause_has_passed() {
-    let mut machines = Machines::start(35);
+    let mut machines = Machines::start();
     machines.run(0, "token add a");
     machines.run(0, "publisher list");
     machines.site.ok("publisher set b --host edited.example");
@@ -304,7 +304,7 @@ fn a_refused_file_stays_refused_through_a_restart_even_once_its_cause_has_passed
 
 #[test]
 fn a_confirmed_revocation_holds_at_an_intake_that_was_frozen_meanwhile() {
-    let machines = Machines::start(10);
+    let machines = Machines::start();
     let token = &machines.tokens[0];
     let id = machines.purge(2, token, "a.example")["id"].as_str().unwrap().to_owned();
     machines.signal(2, Signal::STOP);
@@ -320,7 +320,7 @@ fn a_confirmed_revocation_holds_at_an_intake_that_was_frozen_meanwhile() {
 
 #[test]
 fn changes_made_at_once_on_every_intake_and_by_hand_are_all_kept() {
-    let machines = &Machines::start(11);
+    let machines = &Machines::start();
     let tokens: Vec<_> = std::thread::scope(|scope| {
         let adders: Vec<_> =
             (0..6).map(|n| scope.spawn(move || machines.run(n % 2, "token add a"))).collect();
@@ -342,7 +342,7 @@ fn changes_made_at_once_on_every_intake_and_by_hand_are_all_kept() {
 
 #[test]
 fn of_commands_given_at_once_every_revocation_holds_and_one_gets_the_host() {
-    let machines = &Machines::start(27);
+    let machines = &Machines::start();
     let tokens = [0, 1, 2].map(|machine| machines.run(machine, "token add a"));
     let claims: Vec<_> = std::thread::scope(|scope| {
         for (machine, token) in tokens.iter().enumerate() {
@@ -364,7 +364,7 @@ fn of_commands_given_at_once_every_revocation_holds_and_one_gets_the_host() {
 
 #[test]
 fn a_master_copy_can_still_be_edited_and_copied_to_one_intake_or_all() {
-    let mut machines = Machines::start(12);
+    let mut machines = Machines::start();
     let copy = |machines: &Machines, to| {
         machines.put_file(to, &fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap());
     };
@@ -391,7 +391,7 @@ fn a_master_copy_can_still_be_edited_and_copied_to_one_intake_or_all() {
 
 #[test]
 fn an_edit_can_be_undone_after_a_crash_that_came_just_after_it_was_saved() {
-    let mut machines = Machines::start(41);
+    let mut machines = Machines::start();
     // Listing has the intake take up its file now.
     machines.run(0, "publisher list");
     // A folder in its place leaves the intake's note of the file as such a crash would.
@@ -415,7 +415,7 @@ fn an_edit_can_be_undone_after_a_crash_that_came_just_after_it_was_saved() {
 
 #[test]
 fn an_edge_needs_no_file_but_goes_by_one_while_it_has_heard_from_nobody() {
-    let mut machines = Machines::prepare(13);
+    let mut machines = Machines::prepare();
     machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
     machines.site.await_status(EDGE, |status| status["ready"] == false);
     assert_eq!(machines.read("a.example").as_deref(), Ok("0"));
@@ -441,7 +441,7 @@ fn an_edge_needs_no_file_but_goes_by_one_while_it_has_heard_from_nobody() {
 
 #[test]
 fn a_publishers_own_bound_ends_its_hits_before_anyone_elses() {
-    let machines = Machines::start(14);
+    let machines = Machines::start();
     assert!(
         machines
             .site
@@ -458,7 +458,7 @@ fn a_publishers_own_bound_ends_its_hits_before_anyone_elses() {
 
 #[test]
 fn a_publishers_own_bound_ends_its_receipts_before_anyone_elses() {
-    let machines = Machines::start(15);
+    let machines = Machines::start();
     machines.run(0, "publisher set a --staleness-bound-s 2");
     machines.signal(EDGE, Signal::STOP);
     let url = format!("http://{}:7402/v1/purges", machines.site.ip(1));
@@ -472,12 +472,12 @@ fn a_publishers_own_bound_ends_its_receipts_before_anyone_elses() {
 
 #[test]
 fn a_change_needs_the_secrets_and_a_majority() {
-    let mut machines = Machines::start(16);
+    let mut machines = Machines::start();
     let before = machines.file(0);
     let unsigned =
         client().post(format!("http://{}/publishers/read", machines.site.admin(0))).send().unwrap();
     assert_eq!(unsigned.status(), 401);
-    let other = Site::init(17);
+    let other = Site::init();
     let error = other.refused(&format!("publisher remove a --admin {}", machines.site.admin(0)));
     assert!(error.contains("not signed with this intake's secrets"), "{error}");
 
@@ -488,7 +488,7 @@ fn a_change_needs_the_secrets_and_a_majority() {
 
 #[test]
 fn commands_work_when_the_data_folder_holds_the_files() {
-    let site = Site::init(18);
+    let site = Site::init();
     site.edit("intake-london.toml", "data/intake-london", ".");
     let _daemons = site.start_all();
     let token = site.add_publisher();

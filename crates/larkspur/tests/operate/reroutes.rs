@@ -15,7 +15,7 @@ const REROUTE: &str = "publisher set a --origin http://127.0.0.1:9";
 
 #[test]
 fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_off() {
-    let mut machines = Machines::start(72);
+    let mut machines = Machines::start();
     machines.purge(0, &machines.tokens[0], "a.example");
     // The edge is in the register once an earlier change has waited for it.
     machines.run(0, "publisher set b --origin http://127.0.0.1:8");
@@ -61,7 +61,7 @@ fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_o
 #[test]
 #[should_panic(expected = "nobody waits for the edge")]
 fn known_issue_an_edge_that_starts_in_a_split_is_waited_for() {
-    let mut machines = Machines::prepare(73);
+    let mut machines = Machines::prepare();
     machines.restart(&[0, 1, 2]);
     machines.purge(2, &machines.tokens[0], "a.example");
     // The two sides of the split take turns to run.

@@ -11,8 +11,8 @@ use crate::machines::{EDGE, Machines};
 use crate::site::NODES;
 
 /// Once an edge has been revoked, the rest use a packet key that intakes on empty disks lack at first.
-fn lose_every_intake(subnet: usize) -> Machines {
-    let mut machines = Machines::start(subnet);
+fn lose_every_intake() -> Machines {
+    let mut machines = Machines::start();
     machines.site.ok(&format!("node revoke retired --unlisted --admin {}", machines.site.admin(0)));
     machines.purge(0, &machines.tokens[0], "a.example");
     assert_eq!(machines.read("a.example"), Ok("0".into()));
@@ -43,7 +43,7 @@ fn assert_a_purge_reaches_the_edge(machines: &Machines) {
 
 #[test]
 fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
-    let mut machines = lose_every_intake(53);
+    let mut machines = lose_every_intake();
     start_intakes(&mut machines);
     assert_a_purge_reaches_the_edge(&machines);
 }
@@ -51,8 +51,8 @@ fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
 /// The guide of release 0.3.0 left `index` in the configs.
 #[test]
 fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_later_packet_key() {
-    for (subnet, is_edge_restarted) in [(54, false), (55, true)] {
-        let mut machines = lose_every_intake(subnet);
+    for is_edge_restarted in [false, true] {
+        let mut machines = lose_every_intake();
         for (index, name) in NODES[..EDGE].iter().enumerate() {
             let path = machines.site.path().join(format!("{name}/{name}.toml"));
             fs::write(&path, format!("index = {index}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
@@ -66,7 +66,7 @@ fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_l
 /// Tokyo's folder is put back from a copy that lacks a revocation, and Chicago was down for that. No edge runs.
 #[test]
 fn a_copied_folder_founds_no_era_that_would_undo_a_revocation() {
-    let mut machines = Machines::start(56);
+    let mut machines = Machines::start();
     let data = machines.site.path().join(NODES[1]).join("data");
     let copy = data.with_extension("copy");
     eventually("the folder is marked", || data.join(NODES[1]).join("table/original").exists());
@@ -92,8 +92,8 @@ fn a_copied_folder_founds_no_era_that_would_undo_a_revocation() {
 }
 
 /// The guide's way back from a start on empty folders. London has left, so no place in the list is an index any more.
-fn keep_only_the_tables(subnet: usize) -> Machines {
-    let mut machines = Machines::start(subnet);
+fn keep_only_the_tables() -> Machines {
+    let mut machines = Machines::start();
     machines.site.ok(&format!("intakes remove london --admin {}", machines.site.admin(1)));
     machines.daemons[..EDGE].fill_with(|| None);
     for name in &NODES[1..EDGE] {
@@ -113,7 +113,7 @@ fn keep_only_the_tables(subnet: usize) -> Machines {
 
 #[test]
 fn intakes_that_have_only_their_tables_find_their_indexes_in_them() {
-    let mut machines = keep_only_the_tables(67);
+    let mut machines = keep_only_the_tables();
     for _ in 0..2 {
         machines.daemons[..EDGE].fill_with(|| None);
         machines.restart(&[1, 2]);
@@ -124,7 +124,7 @@ fn intakes_that_have_only_their_tables_find_their_indexes_in_them() {
 #[test]
 #[should_panic(expected = "the intake with an empty disk has not returned")]
 fn known_issue_an_empty_intake_finds_its_index_after_the_way_back() {
-    let mut machines = keep_only_the_tables(68);
+    let mut machines = keep_only_the_tables();
     machines.restart(&[1, 2]);
     machines.daemons[2] = None;
     fs::remove_dir_all(machines.site.path().join(NODES[2]).join("data")).unwrap();
@@ -140,7 +140,7 @@ fn known_issue_an_empty_intake_finds_its_index_after_the_way_back() {
 #[test]
 #[should_panic(expected = "a change was confirmed before a majority had new marks")]
 fn known_issue_a_folder_is_marked_anew_before_its_vote_counts() {
-    let machines = Machines::start(69);
+    let machines = Machines::start();
     let mark = |name| fs::read(machines.site.path().join(format!("{name}/data/{name}/table/original"))).ok();
     let marks = || Vec::from_iter(NODES[..EDGE].iter().map(mark));
     eventually("the folders are marked", || marks().iter().all(Option::is_some));
@@ -154,7 +154,7 @@ fn known_issue_a_folder_is_marked_anew_before_its_vote_counts() {
 
 #[test]
 fn a_backup_that_comes_after_the_restore_revives_no_token_that_an_edge_saw_revoked() {
-    let mut machines = Machines::start(70);
+    let mut machines = Machines::start();
     let first = machines.file(0);
     let [leaked, kept] = [(); 2].map(|()| machines.run(0, "token add a").trim().to_owned());
     machines.run(0, "publisher pull");

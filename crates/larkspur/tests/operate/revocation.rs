@@ -75,7 +75,7 @@ fn use_cache_keys(machines: &Machines, thief: &Thief, edge: usize) -> [u16; 2] {
 
 #[test]
 fn a_revoked_edge_is_barred_for_good_and_no_other_loses_a_hit() {
-    let mut machines = Machines::start(38);
+    let mut machines = Machines::start();
     machines.run(0, "publisher set b --purge-from 192.0.2.7");
     let mut second = Some(add_edge(&machines, "lima-2"));
     let thief = Thief::with(&machines, "lima-1.secrets.toml");
@@ -118,7 +118,7 @@ fn a_revoked_edge_is_barred_for_good_and_no_other_loses_a_hit() {
 
 #[test]
 fn an_edges_keys_are_all_replaced_while_it_serves_although_it_must_ask_through_another() {
-    let mut machines = Machines::start(39);
+    let mut machines = Machines::start();
     let _second = add_edge(&machines, "lima-2");
     let (site, config) = (&machines.site, "edge-lima-1/edge-lima-1.toml");
     // The addresses that it is given for the intakes are sockets of this test, which answer nothing.

@@ -1,6 +1,8 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Output};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -27,14 +29,15 @@ impl Drop for Daemon {
 
 impl Site {
     /// Intakes on machines 0 to 2, and an edge on machine 3.
-    pub fn init(subnet: usize) -> Self {
-        let site = Self::empty(subnet);
+    pub fn init() -> Self {
+        let site = Self::empty();
         site.ok(&site.init_command());
         site
     }
 
-    pub fn empty(subnet: usize) -> Self {
-        Self { folder: tempfile::tempdir().unwrap(), subnet }
+    pub fn empty() -> Self {
+        static SITES: AtomicUsize = AtomicUsize::new(0);
+        Self { folder: tempfile::tempdir().unwrap(), subnet: SITES.fetch_add(1, Relaxed) }
     }
 
     pub fn init_command(&self) -> String {
@@ -45,7 +48,7 @@ impl Site {
     pub fn ip(&self, machine: usize) -> String {
         let [.., high, low] = std::process::id().to_be_bytes();
         // Past the end of the second byte, subnets go on under the ID of a process that is far from this one.
-        let (high, subnet) = (high ^ (self.subnet / 42 * 0x80) as u8, self.subnet % 42);
+        let (high, subnet) = (high ^ (self.subnet / 42 * 0x20) as u8, self.subnet % 42);
         format!("127.{}.{high}.{low}", 4 + subnet * 6 + machine)
     }
 

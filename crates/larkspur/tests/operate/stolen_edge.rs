@@ -71,7 +71,7 @@ fn as_sent_by(thief: &Thief, packet: &Packet) -> Vec<u8> {
 
 #[test]
 fn it_can_neither_vote_nor_found_an_era_nor_change_or_fetch_the_table() {
-    let machines = Machines::start(36);
+    let machines = Machines::start();
     let thief = Thief::with(&machines, "lima-1.secrets.toml");
     let status: NodeStatus = serde_json::from_value(report(&machines, EDGE)).unwrap();
     let (forgeries, listed) = (forgeries(&thief, status.network), machines.run(0, "publisher list"));
@@ -101,7 +101,7 @@ fn it_can_neither_vote_nor_found_an_era_nor_change_or_fetch_the_table() {
 
 #[test]
 fn it_can_neither_read_the_history_nor_make_admin_requests_nor_start_an_intake() {
-    let machines = Machines::start(37);
+    let machines = Machines::start();
     let (site, thief) = (&machines.site, Thief::with(&machines, "lima-1.secrets.toml"));
     let secrets = Secrets::load(&site.path().join("secrets.toml")).unwrap();
     let stolen = [thief.secrets.edge_key, thief.secrets.packet_key, thief.secrets.fingerprint_key];

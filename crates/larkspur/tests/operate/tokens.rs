@@ -14,7 +14,7 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn a_token_is_stored_only_as_its_hash() {
-    let site = Site::init(30);
+    let site = Site::init();
     let start = |node: &str| {
         let mut command = site.command(&format!("{} --config {node}.toml", node.split('-').next().unwrap()));
         let log = File::create(site.path().join(format!("{node}.log"))).unwrap();
@@ -49,7 +49,7 @@ fn a_token_is_stored_only_as_its_hash() {
 
 #[test]
 fn a_token_in_the_wrong_field_is_not_quoted() {
-    let site = Site::init(31);
+    let site = Site::init();
     let token = site.add_publisher();
     let log = site.path().join("log");
     let mut london = site.command("intake --config intake-london.toml");
@@ -75,7 +75,7 @@ fn a_token_in_the_wrong_field_is_not_quoted() {
 
 #[test]
 fn a_command_whose_output_is_closed_or_full_still_says_what_it_did() {
-    let site = Site::init(32);
+    let site = Site::init();
     site.add_publisher();
     let closed = || Stdio::from(std::io::pipe().unwrap().1);
     let full = || Stdio::from(File::create("/dev/full").unwrap());
