@@ -193,12 +193,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
 - [A `PURGE` at nginx waited a minute for a frozen intake](nginx-purge-hangs-on-a-frozen-intake.md)
 - [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
+- [A backup passes for the folder if the intake died just after a change](backup-over-an-unmarked-change.md)
+- [A backup that came after the restore revived a token](late-backup-revived-a-token.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
 - [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
 - [A burst is slow over thin city links](a-burst-over-thin-city-links.md)
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
 - [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
 - [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
+- [A child kept a raw template](a-child-kept-a-raw-template.md)
 - [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
 - [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
@@ -225,14 +228,18 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
 - [A machine that woke from a freeze trusted its old lease](frozen-intake-takes-a-revoked-token.md)
 - [A master copy that went to alternating intakes held back its revocations](master-copy-at-alternating-intakes.md)
+- [A moved folder was a copy for good](moved-folder-stayed-a-copy.md)
 - [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
 - [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
+- [A new agent ended the wait for a cache that had moved](a-new-agent-ended-a-hold.md)
 - [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
 - [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
 - [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
+- [A prefix was read apart, and emptied a site](a-prefix-was-read-apart.md)
 - [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
 - [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
+- [A refused file of another network revoked an edge](foreign-file-revoked-an-edge.md)
 - [A refused purge can be undone at a child](a-refused-purge-can-be-undone-at-a-child.md)
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
@@ -261,6 +268,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A woken intake said that dead edges had applied a purge](woken-intake-counts-dead-edges.md)
 - [A wrong clock made a hard purge act as a soft one](a-wrong-clock-softened-a-hard-purge.md)
 - [After a new intake key](after-a-new-intake-key.md)
+- [After a removal and the way back, an empty intake never returns](empty-intake-after-the-way-back.md)
 - [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
 - [Amid an upgrade, a command blamed the secrets](an-upgrade-blamed-the-secrets.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
@@ -269,6 +277,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An edge that could not reach its parents got no others](cut-off-from-both-parents.md)
 - [An edge that restarted without a path to an intake never joined](joining-without-an-intake.md)
 - [An edge that started in a split emptied its cache at the heal](start-in-a-split-lost-the-cache.md)
+- [An edge that starts in a split is not waited for](an-edge-that-starts-in-a-split-is-not-waited-for.md)
 - [An edit for a former customer reached the next one with its ID](late-edit-reaches-the-next-customer.md)
 - [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
 - [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
@@ -276,6 +285,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
+- [An intake trusted an old register, and distrusted a good one](an-intake-trusted-an-old-register.md)
 - [An intake whose disk hung said that it was ready](hung-disk-stays-ready.md)
 - [An nginx child corrupted a `slice` download when its shield failed](nginx-child-corrupts-a-sliced-download.md)
 - [An nginx child sent a slow `POST` twice](nginx-child-sends-a-post-twice.md)
@@ -315,6 +325,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [One line that no node could read back stopped the network for good](unreadable-change-stops-the-network.md)
 - [One of two caches on an agent froze unseen](one-of-two-caches-froze-unseen.md)
 - [One publisher's hung origin stopped an edge from serving the others](a-hung-origin-stalled-the-edge.md)
+- [One reader's `Surrogate-Capability` gave all the template](a-readers-capability-poisoned-a-cache.md)
 - [One request with 57 header lines held every receipt](one-request-held-every-receipt.md)
 - [One shed request deleted an unconfirmed nginx's copy](nginx-deletes-a-copy-for-a-shed-request.md)
 - [One shield's 304 answered a soft purge that it never saw](another-shields-304.md)
