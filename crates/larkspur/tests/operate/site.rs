@@ -46,10 +46,11 @@ impl Site {
     }
 
     pub fn ip(&self, machine: usize) -> String {
+        assert!(machine < 8, "that address is another site's");
         let [.., high, low] = std::process::id().to_be_bytes();
         // Past the end of the second byte, subnets go on under the ID of a process that is far from this one.
-        let (high, subnet) = (high ^ (self.subnet / 42 * 0x20) as u8, self.subnet % 42);
-        format!("127.{}.{high}.{low}", 4 + subnet * 6 + machine)
+        let (high, subnet) = (high ^ (self.subnet / 31 * 0x20) as u8, self.subnet % 31);
+        format!("127.{}.{high}.{low}", 4 + subnet * 8 + machine)
     }
 
     pub fn path(&self) -> &Path {
