@@ -297,6 +297,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
+- [Catch-up can linger on a confirmed edge](catch-up-lingers-after-a-burst.md)
 - [Catch-up collapsed behind a deep queue](catch-up-behind-a-deep-queue.md)
 - [Catch-up crawled where a link's delay varies](catch-up-when-delay-varies.md)
 - [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
@@ -364,6 +365,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
 - [What a restore still got wrong](what-a-restore-still-got-wrong.md)
+- [What the fixes since 0.3.0 cost in speed](what-the-fixes-cost.md)
 - [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
 - [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
 - [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
