@@ -9,6 +9,6 @@ The tester also found that an ID which 0.3.0 had removed gave its history to the
 
 **Fix.** A file is refused if it edits an ID that the table has given to a new publisher since the file's ancestor. An ID counts as used if the table's history has it.
 
-Both go by the last 4,096 changes. The first does not see an ID that changed hands within one version, as through another copy that commands edited apart.
+Both go by the last 4,096 changes. An ID that changed hands within one version [was missed at first](late-edit-after-a-hand-over-in-one-version.md).
 
 **Tests.** `an_edit_of_the_former_publisher_does_not_reach_the_new_one` and `an_id_that_was_removed_with_no_note_of_it_is_known_as_reused`.

@@ -193,8 +193,7 @@ impl Publishers {
         if self.is_public {
             return Ok(next);
         }
-        let (undo, former_digest) =
-            (next.patches_to(self, change.updates.iter().map(|(id, _)| id)), self.digest);
+        let (undo, former_digest) = (next.undo_of(change, self), self.digest);
         next.note_reroutes(self, change);
         let history = &mut next.history;
         if history.steps().next().is_none() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 
+use crate::patch::{Patch, Patches};
 use crate::{Change, Publisher, Publishers};
 
 impl Publishers {
@@ -41,6 +42,20 @@ impl Publishers {
         added.filter(move |new| {
             self.by_id(&new.id).is_none() && (self.former.contains_key(&new.id) || known.contains(&new.id))
         })
+    }
+
+    /// What turns this version back into `old`, out of which `change` made it. An ID that changed hands gets a removal
+    /// and then the former record, as it would from two changes, so that the history shows both alike.
+    pub(crate) fn undo_of(&self, change: &Change, old: &Self) -> Patches {
+        let is_passed_on = |id: &String| {
+            self.tenure_began_ms(id) > old.tenure_began_ms(id) && self.by_id(id).and(old.by_id(id)).is_some()
+        };
+        let edited = change.updates.iter().map(|(id, _)| id).filter(|id| !is_passed_on(id));
+        let mut undo = self.patches_to(old, edited);
+        for former in change.former.keys().filter(|id| is_passed_on(id)).filter_map(|id| old.by_id(id)) {
+            undo.extend([None, Some(Patch::between(None, former))].map(|patch| (former.id.clone(), patch)));
+        }
+        undo
     }
 
     /// The IDs that have been given to new publishers after `version`, as far as the history shows.

@@ -131,6 +131,8 @@ fn merge_sets<T: Eq + Hash + Clone>(base: &[T], edited: &[T], current: &[T]) -> 
 
 /// The first few publishers of a list, for a message.
 pub(crate) fn names<T>(list: &[(String, T)]) -> String {
-    let shown = list.iter().take(NAMES_SHOWN).map(|(id, _)| &**id).collect::<Vec<_>>().join(", ");
+    let mut list = Vec::from_iter(list.iter().map(|(id, _)| &**id));
+    list.dedup();
+    let shown = list[..list.len().min(NAMES_SHOWN)].join(", ");
     if list.len() <= NAMES_SHOWN { shown } else { format!("{shown} and {} more", list.len() - NAMES_SHOWN) }
 }

@@ -3,7 +3,7 @@
 use larkspur_publishers::{Operation, Publisher, PublishersFile};
 
 use crate::watcher::{Watcher, assert_refused, by_hand, by_offline_command, remove, start};
-use crate::{Network, add_token, publisher};
+use crate::{Network, add_token, publisher, revoke};
 
 fn add_again(id: &str) -> Operation {
     Operation::Add(Publisher { tokens: Vec::new(), ..publisher(id) })
@@ -69,16 +69,27 @@ fn an_edit_of_the_former_publisher_does_not_reach_the_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "the former publisher's token is the new one's")]
-fn known_issue_a_late_edit_reaches_the_new_publisher_if_the_id_changed_hands_within_one_version() {
-    let (mut network, mut london, file) = start(&["a", "b"]);
-    let mut chicago = london.clone();
-    let passed_on = by_offline_command(&by_offline_command(&file, remove("a")), add_again("a"));
-    london.sees(&mut network, &passed_on).unwrap();
-    assert!(network.intake.tenure_began_ms("a") > 0);
-    let outcome = chicago.sees(&mut network, &by_offline_command(&file, add_token("a", "late")));
-    assert!(
-        network.intake.by_token(b"late").is_none(),
-        "the former publisher's token is the new one's: {outcome:?}"
-    );
+fn nor_does_it_if_the_id_changed_hands_within_one_version() {
+    // With no tokens, the two publishers have the same record.
+    for (has_token, is_pushed) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut network, mut london, mut file) = start(&["a", "b"]);
+        if !has_token {
+            file = by_offline_command(&file, revoke("a"));
+            london.sees(&mut network, &file).unwrap();
+        }
+        let (chicago, before) = (london.clone(), network.intake.clone());
+        let passed_on = by_offline_command(&by_offline_command(&file, remove("a")), add_again("a"));
+        if is_pushed {
+            network.commit(&network.intake.plan_replacement(1, &passed_on.publishers).unwrap());
+        }
+        london.sees(&mut network, &passed_on).unwrap();
+        network.reload();
+        assert_eq!(network.intake.as_of(before.version()).unwrap().digest(), before.digest());
+        let late = add_token("a", "late");
+        for late in [by_offline_command(&file, late.clone()), by_hand(&file, &[late])] {
+            assert_refused(chicago.clone().sees(&mut network, &late), "given to a new publisher");
+        }
+        let next = by_offline_command(&passed_on, add_token("a", "new"));
+        assert_eq!(chicago.clone().sees(&mut network, &next), Ok(1));
+    }
 }
