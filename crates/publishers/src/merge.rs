@@ -248,7 +248,10 @@ impl Publishers {
         }
 
         let dispute = self.lacked(wanted, &after).map(|names| {
-            format!("it lacks edits of {names} that came from another copy of it. They stay in force beside its own")
+            let tokens = self.spared_tokens(wanted, &after).unwrap_or_default();
+            format!(
+                "it lacks edits of {names} that came from another copy of it. They stay in force beside its own{tokens}"
+            )
         });
         let change = self.plan_updates(request, self.updates_for(&before, &after)?)?;
         let outcome = Outcome { dispute, ..Outcome::taking(change) };
@@ -264,6 +267,18 @@ impl Publishers {
             !differences(own, record.as_ref()).is_disjoint(&differences(own, self.by_id(id)))
         });
         (!lacked.is_empty()).then(|| names(&lacked))
+    }
+
+    /// Names the tokens that `copy` added and `file` lacks. If they were taken out on purpose, they may have leaked.
+    fn spared_tokens(&self, file: &Self, copy: &Self) -> Option<String> {
+        let lacked = copy.updates_since(file).into_iter().flat_map(|(_, record)| record);
+        let tokens = lacked.flat_map(|record| record.tokens.clone());
+        let spared = tokens.filter(|it| file.by_token_hash(it).is_none() && !file.is_revoked(it));
+        let spared = spared.filter(|token| self.by_token_hash(token).is_some());
+        let ids = Vec::from_iter(spared.map(|token| (token.id(), ())));
+        (!ids.is_empty()).then(|| {
+            format!(". These tokens that it lacks still work, until `larkspur token revoke`: {}", names(&ids))
+        })
     }
 
     /// For a file of which nothing is known. The first with any publishers becomes the table. Until that

@@ -1,6 +1,6 @@
 //! Copies of one file that reach different intakes, late, twice, or after a restore.
 
-use larkspur_publishers::{Fields, Operation, PublishersFile};
+use larkspur_publishers::{Fields, Operation, PublishersFile, TokenHash};
 
 use crate::watcher::{
     Watcher, assert_refused, by_command, by_hand, by_offline_command, generated, remove, start,
@@ -50,7 +50,7 @@ fn a_removal_in_a_master_copy_revokes_the_tokens_for_good() {
 fn a_line_revokes_a_token_that_the_file_never_had() {
     let (mut network, mut watcher, file) = start(&["a"]);
     network.run(&[add_token("a", "leaked")]).unwrap();
-    let line = serde_json::json!({"revoked_token": larkspur_publishers::TokenHash::of(b"leaked")});
+    let line = serde_json::json!({"revoked_token": TokenHash::of(b"leaked")});
     let text = [file.to_text(), line.to_string().into_bytes()].concat();
     assert_eq!(watcher.sees_exactly(&mut network, PublishersFile::parse(&text).unwrap()), Ok(1));
     assert!(network.run(&[add_token("a", "leaked")]).unwrap_err().contains("revoked"));
@@ -182,6 +182,24 @@ fn an_edited_old_copy_is_refused_though_another_intake_has_had_a_later_one() {
         assert!(network.intake.by_token(b"new").is_some(), "{outcome:?}");
         assert_refused(outcome, "old copy");
     }
+}
+
+#[test]
+fn a_token_that_a_file_lacks_is_named_if_it_may_have_been_taken_out() {
+    let (mut network, mut london, file) = start(&["a", "b"]);
+    let mut chicago = london.clone();
+    let first = by_hand(&file, &[add_token("a", "leaked")]);
+    london.sees(&mut network, &first).unwrap();
+    network.run(&[add_token("a", "by a command")]).unwrap();
+    let (taken_out, apart) =
+        (by_hand(&first, &[revoke("leaked"), set_rate("b", 5)]), by_hand(&file, &[set_rate("b", 5)]));
+    // In one history the token must stop, and in the other it must go on.
+    assert_eq!(taken_out.to_text(), apart.to_text());
+    let named = format!("still work, until `larkspur token revoke`: {}", TokenHash::of(b"leaked").id());
+    let report = chicago.sees(&mut network, &taken_out).unwrap_err();
+    assert!(report.ends_with(&named), "{report}");
+    network.run(&[revoke("leaked")]).unwrap();
+    assert_eq!(chicago.sees(&mut network, &taken_out), Ok(0));
 }
 
 /// Chicago never had the copy with the token, so to it this file is the same as one that never had it.
