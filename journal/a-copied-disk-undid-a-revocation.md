@@ -17,7 +17,7 @@ The model checker found the feeder's case, when only the intake's had been mende
 A and C then hold, bit for bit, what they would if B had died and A had restarted with no change made. They must go on in that history, so they do in this one. Only giving up eras would stop it.
 The alarm needs the era's first change among the changes that the intakes still keep, which is up to 1,024.
 
-**Cost.** An edge writes its memory file after each change to the publishers, and an intake its mark, at most twice a second. An intake whose folder was moved to another disk counts towards no era in its first start there.
+**Cost.** An edge writes its memory file after each change to the publishers, at most twice a second, and an intake [its mark](backup-over-an-unmarked-change.md). An intake whose folder was moved to another disk counts towards no era in its first start there.
 
 **Tests.** `an_edge_that_has_had_a_lost_change_holds_up_an_era_through_any_intake_and_after_a_restart`, `a_copied_folder_founds_no_era_that_would_undo_a_revocation`, the two of
 `..._returns_with_a_change_that_an_era_passed_over_...`, and for a snapshot `known_issue_a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach`.

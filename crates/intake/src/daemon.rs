@@ -32,6 +32,7 @@ use crate::holds::HoldsFile;
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
 use crate::metrics::Metrics;
+use crate::original::Mark;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
 use crate::publishers::admin::Port;
@@ -39,7 +40,7 @@ use crate::publishers::{Confirmation, Editor, Watcher, salvage_revocations};
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
-use crate::{Limits, Settings, answerer, original, owner, roster};
+use crate::{Limits, Settings, answerer, owner, roster};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -172,18 +173,26 @@ impl Daemon {
         }
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
-        let disk = Disk::start(log, store, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
+        let mark = Mark::open(settings.data.join(TABLE_FOLDER));
+        let disk = Disk::start(
+            log,
+            store,
+            Arc::clone(&mark),
+            node.clock.clone(),
+            protocol.clone(),
+            Arc::clone(&failure),
+        )?;
         let mut intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
         let holds = settings.data.join(HISTORY_FOLDER).join(HOLDS_FILE);
         let holds = HoldsFile::open(holds, node.clock.now(), &mut intake);
-        let table_path = settings.data.join(TABLE_FOLDER);
-        if original::is_copy(&table_path) {
+        if mark.is_on_copy() {
             tracing::info!("the data folder is a copy, so it counts as old until this intake has recovered");
             intake.distrust_disk();
+            tokio::spawn(
+                protocol.stopped().run_until_cancelled_owned(mark.adopt_once_recovered(protocol.clone())),
+            );
         }
-        let mark = original::keep_marked(protocol.clone(), table_path);
-        tokio::spawn(protocol.stopped().run_until_cancelled_owned(mark));
         let claim =
             owner::claim_once_recovered(protocol.clone(), settings.data.clone(), node.fingerprint_key);
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));

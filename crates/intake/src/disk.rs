@@ -11,6 +11,7 @@ use larkspur_runtime::{Clock, Protocol};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::machine::{Command, Disk, IntakeMachine};
+use crate::original::Mark;
 
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// By then every request that waited for the commit has been refused.
@@ -54,6 +55,7 @@ impl Disk {
     pub fn start(
         log: Log,
         store: TableStore,
+        mark: Arc<Mark>,
         clock: Clock,
         protocol: Protocol<IntakeMachine>,
         failure: DiskFailure,
@@ -69,7 +71,7 @@ impl Disk {
         let table_writer = writer.clone();
         thread::Builder::new()
             .name("table-writer".into())
-            .spawn(move || table_writer.write_table(store, &table_batches))?;
+            .spawn(move || table_writer.write_table(store, &mark, &table_batches))?;
         thread::Builder::new().name("log-writer".into()).spawn(move || writer.write(&clock, &batches))?;
         Ok(Self { writes, reads, table_writes, spare })
     }
@@ -104,7 +106,7 @@ impl Writer {
         }
     }
 
-    fn write_table(&self, mut store: TableStore, batches: &Receiver<TableBatch>) {
+    fn write_table(&self, mut store: TableStore, mark: &Mark, batches: &Receiver<TableBatch>) {
         for batch in batches {
             let written = self.until_there_is_room(batches, || {
                 loop {
@@ -115,7 +117,10 @@ impl Writer {
                 }
             });
             match written {
-                Ok(()) => self.protocol.send(Command::TableSynced),
+                Ok(()) => {
+                    mark.renew();
+                    self.protocol.send(Command::TableSynced);
+                }
                 Err(error) => return self.fail("the table of publishers", &error),
             }
         }

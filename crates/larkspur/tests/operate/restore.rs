@@ -136,10 +136,9 @@ fn known_issue_an_empty_intake_finds_its_index_after_the_way_back() {
     assert!(has_returned, "the intake with an empty disk has not returned");
 }
 
-/// If the intake died then, a backup that is copied over its folder would pass for it.
+/// Otherwise, if the intake died then, a backup that is copied over its folder would pass for it.
 #[test]
-#[should_panic(expected = "a change was confirmed before a majority had new marks")]
-fn known_issue_a_folder_is_marked_anew_before_its_vote_counts() {
+fn a_folder_is_marked_anew_before_its_vote_counts() {
     let machines = Machines::start();
     let mark = |name| fs::read(machines.site.path().join(format!("{name}/data/{name}/table/original"))).ok();
     let marks = || Vec::from_iter(NODES[..EDGE].iter().map(mark));
