@@ -25,7 +25,7 @@ use crate::event::Events;
 use crate::host::{EdgeHost, Skip};
 use crate::multicast::{Membership, forward};
 use crate::node::{Decoded, Node};
-use crate::position::Positions;
+use crate::position::{Position, Positions};
 use crate::start::{Bookmark, Landmark, Start};
 use crate::status::{Counters, NodeStatus};
 use crate::table::{Parcel, TableContent, TablePiece};
@@ -204,7 +204,12 @@ impl Edge {
         let overlay = self.city.overlay().zip(self.city.profile(&self.node.cx));
         self.node.answer(now, from, ask, overlay, placement, host);
         let source = self.city.source(now, from, ask.profile.is_some());
-        self.review_bookmark(now, &prefixes(&ask.digest), false, host);
+        // A head may ask nobody, and only an answer names the frames that it must show to new edges.
+        let may_name_frames = ask.member.is_some() || ask.digest.iter().any(|it| it.prefix > Position(0));
+        if self.start.is_resuming() && may_name_frames {
+            let ask = Ask { profile: self.city.profile(&self.node.cx), ..self.node.plain_ask(now) };
+            self.node.send_ask(from, ask, host);
+        }
         self.read_offers(now, &ask.digest, ask.table, source);
     }
 
@@ -213,6 +218,9 @@ impl Edge {
             return;
         }
         let is_far = answer.profile.is_some();
+        if self.start.is_resuming() {
+            self.node.streams.hear_starts(&answer.digest);
+        }
         self.review_bookmark(now, &prefixes(&answer.digest), false, host);
         // Whoever shows neither may be a recovering intake.
         if is_far || answer.placement.is_some() {

@@ -2,13 +2,13 @@
 
 use larkspur_types::Time;
 
-use super::{Edge, prefixes};
+use super::Edge;
 use crate::event::Event;
 use crate::host::{EdgeHost, Skip};
 use crate::position::Positions;
 use crate::start::{Bookmark, Held, Landmark, Resumption, Start};
 use crate::streams::Holding;
-use crate::wire::{Digest, OverlayRole, Profile, Vouch};
+use crate::wire::{Digest, OverlayRole, Profile, StreamDigest, Vouch};
 use crate::witness::Finding;
 
 impl Edge {
@@ -64,7 +64,7 @@ impl Edge {
         }
     }
 
-    /// An edge that has yet to start itself says nothing, and a recovering intake's log may have lost its frames.
+    /// An edge that has heard nothing itself says nothing, and a recovering intake's log may have lost its frames.
     pub(super) fn hear_first_word(
         &mut self,
         now: Time,
@@ -74,13 +74,20 @@ impl Edge {
     ) {
         let is_recovering = profile.is_some_and(|it| matches!(it.role, OverlayRole::Intake { epoch: 0, .. }));
         let floor = self.node.era().floor();
+        // A peer that has yet to resume holds nothing, but repeats what it was told.
+        let reach = |it: &StreamDigest| it.start.map_or(it.prefix, |tip| tip.position.max(it.prefix));
         if matches!(self.start, Start::Unheard { .. })
             && !is_recovering
-            && digest.iter().any(|stream| stream.prefix > floor)
+            && digest.iter().any(|stream| reach(stream) > floor)
             && digest.iter().all(|stream| stream.prefix <= floor || stream.start.is_some())
         {
             let tips = digest.iter().map(|stream| stream.start).collect();
-            self.start_afresh(now, &prefixes(digest), Start::Heard { emptied: now, tips }, host);
+            self.start_afresh(
+                now,
+                &digest.iter().map(reach).collect(),
+                Start::Heard { emptied: now, tips },
+                host,
+            );
         }
     }
 

@@ -107,6 +107,13 @@ impl Streams {
         }
     }
 
+    /// Takes the frames that a peer names for a new edge, only to pass them on.
+    pub fn hear_starts(&mut self, digest: &Digest) {
+        for (stream, theirs) in self.streams.iter_mut().zip(digest) {
+            stream.told_start = theirs.start.or(stream.told_start);
+        }
+    }
+
     /// For an intake that holds these positions.
     pub fn vouch(&self, now: Time, positions: &Positions) -> Vouch {
         Vouch(self.streams.iter().zip(positions.iter()).map(|(stream, &at)| stream.vouch(now, at)).collect())
@@ -214,7 +221,7 @@ impl Streams {
         for ((own, theirs), stream) in digest.iter_mut().zip(theirs).zip(&self.streams) {
             if theirs.prefix == Position(0) {
                 // The asker tests the link for itself, so the word that this node started on will do.
-                own.start = stream.start(floor).or_else(|| stream.proof.presumed());
+                own.start = stream.start(floor).or_else(|| stream.proof.presumed()).or(stream.told_start);
             }
         }
         digest

@@ -35,6 +35,8 @@ pub(crate) struct Stream {
     /// The proven end as of an earlier confirmation, and of one before that.
     noted_end: Option<Tip>,
     shared_end: Option<Tip>,
+    /// Where a peer said that a new edge may start. A bookmark has no links, so a resumed edge can name no other frame.
+    pub(super) told_start: Option<Tip>,
 }
 
 /// A frame that the node did not hold before.
@@ -82,6 +84,7 @@ impl Stream {
             last_vouched: now,
             noted_end: None,
             shared_end: None,
+            told_start: None,
         }
     }
 

@@ -221,20 +221,23 @@ fn an_edge_whose_head_started_in_the_same_split_keeps_its_copies() {
     assert_eq!(last_emptied(&net, last), emptied, "the cache is emptied at the heal");
 }
 
-/// Such a head knows how far it had come, but has no links by which to name those frames.
+/// A bookmark has no links, so such a head can name only the frames that a peer has named to it.
 #[test]
-#[should_panic(expected = "the cache is emptied at the heal")]
-fn known_issue_an_edge_whose_head_resumed_in_the_same_split_empties_its_cache_at_the_heal() {
-    let keeps_copies = |is_resumed| {
+fn an_edge_whose_head_resumed_in_the_same_split_keeps_its_copies() {
+    for resumptions in 0..=3 {
         let mut net = Net::new(3);
-        let [head, member] = net.add_city("north");
+        let mut edges: [_; 2] = net.add_city("north");
         net.run_with_purges(secs(3), 0, ms(10));
-        net.isolate(&[head, member]);
-        if is_resumed {
-            net[head].config.seeds = vec![address(member)];
-            resume_after(&mut net, head, |net| net.run(ms(50)));
+        net.isolate(&edges);
+        for _ in 0..resumptions {
+            let [edge, seed] = edges;
+            net[edge].config.seeds = vec![address(seed)];
+            resume_after(&mut net, edge, |net| net.run(ms(50)));
+            net.run(secs(4));
+            edges.reverse();
         }
-        net.run(secs(14));
+        net.run(secs(10));
+        let [head, member] = if net.is_head(edges[0]) { edges } else { [edges[1], edges[0]] };
         net[member].config.seeds = vec![address(head)];
         net.restart(member);
         net.run(secs(4));
@@ -242,8 +245,6 @@ fn known_issue_an_edge_whose_head_resumed_in_the_same_split_empties_its_cache_at
         let emptied = last_emptied(&net, member);
         net.heal();
         net.run_until(secs(5), |net| net.is_serving(member));
-        last_emptied(&net, member) == emptied
-    };
-    assert!(keeps_copies(false));
-    assert!(keeps_copies(true), "the cache is emptied at the heal");
+        assert_eq!(last_emptied(&net, member), emptied, "the cache is emptied at the heal: {resumptions}");
+    }
 }
