@@ -11,8 +11,7 @@ that was behind, but still confirmed, met that demand.
 agent's runs in the demand was the other option. It covers neither a reboot nor the built-in edge.
 
 **Cost.** A child asks the origin itself from its start until it is confirmed, which in an outage is until the end.
-If only its shield assembles ESI or SSI, it then keeps raw templates, as it does whenever it passes that shield over. Before, a restart left only a
-moment for that. It is a known issue, and was judged the smaller harm.
+If only its shield assembles ESI or SSI, that gave readers raw templates. So it now [has the shield fetch for it alone](a-child-kept-a-raw-template.md).
 
 **Test.** `test_a_child_that_restarts_does_not_go_back_to_a_shield_that_lacks_its_purge` in `tests/caches/test_tiers.py`.
 Without the fix it failed in three runs of four, since it races the shields' lease.

@@ -25,7 +25,7 @@ static void *settings_of(ngx_http_request_t *r, const ngx_module_t *module) {
     return module ? r->loc_conf[module->ctx_index] : NULL;
 }
 
-static bool has_ssi(ngx_http_request_t *r) {
+bool ngx_larkspur_has_ssi(ngx_http_request_t *r) {
     ssi_conf_t *ssi = settings_of(r, &ngx_http_ssi_filter_module);
     return ssi && ssi->enable && ngx_http_test_content_type(r, &ssi->types);
 }
@@ -36,7 +36,7 @@ static bool has_addition(ngx_http_request_t *r) {
 }
 
 bool ngx_larkspur_has_only_ssi(ngx_http_request_t *r) {
-    return has_ssi(r) && !has_addition(r);
+    return ngx_larkspur_has_ssi(r) && !has_addition(r);
 }
 
 /* Under `if_modified_since before`, the reader's date may be that of a later version, which was rolled back. */
@@ -53,7 +53,7 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
     if (r != r->main)
         return next_header_filter(r);
     /* A page's validators say nothing of its fragments. */
-    if (has_ssi(r) || has_addition(r)) {
+    if (ngx_larkspur_has_ssi(r) || has_addition(r)) {
         ngx_http_clear_etag(r);
         ngx_http_clear_last_modified(r);
     } else if (is_date_misleading(r)) {

@@ -2,6 +2,7 @@
 
 #include "demand.h"
 #include "headers.h"
+#include "hooks.h"
 #include "names.h"
 #include "shields.h"
 
@@ -82,6 +83,7 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     fetch->call = larkspur_fetch_begin(gate_of(r), &reader->request);
     fetch->began = larkspur_now();
     fetch->is_for_cache = r->upstream->cacheable;
+    fetch->has_passed_shield = ngx_larkspur_has_passed_shield(r);
     bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
     ngx_int_t outcome = has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
     if (outcome == NGX_OK && fetch->asks_shield)
@@ -172,6 +174,8 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     fetch_t *fetch = reader->fetch;
     if (fetch->asks_shield && !ngx_larkspur_accept_shields_reply(r, fetch))
         return NGX_HTTP_UPSTREAM_INVALID_HEADER;
+    if (fetch->has_passed_shield)
+        larkspur_fetch_pass_over(fetch->call);
     u->cacheable &= fetch->is_for_cache;
     const ngx_table_elt_t *age = fetch->asks_shield ? first_line(&u->headers_in.headers, "Age") : NULL;
     fetch->age = age ? ngx_max(ngx_atotm(age->value.data, age->value.len), 0) : 0;
@@ -257,11 +261,25 @@ static bool is_whole(const ngx_http_upstream_t *u, const ngx_http_cache_t *c) {
     return u->pipe->upstream_done || length == -1 || length == u->pipe->temp_file->offset - (off_t)c->body_start;
 }
 
+/* Whether the shield might have made a page of the body that has just been written. */
+static bool may_be_template(ngx_http_request_t *r, const reader_t *reader) {
+    if (!reader->fetch->has_passed_shield)
+        return false;
+    const ngx_temp_file_t *file = reader->upstream->pipe->temp_file;
+    size_t body_start = reader->cache->body_start;
+    const char *bytes = mmap(NULL, file->offset, PROT_READ, MAP_PRIVATE, file->file.fd, 0);
+    if (bytes == MAP_FAILED)
+        return true;
+    larkspur_fetch_body(reader->fetch->call, (larkspur_text){bytes + body_start, file->offset - body_start});
+    munmap((void *)bytes, file->offset);
+    return !larkspur_fetch_end_body(reader->fetch->call, ngx_larkspur_has_ssi(r) ? LARKSPUR_SSI : LARKSPUR_NO_MARKUP);
+}
+
 static void finish_fetch(ngx_http_request_t *r, reader_t *reader, ngx_int_t outcome) {
     ngx_http_upstream_t *u = reader->upstream;
     bool has_file = reader->fetch->is_storing && outcome == NGX_OK && is_whole(u, reader->cache);
     stop_storing(reader);
-    if (has_file && !ngx_larkspur_is_superseded(r, reader))
+    if (has_file && !ngx_larkspur_is_superseded(r, reader) && !may_be_template(r, reader))
         ngx_http_file_cache_update(r, u->pipe->temp_file);
     /* nginx would keep its own error in shared memory, where no purge finds it. */
     if (outcome == NGX_HTTP_BAD_GATEWAY || outcome == NGX_HTTP_GATEWAY_TIME_OUT) {

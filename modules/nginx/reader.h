@@ -44,6 +44,8 @@ typedef struct fetch {
     larkspur_text stamp;
     /* The request has $larkspur_demand. */
     bool asks_shield;
+    /* It goes to the origin in a shield's place. */
+    bool has_passed_shield;
     sent_t sent;
     /* The config allows the expired copy if the origin fails, but not if only the shield does. */
     bool has_stale_copy;

@@ -148,10 +148,14 @@ ngx_int_t ngx_larkspur_reach_origin(ngx_http_request_t *r) {
     return NGX_DECLINED;
 }
 
+bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r) {
+    const detour_t *detour = detour_of(r);
+    return detour && detour->destination == r->loc_conf;
+}
+
 void ngx_larkspur_keep_shields_key(ngx_http_request_t *r) {
     const detour_t *detour = detour_of(r);
-    if (!detour || detour->destination != r->loc_conf || !detour->cache || !is_default_key(detour->cache) ||
-        !is_default_key(r->cache))
+    if (!ngx_larkspur_has_passed_shield(r) || !detour->cache || !is_default_key(detour->cache) || !is_default_key(r->cache))
         return;
     ngx_str_t *parts = r->cache->keys.elts;
     parts[0] = *(ngx_str_t *)detour->cache->keys.elts;

@@ -15,6 +15,9 @@ void ngx_larkspur_forbid_repeat(ngx_http_request_t *r);
 
 bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r);
 
+/* Whether the request has come to the origin's location from a shield's. */
+bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r);
+
 /* Call it before the lookup. The default cache key names the upstream, but both locations are to find one copy. */
 void ngx_larkspur_keep_shields_key(ngx_http_request_t *r);
 

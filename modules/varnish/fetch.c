@@ -24,6 +24,8 @@ struct fetch {
     /* The old object is asked about only because the gate is unconfirmed, and an error has been kept from replacing it. */
     bool is_in_doubt, has_spared_copy;
     enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_FAILED, SHIELD_PASSED_OVER } route;
+    /* VCL has named one, even if it could not be asked. */
+    bool has_shield;
     /* The shield's reply was of no use, but the next try goes there too. */
     bool asks_again;
     /* The backend for which the shield stands in. */
@@ -205,12 +207,13 @@ static void name_credentials(const struct http *bereq, larkspur_fetch *fetch) {
 
 VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_FETCH, "try_shield");
-    if (!state || !state->fetch || state->request.child || state->route != NO_SHIELD_YET)
+    if (!state || !state->fetch || state->route != NO_SHIELD_YET)
         return;
     /* VCL may cache a POST, which a retry would send to the origin twice. */
     if (strcmp(field(ctx->http_bereq, HTTP_HDR_METHOD).data, "GET"))
         return;
-    if (!shield || !VRT_Healthy(ctx, shield, NULL))
+    state->has_shield = true;
+    if (state->request.child || !shield || !VRT_Healthy(ctx, shield, NULL))
         return;
     name_cache_key(ctx->bo, state->fetch);
     name_credentials(ctx->http_bereq, state->fetch);
@@ -340,12 +343,26 @@ static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_e
         return VFP_Error(filters, "larkspur: the shield's copy may be another reader's page");
     }
     restore_ttl(ctx, state);
+    bool has_passed_shield = state->has_shield && state->route != AT_SHIELD;
+    if (has_passed_shield)
+        larkspur_fetch_pass_over(state->fetch);
     read_headers(filters->resp, state->fetch);
     write_stamp(ctx->bo, state->fetch, NULL);
-    return VFP_NULL;
+    return has_passed_shield && !ctx->bo->uncacheable ? VFP_OK : VFP_NULL;
 }
 
-static const struct vfp STAMPER = {.name = "larkspur", .init = stamp_last};
+/* It comes before the filters that VCL has chosen, and so sees the origin's own bytes. */
+static enum vfp_status look_for_markup(struct vfp_ctx *filters, struct vfp_entry *entry, void *bytes, ssize_t *length) {
+    const struct fetch *state = entry->priv1;
+    enum vfp_status status = VFP_Suck(filters, bytes, length);
+    if (status != VFP_ERROR)
+        larkspur_fetch_body(state->fetch, (larkspur_text){bytes, *length});
+    if (status == VFP_END)
+        larkspur_fetch_end_body(state->fetch, state->bo->do_esi ? LARKSPUR_ESI : LARKSPUR_NO_MARKUP);
+    return status;
+}
+
+static const struct vfp STAMPER = {.name = "larkspur", .init = stamp_last, .pull = look_for_markup};
 
 VCL_VOID vmod_stamp(VRT_CTX) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "stamp");

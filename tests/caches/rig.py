@@ -1,6 +1,7 @@
 """A small cluster, an origin whose pages a test controls, and a reader."""
 
 import contextlib
+import gzip
 import http.client
 import json
 import os
@@ -60,6 +61,8 @@ class Origin(BaseHTTPRequestHandler):
             time.sleep(0.1)
             if self.headers["If-Modified-Since"]:
                 status, body = 304, b""
+        if headers.get("Content-Encoding") == "gzip":
+            body = gzip.compress(body)
         if hold:
             hold.wait(PATIENCE_S)
         if status == 200 and self.headers["If-None-Match"] == headers["ETag"]:

@@ -41,6 +41,7 @@ STORES_ALL = {
     "nginx": "proxy_ignore_headers Cache-Control; proxy_cache_valid 1h; proxy_cache_lock on;",
     "varnish": "sub vcl_backend_response { set beresp.ttl = 1h; return (deliver); }",
 }
+HANGS_UP = "if ($http_hang_up) { return 444; }"
 FORBIDS_BROWSERS = {
     "nginx": "expires -1;",
     "varnish": 'sub vcl_deliver { set resp.http.Cache-Control = "no-store"; }',
@@ -64,23 +65,28 @@ class Route:
 
 
 class Composing(ConfigTest):
-    def shield(self, cache: str, config: str) -> contextlib.AbstractContextManager[Site]:
-        place = sites.beside(self.cluster)
+    def shield(
+        self, cache: str, config: str, place: sites.Place | None = None
+    ) -> contextlib.AbstractContextManager[Site]:
+        place = place or sites.beside(self.cluster)
         if cache == "varnish":
             return sites.varnish(place, config)
         return sites.nginx(place, f"proxy_set_header Host $host; {config} {PLAIN}")
 
-    def child(self, cache: str, shield: Site) -> contextlib.AbstractContextManager[Site]:
+    def child(
+        self, cache: str, shield: Site, config: str = "", max_fails: int = 1
+    ) -> contextlib.AbstractContextManager[Site]:
         place = sites.beside(self.cluster)
         if cache == "varnish":
             vcl = f"""backend shield {{ .host = "127.0.0.1:{shield.port}"; }}
                 sub vcl_backend_fetch {{ larkspur.try_shield(shield); }}"""
-            return sites.varnish(place, vcl)
+            return sites.varnish(place, vcl + config)
         # Asking again must not mean asking the next server.
-        servers = f"server 127.0.0.1:{shield.port}; server 127.0.0.1:{free_port()} backup; keepalive 2;"
+        servers = f"server 127.0.0.1:{shield.port} max_fails={max_fails};"
+        servers += f"server 127.0.0.1:{free_port()} backup; keepalive 2;"
         lines = lines_in_manual("shields.md", "Larkspur-Demand")
         lines = re.sub(r"_timeout \d+s", f"_timeout {PATIENCE_S}s", lines)
-        return sites.nginx(place, lines, f"upstream shields {{ {servers} }}")
+        return sites.nginx(place, config + lines, f"upstream shields {{ {servers} }}")
 
     def routes(self, test: str, settings: dict[str, str], headers: dict[str, str]) -> Iterator[Route]:
         """Each page reads as its text and a full stop."""
@@ -116,13 +122,58 @@ class Composing(ConfigTest):
             body = child.get("/greeting").body
         self.assertEqual(body, b"bob", "a reader got another's fragment")
 
-    @known_issue("the child has kept the template")
     def test_a_child_keeps_no_template_from_a_moment_without_its_shield(self) -> None:
-        PAGES["/gap"].text, PAGES["/end"].text = WAYS["ssi"].markup, "."
-        shield = self.enterContext(self.shield("nginx", "ssi on; if ($http_hang_up) { return 444; }"))
-        child = self.enterContext(self.child("nginx", shield))
-        child.get("/gap", Hang_Up="yes")
-        self.assertEqual(child.get("/gap").body, b".", "the child has kept the template")
+        PAGES["/end"].text = "."
+        shield = self.enterContext(self.shield("nginx", "ssi on;" + HANGS_UP))
+        for cache in "nginx", "varnish":
+            child = self.enterContext(self.child(cache, shield, max_fails=0))
+            for name, page in {
+                "plain": Page(text=WAYS["ssi"].markup),
+                "zipped": Page(text=WAYS["ssi"].markup * 9, headers={"Content-Encoding": "gzip"}),
+                "redirect": Page(headers={"X-Accel-Redirect": "/end"}),
+            }.items():
+                with self.subTest(cache=cache, page=name):
+                    PAGES[path := f"/gap/{cache}/{name}"] = page
+                    child.get(path, Hang_Up="yes")
+                    page.text, page.headers = WAYS["ssi"].markup, {}
+                    self.assertEqual(child.get(path).body, b".", "the child has kept the template")
+
+    def test_without_its_shield_a_child_keeps_plain_pages_and_what_it_assembles_itself(self) -> None:
+        PAGES["/end"].text = "."
+        shield = self.enterContext(self.shield("nginx", HANGS_UP))
+        for way in WAYS["ssi"], WAYS["esi"]:
+            child = self.enterContext(self.child(way.cache, shield, way.config))
+            for name, page in {
+                "template": Page(text=f"<p>{way.markup}"),
+                "zipped": Page(text="<p>.", headers={"Content-Encoding": "gzip"}),
+            }.items():
+                PAGES[path := f"/kept/{way.cache}/{name}"] = page
+                for _ in range(2):
+                    child.get(path, Hang_Up="yes")
+                self.assertEqual(len(page.requests), 1, path)
+
+    def test_a_child_that_is_yet_to_be_confirmed_gets_its_shields_page_and_none_of_its_copies(self) -> None:
+        PAGES["/end"].text = "."
+        elsewhere = sites.beside(self.cluster)
+        elsewhere.gate = self.cluster.gate_of(
+            next(it for it in self.cluster.edges if it != self.cluster.edge)
+        )
+        routes = []
+        for way, cache in itertools.product([WAYS["ssi"], WAYS["esi"]], ["nginx", "varnish"]):
+            shield = self.enterContext(self.shield(way.cache, way.config, elsewhere))
+            name = f"starting/{way.cache}/{cache}"
+            routes.append(
+                Route(name, self.enterContext(self.child(cache, shield)), shield, way, PAGES[f"/{name}"])
+            )
+            routes[-1].write("old")
+            self.assertEqual(routes[-1].read(), "old.")
+            routes[-1].write("new")
+        self.addCleanup(routes[-1].child.warm, "/confirmed-again")
+        self.cluster.fault("partition", seconds=10)
+        self.cluster.fault("kill", seconds=0.3)
+        for route in routes:
+            eventually("the new agent runs", lambda route: route.read() != "old.", route)
+            self.assertEqual(route.read(), "new.", route.name)
 
     def test_a_template_with_no_lifetime_reaches_no_other_reader_of_an_nginx_child(self) -> None:
         for route in self.routes("unstated", STORES_ALL, {"Cache-Control": WITHHELD}):

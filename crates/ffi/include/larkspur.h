@@ -135,7 +135,7 @@ larkspur_fetch *larkspur_fetch_begin(const larkspur_gate *gate, const larkspur_r
 /* Names a further URL whose purge is to remove the copy, whoever reads it. It voids any demand made before. */
 void larkspur_fetch_url(larkspur_fetch *fetch, larkspur_text host, larkspur_text path_and_query);
 
-/* Names the old copy, if there is one. Up to 16 other publishers whose readers shared that can then share the new. */
+/* Names the old copy, if any, before a demand. Up to 16 other publishers whose readers shared that can share the new. */
 void larkspur_fetch_replaces(larkspur_fetch *fetch, larkspur_text stamp);
 
 /* Give it every line of the reply's headers. It picks out the tags, and judges the validators. */
@@ -187,6 +187,17 @@ bool larkspur_fetch_is_shared(const larkspur_fetch *fetch);
 
 /* Call it for such a reply. If it is true, the demand is void: send the shield a new one. Otherwise ask the origin. */
 bool larkspur_fetch_ask_again(larkspur_fetch *fetch);
+
+/* Call it for a reply from the origin to a cache that has a shield, before giving its headers. It may be a template. */
+void larkspur_fetch_pass_over(larkspur_fetch *fetch);
+
+/* Give it the body of such a reply, in pieces, as the origin encoded it. */
+void larkspur_fetch_body(larkspur_fetch *fetch, larkspur_text bytes);
+
+typedef enum { LARKSPUR_NO_MARKUP, LARKSPUR_ESI, LARKSPUR_SSI } larkspur_markup;
+
+/* Whether the copy may be kept. If not, its stamp reads as purged from now on. `own` is what this cache assembles in it. */
+bool larkspur_fetch_end_body(larkspur_fetch *fetch, larkspur_markup own);
 
 /* Being a shield. */
 

@@ -1,6 +1,7 @@
 //! The calls for shields and their children.
 
 use larkspur_shm::{Gate, Making};
+use larkspur_tier::template::Markup;
 use larkspur_tier::{POLL_INTERVAL, Sharing, Standing};
 
 use crate::handles::{Child, Fetch, Request, Text, slice};
@@ -54,6 +55,21 @@ pub extern "C" fn larkspur_fetch_ask_again(fetch: &mut Fetch) -> bool {
         fetch.demand = None;
     }
     asks_again
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_pass_over(fetch: &mut Fetch) {
+    fetch.fetch.pass_over();
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_fetch_body(fetch: &mut Fetch, bytes: Text) {
+    fetch.fetch.add_body(unsafe { bytes.bytes() });
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_end_body(fetch: &mut Fetch, own: Markup) -> bool {
+    fetch.fetch.end_body(own)
 }
 
 #[unsafe(no_mangle)]

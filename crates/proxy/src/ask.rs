@@ -130,9 +130,14 @@ impl Asker<'_> {
         let asking = async {
             let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
             let (owners, mut refuses_copies) = ([read.publisher.everything()], false);
+            let has_copy = proxy.held(read).is_some_and(|held| !held.is_lost());
             loop {
-                let spellings =
-                    || Spellings { partition: read.partition, refuses_copies, ..Spellings::default() };
+                let spellings = || Spellings {
+                    partition: read.partition,
+                    refuses_copies,
+                    has_copy,
+                    ..Spellings::default()
+                };
                 let demand = proxy.member().demand(&proxy.holdings, fetch.began(), &owners, spellings);
                 proxy.metrics.shield_requests.inc();
                 match shield.get(read, &demand, headers.clone()).await {

@@ -24,6 +24,10 @@ const TRAILER_PATIENCE: Duration = Duration::from_millis(400);
 pub async fn admit(proxy: &Proxy, demand: &HeaderValue) -> Result<Demand, Refusal> {
     let arrived = proxy.clock.now();
     let demand = proxy.member().admit(demand.as_bytes(), arrived).map_err(refusal)?;
+    // This edge composes nothing, so the origin can give such a child the same.
+    if demand.refuses_copies() {
+        return Err(refusal(tier::Refusal::Behind));
+    }
     loop {
         let now = proxy.clock.now();
         match demand.standing(&proxy.holdings, proxy.gate.is_confirmed(now), now - arrived) {

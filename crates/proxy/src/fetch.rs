@@ -5,9 +5,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CACHE_STATUS, CONTENT_LENGTH, RANGE, RETRY_AFTER};
+use http::header::{CACHE_STATUS, CONTENT_ENCODING, CONTENT_LENGTH, RANGE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
+use larkspur_tier::template::{Markup, REDIRECT_HEADER, may_be_template};
 use larkspur_tier::{HIDDEN_TAGS_HEADER, Label};
 use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
@@ -18,7 +19,7 @@ use crate::body::{Body, Chunks};
 use crate::cache::{Fill, Filled, Object, Partial, Unshared};
 use crate::flight::{Flight, FlightKey, Outcome};
 use crate::metrics::Unstored;
-use crate::origin::Failure;
+use crate::origin::{Failure, Reply};
 use crate::read::Read;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
@@ -59,6 +60,7 @@ struct Arriving {
     fill: Arc<Fill>,
     source: Chunks,
     stored: bool,
+    has_passed_shield: bool,
 }
 
 impl Job {
@@ -107,6 +109,10 @@ impl Job {
         Outcome::Failed { failure, had_credentials: credentials::are_in(&self.read.headers) }
     }
 
+    fn has_passed_shield(&self, reply: &Reply) -> bool {
+        reply.label.is_none() && !self.proxy.shields.is_empty()
+    }
+
     /// Besides its tags, a copy answers to what purges it at the shield, and at the child that it is fetched for.
     fn keys(&self, Answer { reply, renewed, .. }: &Answer) -> Option<Vec<Fingerprint>> {
         let mut keys = tags::fingerprints(&reply.headers, &self.read.publisher)?;
@@ -129,6 +135,8 @@ impl Job {
             freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
         // A child may give such a page a lifetime of its own.
         let storable = storable.filter(|storable| storable.has_a_use || self.read.child.is_some());
+        let leads_on = self.has_passed_shield(reply) && reply.headers.contains_key(REDIRECT_HEADER);
+        let storable = storable.filter(|_| !leads_on || self.read.child.is_some());
         let (storable, variant) =
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
         // Another edge has taken the tags off its reply.
@@ -150,7 +158,7 @@ impl Job {
     ) -> (Outcome, Option<Response>, Option<Arriving>) {
         let Self { proxy, read, .. } = self;
         let (renewed, renewed_body) = renewed.unzip();
-        let renewed = renewed.as_ref();
+        let (renewed, has_passed_shield) = (renewed.as_ref(), self.has_passed_shield(&reply));
         let mut stamp = self.flight.fetch.finish(tags, renewed.map(|held| &held.stamp));
         let own_trust = conditional::trust(reply.status, &reply.headers);
         let (at_origin, trust) = match (renewed, &reply.label) {
@@ -199,8 +207,13 @@ impl Job {
         // A 304 to a validator that names the body says that this reader would have got the same.
         let is_own = renewed.is_none() || trust == Trust::Strong;
         let own = own.map(|response| children::of_copy(read.child.as_deref(), &object, is_own, response));
-        let arriving =
-            new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
+        let arriving = new_fill.map(|fill| Arriving {
+            object: Arc::clone(&object),
+            fill,
+            source: reply.body,
+            stored,
+            has_passed_shield,
+        });
         (Outcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
     }
 
@@ -270,11 +283,15 @@ impl Job {
 }
 
 async fn receive(proxy: &Proxy, read: &Read, arriving: Arriving) {
-    let Arriving { object, fill, mut source, stored } = arriving;
+    let Arriving { object, fill, mut source, stored, has_passed_shield } = arriving;
     let filled = fill.collect(&mut source, || stored && !object.stamp.is_dead()).await;
-    let _ =
-        object.body.set(if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None });
+    let encoding = object.headers.get(CONTENT_ENCODING).map_or(&[][..], HeaderValue::as_bytes);
+    let content = if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None };
+    let content = content
+        .filter(|content| !has_passed_shield || !may_be_template(encoding, &content.bytes, Markup::None));
+    let _ = object.body.set(content);
     match filled {
+        Filled::Complete(_) if object.content().is_none() => proxy.store.remove(&read.key, &object),
         Filled::Complete(_) => proxy.store.reweigh(&read.key),
         Filled::Broken => proxy.store.restore_displaced(&read.key, &object),
         Filled::LateHeaders => {

@@ -6,6 +6,7 @@ use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
+use larkspur_tier::template::REDIRECT_HEADER;
 use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
@@ -14,6 +15,7 @@ use crate::index::Claim;
 use crate::listing;
 use crate::region::Region;
 use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
+use crate::sample::Sample;
 use crate::stamp::{Digests, Stamp};
 
 /// Each costs the copy a key for every tag.
@@ -26,7 +28,7 @@ pub struct Fetch {
     epoch: Option<u64>,
     first_purge: u64,
     pub(crate) began: Time,
-    digests: Option<Digests>,
+    pub(crate) digests: Option<Digests>,
     /// Those of the request, and of the child that sent it.
     pub(crate) asked: RequestKeys,
     pub(crate) is_for_child: bool,
@@ -43,6 +45,10 @@ pub struct Fetch {
     pub(crate) is_shared: bool,
     pub(crate) may_ask_again: bool,
     pub(crate) refuses_copies: bool,
+    /// The copy that it replaces could be revalidated.
+    pub(crate) has_copy: bool,
+    /// If the cache has passed its shield over.
+    pub(crate) sample: Option<Sample>,
 }
 
 /// The copy that a 304 refers to.
@@ -119,6 +125,8 @@ impl Fetch {
             is_shared: false,
             may_ask_again: false,
             refuses_copies: false,
+            has_copy: false,
+            sample: None,
         }
     }
 
@@ -133,6 +141,7 @@ impl Fetch {
     /// to the hosts of several, each one's readers would fetch it again after another's.
     pub fn replaces(&mut self, stamp: &[u8]) {
         let (Some(region), Some(old)) = (&self.region, Stamp::parse(stamp)) else { return };
+        self.has_copy = old.purges(region, boot_time()) != Verdict::Refetch;
         let is_anothers = |&host: &Fingerprint| {
             let owner = region.hosts().find(host).map(|entry| entry.owner().to_bits());
             owner.is_some_and(|owner| self.asked.owners().all(|asked| asked.to_bits() != owner))
@@ -145,6 +154,14 @@ impl Fetch {
         self.is_for_one_reader |= line.name.eq_ignore_ascii_case(b"cache-status")
             && larkspur_tier::names_larkspur(line.value)
             || line.name.eq_ignore_ascii_case(HIDDEN_TAGS_HEADER.as_bytes());
+        if let Some(sample) = &mut self.sample {
+            // A child may follow it, and then needs its keys.
+            self.is_for_one_reader |=
+                !self.is_for_child && line.name.eq_ignore_ascii_case(REDIRECT_HEADER.as_bytes());
+            if line.name.eq_ignore_ascii_case(b"content-encoding") {
+                sample.encoding = line.value.to_vec();
+            }
+        }
         self.validators.add(line);
         line.read_tags(|tag| self.tags.push(tag));
     }
@@ -211,6 +228,7 @@ impl Fetch {
         }
         let keys =
             stamp.owners(region).map(|owner| owner.everything()).chain(self.asked.keys.iter().copied());
+        let keys = keys.chain(self.sample.as_ref().and(self.digests).map(Digests::key));
         distinct(keys.chain(self.keys_of_tags(region, stamp)).chain(self.label_keys().iter().copied()))
     }
 
@@ -223,6 +241,7 @@ impl Fetch {
         let carried = old.carried(region);
         // The origin answers for every key. A shield answers for those that it knows, and else only with its copy's age.
         let known = self.label_keys().iter().chain(&self.asked.keys).chain(&old.hosts).copied();
+        let known = known.chain(old.request.map(Digests::key));
         let is_vouched_for = self.shields_copy.is_none() || carried.lies_within(known);
         let validated = match (renewal.by_etag && old.trust == Trust::Strong, is_vouched_for) {
             (true, true) => stamp.validated,

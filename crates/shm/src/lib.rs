@@ -49,6 +49,7 @@ mod purger;
 mod recent;
 mod region;
 mod request;
+mod sample;
 mod seat;
 mod slices;
 mod stamp;

@@ -36,6 +36,13 @@ pub(crate) struct Digests {
     pub ends_bare: bool,
 }
 
+impl Digests {
+    /// A copy that may yet turn out to be a template carries this, so that its own cache can purge it.
+    pub fn key(self) -> Fingerprint {
+        Fingerprint::from_hash(self.stem ^ self.queries.unwrap_or(0))
+    }
+}
+
 pub struct Stamp {
     /// `None` if the copy was dead from the start.
     pub epoch: Option<u64>,

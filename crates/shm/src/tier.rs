@@ -8,10 +8,11 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{GATHER, rule};
 use larkspur_keys::{Host, SenderKey};
+use larkspur_tier::template::Markup;
 use larkspur_tier::{
     Assembly, Demand, Label, Member, Partition, Provenance, Refusal, Spellings, Standing, TierKeys,
 };
-use larkspur_types::Fingerprint;
+use larkspur_types::{Fingerprint, Purge};
 use memchr::memmem;
 
 use crate::child::{Child, at_origin};
@@ -21,6 +22,7 @@ use crate::hosts::HostEntry;
 use crate::listing;
 use crate::region::Region;
 use crate::request::Request;
+use crate::sample::Sample;
 use crate::stamp::Stamp;
 
 /// How a shield came by its reply to a child.
@@ -55,6 +57,7 @@ impl Gate {
                     clean_for,
                     partition: fetch.partition,
                     refuses_copies: fetch.refuses_copies,
+                    has_copy: fetch.has_copy,
                 }
             };
             Some(self.member(region)?.demand(region.holdings(), fetch.began, &owners, spellings))
@@ -189,6 +192,28 @@ impl Fetch {
     pub fn ask_again(&mut self) -> bool {
         self.refuses_copies |= self.may_ask_again;
         std::mem::take(&mut self.may_ask_again)
+    }
+
+    /// Says that the reply is the origin's, though this cache has a shield. Call it before giving the headers.
+    pub fn pass_over(&mut self) {
+        self.sample = Some(Sample::default());
+    }
+
+    /// Takes the next bytes of such a reply's body.
+    pub fn add_body(&mut self, bytes: &[u8]) {
+        if let Some(sample) = &mut self.sample {
+            sample.add(bytes);
+        }
+    }
+
+    /// Whether the copy may be kept, now that its body is whole. If not, its stamp reads as purged from now on.
+    pub fn end_body(&mut self, own: Markup) -> bool {
+        let is_template = self.sample.take().is_some_and(|sample| sample.may_be_template(own));
+        if is_template && let (Some(region), Some(digests)) = (&self.region, self.digests) {
+            let began = region.lineage().time(self.began);
+            region.index().record(Purge::new(digests.key(), false), began, began);
+        }
+        !is_template
     }
 
     /// Takes the label of a shield's reply. If it returns false, the reply must not be used.

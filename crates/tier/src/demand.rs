@@ -64,6 +64,8 @@ pub struct Demand {
     /// These are not sent, so a shield's copy has them only if the shield took it for the same publishers'.
     /// Otherwise it has not read the copy's tags as theirs.
     owners: Vec<Fingerprint>,
+    /// It names no purges, so only a fetch for this very request will do. The shield has no use for this.
+    is_unsettled: bool,
 }
 
 /// The keys of the URLs that a child's reader asked for. The child may send the shield another URL, so the shield's
@@ -76,6 +78,8 @@ pub struct Spellings {
     pub partition: Partition,
     /// The shield is to compose the reply of fetches for this reader alone. See [`Demand::may_ask_again`].
     pub refuses_copies: bool,
+    /// The child has a copy to revalidate, so the page is none that its shield composes. This is not sent.
+    pub has_copy: bool,
 }
 
 /// Why a shield does not serve a request with a demand. The child then asks the origin.
@@ -186,9 +190,14 @@ impl Member {
         owners: &[Fingerprint],
         spellings: impl FnOnce() -> Spellings,
     ) -> Demand {
-        let wanted = holdings.wanted(began);
+        let mut wanted = holdings.wanted(began);
         let has_applied_all = holdings.covers(&wanted);
         let mut spellings = spellings();
+        // No copy of the shield's is safe, but the origin might give a template where the shield gives a page.
+        let is_unsettled = wanted.is_empty() && !spellings.has_copy;
+        if is_unsettled {
+            (wanted, spellings.refuses_copies) = (holdings.wanted_table(), true);
+        }
         // A purge that is being applied just now may be of one of them.
         if !has_applied_all {
             spellings.clean_for = Duration::ZERO;
@@ -201,6 +210,7 @@ impl Member {
             spellings,
             arrived: Time::ZERO,
             owners: owners.to_vec(),
+            is_unsettled,
         };
         demand.signature = self.keys.sign(&demand.signed_words());
         demand
@@ -230,8 +240,9 @@ impl Member {
             clean_for: Duration::from_nanos(clean_for_ns),
             partition: Partition(sources >> Partition::SHIFT),
             refuses_copies: sources & REFUSES_COPIES != 0,
+            has_copy: false,
         };
-        Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new() })
+        Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new(), is_unsettled: false })
     }
 }
 
@@ -253,6 +264,7 @@ impl Demand {
             spellings: Spellings::default(),
             arrived: Time::ZERO,
             owners: Vec::new(),
+            is_unsettled: false,
         }
     }
 
@@ -340,6 +352,12 @@ impl Demand {
 
     /// `None` unless a shield has met this demand. The reply must then not be used at all.
     pub fn read_label(&self, text: &[u8]) -> Option<Label> {
+        // A shield of release 0.3.0 gives its copy to a child that refuses copies, and never calls a reply the child's own.
+        let is_own = |label: &Label| *label != Label::Unknown && !label.is_shared();
+        self.parse_label(text).filter(|label| !self.is_unsettled || is_own(label))
+    }
+
+    fn parse_label(&self, text: &[u8]) -> Option<Label> {
         match words::parse(text)?[..] {
             [signature, ..] if signature != self.signature || self.wanted.is_empty() => None,
             [_] => Some(Label::Unknown),

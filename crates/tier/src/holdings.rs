@@ -233,7 +233,7 @@ impl Holdings {
         self.hold(source, position, empty(), once(Run::through(position)));
     }
 
-    /// Call it before the cache is emptied in order to skip positions. No shield can then serve this cache until
+    /// Call it before the cache is emptied in order to skip positions. No shield's copy can then serve this cache until
     /// [`Self::settle`], which follows [`Self::hold`] for every stream.
     pub fn unsettle(&self) {
         set(&self.is_settled, 0);
@@ -253,10 +253,16 @@ impl Holdings {
     pub(crate) fn wanted(&self, began: Time) -> Vec<Vec<Run>> {
         self.date_floor.fetch_max(began.as_nanos(), SeqCst);
         let network = self.network.load(SeqCst);
-        if self.is_settled.load(SeqCst) == 0 {
-            return Vec::new();
-        }
-        let wanted: Option<Vec<_>> = self.sources.iter().map(|held| held.expected.read()).collect();
+        if self.is_settled.load(SeqCst) == 0 { Vec::new() } else { self.runs_of(&self.sources, network) }
+    }
+
+    /// The same, of the table alone. A server can always say which version it goes by.
+    pub(crate) fn wanted_table(&self) -> Vec<Vec<Run>> {
+        self.runs_of(&self.sources[..=Source::Table.index()], self.network.load(SeqCst))
+    }
+
+    fn runs_of(&self, sources: &[Held], network: u64) -> Vec<Vec<Run>> {
+        let wanted: Option<Vec<_>> = sources.iter().map(|held| held.expected.read()).collect();
         let mut wanted = wanted.unwrap_or_default();
         wanted.truncate(wanted.iter().rposition(|runs| !runs.is_empty()).unwrap_or(0) + 1);
         if let Some(table) = wanted.first_mut().and_then(|runs| runs.first_mut()) {

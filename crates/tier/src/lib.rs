@@ -26,6 +26,7 @@ mod holdings;
 pub mod key_list;
 mod partition;
 mod sharing;
+pub mod template;
 mod words;
 
 pub use demand::{

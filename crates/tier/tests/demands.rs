@@ -95,11 +95,21 @@ fn a_purge_that_a_demand_left_out_is_dated_no_earlier_than_that_fetch() {
 }
 
 #[test]
-fn no_shield_serves_a_child_that_is_skipping_positions() {
-    let child = holding(5, &[]);
+fn no_copy_of_a_shields_serves_a_child_that_cannot_name_its_purges() {
+    let (child, shield) = (holding(5, &[]), holding(9, &[]));
+    child.hold_through(Source::Table, 2);
     child.unsettle();
-    let refused = Standing::Refused(Refusal::Behind);
-    assert_eq!(demand(&child).standing(&holding(9, &[]), true, Duration::ZERO), refused);
+    let sent = |has_copy| {
+        member(1).demand(&child, Time::ZERO, &[], || Spellings { has_copy, ..Spellings::default() })
+    };
+    assert!(!demand(&child).is_met_by(&shield), "its table is older");
+    shield.hold_through(Source::Table, 2);
+    assert!(demand(&child).is_met_by(&shield) && demand(&child).refuses_copies());
+    assert_eq!(sent(true).standing(&shield, true, Duration::ZERO), Standing::Refused(Refusal::Behind));
+
+    let assembled = |is_own| Label::Assembled(Assembly { owners: Vec::new(), is_own, is_composed: false });
+    let is_taken = |label| sent(false).read_label(sent(false).label_text(&label).as_bytes()).is_some();
+    assert_eq!([assembled(true), assembled(false), Label::Unknown].map(is_taken), [true, false, false]);
 }
 
 #[test]
@@ -118,6 +128,7 @@ fn only_another_cache_of_the_same_network_is_admitted() {
         clean_for: Duration::MAX,
         partition: Partition::by_digest(3),
         refuses_copies: true,
+        has_copy: false,
     };
     let text = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings).to_text();
     let refusal = |shield: Member, text: &[u8]| shield.admit(text, Time::ZERO).err();

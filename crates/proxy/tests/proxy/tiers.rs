@@ -370,3 +370,28 @@ async fn a_child_that_joins_a_slow_body_is_told_that_it_is_shared() {
     let label = label_in(&demand, &rig.send("HEAD", "/", &demand).await.unwrap());
     assert!(label.is_shared() && !matches!(label, Label::Known(_)), "{label:?}");
 }
+
+#[tokio::test]
+async fn a_child_keeps_no_template_that_it_fetched_past_its_shield() {
+    let (rig, shield) = shielded().await;
+    drop(shield);
+    let redirect = format!("{FRESH}\nX-Accel-Redirect: /file");
+    for (path, headers, body) in [("/esi", FRESH, "<esi:include/>"), ("/file", &redirect, "")] {
+        assert_eq!(rig.miss(path, headers, body).await.body, body);
+        let mut reader = rig.get(path);
+        tokio::select! {
+            asked = rig.asked() => asked.reply(200, FRESH, "page").await,
+            _ = &mut reader => panic!("{path} was kept"),
+        }
+        reader.await.unwrap();
+        assert_eq!(rig.get(path).await.unwrap().body, "page");
+    }
+}
+
+#[tokio::test]
+async fn a_shield_gives_no_copy_to_a_child_that_refuses_them() {
+    let rig = Rig::new().await;
+    rig.miss("/", FRESH, "page").await;
+    let demand = demand_for(Spellings { refuses_copies: true, ..Spellings::default() });
+    assert_eq!(rig.send("GET", "/", &demand).await.unwrap().status, 503);
+}
