@@ -5,9 +5,13 @@
 **Cause.** `complete` speaks of the time since `kept_since`, which was rightly the time of the restore. But the manual did not say so, and
 `larkspur history` showed that time only if it found nothing.
 
-**Fix.** The command gives that time at the end of every list. The API is unchanged: a history that begins with a restore looks the same as
-a new network's, so a search of an earlier time is still `complete`, as one of an expired time is.
+**Fix.** The command gives that time at the end of every list. And the table remembers the file that it began as. If `publisher pull` wrote that
+file, as the manual's backup does, there was an earlier network. A search that reaches back past the history's first run then has a warning.
 
-**Cost.** None.
+**What remains.** A restore from a master copy that was never pulled gives the intakes the same bytes as a new network has. Calling every search of the time before a network began
+incomplete would be true, but would make `larkspur history` and `explain` exit 1 for the first week of each new network.
 
-**Test.** The command's list in `crates/larkspur/tests/publishing/history.rs`.
+**Cost.** After a restore without the history, a search with no `since`, and so `explain`, exits 1 until that time has expired.
+
+**Test.** `a_search_of_the_time_before_a_restore_without_the_history_is_not_complete` in `crates/larkspur/tests/operate/history.rs`.
+`known_issue_a_restore_from_a_file_that_was_never_pulled_…` is expected to fail.

@@ -11,6 +11,8 @@ pub enum Doubt {
     Removed { stream: u8, removed: u64 },
     /// An intake ran in this time, and no intake has any record of that.
     Missing { stream: u8, first: u64, last: u64 },
+    /// The network was restored from a backup, and its history goes back no further than this.
+    Restored { began: u64 },
     /// Records were evicted, or could not be written.
     Dropped { first: u64, last: u64 },
     /// Some requests were too long to keep whole.

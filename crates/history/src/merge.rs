@@ -22,8 +22,8 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// `answers` has a place for each intake, in order.
-    pub fn merge(query: &Query, answers: Vec<Option<Findings>>) -> Self {
+    /// `answers` has a place for each intake, in order. A network that `is_restored` had purges before it began.
+    pub fn merge(query: &Query, answers: Vec<Option<Findings>>, is_restored: bool) -> Self {
         let all = || answers.iter().flatten();
         let mut next = all().filter_map(|findings| findings.floor).max();
         let mut found: Vec<_> = all().flat_map(|findings| &findings.found).cloned().collect();
@@ -48,6 +48,12 @@ impl Outcome {
         let audit = Audit { cursors: &cursors, ledger: &ledger, covered };
         let began_ms = cursors.keys().next().map_or(0, |first| first.started_ms());
         let (mut kept_since_ms, mut doubts) = (expired_ms.max(began_ms), Vec::new());
+        if is_restored {
+            // The ledger keeps a run whose rows have expired.
+            let firsts = (0..).zip(&answers).filter_map(|(stream, _)| audit.runs(stream).pop_first());
+            let began = firsts.map(Source::started_ms).min().filter(|&began| covered.first < began);
+            doubts.extend(began.map(|began| Doubt::Restored { began }));
+        }
         for (stream, answer) in (0..).zip(&answers) {
             // Without a ledger, nothing shows whether the first run that is held was the stream's first.
             let unproven = audit.runs(stream).pop_first().filter(|&first| ledger.get(first).is_none());

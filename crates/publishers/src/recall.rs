@@ -54,6 +54,11 @@ impl Publishers {
         (self.history.earliest..=self.version).contains(&version).then_some(digest)
     }
 
+    /// Whether the table began as a file that was written from an earlier one, as far as its history shows.
+    pub fn is_restored(&self) -> bool {
+        self.history.files().next().is_some_and(|first| first.version == 1 && first.revision.is_of_a_table())
+    }
+
     pub(crate) fn taken(&self, revision: &Revision, digest: u64) -> Option<&TakenFile> {
         self.history.files().rfind(|taken| taken.digest == digest && taken.revision == *revision)
     }

@@ -37,6 +37,10 @@ impl Revision {
         if self.table == table_id as u32 { self.version } else { 0 }
     }
 
+    pub(crate) fn is_of_a_table(&self) -> bool {
+        self.version > 0
+    }
+
     /// Whether a file with this digest is just as a command with no intake at hand left it.
     pub(crate) fn is_sealed(&self, digest: u64) -> bool {
         self.seals.split_last().is_some_and(|(&last, earlier)| last == seal(earlier, digest))

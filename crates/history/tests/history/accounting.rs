@@ -133,7 +133,7 @@ async fn a_run_that_outlives_its_removal_is_doubted_until_its_next() {
     tokio::time::sleep(Duration::from_millis(5)).await;
     let query = Query { since_ms: larkspur_history::wall_ms(), ..query(None) };
     keeper.note_removal(0, "lima", claim(1));
-    let doubts = Outcome::merge(&query, vec![None, keeper.search(query.clone()).await.ok()]).doubts;
+    let doubts = Outcome::merge(&query, vec![None, keeper.search(query.clone()).await.ok()], false).doubts;
     assert!(matches!(doubts[..], [Doubt::Silent { .. }, Doubt::Removed { .. }]), "{doubts:?}");
 }
 

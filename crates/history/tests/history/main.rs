@@ -58,7 +58,7 @@ async fn search(intakes: &[&Recorder], query: &Query) -> Outcome {
     for intake in intakes {
         answers.push(intake.search(query.clone()).await.ok());
     }
-    Outcome::merge(query, answers)
+    Outcome::merge(query, answers, false)
 }
 
 /// The positions on every page, in order of position.

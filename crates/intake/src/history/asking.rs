@@ -56,7 +56,8 @@ impl History {
         let ask = async |(index, intake): (u8, &PeerStatus)| {
             if is_removed(index) { None } else { self.ask(index, intake, &question).await }
         };
-        let mut outcome = Outcome::merge(query, join_all((0..).zip(&intakes).map(ask)).await);
+        let answers = join_all((0..).zip(&intakes).map(ask)).await;
+        let mut outcome = Outcome::merge(query, answers, self.publishers.current().is_restored());
         outcome
             .doubts
             .retain(|&doubt| !matches!(doubt, Doubt::Silent { stream, .. } if is_audited.contains(&stream)));

@@ -165,6 +165,10 @@ impl History {
                     _ => format!("at times from {} to {}", timestamp(first), timestamp(last)),
                 }
             ),
+            Doubt::Restored { began } => format!(
+                "the network was restored from a backup, and any purges from before {} are missing",
+                timestamp(began)
+            ),
             Doubt::Dropped { first, last } => format!(
                 "some purges from {} to {} were dropped from the history for lack of room",
                 timestamp(first),

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 
 use crate::common::{client, eventually};
-use crate::site::{NODES, Site};
+use crate::site::{Daemon, NODES, Site};
 
 impl Site {
     fn take(&self, machine: usize, token: &str, body: Value) -> String {
@@ -130,22 +130,34 @@ fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
     assert_eq!(site.look_up(2, &token, &id), 200);
 }
 
-#[test]
-#[should_panic(expected = "a search that lacks a purge is called complete")]
-fn known_issue_a_search_of_the_time_before_a_restore_without_the_history_is_called_complete() {
-    let site = Site::init();
+/// Loses every intake's folder after one purge, and starts them again on the publishers file.
+fn restore_without_the_history(site: &Site, back_up: impl Fn()) -> Vec<Daemon> {
     let token = site.add_publisher();
     let daemons = site.start_all();
     let id = site.take(0, &token, json!({"tags": ["lost"]}));
     eventually("it is listed", || site.history("--since 1h").1.contains(&id));
+    back_up();
     drop(daemons);
     (0..3).for_each(|machine| site.wipe(machine));
-    let _daemons = site.start_all();
-    // Until the intakes have heard from each other, a search has warnings of other kinds.
-    let (mut status, mut text) = (None, String::new());
-    eventually("the search exits 0", || {
-        (status, text) = site.history("--since 1h");
-        status == Some(0)
-    });
-    assert!(text.contains(&id), "a search that lacks a purge is called complete: {text}");
+    let daemons = site.start_all();
+    (0..3).for_each(|machine| site.await_refill(machine));
+    daemons
+}
+
+#[test]
+fn a_search_of_the_time_before_a_restore_without_the_history_is_not_complete() {
+    let site = Site::init();
+    let _daemons = restore_without_the_history(&site, || drop(site.ok("publisher pull")));
+    let (status, text) = site.history("--since 1h");
+    assert!(status == Some(1) && text.contains("restored from a backup"), "{text}");
+    eventually("a search of the time since then is complete", || site.history("--since 1s").0 == Some(0));
+}
+
+#[test]
+#[should_panic(expected = "a search that lacks a purge is called complete")]
+fn known_issue_a_restore_from_a_file_that_was_never_pulled_passes_for_a_new_network() {
+    let site = Site::init();
+    let _daemons = restore_without_the_history(&site, || ());
+    let (status, text) = site.history("--since 1h");
+    assert!(status != Some(0), "a search that lacks a purge is called complete: {text}");
 }
