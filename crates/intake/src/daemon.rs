@@ -40,7 +40,7 @@ use crate::publishers::{Confirmation, Editor, Watcher, salvage_revocations};
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
-use crate::{Limits, Settings, answerer, owner, roster};
+use crate::{Limits, Settings, answerer, index, owner, roster};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -55,8 +55,15 @@ const REGISTER_FILE: &str = "servers";
 const SUCCESSION_FILE: &str = "succession.json";
 const BASELINE_FILE: &str = "last-file";
 
-/// Runs an intake until SIGINT or SIGTERM.
-pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<()> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Stopped,
+    /// Its disk was empty, and peers have shown it its index. A new process joins them under that.
+    IndexShown(u8),
+}
+
+/// Runs an intake until SIGINT or SIGTERM, or until it must start again.
+pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<Ending> {
     roster::check_company(config)?;
     let folder = Folder::lock(&config.role.data)?;
     owner::check(&config.role.data, &NodeKeys::of(config)?.fingerprint_key.0)?;
@@ -65,8 +72,13 @@ pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result
     // It holds the hashes of tokens.
     std::fs::set_permissions(&table_path, Permissions::from_mode(0o700))
         .with_context(|| format!("cannot make {} private", table_path.display()))?;
-    workers::runtime()?
-        .block_on(async { Daemon::start(config, seams, folder, table_folder, trust_disks)?.stopped().await })
+    let log = folder.try_clone()?;
+    let ending = workers::runtime()?
+        .block_on(async { Daemon::start(config, seams, log, table_folder, trust_disks)?.stopped().await })?;
+    if let Ending::IndexShown(index) = ending {
+        index::record(index, &folder, &config.role.data)?;
+    }
+    Ok(ending)
 }
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(20);
@@ -91,7 +103,7 @@ impl Daemon {
         trust_disks: bool,
     ) -> Result<Self> {
         let (store, stored_table) = open_table(table_storage, &config.role)?;
-        let config = &roster::with_recorded_index(config, &stored_table);
+        let config = &index::with_recorded(config, &stored_table);
         let settings = &config.role;
         let intake_config = IntakeConfig {
             index: config.intake_index().context("[[intakes]] does not list this intake")?,
@@ -213,6 +225,8 @@ impl Daemon {
                 .clone()
                 .run_until_cancelled_owned(roster::stop_when_removed(protocol.clone(), shutdown.clone())),
         );
+        let stop = index::stop_when_shown(protocol.clone(), shutdown.clone());
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(stop));
         let admin = Admin { details, routes, ..admin };
         let succession = SuccessionFile(settings.data.join(HISTORY_FOLDER).join(SUCCESSION_FILE));
         node.run_with(
@@ -259,20 +273,21 @@ impl Daemon {
 
     /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers,
     /// and heads have turned to other intakes.
-    pub async fn stopped(self) -> Result<()> {
+    pub async fn stopped(self) -> Result<Ending> {
         try_join_all(self.serving).await?;
         while self.protocol.call(IntakeMachine::hand_over).await == Some(false) {
             tokio::time::sleep(HAND_OVER_POLL).await;
         }
         let is_alone = self.protocol.call(|machine, now| machine.must_stop_alone(now)).await == Some(true);
         roster::hand_over_history(&self.protocol, &self.recorder).await;
+        let shown_index = index::shown(&self.protocol).await;
         self.protocol.stop().await;
         try_join_all(self.delivering).await?;
         // It has logged any failure.
         _ = self.recorder.end().await;
         anyhow::ensure!(!is_alone, roster::ALONE);
         tracing::info!("stopped");
-        Ok(())
+        Ok(shown_index.map_or(Ending::Stopped, Ending::IndexShown))
     }
 }
 

@@ -9,7 +9,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use http::StatusCode;
 use larkspur_history::Recorder;
-use larkspur_protocol::{IntakeState, PeerStatus, Roster, RosterChange, Standing, StoredTable};
+use larkspur_protocol::{IntakeState, PeerStatus, Roster, RosterChange, Standing};
 use larkspur_runtime::Protocol;
 use larkspur_service::{CancellationToken, Config, Verifier, check_city};
 use larkspur_types::Time;
@@ -32,13 +32,6 @@ pub const ALONE: &str = "this is the network's only intake, so a purge would be 
 pub fn check_company(config: &Config<Settings>) -> anyhow::Result<()> {
     anyhow::ensure!(config.role.one_disk_trial || !founds_alone(config), ALONE);
     Ok(())
-}
-
-/// Once an intake has been removed, a place in a list of the present ones need not be the index that the table records.
-pub fn with_recorded_index(config: &Config<Settings>, table: &StoredTable) -> Config<Settings> {
-    let recorded = table.roster().and_then(|roster| roster.find(&config.city)).map(|(index, _)| index);
-    let index = config.index.or(recorded.filter(|_| recorded != config.intake_index()));
-    Config { index, ..config.clone() }
 }
 
 /// For the admin port.

@@ -6,7 +6,7 @@
 use crate::record::{self, Checkpoint, Encoder, Record};
 use crate::{Error, File, Storage};
 
-const FILE_NAME: &str = "checkpoint";
+pub const FILE_NAME: &str = "checkpoint";
 
 /// Two slots take turns, so that a torn write leaves the other. Each has a block to itself, since a disk or a file
 /// system may lose the whole block that it was writing.

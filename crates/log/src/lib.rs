@@ -34,6 +34,7 @@ pub use damage::Damage;
 pub use error::Error;
 pub use options::Options;
 pub use reader::{Reader, Stats};
+pub use recovery::erase;
 pub use storage::{File, Folder, MemoryDisk, Storage};
 pub use table_store::TableStore;
 pub use writer::Log;

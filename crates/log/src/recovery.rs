@@ -8,7 +8,7 @@ use larkspur_protocol::{Fence, MAX_INTAKES, Marks, Position, Span, SpanSet, Stor
 
 use crate::record::{self, Checkpoint, Encoder, Record};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
-use crate::{Damage, Error, Options, Storage, retention};
+use crate::{Damage, Error, Options, Storage, checkpoint, retention};
 
 /// With the checkpoint lost, so may be the segments that named the latest epochs. Edges would drop the
 /// frames of a reused epoch as duplicates, so this many are passed over.
@@ -111,6 +111,13 @@ pub fn recover(
     }
     once_held.raise_to(&held.iter().map(SpanSet::prefix).collect());
     Ok(recovered)
+}
+
+/// Deletes a log, and leaves the folder's other files.
+pub fn erase(storage: &dyn Storage) -> Result<(), Error> {
+    storage.remove(checkpoint::FILE_NAME)?;
+    segment_names(storage)?.iter().try_for_each(|name| storage.remove(&name.to_string()))?;
+    Ok(storage.sync_names()?)
 }
 
 fn segment_names(storage: &dyn Storage) -> Result<Vec<SegmentName>, Error> {

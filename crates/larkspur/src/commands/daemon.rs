@@ -3,7 +3,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use larkspur_agent::Ending;
 
 use crate::{config, output};
 
@@ -33,14 +32,19 @@ pub enum Command {
     },
 }
 
+enum Next {
+    Exit,
+    StartAgain,
+}
+
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let log = larkspur_service::Log::start()?;
         // Printed directly, it would wait for ever behind a line that nobody reads.
         match self.serve() {
             Err(error) => Ok(output::failure(&error, |line| log.print(line))),
-            Ok(Ending::Stopped) => Ok(ExitCode::SUCCESS),
-            Ok(Ending::GateDeleted) => {
+            Ok(Next::Exit) => Ok(ExitCode::SUCCESS),
+            Ok(Next::StartAgain) => {
                 drop(log);
                 let mut words = std::env::args_os();
                 let program = words.next().unwrap_or_default();
@@ -49,21 +53,27 @@ impl Command {
         }
     }
 
-    fn serve(self) -> anyhow::Result<Ending> {
-        match self {
+    fn serve(self) -> anyhow::Result<Next> {
+        Ok(match self {
             Self::Intake { config, trust_disks } => {
                 let config = config::load(&config)?;
-                larkspur_intake::run(&config, config::seams(&config)?, trust_disks)?;
+                match larkspur_intake::run(&config, config::seams(&config)?, trust_disks)? {
+                    larkspur_intake::Ending::Stopped => Next::Exit,
+                    larkspur_intake::Ending::IndexShown(_) => Next::StartAgain,
+                }
             }
             Self::Agent { config } => {
                 let config = config::load(&config)?;
-                return larkspur_agent::run(&config, config::seams(&config)?);
+                match larkspur_agent::run(&config, config::seams(&config)?)? {
+                    larkspur_agent::Ending::Stopped => Next::Exit,
+                    larkspur_agent::Ending::GateDeleted => Next::StartAgain,
+                }
             }
             Self::Edge { config } => {
                 let config = config::load(&config)?;
                 larkspur_proxy::run(&config, config::seams(&config)?)?;
+                Next::Exit
             }
-        }
-        Ok(Ending::Stopped)
+        })
     }
 }

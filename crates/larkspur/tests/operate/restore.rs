@@ -33,10 +33,10 @@ fn start_intakes(machines: &mut Machines) {
 }
 
 #[track_caller]
-fn assert_a_purge_reaches_the_edge(machines: &Machines) {
-    machines.site.await_status(0, |status| status["ready"] == true);
+fn assert_a_purge_reaches_the_edge(machines: &Machines, intake: usize) {
+    machines.site.await_status(intake, |status| status["ready"] == true);
     let page = machines.change_pages();
-    machines.purge(0, &machines.tokens[0], "a.example");
+    machines.purge(intake, &machines.tokens[0], "a.example");
     machines.site.await_status(EDGE, |status| status["ready"] == true);
     assert_eq!(machines.read("a.example"), Ok(page));
 }
@@ -45,7 +45,7 @@ fn assert_a_purge_reaches_the_edge(machines: &Machines) {
 fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
     let mut machines = lose_every_intake();
     start_intakes(&mut machines);
-    assert_a_purge_reaches_the_edge(&machines);
+    assert_a_purge_reaches_the_edge(&machines, 0);
 }
 
 /// The guide of release 0.3.0 left `index` in the configs.
@@ -59,7 +59,7 @@ fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_l
         }
         start_intakes(&mut machines);
         machines.restart(if is_edge_restarted { &[EDGE] } else { &[] });
-        assert_a_purge_reaches_the_edge(&machines);
+        assert_a_purge_reaches_the_edge(&machines, 0);
     }
 }
 
@@ -122,18 +122,18 @@ fn intakes_that_have_only_their_tables_find_their_indexes_in_them() {
 }
 
 #[test]
-#[should_panic(expected = "the intake with an empty disk has not returned")]
-fn known_issue_an_empty_intake_finds_its_index_after_the_way_back() {
+fn an_empty_intake_finds_its_index_after_the_way_back() {
     let mut machines = keep_only_the_tables();
     machines.restart(&[1, 2]);
-    machines.daemons[2] = None;
-    fs::remove_dir_all(machines.site.path().join(NODES[2]).join("data")).unwrap();
-    machines.daemons[2] = Some(machines.site.start(&format!("{0}/{0}", NODES[2])));
-    let has_returned = (0..150).any(|_| {
-        std::thread::sleep(Duration::from_millis(100));
-        machines.site.status(2)["ready"] == true
-    });
-    assert!(has_returned, "the intake with an empty disk has not returned");
+    for intake in [2, 1] {
+        machines.daemons[intake] = None;
+        fs::remove_dir_all(machines.site.path().join(NODES[intake]).join("data")).unwrap();
+        for _ in 0..2 {
+            machines.restart(&[intake]);
+            eventually("a purge is saved", || machines.site.purge(intake, &machines.tokens[0]) == 200);
+        }
+    }
+    assert_a_purge_reaches_the_edge(&machines, 2);
 }
 
 /// Otherwise, if the intake died then, a backup that is copied over its folder would pass for it.
@@ -165,7 +165,7 @@ fn a_backup_that_comes_after_the_restore_revives_no_token_that_an_edge_saw_revok
         machines.put_file(intake, &first);
     }
     start_intakes(&mut machines);
-    assert_a_purge_reaches_the_edge(&machines);
+    assert_a_purge_reaches_the_edge(&machines, 0);
     // Nothing shows when the edge has been asked. A backup that came sooner would only make this test easier.
     std::thread::sleep(Duration::from_secs(4));
     machines.put_file(0, &backup);

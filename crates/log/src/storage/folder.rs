@@ -25,6 +25,11 @@ impl Folder {
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
     }
+
+    /// The folder stays locked until both are dropped.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { path: self.path.clone(), handle: self.handle.try_clone()? })
+    }
 }
 
 /// A new folder survives a power cut only once its parent is synced.

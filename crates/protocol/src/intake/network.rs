@@ -1,5 +1,7 @@
 //! An intake's dealings with other networks, and the birth of its own.
 
+use std::net::SocketAddr;
+
 use larkspur_types::Time;
 
 use super::Intake;
@@ -12,6 +14,12 @@ use crate::wire::{Body, Introduction, Message, Profile};
 impl Intake {
     pub fn network(&self) -> NetworkId {
         self.node.network()
+    }
+
+    /// Its index in the network of the peers that its config lists, if that network began with another list. Its disk
+    /// is then blank, and it can join only if it starts again on a new log, knowing nothing but this index.
+    pub fn shown_index(&self) -> Option<u8> {
+        self.replication.shown_index()
     }
 
     fn is_blank(&self) -> bool {
@@ -44,7 +52,10 @@ impl Intake {
                     self.replication.note_go_between(from, era);
                 }
             }
-            Body::Introduction(introduction) => self.hear_introduction(now, theirs, introduction),
+            Body::Introduction(introduction) => {
+                self.look_for_index(from, theirs, introduction);
+                self.hear_introduction(now, theirs, introduction);
+            }
             // Release 0.3.0 makes no introductions.
             Body::Roster(shown) => {
                 let is_listed = shown.0.as_ref().is_some_and(|it| it.roster.addresses().contains(&from));
@@ -93,6 +104,25 @@ impl Intake {
         let is_of_use = self.replication.is_later(theirs) && (is_confirmed || self.replication.is_outside());
         if is_of_use && self.node.check_roster(theirs, roster).is_some() {
             self.replication.hear_of_later(theirs, is_confirmed, self.is_blank());
+        }
+    }
+
+    /// Only a listed peer counts, so that a lost network's intakes and edges cannot spoil a restore.
+    fn look_for_index(&mut self, from: SocketAddr, theirs: NetworkId, introduction: &Introduction) {
+        let (own, Some(shown)) = (self.roster(), &introduction.roster.0) else { return };
+        let is_misled = self.replication.is_outside()
+            && own.version == 0
+            && !own.is_unknown()
+            && shown.roster.version > 0
+            && shown.roster.voters().origin != own.voters().origin;
+        if is_misled
+            && introduction.is_intake
+            && own.addresses().contains(&from)
+            && let Some(roster) = self.node.check_roster(theirs, &introduction.roster)
+            && let Some((index, _)) = roster.find(&self.node.cx.config().city.name)
+            && roster.has(index)
+        {
+            self.replication.note_shown_index(index);
         }
     }
 

@@ -37,6 +37,8 @@ pub(super) struct Birth {
     blank_since: [Time; MAX_INTAKES],
     /// The last node that has shown itself to be in some network's overlay, and its era.
     pub go_between: Option<(SocketAddr, Era)>,
+    /// See [`crate::Intake::shown_index`].
+    pub shown_index: Option<u8>,
 }
 
 impl Birth {
@@ -52,6 +54,7 @@ impl Birth {
             peers: [None; _],
             blank_since: [now; _],
             go_between: None,
+            shown_index: None,
         }
     }
 

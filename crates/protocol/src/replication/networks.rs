@@ -81,6 +81,14 @@ impl Replication {
         self.birth.go_between = Some((address, era));
     }
 
+    pub fn note_shown_index(&mut self, index: u8) {
+        self.birth.shown_index = Some(index);
+    }
+
+    pub fn shown_index(&self) -> Option<u8> {
+        self.birth.shown_index.filter(|_| self.is_outside() && !self.birth.has_table())
+    }
+
     /// An intake that is outside knows no routes. If it is left waiting, it has a node that does pass its word on.
     pub(super) fn send_blank_round(
         &self,

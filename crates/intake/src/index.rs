@@ -1,0 +1,43 @@
+//! Finds an intake's index where its config has none. Once an intake has been removed, a place in a list of the
+//! present ones need not be that.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use larkspur_log::Folder;
+use larkspur_protocol::StoredTable;
+use larkspur_runtime::Protocol;
+use larkspur_service::{CancellationToken, Config, files};
+
+use crate::Settings;
+use crate::machine::IntakeMachine;
+
+const FILE_NAME: &str = "index";
+const POLL: Duration = Duration::from_millis(200);
+
+/// The config with the index that the table records, or else that peers have shown.
+pub fn with_recorded(config: &Config<Settings>, table: &StoredTable) -> Config<Settings> {
+    let recorded = table.roster().and_then(|roster| roster.find(&config.city)).map(|(index, _)| index);
+    let shown = || files::read_text(&config.role.data.join(FILE_NAME)).ok()?.trim().parse().ok();
+    let index = config.index.or(recorded.filter(|_| recorded != config.intake_index())).or_else(shown);
+    Config { index, ..config.clone() }
+}
+
+pub async fn shown(protocol: &Protocol<IntakeMachine>) -> Option<u8> {
+    protocol.call(|machine, _| machine.core().shown_index()).await.flatten()
+}
+
+pub async fn stop_when_shown(protocol: Protocol<IntakeMachine>, shutdown: CancellationToken) {
+    while shown(&protocol).await.is_none() {
+        tokio::time::sleep(POLL).await;
+    }
+    shutdown.cancel();
+}
+
+/// For the next start. The log holds nothing but the wrong index.
+pub fn record(index: u8, log: &Folder, data: &Path) -> Result<()> {
+    tracing::info!(index, "the other intakes have shown this one its index, so it starts again with that");
+    larkspur_log::erase(log).with_context(|| format!("cannot delete the blank log in {}", data.display()))?;
+    files::replace(&data.join(FILE_NAME), format!("{index}\n").as_bytes(), files::PUBLIC)
+}
