@@ -6,6 +6,9 @@
 
 **Fix.** A refused file revokes only tokens.
 
+That missed one path, as another model tester found. At an intake with an empty disk, such a file is not refused but reported as differing from the table, and its edges and former IDs still counted.
+Now they count there only if its revision shows a later backup of the table that this one was restored from.
+
 **Cost.** A `revoked_edge` line in a refused file waits until the file is mended, as in 0.3.0. The refusal is reported.
 
-**Test.** `a_refused_file_of_another_network_revokes_no_edge`.
+**Tests.** `a_refused_file_of_another_network_revokes_no_edge`, `nor_does_it_on_an_empty_intake_or_hide_a_publishers_history` and `a_later_backup_revokes_its_edges_though_an_earlier_one_came_first`.

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use crate::accidents::Edit;
 use crate::history::TakenFile;
 use crate::three_way::{differences, names};
-use crate::{Change, Publisher, Publishers, PublishersFile, Update};
+use crate::{Change, Publisher, Publishers, PublishersFile, Revision, Update};
 
 const TOO_OLD: &str = "the table has changed too much since it was written to tell what was edited";
 const OLDER: &str = "it is an older copy than the file that it replaced, or was edited apart from it";
@@ -87,7 +87,10 @@ impl Publishers {
         file.require_whole()?;
         let successor = baseline.and_then(|baseline| baseline.successor(self, 0));
         let merge = self.merge_publishers(request, file, successor.as_ref().or(baseline), is_rewritten)?;
-        let mut change = self.also_revoking_as(merge.change, &file.publishers)?;
+        let mut change = match merge.is_taken || self.is_later_backup(file) {
+            true => self.also_revoking_as(merge.change, &file.publishers)?,
+            false => self.also_revoking_tokens_as(merge.change, file)?,
+        };
         if let Some((taken, content)) = merge.record {
             let next = self.updated(self.version + 1, &change)?;
             let differing = content.updates_since(&next);
@@ -98,12 +101,22 @@ impl Publishers {
         Ok(Merge { change, is_taken: merge.is_taken, dispute: merge.dispute })
     }
 
-    /// For a file that is refused. A token's hash means the same whatever the file was made from, and wherever it ends.
-    /// An edge's name does not, since the file may be another network's.
+    /// For a file that is refused.
     pub fn revocations_in(&self, request: u64, file: &PublishersFile) -> Result<Change> {
-        let mut change = self.also_revoking_as(Change::new(request, Vec::new()), &file.publishers)?;
-        change.former.clear();
-        Ok(Change { revoked_edges: Default::default(), ..change })
+        self.also_revoking_tokens_as(Change::new(request, Vec::new()), file)
+    }
+
+    /// A token's hash means the same whatever the file was made from, and wherever it ends. An edge's name and a
+    /// publisher's ID do not, since the file may be another network's.
+    fn also_revoking_tokens_as(&self, change: Change, file: &PublishersFile) -> Result<Change> {
+        self.also_revoking_as(change, &Self { revoked: file.publishers.revoked.clone(), ..Self::default() })
+    }
+
+    /// Whether the file is from the same lost table as a backup that this one has taken up, and no older.
+    fn is_later_backup(&self, file: &PublishersFile) -> bool {
+        let (mark, taken) = (file.mark(), self.history.files().map(|taken| &taken.revision));
+        let mut backups = taken.filter(|revision| revision.has_later_root_than(&Revision::default()));
+        backups.any(|backup| mark.has_later_root_than(backup) || mark.extends(backup))
     }
 
     /// Whether the table has had every edit of the file, whoever made them.

@@ -1,6 +1,7 @@
-use larkspur_publishers::{Operation, Publishers, PublishersFile};
+use larkspur_publishers::{Operation, Publisher, Publishers, PublishersFile};
 
-use crate::Network;
+use crate::watcher::{Watcher, assert_refused, by_command, remove, start};
+use crate::{Network, add_token, publisher};
 
 fn revoke(names: &[&str]) -> Operation {
     Operation::RevokeEdges { names: names.iter().map(|&name| name.into()).collect() }
@@ -59,4 +60,30 @@ fn a_refused_file_of_another_network_revokes_no_edge() {
     staging.run(&[revoke(&["lima-1"])]).unwrap();
     let change = production.intake.revocations_in(1, &PublishersFile::of(&staging.intake)).unwrap();
     assert!(change.is_empty());
+}
+
+#[test]
+fn nor_does_it_on_an_empty_intake_or_hide_a_publishers_history() {
+    let mut staging = Network::default();
+    // The first request names the table.
+    staging.commit(&staging.intake.plan(7, &[Operation::Add(publisher("a"))]).unwrap());
+    staging.run(&[remove("a"), revoke(&["lima-1"])]).unwrap();
+    let foreign =
+        by_command(&mut staging, Operation::Add(Publisher { tokens: Vec::new(), ..publisher("a") }));
+    let (mut production, ..) = start(&["a", "b"]);
+    assert_refused(Watcher::default().sees(&mut production, &foreign), "came from another file");
+    assert!(revoked(&production.intake).is_empty() && production.intake.tenure_began_ms("a") == 0);
+    assert!(production.intake.by_token(b"a").is_none());
+}
+
+#[test]
+fn a_later_backup_revokes_its_edges_though_an_earlier_one_came_first() {
+    let mut lost = Network::with(&["a"]);
+    let earlier = by_command(&mut lost, add_token("a", "second"));
+    lost.run(&[revoke(&["lima-1"])]).unwrap();
+    let later = by_command(&mut lost, add_token("a", "third"));
+    let mut restored = Network::default();
+    restored.commit(&restored.intake.merge(99, &earlier, None, true).unwrap().change);
+    assert_refused(Watcher::default().sees(&mut restored, &later), "came from another file");
+    assert_eq!(revoked(&restored.intake), ["lima-1"]);
 }
