@@ -130,9 +130,19 @@ impl PublishersFile {
         Ok(file)
     }
 
+    /// Only the `revoked_token` lines that can be read, of a file that cannot be as a whole. `None` if it has none.
+    pub fn revoked_tokens_in(bytes: &[u8]) -> Option<Self> {
+        let mut file = Self::default();
+        for line in String::from_utf8_lossy(bytes).lines().filter(|line| line.contains("revoked_token")) {
+            if let Ok(Line { item: Some(Item::RevokedToken(token)), .. }) = parse_object(trimmed(line)) {
+                file.publishers.revoke(token);
+            }
+        }
+        (file.publishers.revoked.len() > 0).then_some(file)
+    }
+
     fn parse_line(&mut self, line: &[u8], origins: &mut FxHashSet<Arc<Url>>) -> Result<()> {
-        let line = str::from_utf8(line).context("save the file as UTF-8")?;
-        let line = line.trim_start_matches('\u{feff}').trim();
+        let line = trimmed(str::from_utf8(line).context("save the file as UTF-8")?);
         if line.is_empty() {
             return Ok(());
         }
@@ -202,6 +212,10 @@ impl PublishersFile {
         // A blank line tells a file that is empty on purpose from one that a failed copy left.
         if text.is_empty() { b"\n".into() } else { text }
     }
+}
+
+fn trimmed(line: &str) -> &str {
+    line.trim_start_matches('\u{feff}').trim()
 }
 
 fn parse_object(line: &str) -> Result<Line<Publisher>> {

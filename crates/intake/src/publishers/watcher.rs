@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
 use larkspur_publishers::{Baseline, Merge, Publishers, PublishersFile};
-use larkspur_service::files::Watch;
+use larkspur_service::files::{self, Watch};
 use larkspur_service::{publishers_file, random_u64};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -58,6 +58,8 @@ enum Task {
     Read,
     Missing,
     TakeUp(Arc<Found>),
+    /// The file is broken, and these are the revocations in it.
+    Revoke(Box<PublishersFile>),
     /// Taken up at that version. A later one may bring an edit from here that had timed out.
     Taken(Arc<Found>, u64),
     /// Reported at that version. A later one may settle the matter.
@@ -118,6 +120,11 @@ impl Watcher {
         }
         let found = match &mut state.task {
             Task::TakeUp(found) => Arc::clone(found),
+            Task::Revoke(file) if self.editor.table().version() > 0 => {
+                self.revoke_as(file).await?;
+                state.task = Task::None;
+                return Ok(());
+            }
             Task::Missing => {
                 self.note(None);
                 self.start_table(seats_ahead).await?;
@@ -153,13 +160,25 @@ impl Watcher {
     }
 
     async fn read(&self, path: PathBuf) -> Task {
+        let broken = path.clone();
         match spawn_blocking(move || read(&path)).await.unwrap_or_else(|error| Err(error.into())) {
             Ok(Some(found)) => Task::TakeUp(Arc::new(found)),
             Ok(None) => Task::Missing,
             Err(error) => {
                 self.note(Some(format!("{error:#}")));
                 // A failure to read may pass, as when descriptors run out, and must not lose a revocation.
-                if error.is::<std::io::Error>() { Task::Read } else { Task::None }
+                if error.is::<std::io::Error>() {
+                    return Task::Read;
+                }
+                match spawn_blocking(move || {
+                    files::read(&broken).map(|it| PublishersFile::revoked_tokens_in(&it))
+                })
+                .await
+                {
+                    Ok(Ok(Some(file))) => Task::Revoke(Box::new(file)),
+                    Ok(Err(error)) if error.is::<std::io::Error>() => Task::Read,
+                    _ => Task::None,
+                }
             }
         }
     }
@@ -211,7 +230,7 @@ impl Watcher {
                     match self.save(notes, found).await {
                         Err(EditError::Refused(error)) => {
                             let report = self.refuse(notes, found, &error).await;
-                            self.revoke_as(found).await?;
+                            self.revoke_as(&found.file).await?;
                             return Ok(Some(report));
                         }
                         saved => saved?,
@@ -249,11 +268,11 @@ impl Watcher {
     }
 
     /// A first version is left to a file that can be taken whole.
-    async fn revoke_as(&self, found: &Arc<Found>) -> Result<(), EditError> {
-        let (request, found) = (random_u64(), Arc::clone(found));
+    async fn revoke_as(&self, file: &PublishersFile) -> Result<(), EditError> {
+        let (request, file) = (random_u64(), file.clone());
         if self.editor.table().version() > 0
             && let Err(EditError::Unavailable) =
-                self.editor.commit(request, move |table| table.revocations_in(request, &found.file)).await
+                self.editor.commit(request, move |table| table.revocations_in(request, &file)).await
         {
             return Err(EditError::Unavailable);
         }

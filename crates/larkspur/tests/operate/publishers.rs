@@ -190,6 +190,28 @@ fn a_file_that_is_refused_still_revokes() {
 }
 
 #[test]
+fn so_does_one_that_is_cut_short_or_cannot_be_read() {
+    let mut machines = Machines::start();
+    let master = machines.site.path().join("publishers.jsonl");
+    let revoked = |machines: &Machines, token: usize| {
+        machines.site.ok(&format!("token revoke {} --file-only", machines.tokens[token]));
+        fs::read_to_string(&master).unwrap()
+    };
+    machines.put_file(0, revoked(&machines, 0).trim_end().rsplit_once('\n').unwrap().0);
+    machines.await_file_error(0, "cut short");
+    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[0]) == 401);
+
+    // This one is cut inside a line, and is found at a start.
+    machines.daemons[0] = None;
+    let text = revoked(&machines, 1);
+    machines.put_file(0, &text[..text.len() - 20]);
+    machines.restart(&[0]);
+    machines.await_file_error(0, "EOF");
+    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[1]) == 401);
+    assert!(machines.run(1, "publisher list").contains("p19.example"));
+}
+
+#[test]
 fn a_file_with_no_bytes_is_refused_and_changes_nothing() {
     let mut machines = Machines::start();
     let table = machines.run(1, "publisher list");
