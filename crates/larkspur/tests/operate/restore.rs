@@ -10,10 +10,14 @@ use crate::common::eventually;
 use crate::machines::{EDGE, Machines};
 use crate::site::NODES;
 
-/// Once an edge has been revoked, the rest use a packet key that intakes on empty disks lack at first.
+/// The rest then use a packet key that intakes on empty disks lack at first.
+fn revoke_an_edge(machines: &Machines) {
+    machines.site.ok(&format!("node revoke retired --unlisted --admin {}", machines.site.admin(0)));
+}
+
 fn lose_every_intake() -> Machines {
     let mut machines = Machines::start();
-    machines.site.ok(&format!("node revoke retired --unlisted --admin {}", machines.site.admin(0)));
+    revoke_an_edge(&machines);
     machines.purge(0, &machines.tokens[0], "a.example");
     assert_eq!(machines.read("a.example"), Ok("0".into()));
     machines.run(0, "publisher pull");
@@ -46,6 +50,27 @@ fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
     let mut machines = lose_every_intake();
     start_intakes(&mut machines);
     assert_a_purge_reaches_the_edge(&machines, 0);
+}
+
+#[test]
+fn an_edge_joins_a_restore_on_new_addresses_from_a_backup_with_an_earlier_packet_key() {
+    let mut machines = Machines::start();
+    machines.run(0, "publisher pull");
+    let backup = machines.file(0);
+    machines.run(0, &format!("token revoke {}", machines.tokens[1]));
+    revoke_an_edge(&machines);
+    machines.daemons[..EDGE].fill_with(|| None);
+    let site = &machines.site;
+    for (intake, name) in NODES[..EDGE].iter().enumerate() {
+        fs::remove_dir_all(site.path().join(name).join("data")).unwrap();
+        machines.put_file(intake, &backup);
+        let path = site.path().join(format!("{name}/{name}.toml"));
+        let moved = fs::read_to_string(&path).unwrap().replace(":7400", ":7499");
+        fs::write(path, format!("seeds = ['{}:7410']\n{moved}", site.ip(EDGE))).unwrap();
+    }
+    start_intakes(&mut machines);
+    assert_a_purge_reaches_the_edge(&machines, 0);
+    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[1]) == 401);
 }
 
 /// The guide of release 0.3.0 left `index` in the configs.

@@ -16,7 +16,7 @@ pub struct SignedRoster {
 
 impl SignedRoster {
     /// Whether it is that network's, and so proves that there is such a network.
-    pub(crate) fn is_true(&self, network: NetworkId, credentials: &Credentials) -> bool {
+    pub fn is_true(&self, network: NetworkId, credentials: &Credentials) -> bool {
         credentials.intakes_public_key().verify(&purpose(network), &self.roster, &self.signature)
     }
 }

@@ -14,6 +14,8 @@ pub(super) struct Contacts {
     /// The roster's, and then any others from the config, in case they have moved since.
     intakes: Vec<SocketAddr>,
     configured_intakes: Vec<SocketAddr>,
+    /// Those of a network that this edge cannot hear, for want of its key.
+    shown_intakes: Vec<SocketAddr>,
     /// From the config, and from before the last restart.
     seeds: Vec<SocketAddr>,
     parents: Vec<SocketAddr>,
@@ -26,6 +28,7 @@ impl Contacts {
         let mut contacts = Self {
             intakes: configured_intakes.to_vec(),
             configured_intakes: configured_intakes.to_vec(),
+            shown_intakes: Vec::new(),
             seeds: [seeds, memory.peers()].concat(),
             parents: Vec::new(),
             upstreams: Vec::new(),
@@ -47,20 +50,27 @@ impl Contacts {
     }
 
     fn follow_roster(&mut self, roster: &Roster) {
-        let present = roster.members.iter().filter(|member| member.standing != Standing::Removed);
-        let listed = Vec::from_iter(present.map(|member| member.address));
+        let listed = present_in(roster);
         let others = self.configured_intakes.iter().filter(|address| !listed.contains(address));
         self.intakes = listed.iter().chain(others).copied().collect();
     }
 
+    pub fn show_roster(&mut self, roster: Option<&Roster>) {
+        self.shown_intakes = roster.map(present_in).unwrap_or_default();
+        self.shown_intakes.retain(|address| !self.intakes.contains(address));
+    }
+
     pub fn intake(&self, turn: usize) -> SocketAddr {
-        self.intakes[turn % self.intakes.len()]
+        let turn = turn % (self.intakes.len() + self.shown_intakes.len());
+        self.intakes.get(turn).copied().unwrap_or_else(|| self.shown_intakes[turn - self.intakes.len()])
     }
 
     /// Those who might pass this node's ask on. A parent is the likeliest, but a node that has lost the key has none.
     pub fn go_betweens(&self, turn: usize) -> impl Iterator<Item = SocketAddr> + use<> {
-        let in_turn = |peers: &[SocketAddr]| Some(peers[turn.checked_rem(peers.len())?]);
-        [in_turn(&self.parents), in_turn(&self.acquaintances), in_turn(&self.seeds)].into_iter().flatten()
+        [&self.parents, &self.acquaintances, &self.seeds]
+            .map(|peers| in_turn(peers, turn))
+            .into_iter()
+            .flatten()
     }
 
     /// Without a route, any intake is worth a try.
@@ -76,4 +86,13 @@ impl Contacts {
         let is_edge = !self.acquaintances.is_empty();
         unlisted.filter(|_| is_edge).chain(peers.take(PEERS_REMEMBERED)).copied().collect()
     }
+}
+
+pub(super) fn in_turn(peers: &[SocketAddr], turn: usize) -> Option<SocketAddr> {
+    Some(peers[turn.checked_rem(peers.len())?])
+}
+
+fn present_in(roster: &Roster) -> Vec<SocketAddr> {
+    let present = roster.members.iter().filter(|member| member.standing != Standing::Removed);
+    present.map(|member| member.address).collect()
 }

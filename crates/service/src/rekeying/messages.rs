@@ -31,7 +31,8 @@ pub enum Message {
         trail: Vec<SocketAddr>,
     },
     /// For an intake that has lost its disk and knows only its index. It can work out no packet key until it has
-    /// found the others. The signature is all the proof that this needs.
+    /// found the others. Also for an edge whose intakes have been restored elsewhere. The signature is all the
+    /// proof that this needs.
     Roster(NetworkId, Box<SignedRoster>),
 }
 

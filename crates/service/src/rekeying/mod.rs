@@ -18,7 +18,7 @@ use larkspur_runtime::{Keyring, Machine, Protocol, Unsealed};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use self::contacts::Contacts;
+use self::contacts::{Contacts, in_turn};
 use self::messages::{Ask, Grant, Message};
 use self::schedule::{Notice, Schedule};
 use crate::memory::Memory;
@@ -182,6 +182,9 @@ impl<M: Machine> Rekeyer<M> {
     async fn follow_status(&mut self, status: &NodeStatus) {
         self.is_starved = status.confirmation_age_ms.is_none_or(|age| age > STARVED_AFTER_MS);
         self.contacts.follow(status);
+        if !self.is_starved {
+            self.contacts.show_roster(None);
+        }
         if let Some(signed) = &status.signed_roster {
             self.roster = Some((status.network, signed.clone()));
         }
@@ -195,6 +198,7 @@ impl<M: Machine> Rekeyer<M> {
         if let Some(report) = self.protocol.call(|machine, now| machine.report(now)).await {
             self.follow_status(report.node()).await;
         }
+        self.show_roster_to_a_seed().await;
         let is_behind = self.version < self.wanted_version && !self.parts.keys.borrow().is_revoked;
         if !(is_behind || self.is_starved) {
             self.unanswered = 0;
@@ -215,6 +219,29 @@ impl<M: Machine> Rekeyer<M> {
         if is_behind { RETRY_INTERVAL } else { REVIEW_INTERVAL }
     }
 
+    /// After a restore the intakes may have new addresses and an earlier key, and no edge could hear of them otherwise.
+    async fn show_roster_to_a_seed(&self) {
+        if let (Credentials::Intake(_), Some((network, signed))) = (self.credentials(), &self.roster)
+            && let Some(seed) = in_turn(&self.parts.seeds, random_u64() as usize).filter(|_| !self.is_starved)
+        {
+            self.send_unsealed(seed, &Message::Roster(*network, Box::new(signed.clone()))).await;
+        }
+    }
+
+    async fn hear_roster(&mut self, network: NetworkId, signed: SignedRoster) {
+        match self.credentials() {
+            Credentials::Intake(_) => {
+                self.protocol.call_driver(move |driver| driver.hear_of_roster(network, signed)).await;
+            }
+            edge => {
+                let is_later = self.roster.as_ref().is_none_or(|&(own, _)| network > own);
+                if is_later && signed.is_true(network, &edge) {
+                    self.contacts.show_roster(Some(&signed.roster));
+                }
+            }
+        }
+    }
+
     async fn handle(&mut self, Unsealed { message, has_packet_key }: &Unsealed) {
         match Message::decode(message) {
             Some(Message::Ask(ask, mac)) => self.handle_ask(ask, mac, Vec::new()).await,
@@ -226,7 +253,7 @@ impl<M: Machine> Rekeyer<M> {
                 self.pass_back(to, grant, trail).await
             }
             Some(Message::Roster(network, signed)) if self.is_starved => {
-                self.protocol.call_driver(move |driver| driver.hear_of_roster(network, *signed)).await;
+                self.hear_roster(network, *signed).await
             }
             _ => {}
         }
