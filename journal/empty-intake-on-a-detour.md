@@ -9,8 +9,10 @@
 **Fix.** After a second it has a feeder that has asked it pass its word on. A peer that has heard it outside for a second sends its reports through other cities too.
 Joining on a confirmed edge's word was dropped on paper, since a stolen edge could then lead restored intakes into the lost network.
 
-**Still open.** Once an edge has been revoked, such an intake also lacks the packet key, and can ask for it only through its `seeds`. That was so in 0.3.0 too, and no fix was tried.
+**Second fix.** Once an edge had been revoked, such an intake also lacked the packet key, and could ask for it only through its `seeds`. That was so in 0.3.0 too, and also for one that had been down during the revocation.
+Now a feeder sends each intake that is silent an ask under its own key. An unconfirmed intake notes who has asked it, and asks through them.
+Answering whoever sends a datagram that cannot be read was dropped on paper, since a stranger could then aim the intake's asks. The test that was expected to fail assumed that way, and one on real processes has replaced it.
 
-**Cost.** It takes about 2 s longer than in 0.3.0.
+**Cost.** It takes about 2 s longer than in 0.3.0. Once an edge has been revoked, each feeder sends a silent intake two small datagrams a second.
 
-**Test.** `an_empty_intake_that_reaches_the_others_only_through_a_city_recovers`.
+**Tests.** `an_empty_intake_that_reaches_the_others_only_through_a_city_recovers` and `an_empty_intake_that_reaches_no_other_gets_a_replaced_packet_key_through_an_edge`.

@@ -468,6 +468,7 @@ impl Node {
             parents,
             upstreams: Vec::new(),
             acquaintances: Vec::new(),
+            silent_intakes: Vec::new(),
             roster: self.cx.roster().clone(),
             signed_roster: self.signed_roster().cloned(),
             subscribers,

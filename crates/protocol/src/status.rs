@@ -77,6 +77,9 @@ pub struct NodeStatus {
     /// The nodes that an edge knows, and could turn to for a way back. The nearest are first.
     #[serde(skip)]
     pub acquaintances: Vec<SocketAddr>,
+    /// Those that have stopped answering a feeder.
+    #[serde(skip)]
+    pub silent_intakes: Vec<SocketAddr>,
     #[serde(default)]
     pub roster: Roster,
     /// The same, for the node's next start. It has none while it goes by its config.

@@ -73,6 +73,22 @@ fn an_edge_joins_a_restore_on_new_addresses_from_a_backup_with_an_earlier_packet
     eventually("the token is refused", || machines.site.purge(0, &machines.tokens[1]) == 401);
 }
 
+#[test]
+fn an_empty_intake_that_reaches_no_other_gets_a_replaced_packet_key_through_an_edge() {
+    let mut machines = Machines::start();
+    revoke_an_edge(&machines);
+    machines.daemons[2] = None;
+    let site = &machines.site;
+    fs::remove_dir_all(site.path().join(NODES[2]).join("data")).unwrap();
+    // Nothing listens where it looks for the others, as if those links were cut. It has no seeds.
+    for ip in [0, 1].map(|other| site.ip(other)) {
+        site.edit(&format!("{0}/{0}.toml", NODES[2]), &format!("{ip}:7400"), &format!("{ip}:7499"));
+    }
+    machines.restart(&[2]);
+    assert_eq!(machines.site.status(2)["packet_keys"], machines.site.status(0)["packet_keys"]);
+    eventually("a purge is saved", || machines.site.purge(2, &machines.tokens[0]) == 200);
+}
+
 /// The guide of release 0.3.0 left `index` in the configs.
 #[test]
 fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_later_packet_key() {

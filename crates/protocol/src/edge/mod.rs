@@ -327,6 +327,11 @@ impl Edge {
             table_claim: self.table_claim(),
             upstreams: self.city.upstreams(now),
             acquaintances: self.city.acquaintances(),
+            silent_intakes: self
+                .city
+                .overlay()
+                .map(|overlay| overlay.silent_intakes(now))
+                .unwrap_or_default(),
             ..self.node.status(now, self.city.role(), self.city.head(), self.city.parents())
         }
     }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use larkspur_credentials::EdgeId;
 use larkspur_protocol::{NodeStatus, Roster, Standing};
 
 use crate::memory::Memory;
@@ -9,6 +10,7 @@ use crate::random_u64;
 
 /// Its city's line of succession, and the nearest other cities.
 const PEERS_REMEMBERED: usize = 10;
+const ASKERS_REMEMBERED: usize = 8;
 
 pub(super) struct Contacts {
     /// The roster's, and then any others from the config, in case they have moved since.
@@ -21,6 +23,9 @@ pub(super) struct Contacts {
     parents: Vec<SocketAddr>,
     upstreams: Vec<SocketAddr>,
     acquaintances: Vec<SocketAddr>,
+    pub silent_intakes: Vec<SocketAddr>,
+    /// The last edges that have asked this intake. Each has one place, so that a stolen one crowds out no others.
+    askers: Vec<(EdgeId, SocketAddr)>,
 }
 
 impl Contacts {
@@ -33,6 +38,8 @@ impl Contacts {
             parents: Vec::new(),
             upstreams: Vec::new(),
             acquaintances: Vec::new(),
+            silent_intakes: Vec::new(),
+            askers: Vec::new(),
         };
         if let Some(signed) = memory.roster() {
             contacts.follow_roster(&signed.roster);
@@ -44,6 +51,7 @@ impl Contacts {
         self.parents.clone_from(&status.parents);
         self.upstreams.clone_from(&status.upstreams);
         self.acquaintances.clone_from(&status.acquaintances);
+        self.silent_intakes.clone_from(&status.silent_intakes);
         if let Some(signed) = &status.signed_roster {
             self.follow_roster(&signed.roster);
         }
@@ -65,9 +73,18 @@ impl Contacts {
         self.intakes.get(turn).copied().unwrap_or_else(|| self.shown_intakes[turn - self.intakes.len()])
     }
 
+    pub fn note_asker(&mut self, edge: EdgeId, address: SocketAddr) {
+        match self.askers.iter_mut().find(|(known, _)| *known == edge) {
+            Some(known) => known.1 = address,
+            None => self.askers.insert(0, (edge, address)),
+        }
+        self.askers.truncate(ASKERS_REMEMBERED);
+    }
+
     /// Those who might pass this node's ask on. A parent is the likeliest, but a node that has lost the key has none.
     pub fn go_betweens(&self, turn: usize) -> impl Iterator<Item = SocketAddr> + use<> {
-        [&self.parents, &self.acquaintances, &self.seeds]
+        let askers = Vec::from_iter(self.askers.iter().map(|&(_, address)| address));
+        [&self.parents, &self.acquaintances, &self.seeds, &askers]
             .map(|peers| in_turn(peers, turn))
             .into_iter()
             .flatten()

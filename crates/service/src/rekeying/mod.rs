@@ -198,7 +198,10 @@ impl<M: Machine> Rekeyer<M> {
         if let Some(report) = self.protocol.call(|machine, now| machine.report(now)).await {
             self.follow_status(report.node()).await;
         }
-        self.show_roster_to_a_seed().await;
+        if !self.is_starved {
+            self.show_roster_to_a_seed().await;
+            self.call_on_silent_intakes().await;
+        }
         let is_behind = self.version < self.wanted_version && !self.parts.keys.borrow().is_revoked;
         if !(is_behind || self.is_starved) {
             self.unanswered = 0;
@@ -222,9 +225,29 @@ impl<M: Machine> Rekeyer<M> {
     /// After a restore the intakes may have new addresses and an earlier key, and no edge could hear of them otherwise.
     async fn show_roster_to_a_seed(&self) {
         if let (Credentials::Intake(_), Some((network, signed))) = (self.credentials(), &self.roster)
-            && let Some(seed) = in_turn(&self.parts.seeds, random_u64() as usize).filter(|_| !self.is_starved)
+            && let Some(seed) = in_turn(&self.parts.seeds, random_u64() as usize)
         {
             self.send_unsealed(seed, &Message::Roster(*network, Box::new(signed.clone()))).await;
+        }
+    }
+
+    /// One may lack the key and reach no other intake. An ask is all that it can check, and shows it whom to ask through.
+    async fn call_on_silent_intakes(&self) {
+        let (edge, key) = self.own_key();
+        for &intake in self.contacts.silent_intakes.iter().filter(|_| !self.revoked.is_empty()) {
+            // No grant is wanted, and none counts with this nonce.
+            let ask = Ask { edge, nonce: random_u64(), from: self.parts.address, via: None };
+            self.send_unsealed(intake, &Message::ask(ask, &key)).await;
+        }
+    }
+
+    fn note_asker(&mut self, ask: Ask, mac: Mac) {
+        if let (Credentials::Intake(keys), Some(edge)) = (self.credentials(), ask.edge)
+            && self.is_starved
+            && !self.revoked.contains(edge)
+            && ask.is_proven(&mac, &keys.enrol(edge).key)
+        {
+            self.contacts.note_asker(edge, ask.from);
         }
     }
 
@@ -244,7 +267,10 @@ impl<M: Machine> Rekeyer<M> {
 
     async fn handle(&mut self, Unsealed { message, has_packet_key }: &Unsealed) {
         match Message::decode(message) {
-            Some(Message::Ask(ask, mac)) => self.handle_ask(ask, mac, Vec::new()).await,
+            Some(Message::Ask(ask, mac)) => {
+                self.note_asker(ask, mac);
+                self.handle_ask(ask, mac, Vec::new()).await
+            }
             Some(Message::PassOn { ask, mac, trail }) if *has_packet_key => {
                 self.handle_ask(ask, mac, trail).await
             }

@@ -76,34 +76,3 @@ async fn known_issue_a_new_edge_takes_a_replaced_packet_key_until_it_has_reached
     let heard = tokio::time::timeout(Duration::from_secs(10), new.hear()).await;
     assert!(heard.is_err(), "a new edge hears a revoked one");
 }
-
-/// An edge speaks to it all along, but under the key that it lacks, so it learns of nobody to ask through.
-#[tokio::test]
-#[should_panic(expected = "an empty intake without seeds gets no packet key")]
-async fn known_issue_an_empty_intake_on_a_detour_gets_a_replaced_packet_key_only_through_seeds() {
-    let files = Files::new();
-    let (oslo, edge) = (intake(&files).await, Running::start(&files.config()));
-    let (keys_id, upstream) = (oslo.node.keys.borrow().packet_keys_id(), oslo.address);
-    let [seeded, unseeded] = [vec![edge.address], Vec::new()].map(|seeds| {
-        // Nothing listens where it looks for Oslo, as if that link were cut.
-        let address = free_address();
-        let intakes = vec![IntakeEntry::new("oslo", free_address()), IntakeEntry::new("bern", address)];
-        Running::start(&Config {
-            admin: free_address(),
-            secrets: files.0.path().join("intake.secrets.toml"),
-            seeds,
-            ..Config::new(address, "bern", intakes, IntakeSettings {})
-        })
-    });
-    let known = vec![upstream, unseeded.address];
-    set(&edge, move |status| (status.acquaintances, status.upstreams) = (known, vec![upstream])).await;
-    seeded.status_when(|status| status.packet_keys == keys_id).await;
-    let has_key = async {
-        while unseeded.node.keys.borrow().packet_keys_id() != keys_id {
-            edge.say(&unseeded, b"a digest");
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    let outcome = tokio::time::timeout(Duration::from_secs(5), has_key).await;
-    assert!(outcome.is_ok(), "an empty intake without seeds gets no packet key");
-}

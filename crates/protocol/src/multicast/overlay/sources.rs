@@ -50,6 +50,12 @@ impl Overlay {
         self.peers.all.values().filter(|peer| peer.profile.is_some()).map(|peer| peer.contact.address)
     }
 
+    pub fn silent_intakes(&self, now: Time) -> Vec<SocketAddr> {
+        let answers = |peer: &Peer| peer.known_profile(now).is_some();
+        let intakes = self.peers.intake_addresses().into_iter();
+        intakes.filter(|address| !self.peers.all.get(address).is_some_and(answers)).collect()
+    }
+
     /// The other sites that answer, each with its least recent round trip.
     pub fn sites(&self, now: Time) -> Vec<Source> {
         let site = |(contact, _): (&Contact, _)| Source {
