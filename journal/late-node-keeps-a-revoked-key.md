@@ -8,9 +8,14 @@
 
 **Fix.** In part. An intake now names every key that it accepts, and a node that has none of them drops its own at once.
 
-Until that answer the node still takes its old key, and that cannot be mended while an edge may start in a split. Take a new edge that reaches one neighbour and no intake.
-In one history nothing was ever revoked, and the neighbour is honest. In the other the neighbour has been revoked, and sends the same bytes, for which it has every key.
-The new edge's files and input are the same in both. It must join in the first, so it hears the neighbour in the second. A key in its file from the day of its enrolment would only move the question to the next revocation.
-No lease can come that way, so it serves nothing unchecked meanwhile.
+**Second fix.** A model reviewer saw that `node enrol` always wrote the network's *first* packet key. So after any revocation, a new edge in a split heard the revoked edges and no others.
+It now writes the key that follows from the publishers file. If that file is behind or ahead of the network, the edge asks an intake, as before.
+The memory file was tied to the first packet key, so an edge that was enrolled again would have lost it. It now names the intakes' public key too.
 
-**Test.** `a_node_that_is_told_late_keeps_its_old_key_only_if_the_intake_still_does`, and `known_issue_a_new_edge_takes_a_replaced_packet_key_until_it_has_reached_an_intake`.
+**Still open.** A node that missed a revocation takes its old key until an intake answers: one that was down, was enrolled earlier, or ran on while cut off. No lease can come that way, so it serves nothing unchecked.
+This entry used to say that no fix is possible, since a new edge cannot tell a revoked neighbour from an honest one and "must join". The first half is true, but it need not join.
+A starting edge could open no datagram until an intake has answered. That was not built, since an edge that starts in a split would then [lose its cache at the heal](start-in-a-split-lost-the-cache.md).
+Nor would it help a running edge that is cut off, which could only stop hearing its own city in every split.
+
+**Tests.** `an_edge_that_is_enrolled_after_a_revocation_starts_with_the_present_packet_key`, `an_edge_that_is_enrolled_again_with_a_later_packet_key_keeps_its_memory`,
+`a_node_that_is_told_late_keeps_its_old_key_only_if_the_intake_still_does`, and `known_issue_a_new_edge_takes_a_replaced_packet_key_until_it_has_reached_an_intake`.

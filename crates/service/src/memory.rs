@@ -18,6 +18,9 @@ struct Contents {
     /// A file that was written under other secrets gives only addresses.
     #[serde(rename = "network")]
     secrets: String,
+    /// Shows that they are the same network's, though the edge was enrolled again with a later packet key.
+    #[serde(default)]
+    intakes_public_key: Option<Key>,
     /// Whose the roster is.
     #[serde(default)]
     network_id: u64,
@@ -45,19 +48,30 @@ impl Memory {
         let secrets =
             hex::encode(larkspur_credentials::MacKey::new(&keys.first_packet_key.0).mac("memory", &()).0);
         let path = config.role.data_folder().map(|folder| folder.join(format!("{}-memory.json", S::SECTION)));
-        Self::new(path, secrets, keys.first_packet_key)
+        Self::new(path, secrets, Key(keys.credentials.intakes_public_key().0), keys.first_packet_key)
     }
 
-    fn new(path: Option<PathBuf>, secrets: String, packet_key: Key) -> Self {
+    fn new(path: Option<PathBuf>, secrets: String, public_key: Key, packet_key: Key) -> Self {
         let stored =
             path.as_ref().and_then(|path| serde_json::from_slice::<Contents>(&files::read(path).ok()?).ok());
         // After the intake key is replaced nothing else holds, but the intakes are where they were.
         let members =
             stored.iter().flat_map(|stored| &stored.roster).flat_map(|signed| &signed.roster.members);
         let peers = members.filter(|it| it.standing != Standing::Removed).map(|it| it.address).collect();
-        let stored = stored.filter(|stored| stored.secrets == secrets);
-        let blank =
-            Contents { secrets, network_id: 0, roster: None, peers, table: None, packet_key, version: 0 };
+        let intakes_public_key = Some(public_key);
+        let stored = stored
+            .filter(|stored| stored.secrets == secrets || stored.intakes_public_key == intakes_public_key)
+            .map(|stored| Contents { intakes_public_key, ..stored });
+        let blank = Contents {
+            secrets,
+            intakes_public_key,
+            network_id: 0,
+            roster: None,
+            peers,
+            table: None,
+            packet_key,
+            version: 0,
+        };
         Self { path, is_needed: stored.is_some(), is_failing: false, contents: stored.unwrap_or(blank) }
     }
 
@@ -132,7 +146,9 @@ mod tests {
     #[tokio::test]
     async fn a_file_from_before_the_intake_key_was_replaced_still_says_where_the_intakes_are() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let open = |secrets: &str| Memory::new(Some(file.path().into()), secrets.into(), Key::generate());
+        let open = |secrets: &str| {
+            Memory::new(Some(file.path().into()), secrets.into(), Key::generate(), Key::generate())
+        };
         let address = ([192, 0, 2, 9], 7400).into();
         let roster = larkspur_protocol::Roster::founding([("oslo".into(), address)]);
         let signed = postcard::to_stdvec(&(roster, larkspur_credentials::Signature([0; 64]))).unwrap();
@@ -143,18 +159,29 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_edge_that_is_enrolled_again_with_a_later_packet_key_keeps_its_memory() {
+        let (file, public_key) = (tempfile::NamedTempFile::new().unwrap(), Key::generate());
+        let open = |secrets: &str| {
+            Memory::new(Some(file.path().into()), secrets.into(), public_key, Key::generate())
+        };
+        let mut old = open("old");
+        old.keep(Contents { network_id: 7, ..old.contents.clone() }).await;
+        assert_eq!(open("new").network(), NetworkId(7));
+    }
+
+    #[tokio::test]
     async fn a_failed_write_is_tried_again() {
         let folder = tempfile::tempdir().unwrap();
         let (obstacle, key) = (folder.path().join("data"), Key::generate());
         let path = obstacle.join("edge-memory.json");
-        let mut memory = Memory::new(Some(path.clone()), String::new(), key);
+        let mut memory = Memory::new(Some(path.clone()), String::new(), key, key);
         std::fs::write(&obstacle, "").unwrap();
         let contents = Contents { version: 7, ..memory.contents.clone() };
         memory.keep(contents.clone()).await;
         for obstacle in [&obstacle, &path] {
             std::fs::remove_file(obstacle).unwrap();
             memory.keep(contents.clone()).await;
-            assert_eq!(Memory::new(Some(path.clone()), String::new(), key).version(), 7);
+            assert_eq!(Memory::new(Some(path.clone()), String::new(), key, key).version(), 7);
         }
     }
 }

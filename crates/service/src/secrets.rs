@@ -64,7 +64,7 @@ pub struct EdgeSecrets {
     pub edge_key: Key,
     pub intakes_public_key: Key,
     pub fingerprint_key: Key,
-    /// The network's first. Once an edge has been revoked, this one asks the intakes for the next.
+    /// The network's when it was enrolled. Once another edge is revoked, this one asks the intakes for the next.
     pub packet_key: Key,
 }
 
@@ -102,8 +102,13 @@ impl Secrets {
         IntakeKeys::new(&self.intake_key.0)
     }
 
-    /// The same name always gives the same file.
+    /// For a network that has revoked no edge.
     pub fn enrol(&self, name: &str) -> Result<EdgeSecrets> {
+        self.enrol_after(name, &BTreeSet::new())
+    }
+
+    /// The file gets a packet key that none of the `revoked` has.
+    pub fn enrol_after(&self, name: &str, revoked: &BTreeSet<EdgeId>) -> Result<EdgeSecrets> {
         check_edge_name(name)?;
         let keys = self.keys();
         Ok(EdgeSecrets {
@@ -111,7 +116,7 @@ impl Secrets {
             edge_key: Key(keys.edge_secret(EdgeId::named(name))),
             intakes_public_key: Key(keys.public_key().0),
             fingerprint_key: self.fingerprint_key,
-            packet_key: Key(keys.packet_key(&BTreeSet::new())),
+            packet_key: Key(keys.packet_key(revoked)),
         })
     }
 }

@@ -15,16 +15,20 @@ use crate::thief::Thief;
 
 const SECOND_EDGE: usize = 4;
 
-/// Enrols an edge in the first one's city, as the guide says, and starts it.
 pub fn add_edge(machines: &Machines, name: &str) -> Daemon {
+    let daemon = start_edge(machines, name);
+    machines.site.await_status(SECOND_EDGE, |status| status["ready"] == true);
+    daemon
+}
+
+/// Enrols an edge in the first one's city, as the guide says, and starts it.
+fn start_edge(machines: &Machines, name: &str) -> Daemon {
     let site = &machines.site;
     site.ok(&format!("node enrol {name}"));
     let config = fs::read_to_string(site.path().join("edge-lima-1/edge-lima-1.toml")).unwrap();
     let config = config.replace(&site.ip(EDGE), &site.ip(SECOND_EDGE)).replace("lima-1", name);
     fs::write(site.path().join(format!("edge-{name}.toml")), config.replace(":7411", ":7401")).unwrap();
-    let daemon = site.start(&format!("edge-{name}"));
-    site.await_status(SECOND_EDGE, |status| status["ready"] == true);
-    daemon
+    site.start(&format!("edge-{name}"))
 }
 
 fn revoke(machines: &Machines, name: &str) {
@@ -98,7 +102,7 @@ fn a_revoked_edge_is_barred_for_good_and_no_other_loses_a_hit() {
     machines.purge(2, &machines.tokens[0], "a.example");
     assert!(machines.site.refused("node enrol Lima-1 --out new.toml").contains("has been revoked"));
 
-    // Every file has only the first packet key, and a new network has only the publishers file to go by.
+    // No intake's file has the packet key, and a new network has only the publishers file to go by.
     for wipes in [false, true] {
         second.take();
         (0..3).for_each(|machine| machines.daemons[machine] = None);
@@ -114,6 +118,21 @@ fn a_revoked_edge_is_barred_for_good_and_no_other_loses_a_hit() {
         eventually("the first key is dropped again", || !is_heard(1));
         machines.site.await_status(EDGE, |status| status["ready"] == false);
     }
+}
+
+#[test]
+fn an_edge_that_is_enrolled_after_a_revocation_starts_with_the_present_packet_key() {
+    let mut machines = Machines::start();
+    let first_keys = machines.site.status(0)["packet_keys"].take();
+    revoke(&machines, "lima-1");
+    let keys = machines.site.status(0)["packet_keys"].take();
+    assert_ne!(keys, first_keys);
+
+    // No intake is left to tell it.
+    machines.daemons.fill_with(|| None);
+    let _second = start_edge(&machines, "lima-2");
+    machines.site.await_status(SECOND_EDGE, |_| true);
+    assert_eq!(machines.site.status(SECOND_EDGE)["packet_keys"], keys);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `node`: gives an edge its keys, and takes them away.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
@@ -59,9 +60,11 @@ pub fn secrets_file_name(edge: &str) -> String {
 }
 
 fn enrol(name: &str, intake_secrets: &Path, out: Option<PathBuf>) -> Result<()> {
-    let (secrets, folder) = (Secrets::load(intake_secrets)?.enrol(name)?, files::folder_of(intake_secrets));
+    let folder = files::folder_of(intake_secrets);
+    let revoked = revoked_edges(&folder.join("publishers.jsonl"));
+    let secrets = Secrets::load(intake_secrets)?.enrol_after(name, &revoked)?;
     ensure!(
-        !is_revoked(name, &folder.join("publishers.jsonl")),
+        !revoked.contains(&EdgeId::named(name)),
         "{name} has been revoked, which is for good: choose a new name"
     );
     let out = out.unwrap_or_else(|| folder.join(secrets_file_name(name)));
@@ -72,9 +75,8 @@ fn enrol(name: &str, intake_secrets: &Path, out: Option<PathBuf>) -> Result<()> 
 }
 
 /// As far as a publishers file knows, if there is one.
-fn is_revoked(name: &str, file: &Path) -> bool {
-    publishers_file::read(file)
-        .is_ok_and(|file| file.publishers.revoked_edges().contains(EdgeId::named(name)))
+fn revoked_edges(file: &Path) -> BTreeSet<EdgeId> {
+    publishers_file::read(file).map(|file| file.publishers.revoked_edges().ids()).unwrap_or_default()
 }
 
 impl Revoke {
@@ -103,7 +105,7 @@ impl Revoke {
         ensure!(
             self.unlisted
                 || folder.join(secrets_file_name(name)).exists()
-                || is_revoked(name, &self.network.file),
+                || revoked_edges(&self.network.file).contains(&EdgeId::named(name)),
             "{} has no {}, so no edge may have been enrolled as {name}. `larkspur status` on an edge shows its name. \
              If this one is right, add --unlisted",
             folder.display(),
