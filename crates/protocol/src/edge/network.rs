@@ -119,11 +119,15 @@ impl Edge {
     pub(super) fn table_claim(&self) -> Option<FormerTable> {
         let table = &self.node.table;
         let held = table.voucher().map(|voucher| FormerTable { version: table.offered(), voucher });
-        held.into_iter().chain(self.past.table).filter(|it| it.version > 1).max_by_key(|it| it.version)
+        let claims = held.into_iter().chain(self.past.table).filter(|it| it.version > 1);
+        claims.max_by_key(|it| (table.owes_report_of(it.version, &it.voucher), it.version))
     }
 
     pub(super) fn tell_of_former_table(&mut self, now: Time, network: &mut impl Network) {
-        self.past.table.take_if(|former| former.version <= self.node.table.offered());
+        let table = &self.node.table;
+        self.past
+            .table
+            .take_if(|it| it.version <= table.offered() && !table.owes_report_of(it.version, &it.voucher));
         let Some(former) = self.past.table.filter(|_| self.past.next_telling <= now) else { return };
         self.past.next_telling = now + HOUSEKEEPING_INTERVAL;
         let cx = &mut self.node.cx;

@@ -9,6 +9,7 @@ pub(super) struct Past {
     /// The latest that it has seen at work, or that an earlier process was in.
     pub latest: NetworkId,
     /// It tells the intakes until their table has come as far, so that they wait for lost changes or report them.
+    /// If a restore has replaced that table, it goes on until they have reported it.
     pub table: Option<FormerTable>,
     pub next_telling: Time,
     /// The host still has another network's table, under which it may be fetching from other origins.

@@ -124,8 +124,12 @@ impl TableDuties {
         FormerTable { version, voucher }: FormerTable,
         replica: &Replica,
     ) {
-        let is_news = version > self.rumoured() || replica.hides_loss_of(version);
+        let is_replaced = replica.owes_report_of(version, &voucher);
+        let is_news = is_replaced || version > self.rumoured() || replica.hides_loss_of(version);
         if is_news && is_vouched_for(version, &voucher, &self.keys) {
+            if is_replaced {
+                self.voter.hear_of_replaced(version);
+            }
             self.voter.hear_rumour(now, version);
             self.voter.look_for_loss(version, replica);
         }

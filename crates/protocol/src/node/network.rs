@@ -27,6 +27,7 @@ impl Node {
     pub fn set_network(&mut self, network: NetworkId) {
         (self.eras, self.roster_proof) = (EraProofs::default(), RosterProof::default());
         (self.cx.outbox.era, self.remembered) = (self.eras.era().within(network), None);
+        self.table.line = network.line();
         self.catch_up.restart_worker();
     }
 

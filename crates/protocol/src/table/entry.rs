@@ -115,8 +115,8 @@ impl TableEntry {
         digest(&[&self.header(Proof::BYTES), &self.content.public])
     }
 
-    pub(super) fn sign(&mut self, keys: &IntakeKeys) {
-        self.proof = Some(Proof::new(self.version(), self.public_digest(), keys));
+    pub(super) fn sign(&mut self, line: u64, keys: &IntakeKeys) {
+        self.proof = Some(Proof::new(self.version(), line, self.public_digest(), keys));
     }
 
     /// Reads what was encoded for an edge, provided that an intake has signed every entry.

@@ -58,10 +58,10 @@ impl History {
     }
 
     /// Signs the entries that are new since the last call.
-    pub fn sign(&mut self, keys: &IntakeKeys) {
+    pub fn sign(&mut self, line: u64, keys: &IntakeKeys) {
         let is_new = |entry: &&mut TableEntry| entry.proof.is_none();
         let changes = self.changes.iter_mut().rev().take_while(is_new);
-        changes.chain(self.snapshot.iter_mut().filter(is_new)).for_each(|entry| entry.sign(keys));
+        changes.chain(self.snapshot.iter_mut().filter(is_new)).for_each(|entry| entry.sign(line, keys));
     }
 
     /// The newest entry up to this version.
@@ -71,13 +71,16 @@ impl History {
 
     /// Whether an era's first change was made without `version`, and no skip has reported a loss since.
     pub fn hides_loss_of(&self, version: u64) -> bool {
-        let base = |change: &TableEntry| match change.base {
-            Base::Revision(base) => base.version,
-            Base::Nothing { .. } => change.version(),
-        };
         let mut later = self.changes_above(version);
-        later.next().is_some_and(|next| begins_era(next.version()) && base(next) < version)
-            && later.all(|change| !reports_loss(base(change), change.version()))
+        later.next().is_some_and(|next| begins_era(next.version()) && base_version(next) < version)
+            && later.all(|change| !reports_loss(base_version(change), change.version()))
+    }
+
+    /// Whether a skip since the snapshot has reported a loss, and gone past `version`. Earlier changes do not count,
+    /// since an edge may never have had them.
+    pub fn has_reported_loss_of(&self, version: u64) -> bool {
+        let since = version.max(self.snapshot.as_ref().map_or(0, TableEntry::version));
+        self.changes_above(since).any(|change| reports_loss(base_version(change), change.version()))
     }
 
     fn changes_above(&self, version: u64) -> std::collections::vec_deque::Iter<'_, TableEntry> {
@@ -146,5 +149,12 @@ impl History {
             bytes <= SMALL_BYTES
         });
         self.changes.drain(..below - kept.count());
+    }
+}
+
+fn base_version(change: &TableEntry) -> u64 {
+    match change.base {
+        Base::Revision(base) => base.version,
+        Base::Nothing { .. } => change.version(),
     }
 }

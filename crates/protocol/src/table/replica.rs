@@ -10,6 +10,7 @@ use super::entry::{Base, TableContent, TableEntry};
 use super::fetcher::Fetcher;
 use super::history::History;
 use super::parcel::{Outgoing, Parcel, TableParcel, TableRequest};
+use super::proof::is_foreign;
 use super::rules::{Ballot, Revision};
 use super::server::Server;
 use crate::bulk::{Fetch, Piece, Received};
@@ -33,6 +34,8 @@ pub struct TableUpdate {
 pub(crate) struct Replica {
     intake_keys: Option<IntakeKeys>,
     intakes_public_key: PublicKey,
+    /// Of the network that it is in.
+    pub line: u64,
     pub(super) history: History,
     /// Neither the host nor an edge is shown a later version. An edge only ever hears of released ones.
     released: u64,
@@ -57,6 +60,7 @@ impl Replica {
         Self {
             intake_keys: credentials.intake().cloned(),
             intakes_public_key: credentials.intakes_public_key(),
+            line: 0,
             history: History::default(),
             released: if is_intake { 0 } else { u64::MAX },
             announced: Revision::default(),
@@ -180,6 +184,11 @@ impl Replica {
         self.history.hides_loss_of(version)
     }
 
+    /// Whether that version is of a table that a restore replaced, and no skip is known to have reported it.
+    pub fn owes_report_of(&self, version: u64, voucher: &Mac) -> bool {
+        is_foreign(voucher, self.line) && !self.history.has_reported_loss_of(version)
+    }
+
     /// The answer to a request. Only intakes are given secrets, unreleased versions and `proposal`.
     pub fn answer(
         &mut self,
@@ -213,7 +222,7 @@ impl Replica {
 
     fn sign(&mut self) {
         if let Some(keys) = &self.intake_keys {
-            self.history.sign(keys);
+            self.history.sign(self.line, keys);
         }
     }
 

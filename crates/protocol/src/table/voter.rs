@@ -48,6 +48,8 @@ pub(crate) struct Voter {
     rumoured: (u64, Time),
     /// A version that it or an edge has had, and that an era may have begun without.
     passed_over: Option<u64>,
+    /// The highest version that an edge has shown of a table that a restore replaced, until a skip reports it.
+    replaced: Option<u64>,
     rng: fastrand::Rng,
 }
 
@@ -62,6 +64,7 @@ impl Voter {
             proposer: Proposer::default(),
             rumoured: (0, now),
             passed_over: None,
+            replaced: None,
             rng,
         }
     }
@@ -107,6 +110,10 @@ impl Voter {
         if version > self.rumoured.0 {
             self.rumoured = (version, now);
         }
+    }
+
+    pub fn hear_of_replaced(&mut self, version: u64) {
+        self.replaced = self.replaced.max(Some(version));
     }
 
     /// Takes a version that is known to have been chosen.
@@ -187,6 +194,8 @@ impl Voter {
         self.look_for_loss(self.rumoured.0, replica);
         let hides_loss = self.passed_over.is_some_and(|version| replica.history.hides_loss_of(version));
         self.passed_over.take_if(|&mut version| version <= base.version && !hides_loss);
+        self.replaced.take_if(|&mut version| replica.history.has_reported_loss_of(version));
+        let hides_loss = hides_loss || self.replaced.is_some() && base.version > 0;
         let is_forgotten = hides_loss
             || (1..self.rumoured.0).contains(&base.version) && self.rumoured.1 < voting.confirmed_as_of;
         let is_abandoned = self.accepted.as_ref().is_some_and(|&(_, since)| now - since > CHANGE_DUE_AFTER);

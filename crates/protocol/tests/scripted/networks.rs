@@ -102,26 +102,35 @@ fn the_restored_table_passes_over_the_versions_that_an_edge_had() {
     assert_eq!(net.table(edge).public, b"z");
 }
 
-/// Three changes are lost in a restore, and so many others are made before the edge that had them is back.
-fn is_loss_reported(new_changes: usize) -> bool {
-    let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    (0..3).for_each(|_| _ = net.acknowledged_change(0, b"a"));
-    net.run(secs(1));
-    net.isolate(&[edge]);
-    restore(&mut net);
-    let restored = (0..new_changes).map(|_| net.acknowledged_change(0, b"z")).last().unwrap();
-    net.heal();
-    net.run(secs(30));
-    assert!(net.is_serving(edge) && net.table(edge).public == net.table(0).public);
-    reports_loss(restored, net.table(0).version)
-}
-
 #[test]
-#[should_panic(expected = "lost changes raise no alarm")]
-fn known_issue_lost_changes_raise_no_alarm_once_the_restored_table_has_passed_the_edges_version() {
-    assert!(is_loss_reported(1));
-    assert!(is_loss_reported(4), "lost changes raise no alarm");
+fn lost_changes_are_reported_once_however_far_the_restored_table_has_come() {
+    for (new_changes, is_restarted) in [(1, false), (3, false), (4, false), (4, true)] {
+        let mut net = Net::new(3);
+        let ([edge], [later]) = (net.add_city("north"), net.add_city("south"));
+        (0..3).for_each(|_| _ = net.acknowledged_change(0, b"a"));
+        net.run(secs(1));
+        let claim = net.status(edge).table_claim.unwrap();
+        net.isolate(&[edge, later]);
+        restore(&mut net);
+        let restored = (0..new_changes).map(|_| net.acknowledged_change(0, b"z")).last().unwrap();
+        net.excused = vec![edge, later];
+        net.crash(later);
+        if is_restarted {
+            net.restart(edge);
+            net[edge].edge_mut().unwrap().recall_table(claim);
+        }
+        net.heal();
+        net.run(secs(30));
+        assert!(net.is_serving(edge) && net.table(edge).public == net.table(0).public);
+        let reported = net.table(0).version;
+        assert!(reports_loss(restored, reported), "lost changes raise no alarm");
+
+        (0..3).chain([later]).for_each(|node| net.restart(node));
+        net[later].edge_mut().unwrap().recall_table(claim);
+        net.run(secs(30));
+        assert!(net.ids().all(|node| net.table(node).version == reported));
+        assert!([edge, later].iter().all(|&edge| net.status(edge).table_claim != Some(claim)));
+    }
 }
 
 #[test]
