@@ -14,6 +14,12 @@ A second tester found that a rule on `$sent_http_` variables never held for a sh
 
 **Cost.** Varnish children that cache requests with their cookies left on no longer share a shield's copy among visitors, so each child's miss reaches the origin. The shield also stores those copies, which few will read.
 
-**Still open.** A VCL rule about another part of the request, such as `X-Preview`, is not seen. Nor is one nginx `map` of both request and reply. Only a partition by the whole request would cover those, and no two readers would then share a copy. `test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest` is expected to fail.
+**Other request headers.** A VCL rule about a header such as `X-Preview` was not seen at first, nor one nginx `map` of both request and reply. VCL cannot be run early, but it can be read.
+The module takes the source from the compiled VCL, and the partition has every header that `vcl_backend_response` or a subroutine that it calls may read. nginx notes which request headers and cookies a condition about the reply has read when it is tried early.
+A partition by the names of all headers was weighed. It misses rules about a value, and splits the copy by browser. The cost is that a VCL which only logs or echoes a header there, such as a request ID, shares no copy across its values.
 
-**Tests.** `test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest` and `test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader`.
+**Still open.** nginx works out only the branch of a `map` that the reply selects, and its maps are private to their module. So `map $upstream_status $x { 200 $cookie_session; }` shows nothing of the cookie until the shield has stored the page.
+Nor does a variable that was worked out earlier, and no header shows VCL's `client.ip`. Only a partition by the whole request would cover these, and no two readers would then share a copy.
+`test_a_page_that_a_map_withholds_by_a_branch_which_reads_the_request_reaches_no_guest` is expected to fail.
+
+**Tests.** `test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest`, `test_a_page_that_one_map_of_request_and_reply_withholds_reaches_no_guest`, `test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest` and `test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader`.

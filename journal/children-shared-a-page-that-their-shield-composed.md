@@ -14,6 +14,16 @@ Counting a restart as composing only when the URL has changed would have mended 
 
 **Cost.** Each read of such a page takes two requests to the shield, and a fetch of the page and of each fragment. So does a template that has no lifetime, under a child that would not store it, since nothing tells it from a personal one. It then fails while the origin does. The demand's partition has given up a bit for the flag.
 
-**Still open.** A child's own rule does not hold for a composed page whose origin has given it a lifetime, or that was reached by a redirect and has no mark of being personal. A child judges the headers that it gets. Those of a fragment, or of a reply that led to a restart, never reach it, so the shield's rules alone share these, as for its own readers, unless the child has asked again. The shield cannot run the child's rules, and has sent the page's headers before it meets a fragment. The one sure remedy is to give children no stored fragment at all, which is what ESI is for. `test_a_fragment_that_only_its_shield_would_store_reaches_no_other_reader` is expected to fail.
+**Fragments.** A fragment's headers never reach a child, so at first the shield's rules alone shared it. A stamp now says whether the origin forbade sharing, and a shield gives no such copy to a child's page.
+The exception is a page that is a hit with such a mark itself. The child has then seen the mark and not asked again, so it overrides it too. Without that, a site whose origin marks everything `no-store` would lose all its stored fragments.
+A site that overrides the marks of fragments alone does lose them, for its children's readers. Varnish at first dropped the refused object, and its readers then queued for each other's fetches. It now keeps the newest.
+
+**Still open: a child's own rule.** It does not hold for a fragment, for a composed page whose origin has given it a lifetime, or for a reply that led to a restart or redirect. No fix is possible for the fragment while any are stored.
+Take two children that differ only in a rule about one header. They send the same request, and the shield has sent the page's headers before it meets the fragment. So it must give both the stored fragment, or neither.
+`test_a_fragment_that_only_a_childs_own_rule_withholds_reaches_no_other_reader` is expected to fail.
+
+**Still open: a template with no lifetime fails with its origin.** An nginx child without `proxy_cache_valid` answers 503 where its shield has a copy, as 0.3.0 did not. With no shield that child fails too, as it stores no such page.
+Falling back on the shared copy would mend it, but to both tiers this page and an account page with no headers look the same. The second would then reach other readers whenever the origin failed, so no fix is possible that keeps both promises.
+`test_a_template_with_no_lifetime_outlasts_its_origin_at_a_child_as_at_its_shield` is expected to fail.
 
 **Tests.** `tests/caches/test_composing_tiers.py`, and for the built-in child `a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_once_more`.

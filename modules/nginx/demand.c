@@ -1,5 +1,6 @@
 #include "demand.h"
 #include "headers.h"
+#include "no_cache.h"
 #include "shields.h"
 
 /* NULL unless the request is in HTTP/1. Otherwise it points to the digit that ends the request line. */
@@ -47,38 +48,6 @@ static void give_cache_key(const ngx_http_cache_t *c, const fetch_t *fetch) {
     larkspur_fetch_cache_key(fetch->call, text(*key), sent, sizeof sent / sizeof *sent);
 }
 
-static bool begins(ngx_str_t name, const char *start) {
-    return name.len >= ngx_strlen(start) && !ngx_strncmp(name.data, start, ngx_strlen(start));
-}
-
-static bool is_of_reply(ngx_str_t variable) {
-    return begins(variable, "upstream_") || begins(variable, "sent_");
-}
-
-/* Whether the condition holds, and has asked nothing about the reply, which has yet to come. */
-static bool holds_already(ngx_http_request_t *r, ngx_http_complex_value_t *condition) {
-    ngx_http_variable_value_t *real = r->variables, *copy = copy_variables(r);
-    if (!copy)
-        return true;
-    r->variables = copy;
-    bool holds = ngx_http_test_predicates(r, &(ngx_array_t){.elts = condition, .nelts = 1}) != NGX_OK;
-    r->variables = real;
-    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
-    const ngx_http_variable_t *variables = core->variables.elts;
-    for (ngx_uint_t index = 0; holds && index < core->variables.nelts; index++)
-        holds = !is_of_reply(variables[index].name) || !ngx_memcmp(&copy[index], &real[index], sizeof *copy);
-    return holds;
-}
-
-/* Whether proxy_no_cache keeps any reply to this request out of the cache. */
-static bool is_withheld(ngx_http_request_t *r) {
-    const ngx_array_t *conditions = r->upstream->conf->no_cache;
-    for (ngx_uint_t place = 0; conditions && place < conditions->nelts; place++)
-        if (holds_already(r, (ngx_http_complex_value_t *)conditions->elts + place))
-            return true;
-    return false;
-}
-
 larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     fetch->asks_shield = true;
     if (!is_default_key(r->cache))
@@ -87,8 +56,9 @@ larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));)
         larkspur_fetch_keep_apart(fetch->call, text(line->value));
     /* The shield may store the reply, and must give it to no other reader. */
-    if (is_withheld(r))
+    if (ngx_larkspur_is_withheld(r))
         larkspur_fetch_keep_apart(fetch->call, (larkspur_text){(const char *)&fetch->began, sizeof fetch->began});
+    ngx_larkspur_name_what_is_read(r, fetch->call);
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
     return larkspur_fetch_demand(gate_of(r), fetch->call);
@@ -154,7 +124,8 @@ bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fet
                       u->headers_in.status_n);
         return false;
     }
-    bool may_be_anothers = larkspur_fetch_is_shared(fetch->call) && !ngx_larkspur_would_store(r);
+    bool may_be_anothers =
+        larkspur_fetch_is_shared(fetch->call) && (!ngx_larkspur_would_store(r) || ngx_larkspur_reads_sent_header(r));
     /* A shield turns a dead origin into a status, for which nginx would not use its stale copy. */
     bool may_be_outage = u->headers_in.status_n >= NGX_HTTP_BAD_GATEWAY && u->headers_in.status_n <= NGX_HTTP_GATEWAY_TIME_OUT;
     if (!may_be_anothers && !(may_be_outage && fetch->has_stale_copy))

@@ -4,6 +4,7 @@
 #include "headers.h"
 #include "hooks.h"
 #include "names.h"
+#include "no_cache.h"
 #include "shields.h"
 
 #define TROUBLE_LOG_INTERVAL_S 10
@@ -112,21 +113,8 @@ static bool forbids_storing(const ngx_http_upstream_t *u) {
 #endif
 }
 
-static bool is_exempt(ngx_http_request_t *r) {
-    if (!r->upstream->conf->no_cache)
-        return false;
-    ngx_http_variable_value_t *real = r->variables, *copy = copy_variables(r);
-    if (!copy)
-        return true;
-    r->variables = copy;
-    /* For $sent_http_*, until nginx has copied the reply's headers there. */
-    ngx_list_t sent = r->headers_out.headers;
-    if (!r->headers_out.status)
-        r->headers_out.headers = r->upstream->headers_in.headers;
-    ngx_int_t outcome = ngx_http_test_predicates(r, r->upstream->conf->no_cache);
-    r->headers_out.headers = sent;
-    r->variables = real;
-    return outcome != NGX_OK;
+static bool is_renewal(const ngx_http_upstream_t *u) {
+    return u->headers_in.status_n == NGX_HTTP_NOT_MODIFIED && u->cache_status == NGX_HTTP_CACHE_EXPIRED && u->conf->cache_revalidate;
 }
 
 bool ngx_larkspur_would_store(ngx_http_request_t *r) {
@@ -134,7 +122,8 @@ bool ngx_larkspur_would_store(ngx_http_request_t *r) {
     ngx_uint_t status = u->headers_in.status_n;
     bool has_lifetime = r->cache->valid_sec || status == NGX_HTTP_NOT_MODIFIED ||
                         ngx_http_file_cache_valid(u->conf->cache_valid, status);
-    return has_lifetime && !forbids_storing(u) && !is_exempt(r);
+    /* A 304 lacks the page's status and type, so renewal.c tries the conditions. */
+    return has_lifetime && !forbids_storing(u) && (is_renewal(u) || !ngx_larkspur_is_exempt(r));
 }
 
 /* nginx ignores Age, so a page would live once at the shield and then again here. Expires is a date, and needs none. */
@@ -156,7 +145,7 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     if (forbids_storing(u) || !larkspur_fetch_may_store(fetch->call))
         ngx_larkspur_delete_copy(r->cache);
     else
-        fetch->may_store_renewal = !is_exempt(r);
+        fetch->may_store_renewal = true;
     r->cache->valid_sec -= age_at_shield(r, fetch);
     fetch->renewed_lifetime = take_lifetime(r->cache);
     /*
@@ -180,10 +169,10 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     const ngx_table_elt_t *age = fetch->asks_shield ? first_line(&u->headers_in.headers, "Age") : NULL;
     fetch->age = age ? ngx_max(ngx_atotm(age->value.data, age->value.len), 0) : 0;
     ngx_uint_t status = u->headers_in.status_n;
-    if (status == NGX_HTTP_NOT_MODIFIED && u->cache_status == NGX_HTTP_CACHE_EXPIRED && u->conf->cache_revalidate)
+    if (is_renewal(u))
         return take_renewal(r, reader);
     /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
-    if (reader->is_refused && !is_passing_failure(status))
+    if (reader->is_refused && !reader->is_anothers && !is_passing_failure(status))
         ngx_larkspur_delete_copy(r->cache);
     /* nginx would keep an intercepted status in shared memory, and send an HTTP/0.9 copy unparsed. Neither is judged. */
     bool intercepts = is_intercepted(r);

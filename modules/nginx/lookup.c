@@ -9,11 +9,19 @@
 
 #include <ngx_md5.h>
 
+static bool is_anothers_fragment(ngx_http_request_t *r, const reader_t *reader) {
+    if (!reader->request.child || r == r->main || is_clone(r) || !r->main->preserve_body)
+        return false;
+    const reader_t *page = reader_of(r->main);
+    return larkspur_is_anothers_fragment(reader->note.stamp, page && r->main->cached ? page->note.stamp : (larkspur_text){0});
+}
+
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_cache_t *c = r->cache;
     reader->note = ngx_larkspur_read_note(c);
     reader->joint = ngx_larkspur_check_joint(r, (slice_t){true, reader->note.stamp, c->etag, c->last_modified});
-    larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND ? reader->note.stamp : (larkspur_text){0};
+    reader->is_anothers = is_anothers_fragment(r, reader);
+    larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND && !reader->is_anothers ? reader->note.stamp : (larkspur_text){0};
     reader->finding = larkspur_check(gate_of(r), &reader->request, stamp);
     reader->is_judged = true;
 }
@@ -27,7 +35,7 @@ void ngx_larkspur_unmute(ngx_http_request_t *r, reader_t *reader) {
 /* nginx goes to the origin if a copy's headers are invalid, and leaves the request to us if they are "done". */
 static ngx_int_t refuse_copy(ngx_http_request_t *r, reader_t *reader) {
     reader->is_refused = true;
-    bool waits = !reader->fetch && ngx_larkspur_wait_for_fetch(r, reader);
+    bool waits = !reader->fetch && !reader->is_anothers && ngx_larkspur_wait_for_fetch(r, reader);
     /* Either way it would log the file as corrupt. */
     reader->log_level = r->connection->log->log_level;
     r->connection->log->log_level = 0;
@@ -84,14 +92,17 @@ static ngx_int_t reinit_request(ngx_http_request_t *r) {
 
 /* An origin may answer it with a template, and no Vary. It joins the key's last part, since their count has a meaning. */
 static ngx_int_t add_capabilities_to_key(ngx_http_request_t *r) {
-    if (!first_line(&r->headers_in.headers, CAPABILITY_HEADER))
-        return NGX_OK;
+    bool has_any = false;
     /* A digest, since the key shares a buffer with the reply's headers. */
     ngx_md5_t md5;
     ngx_md5_init(&md5);
     ngx_list_part_t rest = r->headers_in.headers.part;
-    for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));)
+    for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));) {
+        has_any |= !larkspur_is_own_capability(text(line->value));
         ngx_md5_update(&md5, line->value.data, line->value.len);
+    }
+    if (!has_any)
+        return NGX_OK;
     ngx_str_t *part = (ngx_str_t *)r->cache->keys.elts + r->cache->keys.nelts - 1;
     u_char digest[16], *longer = ngx_pnalloc(r->pool, part->len + 1 + 2 * sizeof digest);
     if (!longer)
@@ -122,7 +133,7 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         ngx_larkspur_note_slice(r) != NGX_OK)
         return NGX_ERROR;
     ngx_larkspur_keep_shields_key(r);
-    if ((child ? ngx_larkspur_partition(r, child) : add_capabilities_to_key(r)) != NGX_OK)
+    if (add_capabilities_to_key(r) != NGX_OK || (child && ngx_larkspur_partition(r, child) != NGX_OK))
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

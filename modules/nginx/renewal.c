@@ -4,6 +4,7 @@
  */
 
 #include "headers.h"
+#include "no_cache.h"
 #include "reader.h"
 
 /* These describe the stored bytes, or one connection, or are orders that nginx has taken as it parsed them. */
@@ -147,10 +148,31 @@ static void extend_life(ngx_http_request_t *r, const fetch_t *fetch) {
     ngx_http_file_cache_update_header(r);
 }
 
+/* Whether proxy_no_cache holds for the page as the 304 would leave it. */
+static bool is_exempt(ngx_http_request_t *r, const ngx_list_t *changes) {
+    ngx_http_upstream_t *u = r->upstream;
+    ngx_list_t stored = u->headers_in.headers;
+    ngx_uint_t status = u->state->status;
+    u->state->status = u->headers_in.status_n;
+    bool holds = apply(r, changes) != NGX_OK || ngx_larkspur_is_exempt(r);
+    u->state->status = status;
+    u->headers_in.headers = stored;
+    return holds;
+}
+
 ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     fetch_t *fetch = reader->fetch;
     r->upstream->cache_status = NGX_HTTP_CACHE_REVALIDATED;
     const ngx_list_t *changes = all_changes(r, reader);
+    if (is_exempt(r, changes)) {
+        fetch->may_store_renewal = false;
+        /* Otherwise every later reader would get this far. */
+        if (!ngx_larkspur_is_withheld(r))
+            ngx_larkspur_delete_copy(r->cache);
+        /* The new lines may be another reader's. */
+        if (larkspur_fetch_is_shared(fetch->call))
+            return ngx_larkspur_apply_changes(r, reader);
+    }
     if (changes && fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader)) {
         note_t note = {.stamp = fetch->stamp, .room = reader->note.room};
         note.changes = write_changes(r->pool, changes, &r->upstream->headers_in.headers, note.room);

@@ -199,9 +199,9 @@ static void name_cache_key(const struct busyobj *bo, larkspur_fetch *fetch) {
 }
 
 /* vcl_backend_response may keep the reply out of this cache because of these, and by then the shield has stored it. */
-static void name_credentials(const struct http *bereq, larkspur_fetch *fetch) {
+static void name_deciding_headers(const struct http *bereq, const larkspur_vcl *reading, larkspur_fetch *fetch) {
     for (unsigned line = HTTP_HDR_FIRST; line < bereq->nhd; line++)
-        if (http_IsHdr(&bereq->hd[line], H_Cookie) || http_IsHdr(&bereq->hd[line], H_Authorization))
+        if (larkspur_vcl_goes_by(reading, name_in(bereq, line)))
             larkspur_fetch_keep_apart(fetch, field(bereq, line));
 }
 
@@ -216,7 +216,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     if (state->request.child || !shield || !VRT_Healthy(ctx, shield, NULL))
         return;
     name_cache_key(ctx->bo, state->fetch);
-    name_credentials(ctx->http_bereq, state->fetch);
+    name_deciding_headers(ctx->http_bereq, config_of(priv)->reading, state->fetch);
     if (!write_demand(ctx, config_of(priv)->gate, state))
         return;
     state->route = AT_SHIELD;

@@ -36,6 +36,7 @@
 struct config {
     larkspur_gate *gate;
     const struct vcl *vcl;
+    larkspur_vcl *reading;
     VCL_BACKEND *intakes;
     unsigned intake_count;
     VTAILQ_ENTRY(config) warm;
@@ -57,6 +58,10 @@ static inline const char *header(const struct http *http, hdr_t name) {
 
 static inline larkspur_text field(const struct http *http, unsigned number) {
     return (larkspur_text){http->hd[number].b, Tlen(http->hd[number])};
+}
+
+static inline larkspur_text name_in(const struct http *http, unsigned line) {
+    return (larkspur_text){http->hd[line].b, strcspn(http->hd[line].b, ":")};
 }
 
 static inline larkspur_url url_of(const struct http *request) {

@@ -27,6 +27,8 @@ struct reader {
     larkspur_url urls[SPELLINGS];
     /* The newest object that this lookup has refused. Valid only while the lookup holds its lock. */
     struct objcore *refused;
+    /* This lookup has passed over a fragment that may be personal. */
+    bool has_met_anothers;
     /* On the object that was served or is being replaced. */
     larkspur_finding finding;
     /* The true req->t_req while that is put forward, and otherwise 0. */
@@ -109,11 +111,25 @@ static void prefetch_headers(struct worker *worker, struct objcore *object) {
         __builtin_prefetch(headers + offset);
 }
 
+static bool is_anothers_fragment(const struct reader *reader, struct objcore *object) {
+    const struct req *req = reader->req, *page = req->top->topreq;
+    return reader->request.child && req->esi_level && !(object->flags & OC_F_HFP) &&
+           larkspur_is_anothers_fragment(stamp_of(req->wrk, object), page->is_hit ? stamp_of(req->wrk, page->objcore) : text(NULL));
+}
+
 static const struct vcf_return *judge_object(struct reader *reader, struct objcore *object) {
     /* This marker holds no content, and the first reply that may be cached replaces it. */
     if ((object->flags & (OC_F_HFM | OC_F_HFP)) == OC_F_HFM)
         return VCF_DEFAULT;
     prefetch_headers(reader->req->wrk, object);
+    if (reader->has_met_anothers)
+        return discard(object);
+    /* It stays until a lookup finds it behind a newer one. With no object to meet, readers would queue for each fetch. */
+    if (is_anothers_fragment(reader, object)) {
+        reader->has_met_anothers = true;
+        reader->req->hash_ignore_busy = 1;
+        return VCF_CONTINUE;
+    }
     larkspur_finding finding = larkspur_check(reader->gate, request_of(reader), stamp_of(reader->req->wrk, object));
     bool is_allowed = finding.verdict == LARKSPUR_SERVE || finding.is_newer;
     /* This one would keep the page out of the cache, long after the reason for it was purged. */
@@ -156,6 +172,7 @@ static const struct vcf_return *filter(struct req *req, struct objcore **object,
         req->t_req = INFINITY;
     }
     reader->refused = NULL;
+    reader->has_met_anothers = false;
     return VCF_DEFAULT;
 }
 
@@ -197,11 +214,12 @@ VCL_BOOL vmod_is_child(VRT_CTX) {
     return reader && reader->request.child && !reader->refusal;
 }
 
-/* An origin may answer it with a template, and no Vary. A child has put its reader's in the partition. */
+/* An origin may answer it with a template, and no Vary. */
 static void hash_capabilities(VRT_CTX) {
     const struct http *sent = ctx->req->http0;
     for (unsigned line = HTTP_HDR_FIRST; line < sent->nhd; line++)
-        if (http_IsHdr(&sent->hd[line], H_CAPABILITY))
+        if (http_IsHdr(&sent->hd[line], H_CAPABILITY) &&
+            !larkspur_is_own_capability(text(sent->hd[line].b + strlen(TEXT_OF(H_CAPABILITY)))))
             VRT_hashdata(ctx, TOSTRAND(sent->hd[line].b));
 }
 
@@ -219,10 +237,9 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     ctx->req->vcf = &reader->filter;
     /* So a lookup that skips this call cannot find a stamped object. */
     VRT_hashdata(ctx, TOSTRAND(HASH_SALT));
-    if (!reader->request.child) {
-        hash_capabilities(ctx);
+    hash_capabilities(ctx);
+    if (!reader->request.child)
         return;
-    }
     ctx->req->hash_ignore_busy |= larkspur_child_refuses_copies(reader->request.child);
     larkspur_text partition = larkspur_child_partition(reader->request.child);
     if (partition.length)
@@ -293,10 +310,6 @@ static void round_age_up(VRT_CTX, const struct objcore *object) {
     bprintf(age, "%.0f", ceil(fmax(VTIM_real() - object->t_origin, 0)));
     http_Unset(ctx->http_resp, H_Age);
     add_header(ctx->http_resp, H_Age, text(age));
-}
-
-static larkspur_text name_in(const struct http *http, unsigned line) {
-    return (larkspur_text){http->hd[line].b, strcspn(http->hd[line].b, ":")};
 }
 
 static bool may_be_personal(const struct reader *reader) {

@@ -1,5 +1,8 @@
 /* Joins Varnish to the gate. This file has each VCL's settings. */
 
+#define _GNU_SOURCE
+#include <dlfcn.h>
+
 #include "module.h"
 
 #define DEFAULT_GATE "/run/larkspur/gate"
@@ -45,17 +48,30 @@ static void free_config(VRT_CTX, void *untyped) {
     struct config *config = untyped;
     (void)ctx;
     larkspur_close(config->gate);
+    larkspur_vcl_free(config->reading);
     free(config->intakes);
     free(config);
 }
 
 static const struct vmod_priv_methods CONFIG = {VMOD_PRIV_METHODS_MAGIC, "larkspur config", free_config};
 
+/* A VCL is a shared object, which has its source and the module's private slot. */
+static larkspur_vcl *read_source(const struct vmod_priv *priv) {
+    Dl_info place;
+    AN(dladdr(priv, &place));
+    void *object = dlopen(place.dli_fname, RTLD_NOW | RTLD_NOLOAD);
+    AN(object);
+    const struct VCL_conf *compiled = dlsym(object, "VCL_conf");
+    CHECK_OBJ_NOTNULL(compiled, VCL_CONF_MAGIC);
+    AZ(dlclose(object));
+    return larkspur_vcl_read(compiled->srcbody, compiled->nsrc);
+}
+
 int vmod_event(VRT_CTX, struct vmod_priv *priv, enum vcl_event_e event) {
     if (event == VCL_EVENT_LOAD) {
         struct config *config = priv->priv = malloc(sizeof *config);
         AN(config);
-        *config = (struct config){.gate = larkspur_open(text(DEFAULT_GATE)), .vcl = ctx->vcl};
+        *config = (struct config){.gate = larkspur_open(text(DEFAULT_GATE)), .vcl = ctx->vcl, .reading = read_source(priv)};
         priv->methods = &CONFIG;
     } else if (event == VCL_EVENT_WARM)
         watch(priv->priv);

@@ -111,16 +111,70 @@ class Composing(ConfigTest):
                 got[route.name, reader] = route.read()
         self.assertEqual(got, {(name, reader): f"{reader}." for name, reader in got})
 
-    @known_issue("a reader got another's fragment")
+    def greetings(self, test: str, headers: dict[str, str], settings: dict[str, str]) -> Iterator[Route]:
+        """The page of each route is the fragment of a public template."""
+        for route in self.routes(test, settings, {}):
+            if route.way.markup:
+                route.page.text = "<p>" + route.way.markup.replace("/end", f"/{route.name}/name")
+                route.page = PAGES[f"/{route.name}/name"] = Page(headers=headers)
+                yield route
+
     def test_a_fragment_that_only_its_shield_would_store_reaches_no_other_reader(self) -> None:
-        PAGES["/greeting"].text = '<!--# include virtual="/name" -->'
-        name = PAGES["/name"] = Page(headers={"Cache-Control": "private"})
-        shield = self.enterContext(self.shield("nginx", "ssi on;" + STORES_ALL["nginx"]))
-        child = self.enterContext(self.child("nginx", shield))
+        for route in self.greetings("greeting", {"Cache-Control": "private"}, STORES_ALL):
+            with self.subTest(route.name), ThreadPoolExecutor() as pool:
+                for reader in "alice", "bob":
+                    route.page.text = reader
+                    self.assertEqual(route.read(), reader, "a reader got another's fragment")
+                route.page.hold, replies = threading.Event(), []
+                for fetches, reader in enumerate(["carol", "dave"], 3):
+                    route.page.text = reader
+                    replies.append(pool.submit(route.read))
+                    eventually(
+                        "it is fetched", lambda page, due: len(page.requests) == due, route.page, fetches
+                    )
+                route.page.hold.set()
+                self.assertEqual([reply.result() for reply in replies], ["carol", "dave"])
+
+    def test_tiers_that_both_ignore_the_origins_marks_share_fragments(self) -> None:
+        marks = {"Cache-Control": "no-store"}
+        for way in WAYS["ssi"], WAYS["esi"]:
+            PAGES[path := f"/lax/{way.cache}"] = Page(text=f"<p>{way.markup}", headers=marks)
+            end = PAGES["/end"] = Page(headers=marks)
+            shield = self.enterContext(self.shield(way.cache, way.config + STORES_ALL[way.cache]))
+            child = self.enterContext(self.child(way.cache, shield, STORES_ALL[way.cache]))
+            self.assertEqual([child.get(path).body for _ in range(3)], [b"<p>1"] * 3)
+            self.assertEqual(len(end.requests), 1, way.cache)
+        del PAGES["/end"]
+
+    @known_issue("a reader got another's fragment")
+    def test_a_fragment_that_only_a_childs_own_rule_withholds_reaches_no_other_reader(self) -> None:
+        PAGES["/welcome"].text = '<!--# include virtual="/name" -->'
+        name = PAGES["/name"] = Page(headers={"Secret": "1"})
+        shield = self.enterContext(self.shield("nginx", "ssi on;"))
+        child = self.enterContext(self.child("nginx", shield, "proxy_no_cache $upstream_http_secret;"))
         for reader in "alice", "bob":
             name.text = reader
-            body = child.get("/greeting").body
+            body = child.get("/welcome").body
         self.assertEqual(body, b"bob", "a reader got another's fragment")
+
+    @known_issue("the shield's copy is not served")
+    def test_a_template_with_no_lifetime_outlasts_its_origin_at_a_child_as_at_its_shield(self) -> None:
+        page = PAGES["/lasting"] = Page(text=WAYS["ssi"].markup, headers={"Cache-Control": WITHHELD})
+        shield = self.enterContext(self.shield("nginx", "ssi on; proxy_cache_valid 1h;"))
+        child = self.enterContext(self.child("nginx", shield))
+        child.get("/lasting")
+        page.status = 503
+        self.assertEqual(shield.get("/lasting").status, 200)
+        self.assertEqual(child.get("/lasting").status, 200, "the shield's copy is not served")
+
+    def test_a_template_for_a_child_that_assembles_it_reaches_no_other_reader(self) -> None:
+        capable = 'sub vcl_recv { set req.http.Surrogate-Capability = "abc=ESI/1.0"; }'
+        for cache in "nginx", "varnish":
+            page, shield = PAGES[f"/capable/{cache}"], self.enterContext(self.shield(cache, ""))
+            page.text = "template"
+            self.enterContext(self.child("varnish", shield, capable)).get(f"/capable/{cache}")
+            page.text = "page"
+            self.assertEqual(shield.get(f"/capable/{cache}").body, b"page", cache)
 
     def test_a_child_keeps_no_template_from_a_moment_without_its_shield(self) -> None:
         PAGES["/end"].text = "."

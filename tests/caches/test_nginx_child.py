@@ -10,6 +10,7 @@ import time
 from http.client import IncompleteRead
 
 import sites
+from known_issue import known_issue
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Origin, OriginServer, Page, free_port, send
 from sites import Site
@@ -252,6 +253,50 @@ class Sharing(ChildTest):
         child = self.child(self.shield().port, "proxy_no_cache $sent_http_secret;")
         PAGES["/secret"].headers["Secret"] = "1"
         self.assert_each_gets_their_own(child, "/secret")
+
+    def test_a_rule_holds_on_headers_that_nginx_keeps_in_fields_of_their_own_or_adds(self) -> None:
+        shield = self.shield()
+        for name, (variable, pattern) in {
+            "type": ("sent_http_content_type", "html"),
+            "control": ("sent_http_cache_control", "max-age"),
+            "added": ("sent_http_secret", "yes"),
+            "status": ("status", "200"),
+        }.items():
+            with self.subTest(name):
+                rule = f"map ${variable} $withheld {{ ~{pattern} 1; }}"
+                child = self.child(shield.port, "add_header Secret yes; proxy_no_cache $withheld;", http=rule)
+                self.assert_each_gets_their_own(child, f"/sent/{name}")
+
+    def guests_page(self, path: str, rule: str) -> bytes:
+        child, page = self.child(self.shield().port, "proxy_no_cache $withheld;", http=rule), PAGES[path]
+        page.text = "alice's"
+        child.get(path, Cookie="session=alice")
+        page.text = "a guest's"
+        return child.get(path).body
+
+    def test_a_page_that_one_map_of_request_and_reply_withholds_reaches_no_guest(self) -> None:
+        rule = 'map "$cookie_session:$upstream_http_content_type" $withheld { ~.:text/html 1; }'
+        self.assertEqual(self.guests_page("/mapped", rule), b"a guest's")
+
+    @known_issue("a guest got alice's page")
+    def test_a_page_that_a_map_withholds_by_a_branch_which_reads_the_request_reaches_no_guest(self) -> None:
+        rule = "map $upstream_http_content_type $withheld { text/html $cookie_session; }"
+        self.assertEqual(self.guests_page("/branched", rule), b"a guest's", "a guest got alice's page")
+
+    def test_a_rule_about_the_type_or_status_goes_by_the_page_that_a_304_renews(self) -> None:
+        shield = self.shield()
+        for variable, stored in {"upstream_http_content_type": "text/html", "upstream_status": "200"}.items():
+            rule = f"map ${variable} $withheld {{ {stored} 0; default 1; }}"
+            alone = sites.nginx(self.place, f"proxy_no_cache $withheld; {PLAIN}", rule)
+            child = self.child(shield.port, "proxy_no_cache $withheld;", http=rule)
+            for name, site in {"alone": self.enterContext(alone), "child": child}.items():
+                with self.subTest(path := f"/renewed/{variable}/{name}"):
+                    site.warm(path)
+                    self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                    shield.get(path)
+                    PAGES[path].requests.clear()
+                    self.assertEqual([site.get(path).is_hit for _ in range(2)], [False, True])
+                    self.assertEqual(len(PAGES[path].requests), name == "alone")
 
     def test_a_shield_keeps_apart_the_page_for_a_reader_that_assembles_it(self) -> None:
         child = self.child(self.shield().port)

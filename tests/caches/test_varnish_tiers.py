@@ -8,7 +8,6 @@ from typing import ClassVar
 
 import sites
 from contract import LONG_AGO
-from known_issue import known_issue
 from rig import PAGES, Cluster, Page, free_port, read_together
 from sites import Site
 
@@ -123,7 +122,6 @@ class VarnishTiers(unittest.TestCase):
             page.text = "a guest's"
             self.assertEqual([site.get(path).body for site in (child, shield)], [b"a guest's"] * 2, name)
 
-    @known_issue("a guest got the draft")
     def test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest(self) -> None:
         rule = "sub vcl_backend_response { if (bereq.http.Preview) { set beresp.uncacheable = true; } }"
         child, page = self.child(self.varnish().port, rule), PAGES["/draft"]
@@ -131,6 +129,13 @@ class VarnishTiers(unittest.TestCase):
         child.get("/draft", Preview="1")
         page.text = "the page"
         self.assertEqual(child.get("/draft").body, b"the page", "a guest got the draft")
+
+    def test_children_share_a_copy_across_request_headers_that_their_rules_do_not_read(self) -> None:
+        rule = "sub vcl_backend_response { if (bereq.http.Preview) { set beresp.uncacheable = true; } }"
+        shield = self.varnish()
+        for reader in READERS[:2]:
+            self.child(shield.port, rule).get("/published", X_Reader=reader)
+        self.assertEqual(len(PAGES["/published"].requests), 1)
 
     def test_a_cache_in_front_keeps_no_page_whose_tags_were_hidden(self) -> None:
         inner = self.varnish("sub vcl_deliver { unset resp.http.Cache-Status; }")

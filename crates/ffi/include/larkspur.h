@@ -14,6 +14,7 @@
 typedef struct larkspur_gate larkspur_gate;
 typedef struct larkspur_fetch larkspur_fetch;
 typedef struct larkspur_child larkspur_child;
+typedef struct larkspur_vcl larkspur_vcl;
 
 /* Bytes, with no terminator. `data` may be NULL if `length` is 0. */
 typedef struct {
@@ -173,6 +174,11 @@ void larkspur_fetch_cache_key(larkspur_fetch *fetch, larkspur_text key, const la
 /* Has the shield share its copy only among requests with the same text. Call it after the key, and before the demand. */
 void larkspur_fetch_keep_apart(larkspur_fetch *fetch, larkspur_text text);
 
+/* For Varnish. Given the text of each of a VCL's files, it tells the request headers to keep apart by. */
+larkspur_vcl *larkspur_vcl_read(const char *const *sources, size_t count);
+bool larkspur_vcl_goes_by(const larkspur_vcl *vcl, larkspur_text name);
+void larkspur_vcl_free(larkspur_vcl *vcl);
+
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
 void larkspur_fetch_insist(larkspur_fetch *fetch);
 
@@ -213,6 +219,9 @@ int larkspur_child_standing(const larkspur_gate *gate, const larkspur_child *chi
 /* Add it to the cache key of each lookup for this child. It may be empty, and is valid as long as `child`. */
 larkspur_text larkspur_child_partition(const larkspur_child *child);
 
+/* Add each line of a request's Surrogate-Capability to the key too, unless it has this value, which is a built-in child's. */
+bool larkspur_is_own_capability(larkspur_text value);
+
 /* If so, every copy reads as purged for this child. Do not let it wait for another reader's fetch. */
 bool larkspur_child_refuses_copies(const larkspur_child *child);
 
@@ -233,6 +242,12 @@ larkspur_sharing larkspur_add_sharing(larkspur_sharing so_far, larkspur_text nam
 
 /* For a reply that is composed of that copy. If it is false, set `has_fetched`, so that the child does not ask again. */
 bool larkspur_may_be_personal(larkspur_sharing sharing, bool was_led_there, bool is_authorised);
+
+/*
+ * For a fragment of a child's page. Give the stamps of its copy, and of the page if that was a hit. If it is true, fetch the
+ * fragment with no validators, and wait for no other reader's fetch.
+ */
+bool larkspur_is_anothers_fragment(larkspur_text fragment, larkspur_text page);
 
 void larkspur_child_free(larkspur_child *child);
 

@@ -1,8 +1,11 @@
 //! The calls for shields and their children.
 
+use std::ffi::{CStr, c_char};
+
 use larkspur_shm::{Gate, Making};
 use larkspur_tier::template::Markup;
-use larkspur_tier::{POLL_INTERVAL, Sharing, Standing};
+use larkspur_tier::vcl::DecidingHeaders;
+use larkspur_tier::{OWN_CAPABILITY, POLL_INTERVAL, Sharing, Standing};
 
 use crate::handles::{Child, Fetch, Request, Text, slice};
 
@@ -22,6 +25,23 @@ pub unsafe extern "C" fn larkspur_fetch_cache_key(
 pub unsafe extern "C" fn larkspur_fetch_keep_apart(fetch: &mut Fetch, text: Text) {
     fetch.fetch.keep_apart(unsafe { text.bytes() });
 }
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_vcl_read(
+    sources: *const *const c_char,
+    count: usize,
+) -> Box<DecidingHeaders> {
+    let sources = unsafe { slice(sources, count) }.iter();
+    Box::new(DecidingHeaders::of(sources.map(|&source| unsafe { CStr::from_ptr(source) }.to_bytes())))
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_vcl_goes_by(headers: &DecidingHeaders, name: Text) -> bool {
+    headers.contains(unsafe { name.bytes() })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_free(_: Option<Box<DecidingHeaders>>) {}
 
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_demand(gate: &Gate, fetch: &mut Fetch) -> Text {
@@ -86,6 +106,11 @@ pub extern "C" fn larkspur_child_partition(child: &Child) -> Text {
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_own_capability(value: Text) -> bool {
+    unsafe { value.bytes() }.trim_ascii() == OWN_CAPABILITY.as_bytes()
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_child_refuses_copies(child: &Child) -> bool {
     child.child.refuses_copies()
 }
@@ -125,6 +150,11 @@ pub extern "C" fn larkspur_may_be_personal(
     is_authorised: bool,
 ) -> bool {
     sharing.may_be_personal(was_led_there, is_authorised)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_anothers_fragment(fragment: Text, page: Text) -> bool {
+    unsafe { larkspur_shm::is_anothers_fragment(fragment.bytes(), page.bytes()) }
 }
 
 #[unsafe(no_mangle)]

@@ -7,7 +7,7 @@ use http::header::{CONNECTION, EXPECT, HOST, VIA};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Version};
 use ipnet::IpNet;
-use larkspur_tier::Demand;
+use larkspur_tier::{Demand, OWN_CAPABILITY};
 
 use crate::rules::credentials;
 use crate::rules::fields::{self, CDN_LOOP, SURROGATE_CAPABILITY, X_FORWARDED_FOR, X_FORWARDED_PROTO};
@@ -38,8 +38,6 @@ const FORWARDING_PREFIXES: &str = "accel- amzn-oidc-identity appengine- appgw- a
 
 /// With one of these, the reply to another method would be stored as the page.
 const METHOD_OVERRIDES: [&str; 3] = ["http-method", "http-method-override", "method-override"];
-
-const OWN_CAPABILITY: &str = "larkspur=\"Surrogate/1.0\"";
 
 /// The other end of the connection: a reader, or a proxy in front of the edge.
 #[derive(Clone, Copy)]

@@ -7,7 +7,7 @@ use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_tier::template::REDIRECT_HEADER;
-use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance};
+use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance, Sharing};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
@@ -36,6 +36,7 @@ pub struct Fetch {
     inherited: Vec<Fingerprint>,
     tags: Vec<Tag>,
     validators: ValidatorLines,
+    is_personal: bool,
     /// What a shield has said of its copy.
     pub(crate) shields_copy: Option<Provenance>,
     /// The reply came through another cache, which has not said that it may be shared, or named all that purges it.
@@ -74,6 +75,13 @@ pub fn parse_date(text: &[u8]) -> Option<SystemTime> {
 /// Whether a copy's body is what the origin would send the reader who fetched it last. A 304 to a date does not show that.
 pub fn is_fetchers_body(stamp: &[u8]) -> bool {
     Stamp::parse(stamp).is_none_or(|stamp| !stamp.is_second_hand || stamp.trust == Trust::Strong)
+}
+
+/// Whether a shield must not put this copy into a child's page. A child never sees a fragment's headers. But it has
+/// judged those of a `page` that was a hit, and has asked again unless it overrides such marks too.
+pub fn is_anothers_fragment(fragment: &[u8], page: &[u8]) -> bool {
+    let is_personal = |stamp| Stamp::parse(stamp).is_some_and(|stamp| stamp.is_personal);
+    is_personal(fragment) && !is_personal(page)
 }
 
 impl ValidatorLines {
@@ -118,6 +126,7 @@ impl Fetch {
             inherited: Vec::new(),
             tags: Vec::new(),
             validators: ValidatorLines::default(),
+            is_personal: false,
             shields_copy: None,
             is_for_one_reader: false,
             partition: Partition::NONE,
@@ -162,6 +171,7 @@ impl Fetch {
                 sample.encoding = line.value.to_vec();
             }
         }
+        self.is_personal |= Sharing::of_line(line.name, line.value) == Sharing::Forbidden;
         self.validators.add(line);
         line.read_tags(|tag| self.tags.push(tag));
     }
@@ -212,6 +222,7 @@ impl Fetch {
             is_second_hand: shields_copy.is_some(),
             is_from_shield: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
+            is_personal: std::mem::take(&mut self.is_personal),
             hosts: self.asked.tenures().chain(inherited.iter().copied()).collect(),
             claims: SmallVec::new(),
         }

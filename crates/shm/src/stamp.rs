@@ -16,6 +16,7 @@ const DIGITS: usize = 16;
 
 // The third word has the count of claims, that of hosts, and then these. Release 0.2.0 left them all zero.
 const HOSTS_SHIFT: u32 = 32;
+const IS_PERSONAL: u64 = 1 << 54;
 const IS_FROM_SHIELD: u64 = 1 << 55;
 const TRUST_SHIFT: u32 = 56;
 const IS_SECOND_HAND: u64 = 1 << 58;
@@ -64,6 +65,8 @@ pub struct Stamp {
     /// A shield answered its last fetch, and vouched for no keys but those that it carries.
     pub is_from_shield: bool,
     pub lacks_publisher: bool,
+    /// The origin forbade sharing it, and the config has stored it all the same.
+    pub is_personal: bool,
     /// The tenure key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
     pub claims: SmallVec<[Claim; 16]>,
@@ -81,6 +84,7 @@ impl Stamp {
             | flag(IS_SECOND_HAND, self.is_second_hand)
             | flag(IS_FROM_SHIELD, self.is_from_shield)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
+            | flag(IS_PERSONAL, self.is_personal)
             | flag(HAS_REQUEST, self.request.is_some())
             | flag(HAS_AT_ORIGIN, at_origin.is_some())
             | flag(HAS_QUERIES, queries.is_some())
@@ -120,6 +124,7 @@ impl Stamp {
             is_second_hand: shape & IS_SECOND_HAND != 0,
             is_from_shield: shape & IS_FROM_SHIELD != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
+            is_personal: shape & IS_PERSONAL != 0,
             hosts: hosts.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             claims: claims.iter().map(|bytes| Claim(word(bytes))).collect(),
         })

@@ -27,6 +27,7 @@ pub mod key_list;
 mod partition;
 mod sharing;
 pub mod template;
+pub mod vcl;
 mod words;
 
 pub use demand::{
@@ -36,6 +37,9 @@ pub use demand::{
 pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
 pub use partition::Partition;
 pub use sharing::Sharing;
+
+/// The `Surrogate-Capability` of the built-in edge, which assembles nothing.
+pub const OWN_CAPABILITY: &str = "larkspur=\"Surrogate/1.0\"";
 
 /// On a reply from which Varnish or nginx has removed tags. No purge of those could reach a copy of it.
 pub const HIDDEN_TAGS_HEADER: &str = "larkspur-tags";

@@ -1,0 +1,19 @@
+/* The operator's proxy_no_cache. nginx works it out after it has sent a reply's headers, which is too late for a tier. */
+#ifndef LARKSPUR_NO_CACHE_H
+#define LARKSPUR_NO_CACHE_H
+
+#include "module.h"
+
+/* Whether it keeps any reply to this request out of the cache. */
+bool ngx_larkspur_is_withheld(ngx_http_request_t *r);
+
+/* Has the shield keep requests apart by what a condition about the reply reads of them. */
+void ngx_larkspur_name_what_is_read(ngx_http_request_t *r, larkspur_fetch *fetch);
+
+/* Whether it holds for the upstream's reply, with that one's status and headers as they stand. */
+bool ngx_larkspur_is_exempt(ngx_http_request_t *r);
+
+/* Whether it goes by a header that the config may yet add or change, as by `expires`. */
+bool ngx_larkspur_reads_sent_header(ngx_http_request_t *r);
+
+#endif
