@@ -20,6 +20,12 @@ impl Publishers {
         self.rerouted.values().copied().max().unwrap_or(0)
     }
 
+    /// The publishers for which it is later than in `old`.
+    pub fn rerouted_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = &'a String> {
+        let later = self.rerouted.iter().filter(|&(id, &version)| version > old.rerouted_at(id));
+        later.map(|(id, _)| id).filter(|id| self.by_id(id).is_some())
+    }
+
     /// `change` has made this version out of `old`.
     pub(crate) fn note_reroutes(&mut self, old: &Self, change: &Change) {
         let is_routed_anew = |id: &str| self.entry(id).is_none_or(|entry| entry.since == self.version);

@@ -75,12 +75,17 @@ impl Port {
             if let Action::Apply(operations) = &action {
                 port.editor.offer(request, operations.clone()).await;
             }
-            let named = action.publishers_set();
+            let (named, before) = (action.publishers_set(), port.editor.table());
             let table = port.editor.commit(request, move |table| plan(table, request, &action)).await?;
             if let Some(version) = table.version_made_by(request) {
                 tracing::info!(version, "saved a command's change to the publishers");
             }
-            // A command that is repeated changes nothing, and waits for the same edges.
+            // A command that is repeated changes nothing, and waits for the same edges. A wildcard's owner can inherit
+            // a host, and with it a wait.
+            let named: Vec<_> = match named {
+                Some(named) => table.rerouted_since(&before).cloned().chain(named).collect(),
+                None => table.rerouted_since(&Publishers::default()).cloned().collect(),
+            };
             let is_waiting =
                 move |machine: &mut IntakeMachine, _| named.iter().any(|id| machine.is_misrouted(id));
             let reroutes = table.version_made_by(request) == Some(table.last_rerouted_at())

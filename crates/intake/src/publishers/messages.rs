@@ -41,16 +41,17 @@ pub enum Action {
 }
 
 impl Action {
-    /// Those whose hosts or origin it sets.
-    pub(crate) fn publishers_set(&self) -> Vec<String> {
-        let Self::Apply(operations) = self else { return Vec::new() };
+    /// Those whose hosts or origin it sets. `None` stands for all.
+    pub(crate) fn publishers_set(&self) -> Option<Vec<String>> {
+        let Self::Apply(operations) = self else { return None };
         let id = |operation: &Operation| match operation {
+            Operation::Add(publisher) => Some(publisher.id.clone()),
             Operation::Set { id, fields } if fields.hosts.is_some() || fields.origin.is_some() => {
                 Some(id.clone())
             }
             _ => None,
         };
-        operations.iter().filter_map(id).collect()
+        Some(operations.iter().filter_map(id).collect())
     }
 }
 
