@@ -10,6 +10,8 @@ pub const BRIEF_KEY_BYTES: usize = 2 << 10;
 const MAX_LIST_BYTES: usize = 1 << 20;
 /// UTF-8 never has this byte.
 const END: u8 = 0xff;
+/// In place of a [`KeyKind`], it begins the digits of [`KeyList::tenure`].
+const TENURE: u8 = b'n';
 
 /// The values are part of the format on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -92,6 +94,21 @@ impl KeyList {
         self.packed.push(END);
     }
 
+    /// Names the holder of a reused publisher ID. It goes before the keys, where earlier releases pass it over.
+    pub fn in_tenure(mut self, tenure: u64) -> Self {
+        if tenure > 0 {
+            self.packed = [&[TENURE], tenure.to_string().as_bytes(), &[END], &self.packed].concat();
+        }
+        self
+    }
+
+    /// Each holder of a publisher's ID has a greater one than the last, and the first has 0.
+    pub fn tenure(&self) -> u64 {
+        let digits =
+            self.packed.strip_prefix(&[TENURE]).and_then(|rest| rest.split(|&byte| byte == END).next());
+        digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok()).unwrap_or(0)
+    }
+
     pub fn bytes(&self) -> usize {
         self.packed.len()
     }
@@ -118,6 +135,7 @@ impl KeyList {
         let mut short = Self::with_capacity(bytes.min(self.bytes()));
         self.first(bytes).for_each(|(kind, text)| short.push(kind, [text]));
         Self { count: self.count, omitted: self.count.saturating_sub(short.count), ..short }
+            .in_tenure(self.tenure())
     }
 
     fn first(&self, bytes: usize) -> impl Iterator<Item = (KeyKind, &[u8])> {

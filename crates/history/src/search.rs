@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::ledger::Ledger;
 use crate::marks;
-use crate::record::{Record, Spot};
+use crate::record::{Record, Request, Spot};
 use crate::relation::{Match, Matcher, Relation, Subject};
 use crate::row::{Cursor, Gap, Items, MAX_SPAN_MS, Range, Source, owner};
 use crate::store::{DATA, Store, checked_data};
@@ -36,6 +36,9 @@ pub struct Query {
     pub limit: usize,
     /// How much of each purge's keys to list.
     pub key_bytes: usize,
+    /// Purges of an earlier [`crate::KeyList::tenure`] are a former publisher's, and are left out.
+    #[serde(deserialize_with = "appended")]
+    pub tenure: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,12 +66,18 @@ pub struct Findings {
     pub(crate) ledger: Ledger,
 }
 
-/// The answers of releases up to 0.3.0 end before it.
-fn appended<'a, D: Deserializer<'a>>(input: D) -> Result<Ledger, D::Error> {
-    Ok(Ledger::deserialize(input).unwrap_or_default())
+/// The messages of releases up to 0.3.0 end before it.
+fn appended<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(input: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 impl Query {
+    /// Whether the asker may see it.
+    pub(crate) fn admits(&self, request: &Request) -> bool {
+        self.publisher.as_ref().is_none_or(|wanted| *wanted == request.publisher)
+            && request.keys.tenure() >= self.tenure
+    }
+
     pub(crate) fn times_ms(&self, floor: Option<Spot>) -> Range {
         let first = self.since_ms.max(floor.map_or(0, |floor| floor.at_ms));
         // SQLite's integers are signed.
@@ -94,7 +103,7 @@ struct Page<'a> {
 impl Page<'_> {
     fn offer(&mut self, mut record: Record) {
         let (query, spot) = (self.query, record.spot);
-        let is_wanted = query.publisher.as_ref().is_none_or(|wanted| *wanted == record.request.publisher)
+        let is_wanted = query.admits(&record.request)
             && spot.at_ms >= query.since_ms
             && query.before.is_none_or(|before| spot < before)
             && Some(spot) >= self.floor

@@ -14,6 +14,8 @@ pub struct Caller {
     pub address: IpAddr,
     /// Only an edge has seen that address, and the edge may be stolen.
     pub is_vouched_for: bool,
+    /// Tells it from other publishers that have had its ID.
+    pub tenure: u64,
     /// The version and digest of the table that showed it.
     table: (u64, u64),
 }
@@ -30,6 +32,7 @@ impl Caller {
             token,
             address,
             is_vouched_for: false,
+            tenure: table.tenure_began_ms(&publisher.id),
             table: (table.version(), table.digest()),
         }
     }
@@ -42,6 +45,7 @@ impl Caller {
     /// What the history keeps of one of its requests.
     pub fn request(&self, api: Api, soft: bool, keys: KeyList) -> Request {
         let token = self.token.map(|token| token.id_bytes());
+        let keys = keys.in_tenure(self.tenure);
         Request { publisher: self.id.clone(), token, from: self.address, api, soft, keys }
     }
 

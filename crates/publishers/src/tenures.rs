@@ -9,7 +9,8 @@ use crate::patch::{Patch, Patches};
 use crate::{Change, Publisher, Publishers};
 
 impl Publishers {
-    /// Purges under this ID from before this time, in milliseconds since 1970, are a former publisher's.
+    /// When the ID was last given to a new publisher, in milliseconds since 1970. Each time is later than the last,
+    /// whatever the clocks say, since the history tells the publishers apart by it.
     pub fn tenure_began_ms(&self, id: &str) -> u64 {
         self.former.get(id).copied().unwrap_or(0)
     }
@@ -21,7 +22,9 @@ impl Publishers {
         reused.for_each(|began| *began = now_ms.max(*began));
         let new: Vec<_> =
             self.reusers(&change).filter(|new| !self.has_returned(new)).map(|new| new.id.clone()).collect();
-        change.former.extend(new.into_iter().map(|id| (id, now_ms)));
+        change.former.extend(
+            new.into_iter().map(|id| (id.clone(), now_ms.max(self.tenure_began_ms(&id).saturating_add(1)))),
+        );
         change
     }
 
@@ -86,6 +89,11 @@ mod tests {
         let record = crate::PublishersFile::parse(line).unwrap().publishers.by_id("a").cloned();
         let [add, remove] = [record, None].map(|record| Change::new(0, vec![("a".into(), record)]));
         let table = Publishers::default().after(1, &add).unwrap().after(2, &remove).unwrap();
-        assert_eq!(table.after(3, &table.dated(add, 77)).unwrap().tenure_began_ms("a"), 77);
+        let table = table.after(3, &table.dated(add.clone(), 77)).unwrap();
+        assert_eq!(table.tenure_began_ms("a"), 77);
+
+        // The next to give it away has a slower clock.
+        let table = table.after(4, &remove).unwrap();
+        assert_eq!(table.after(5, &table.dated(add, 50)).unwrap().tenure_began_ms("a"), 78);
     }
 }

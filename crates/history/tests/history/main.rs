@@ -50,7 +50,7 @@ fn noise(publisher: &str, bytes: usize) -> Request {
 
 fn query(publisher: Option<&str>) -> Query {
     let publisher = publisher.map(Into::into);
-    Query { publisher, subject: None, since_ms: 0, before: None, limit: 1000, key_bytes: 100 }
+    Query { publisher, subject: None, since_ms: 0, before: None, limit: 1000, key_bytes: 100, tenure: 0 }
 }
 
 async fn search(intakes: &[&Recorder], query: &Query) -> Outcome {
@@ -277,6 +277,29 @@ async fn a_file_that_is_begun_again_is_not_read_through_an_old_connection() {
     assert!(ask().await.is_ok());
     recorder.record([(id(2), &noise("p0", 32))]);
     assert_eq!(positions(&[&recorder], query(None)).await, [2]);
+}
+
+#[tokio::test]
+async fn a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates() {
+    let folder = tempfile::tempdir().unwrap();
+    let recorder = start(options(folder.path(), 0));
+    // By the clocks, the ID first passed on before any of these purges, and again long after.
+    let tenures = [0, 5, u64::MAX];
+    for (position, tenure) in (1..).zip(tenures) {
+        let keys = request("p0", KeyList::push_everything).keys.in_tenure(tenure);
+        recorder.record([(id(position), &Request { keys, ..noise("p0", 0) })]);
+    }
+    for (first, tenure) in (1..).zip(tenures) {
+        let query = Query { tenure, ..query(Some("p0")) };
+        assert_eq!(positions(&[&recorder], query).await, Vec::from_iter(first..=3));
+    }
+
+    // Release 0.3.0 asks with no tenure, and answers as if there were none.
+    let asked = postcard::to_stdvec(&query(Some("p0"))).unwrap();
+    let answer = recorder.search(postcard::from_bytes(&asked[..asked.len() - 1]).unwrap()).await.ok();
+    let found = Outcome::merge(&Query { tenure: u64::MAX, ..query(Some("p0")) }, vec![answer], false).found;
+    let shown = found.iter().map(|found| found.record.request.keys.understood(false, 100));
+    assert_eq!(Vec::from_iter(shown), [Understood { all: true, ..Understood::default() }]);
 }
 
 #[tokio::test]

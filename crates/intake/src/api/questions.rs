@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use http::StatusCode;
-use jiff::Timestamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -24,23 +23,14 @@ pub async fn list(service: &Service, head: &Head, query: &[u8]) -> Result<Reply,
         require_own_id(&caller, "publisher", named.as_bytes())?;
     }
     let _turn = service.admit_search(&caller).await?;
-    let mut listing = service.history.list(search).await?;
-    // What is older is a former publisher's, that had the same ID.
-    let began = Timestamp::from_millisecond(service.publishers()?.tenure_began_ms(&caller.id) as i64);
-    let began = began.unwrap_or(Timestamp::MAX);
-    if let Some(first) = listing.purges.iter().position(|purge| purge.at < began) {
-        listing.purges.truncate(first);
-        listing.next = None;
-    }
-    listing.kept_since = listing.kept_since.max(began);
-    reply(service, &caller, &listing)
+    reply(service, &caller, &service.history.list(search, caller.tenure).await?)
 }
 
 pub async fn explain(service: &Service, head: &Head, query: &[u8]) -> Result<Reply, Failure> {
     let caller = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
     let ticket = parameters(query)?;
     let _turn = service.admit_search(&caller).await?;
-    reply(service, &caller, &service.history.explain(ticket, Some(&caller.id)).await?)
+    reply(service, &caller, &service.history.explain(ticket, Some(&caller)).await?)
 }
 
 /// A large reply takes of its publisher's memory for bodies, until it has been sent.

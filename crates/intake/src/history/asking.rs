@@ -72,10 +72,11 @@ impl History {
     /// The request, with as many keys as a reply lists.
     pub async fn brief(&self, publisher: &str, id: PurgeId) -> Option<Request> {
         let question = || Question::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
-        match self.recorder.recent(publisher, id) {
+        let request = match self.recorder.recent(publisher, id) {
             None => Box::pin(self.seek(publisher, id, question())).await.ok()?,
             recent => recent,
-        }
+        };
+        request.filter(|it| it.keys.tenure() >= self.publishers.current().tenure_began_ms(publisher))
     }
 
     /// From whichever intake answers first, of the likeliest that has it. `None` only if all that were asked lack it.

@@ -14,6 +14,7 @@ use super::asking::History;
 use super::diagnosis::diagnose;
 use super::listing::parse_url;
 use super::messages::{EdgeReport, Explanation, Ticket};
+use crate::caller::Caller;
 use crate::failure::{Failure, quote};
 
 const EDGE_PATIENCE: Duration = Duration::from_secs(2);
@@ -25,14 +26,14 @@ const MAX_PURGES: usize = 20;
 
 impl History {
     /// `asker` is a publisher, or `None` for an operator.
-    pub async fn explain(&self, ticket: Ticket, asker: Option<&str>) -> Result<Explanation, Failure> {
+    pub async fn explain(&self, ticket: Ticket, asker: Option<&Caller>) -> Result<Explanation, Failure> {
         let url = parse_url(&ticket.url)?;
-        let publisher = self.owner_of(&url).filter(|owner| asker.is_none_or(|asker| asker == owner));
+        let publisher = self.owner_of(&url).filter(|owner| asker.is_none_or(|asker| asker.id == *owner));
         let publisher = publisher.ok_or_else(|| {
             Failure::Forbidden(format!(
                 "{} is not one of {}'s hosts",
                 url.host(),
-                asker.unwrap_or("any publisher")
+                asker.map_or("any publisher", |asker| &asker.id)
             ))
         })?;
         let inquiry = Inquiry { page: as_read(&publisher, &ticket.url)?, name: ticket.edge.clone() };
@@ -66,10 +67,11 @@ impl History {
         let query = Query {
             publisher: Some(publisher.clone()),
             subject: Some(subject),
-            since_ms: asker.map_or(0, |asker| self.publishers.current().tenure_began_ms(asker)),
+            since_ms: 0,
             before: None,
             limit: MAX_PURGES,
             key_bytes: BRIEF_KEY_BYTES,
+            tenure: asker.map_or(0, |asker| asker.tenure),
         };
         let history = self.page(self.search(&query).await?).await?;
         let report = |(city, address, asked_ms, EdgeView { name, holding })| EdgeReport {

@@ -18,7 +18,8 @@ const DEFAULT_PAGE: usize = 100;
 const MAX_UNIX_SECONDS: f64 = 1e11;
 
 impl History {
-    pub async fn list(&self, search: Search) -> Result<Listing, Failure> {
+    /// `tenure` is the asker's, or 0 for an operator.
+    pub async fn list(&self, search: Search, tenure: u64) -> Result<Listing, Failure> {
         let limit = search.limit.unwrap_or(DEFAULT_PAGE);
         if !(1..=MAX_PAGE).contains(&limit) {
             return Err(Failure::BadRequest(format!("limit must be from 1 to {MAX_PAGE}")));
@@ -34,9 +35,10 @@ impl History {
             before: search.cursor.as_deref().map(cursor).transpose()?,
             limit,
             key_bytes: BRIEF_KEY_BYTES,
+            tenure,
         };
         if let Some(text) = &search.id {
-            return self.list_one(query.publisher, text).await;
+            return self.list_one(query.publisher, tenure, text).await;
         }
         let url = search.url.as_deref().map(parse_url).transpose()?;
         let owner = url.as_ref().and_then(|url| self.owner_of(url));
@@ -67,7 +69,7 @@ impl History {
         self.publishers.current().by_host(url.host().as_str()).map(|site| site.publisher.id.clone())
     }
 
-    async fn list_one(&self, publisher: Option<String>, text: &str) -> Result<Listing, Failure> {
+    async fn list_one(&self, publisher: Option<String>, tenure: u64, text: &str) -> Result<Listing, Failure> {
         let is_issued = |network, publisher: &str| self.ids.verify(network, publisher, text).is_some();
         let network = self.recorder.network();
         let publisher = publisher.or_else(|| {
@@ -83,6 +85,9 @@ impl History {
         let found = found.ok_or(Failure::NotFound(
             "that purge was saved, but its record has expired, was dropped or was lost",
         ))?;
+        if found.record.request.keys.tenure() < tenure {
+            return Err(Failure::NO_SUCH_PURGE);
+        }
         let kept_since_ms = found.record.spot.at_ms;
         let abridged = Doubt::Abridged { first: kept_since_ms, last: kept_since_ms };
         let doubts = Vec::from_iter(found.record.request.keys.is_abridged().then_some(abridged));
