@@ -20,7 +20,7 @@ pub fn add_parts(keys: &mut Vec<Key>, typed: usize) -> Result<()> {
     for (index, Key { kind, text, .. }) in addresses() {
         let mut starts = inner_starts(text);
         starts.retain(|&at| host(&text[at..]).is_some_and(|host| hosts.contains(&host)));
-        if *kind == Kind::Prefix || text.ends_with('*') {
+        if kind.at_intake().reads_as_prefix(text.as_bytes()) {
             ensure!(
                 starts.is_empty() || index < typed,
                 "{text:?} may be two prefixes that have run together: put each on its own line, or if it is one, give it with --prefix"
@@ -79,6 +79,9 @@ mod tests {
             (Kind::Prefix, "a.example/sites/a.example/"),
             (Kind::Prefix, "https://a.example/img/https://a.example/photos/"),
             (Kind::Url, "a.example/sites/a.example/*"),
+            (Kind::Url, "a.example/sites/a.example/* "),
+            (Kind::Url, "a.example/sites/a.example/(.*)"),
+            (Kind::Url, "a.example/sites/a.example/.+"),
         ] {
             let mut keys = vec![Key::checked(kind, text).unwrap()];
             add_parts(&mut keys, 1).unwrap();

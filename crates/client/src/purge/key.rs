@@ -26,7 +26,7 @@ impl Kind {
         }
     }
 
-    fn at_intake(self) -> larkspur_intake::Kind {
+    pub(super) fn at_intake(self) -> larkspur_intake::Kind {
         match self {
             Self::Url => larkspur_intake::Kind::Url,
             Self::Tag => larkspur_intake::Kind::Tag,

@@ -33,3 +33,10 @@ pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
         Kind::Queries | Kind::Host | Kind::Everything => Ok(vec![(kind, text.to_vec().into())]),
     }
 }
+
+impl Kind {
+    /// Whether a key that is sent as this kind purges everything under a path.
+    pub fn reads_as_prefix(self, text: &[u8]) -> bool {
+        readings(self, text).is_ok_and(|keys| keys.iter().any(|(kind, _)| *kind == Self::Prefix))
+    }
+}
