@@ -1,4 +1,4 @@
-//! An intake without a disk stops voting, but still answers calls. So those that are not up are asked why.
+//! An intake without a disk stops voting, but still answers calls. So each is asked about it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,8 +27,10 @@ pub async fn watch(health: Arc<Health>, peers: Peers) {
 }
 
 async fn has_failed(peers: &Peers, intake: &PeerStatus) -> Option<bool> {
-    if intake.is_up() || intake.standing == Standing::Removed {
+    if intake.standing == Standing::Removed {
         return Some(false);
     }
-    peers.ask(intake.address, &Question::HasDiskFailed, SHORT_PATIENCE).await
+    let answer = peers.ask(intake.address, &Question::HasDiskFailed, SHORT_PATIENCE).await;
+    // Calls take no detour, as reports do.
+    answer.or(intake.is_up().then_some(false))
 }

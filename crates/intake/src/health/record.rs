@@ -42,6 +42,8 @@ impl Health {
             intake.disk_failed = failed_disks.get(&index) == Some(&true);
         }
         status.intakes[usize::from(self.own)].disk_failed = status.state == IntakeState::DiskFailed;
+        // One whose disk hangs goes on reporting, but cannot vote.
+        status.intakes.iter_mut().for_each(|intake| intake.recovered &= !intake.disk_failed);
     }
 
     pub fn note_disk(&self, intake: usize, has_failed: bool) {

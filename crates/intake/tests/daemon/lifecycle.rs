@@ -115,6 +115,7 @@ fn an_intake_whose_disk_hangs_is_not_ready_until_it_answers() {
     eventually("the disk is blamed", || intake.admin("/readyz").text.contains("disk_failed"));
     intake.admin("/readyz").expect(503, "disk has failed");
     intake.admin("/status").expect(200, "the disk does not answer");
+    intake.admin("/metrics").expect(200, r#"larkspur_intake_up{city="city-0"} 0"#);
     intake.purge(0, json!({"all": true})).expect(503, "disk has failed");
 
     intake.disk.set_syncs_hang(false);
