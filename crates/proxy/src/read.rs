@@ -115,7 +115,7 @@ impl Read {
             headers: forwarding::headers(request, authority, peer),
             publisher: fingerprinter.publisher(&site.publisher.id),
             child: peer.child.cloned(),
-            held_bytes: larkspur_service::http::held_bytes(request.version, peer.is_tls),
+            held_bytes: larkspur_service::http::held_bytes(request, peer.is_tls),
             url: Url::from_request(aim.host, aim.target),
         })
     }

@@ -10,6 +10,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use larkspur_keys::{SENDER_HEADER, SenderKey};
+use larkspur_types::Fingerprint;
 use tokio::time::timeout;
 
 use crate::Proxy;
@@ -41,12 +42,18 @@ pub async fn answer(proxy: Arc<Proxy>, mut read: Read, body: Incoming) -> Respon
     };
     let body = body.to_bytes();
     read.headers.insert(CONTENT_LENGTH, body.len().into());
+    // A share of its own, since a hung origin may have used up the publisher's.
+    let account = Fingerprint::from_hash(!read.publisher.everything().to_bits());
     for intake in &proxy.purge_intakes {
         let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
         let Some(uri) = origin_uri(intake, target) else { continue };
-        read.origin_uri = uri;
-        let sending =
-            proxy.origins.send(&read, read.method.clone(), read.headers.clone(), Body::Whole(body.clone()));
+        let sending = proxy.origins.send_to(
+            account,
+            &uri,
+            read.method.clone(),
+            read.headers.clone(),
+            Body::Whole(body.clone()),
+        );
         let Ok(Ok(reply)) = timeout(PATIENCE, sending).await else { continue };
         // A success with no ID comes from something that is not an intake.
         if reply.status.is_client_error() || reply.headers.contains_key(ID_HEADER) {

@@ -227,3 +227,27 @@ async fn streams_with_long_heads_are_refused_before_they_fill_the_memory() {
     let (first, ..) = futures_util::future::select_all((0..100).map(read)).await;
     assert_eq!(first.unwrap().status(), 503);
 }
+
+#[tokio::test]
+async fn uploads_to_a_hung_origin_leave_memory_for_other_publishers_streams() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
+    let (reader, mut waiting) = (plain_http2(&rig).await, Vec::new());
+    for _ in 0..100 {
+        let request = Request::post("http://p0.example/").header("content-length", 20_000).body(()).unwrap();
+        let (mut reply, mut body) = plain_http2(&rig).await.send_request(request, false).unwrap();
+        // A browser's body may well come after its head has been taken.
+        let mut asked = tokio::select! {
+            asked = rig.asked() => asked,
+            _ = &mut reply => continue,
+        };
+        body.send_data(vec![0; 20_000].into(), true).unwrap();
+        let mut form = [0; 20_000];
+        let arrives = tokio::time::timeout(Duration::from_secs(20), asked.stream.read_exact(&mut form));
+        arrives.await.expect("there is no memory to read an upload that was taken").unwrap();
+        waiting.push((asked, reply, body));
+    }
+    assert!(waiting.len() > 30, "only {} were taken", waiting.len());
+    let large = get("http://p1.example/").header("x", "x".repeat(20_000));
+    assert_eq!(send(reader, large).await.unwrap().status(), 200);
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larkspur_proxy::Settings;
 use larkspur_service::{TlsFiles, tls};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::rig::{Asked, FRESH, Got, Rig, exchange, publishers, request, tag, until};
 
@@ -77,6 +77,22 @@ async fn an_origin_that_hangs_stops_neither_hits_nor_other_publishers() {
     assert_eq!(rig.get("/another").await.unwrap().status, 503);
     rig.hit("/hit").await;
     rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
+}
+
+#[tokio::test]
+async fn a_publisher_whose_origin_hangs_can_still_purge_at_its_site() {
+    let intake = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let purge_intakes = vec![format!("http://{}", intake.local_addr().unwrap()).parse().unwrap()];
+    let rig = Rig::with(Settings { max_fetches: 4, purge_intakes, ..Settings::default() }).await;
+    let _held = [(rig.get("/a"), rig.asked().await), (rig.get("/b"), rig.asked().await)];
+    assert_eq!(rig.get("/c").await.unwrap().status, 503);
+    let mut purge = rig.send("PURGE", "/", "");
+    let (stream, _) = tokio::select! {
+        accepted = intake.accept() => accepted.unwrap(),
+        _ = &mut purge => panic!("no intake was asked"),
+    };
+    Asked::read(stream).await.reply(200, "Larkspur-Purge-Id: 1", "").await;
+    assert_eq!(purge.await.unwrap().status, 200);
 }
 
 #[tokio::test]

@@ -36,8 +36,8 @@ const NARROW_HEAD_BYTES: usize = 16 << 10;
 /// The first size of hyper's buffer for the heads of replies.
 const NARROW_REPLY_HEAD_BYTES: usize = 8 << 10;
 
-/// What a request keeps of a server's memory, if it has a connection to itself.
-pub fn held_bytes(version: Version, is_tls: bool) -> usize {
+/// What a connection costs before it is widened.
+pub(super) fn connection_bytes(version: Version, is_tls: bool) -> usize {
     CONNECTION_BYTES + usize::from(is_tls) * TLS_BYTES + usize::from(version == Version::HTTP_2) * HTTP2_BYTES
 }
 
@@ -72,7 +72,7 @@ pub(super) struct State {
 
 impl Activity {
     pub fn new(limits: Limits, capacity: Arc<Capacity>, is_tls: bool) -> Arc<Self> {
-        let charged_bytes = held_bytes(Version::HTTP_11, is_tls);
+        let charged_bytes = connection_bytes(Version::HTTP_11, is_tls);
         capacity.open(charged_bytes);
         let state = Mutex::new(State { charged_bytes, ..State::default() });
         Arc::new(Self { limits, capacity, state, is_woken: false.into(), task: OnceLock::new() })
@@ -103,9 +103,21 @@ impl Activity {
         }
     }
 
-    /// Pays for the longest head, or one window of HTTP/2, with their copies. The buffer never shrinks again.
+    /// One request's part of what the connection pays for being wide, or will once `unread_bytes` of HTTP/2 have come.
+    pub fn part_of_width(&self, state: &State, unread_bytes: usize) -> usize {
+        // Frames and records add to the body, and what comes with it counts too.
+        let is_wide = state.is_wide || unread_bytes > NARROW_HEAD_BYTES / 4 * 3;
+        if is_wide { self.wide_bytes() / state.requests } else { 0 }
+    }
+
+    /// The longest head, or one window of HTTP/2, with their copies.
+    fn wide_bytes(&self) -> usize {
+        3 * self.limits.max_head_bytes
+    }
+
+    /// The buffer never shrinks again.
     fn widen(&self, state: &mut State, need: Need) -> bool {
-        let bytes = 3 * self.limits.max_head_bytes;
+        let bytes = self.wide_bytes();
         state.is_wide = self.capacity.charge(bytes, need);
         state.charged_bytes += if state.is_wide { bytes } else { 0 };
         state.is_wide

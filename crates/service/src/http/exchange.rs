@@ -10,9 +10,10 @@ use bytes::{Buf, Bytes};
 use futures_util::task::AtomicWaker;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue};
-use hyper::{HeaderMap, Request, Version};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Request, Uri, Version};
 
-use super::activity::Activity;
+use super::activity::{Activity, connection_bytes};
 use super::capacity::Need;
 
 /// An HTTP/2 stream's task and state. On HTTP/1 the connection has paid for its one request.
@@ -31,6 +32,27 @@ pub fn unread_bytes(version: Version, body: &impl Body) -> usize {
     body.size_hint().upper().map_or(window, |bytes| bytes.min(window)) as usize
 }
 
+/// What a request keeps of a server's memory while it waits, apart from its body.
+pub fn held_bytes(request: &Parts, is_tls: bool) -> usize {
+    let width = request.extensions.get().map_or(0, |&Width(bytes)| bytes);
+    connection_bytes(request.version, is_tls)
+        + stream_bytes(request.version, &request.uri, &request.headers)
+        + width
+}
+
+/// A request's part of a wide connection. Others get no extension, which would cost each an allocation.
+#[derive(Clone)]
+struct Width(usize);
+
+fn stream_bytes(version: Version, uri: &Uri, headers: &HeaderMap) -> usize {
+    if version != Version::HTTP_2 {
+        return 0;
+    }
+    let headers = headers.iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+    let target = uri.path_and_query().map_or(0, |target| target.as_str().len());
+    STREAM_BYTES + 3 * (target + headers.sum::<usize>())
+}
+
 pub(super) struct Exchange {
     activity: Arc<Activity>,
     charged_bytes: usize,
@@ -43,24 +65,18 @@ pub(super) struct Exchange {
 
 impl Exchange {
     /// `None` if there is no memory for another stream.
-    pub fn begin(activity: &Arc<Activity>, request: &Request<impl Body>) -> Option<Arc<Self>> {
-        let (mut charged_bytes, mut upload_bytes) = (0, 0);
-        if request.version() == Version::HTTP_2 {
-            let headers = request
-                .headers()
-                .iter()
-                .map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
-            let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-            charged_bytes = STREAM_BYTES + 3 * (target + headers.sum::<usize>());
-            if activity.limits.uploads_may_stall {
-                upload_bytes = unread_bytes(request.version(), request.body());
-            }
-            if !activity.capacity.charge(charged_bytes + upload_bytes, Need::Required) {
-                return None;
-            }
+    pub fn begin(activity: &Arc<Activity>, request: &mut Request<impl Body>) -> Option<Arc<Self>> {
+        let charged_bytes = stream_bytes(request.version(), request.uri(), request.headers());
+        let unread_bytes = unread_bytes(request.version(), request.body());
+        let upload_bytes = if activity.limits.uploads_may_stall { unread_bytes } else { 0 };
+        if charged_bytes > 0 && !activity.capacity.charge(charged_bytes + upload_bytes, Need::Required) {
+            return None;
         }
         let mut state = activity.state.lock();
         (state.requests, state.working, state.head_bytes) = (state.requests + 1, state.working + 1, 0);
+        if let width @ 1.. = activity.part_of_width(&state, unread_bytes) {
+            request.extensions_mut().insert(Width(width));
+        }
         Some(Arc::new(Self {
             activity: Arc::clone(activity),
             charged_bytes,

@@ -23,9 +23,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use self::activity::Activity;
-pub use self::activity::held_bytes;
 pub use self::capacity::Capacity;
-pub use self::exchange::unread_bytes;
+pub use self::exchange::{held_bytes, unread_bytes};
 pub use self::limits::Limits;
 pub use self::session::{Session, http1_builder};
 pub use self::stream::{Ending, Stream};

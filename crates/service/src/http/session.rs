@@ -48,11 +48,11 @@ impl Session {
         B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
     {
         let is_http2 = self.is_http2;
-        let service = service_fn(|request: Request<Incoming>| {
+        let service = service_fn(|mut request: Request<Incoming>| {
             // hyper leaves out the body on HTTP/1 alone.
             let omits_body = is_http2 && request.method() == Method::HEAD;
             let version = request.version();
-            let Some(exchange) = Exchange::begin(&self.activity, &request) else {
+            let Some(exchange) = Exchange::begin(&self.activity, &mut request) else {
                 return Either::Left(ready(Ok::<_, Infallible>(no_memory())));
             };
             // An async block would hold the handler's future twice, and copy it once more.
