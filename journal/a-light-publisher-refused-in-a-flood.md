@@ -6,12 +6,19 @@
 **Cause.** While the allowance is overdrawn, a publisher that is 100 ms ahead of its share counts as heavy. At a share of 1,200 keys a second,
 one request of 256 is 200 ms.
 
-**First attempt.** It also had to have sent a second's worth lately, or 5,000 keys. But "lately" faded over a second, so what was left of
-earlier bunches counted with the present one. A publisher that sent over two thirds of its share in one bunch each second was still refused.
-
-**Fix.** Its bucket says exactly how far ahead it is. It is heavy when that is a second, or both 100 ms and 5,000 keys.
-The bucket also let it run ahead by a time that came from its own limit, 0.4 s, however small its share. That time now comes from the share, as the manual says.
+**Fix.** It must also have sent a second's worth lately, or 5,000 keys, which is 100 ms at the default rate.
 
 **Cost.** A crowd that starts at once can overdraw the allowance by up to a second of it in small requests, as it already could in large ones.
+What was sent fades over a second, so a publisher that sends over about two thirds of its share in one bunch each second can still be refused.
 
-**Test.** `a_publisher_below_a_small_share_may_send_its_requests_together` and `a_publisher_may_send_most_of_a_small_share_in_one_bunch` in `crates/intake/src/admission/rates.rs`.
+**Attempts at that.** Each of these admitted the bunch. Each also let floods further ahead of a falling allowance, so that
+`a_fleet_with_thin_links_slows_only_its_heavy_publishers` failed. It wants a median under 85 ms, and has 84.5. None was kept.
+
+| Attempt | Median |
+|---|---|
+| Heavy by its bucket alone: a second ahead, or both 100 ms and 5,000 keys | 91.0 ms |
+| The threshold at 1.58 seconds' worth, which is the peak for one bunch each second | 87.3 ms |
+| That, and a burst of a second at a small share | 86.9 ms |
+| That, with the longer burst only for those that are not heavy | 86.6 ms |
+
+**Test.** `a_publisher_below_a_small_share_may_send_its_requests_together` in `crates/intake/src/admission/rates.rs`.
