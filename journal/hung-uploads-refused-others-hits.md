@@ -1,0 +1,12 @@
+# Uploads to a hung origin had other publishers' hits refused
+
+**Found** by a model tester of clients. While 950 HTTP/2 uploads of 20 KB waited for one origin, another publisher's cached page got 503.
+
+**Cause.** Such an upload widens its connection, which costs the server 384 KiB. The publisher's share counted only a narrow connection, and not the stream either.
+So the server's memory was used up when the publisher had a third of its share.
+
+**Fix.** The server tells the handler what a request holds: its stream, and its part of a connection that is wide or is about to be.
+
+**Cost.** Of 1 GiB, one publisher can have about 550 such uploads waiting, each on its own connection. A request on a wide connection costs one more allocation.
+
+**Test.** `uploads_to_a_hung_origin_leave_memory_for_other_publishers_streams` in `crates/proxy`.
