@@ -60,8 +60,8 @@ impl Eviction {
             let bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
             let room = (bytes as f64 * 0.75 * cap as f64 / used as f64) as u64;
             // The times of being done are every publisher's, so they have a share of their own.
-            let done: Vec<_> = sizes.extract_if(.., |(owner, _)| owner == owner::DONE).collect();
-            let for_done = done.first().map_or(0, |(_, bytes)| (room / DONE_SHARE).min(*bytes));
+            let done: Vec<_> = sizes.extract_if(.., |(owner, _)| owner::has_marks(owner)).collect();
+            let for_done = (room / DONE_SHARE).min(done.iter().map(|(_, bytes)| bytes).sum());
             self.0 = [cuts(sizes, room - for_done), cuts(done, for_done)].concat();
         }
         if !self.0.is_empty() {

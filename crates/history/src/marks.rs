@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use larkspur_protocol::NetworkId;
+
 use crate::row::Items;
 
 const EXCEPTION: u64 = 0;
@@ -14,6 +16,7 @@ pub type Exceptions = Arc<[String]>;
 
 pub(crate) struct Mark {
     pub at_ms: u64,
+    pub network: NetworkId,
     pub position: u64,
     pub except: Exceptions,
 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use larkspur_protocol::NetworkId;
 use larkspur_types::{Time, TokenBucket};
 use rustc_hash::FxHashMap;
 
@@ -39,6 +40,7 @@ pub(crate) struct Packer {
     bulk_sealed_ms: u64,
     tail: Block,
     done: Block,
+    done_network: NetworkId,
     done_through: u64,
     done_except: Exceptions,
     done_sealed_ms: u64,
@@ -109,6 +111,7 @@ impl Packer {
             bulk_sealed_ms: 0,
             tail,
             done,
+            done_network: NetworkId::default(),
             done_through,
             done_except: Exceptions::default(),
             done_sealed_ms,
@@ -147,9 +150,13 @@ impl Packer {
     }
 
     pub fn add_done(&mut self, mark: Mark) {
+        if mark.network != self.done_network {
+            self.seal_done();
+            (self.done_network, self.done_through) = (mark.network, 0);
+        }
         if mark.position > self.done_through {
             if mark.except != self.done_except {
-                self.out.seal(Lane::Quiet, owner::DONE, &mut self.done);
+                self.seal_done();
             }
             self.done.add(mark.at_ms, mark.position, &mark.encode(self.done.bytes.is_empty()));
             (self.done_through, self.done_except) = (mark.position, mark.except);
@@ -169,7 +176,7 @@ impl Packer {
             && (is_urgent || now_ms.abs_diff(self.done_sealed_ms) >= DONE_INTERVAL_MS)
         {
             self.done_sealed_ms = now_ms;
-            self.out.seal(Lane::Quiet, owner::DONE, &mut self.done);
+            self.seal_done();
         }
         std::mem::take(&mut self.out.rows)
     }
@@ -184,6 +191,10 @@ impl Packer {
         self.out.rows = self.take_rows(now_ms, 0, true);
         [Lane::Quiet, Lane::Bulk].into_iter().for_each(|lane| self.out.mark(lane, owner::END, now_ms));
         std::mem::take(&mut self.out.rows)
+    }
+
+    fn seal_done(&mut self) {
+        self.out.seal(Lane::Quiet, &owner::done(self.done_network), &mut self.done);
     }
 
     fn seal_bulk(&mut self, now_ms: u64) {

@@ -69,6 +69,7 @@ impl Recorder {
         let own = positions.get(usize::from(self.shared.options.stream));
         self.shared.done.lock().extend(own.map(|own| Mark {
             at_ms: wall_ms(),
+            network: self.network(),
             position: own.0,
             except: Arc::clone(except),
         }));
@@ -134,10 +135,16 @@ impl Recorder {
         Ok(Findings { ledger: self.shared.ledger.lock().clone(), ..findings })
     }
 
-    /// One purge, with all its keys. It is the latest network's, if several have had one in that place.
-    pub async fn find(&self, publisher: String, id: PurgeId) -> Result<Option<Found>> {
+    /// One purge, with all its keys. Of the networks that have had one in that place, it is the latest's `before` that.
+    pub async fn find(
+        &self,
+        publisher: String,
+        id: PurgeId,
+        before: Option<NetworkId>,
+    ) -> Result<Option<Found>> {
         self.flush().await?;
-        self.read(move |store| store.find(&publisher, id, usize::MAX)).await
+        let is_wanted = move |network| before.is_none_or(|before| network < before);
+        self.read(move |store| store.find(&publisher, id, is_wanted, usize::MAX)).await
     }
 
     /// As [`Self::brief`], if this run has recorded it lately.
@@ -149,9 +156,7 @@ impl Recorder {
     /// One request, with [`BRIEF_KEY_BYTES`] of its keys. It is for those that are too old to be [`Self::recent`].
     pub async fn brief(&self, publisher: String, id: PurgeId) -> Result<Option<Request>> {
         let network = self.network();
-        let find = move |store: &Store| {
-            Ok(store.find(&publisher, id, BRIEF_KEY_BYTES)?.filter(|it| it.record.spot.network == network))
-        };
+        let find = move |store: &Store| store.find(&publisher, id, |it| it == network, BRIEF_KEY_BYTES);
         let mut found = self.read(find.clone()).await;
         if !matches!(found, Ok(Some(_))) && id.stream == self.shared.options.stream {
             self.flush().await?;

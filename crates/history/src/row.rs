@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 
 /// Owners of rows that are not one publisher's. No publisher's ID has a slash.
 pub(crate) mod owner {
+    use larkspur_protocol::NetworkId;
+
     /// The newest records of all publishers, until they have been filed by publisher.
     pub const TAIL: &str = "/tail";
-    /// See [`crate::marks`].
-    pub const DONE: &str = "/done";
+    /// See [`done`].
+    const DONE: &str = "/done";
     /// Begins a source.
     pub const START: &str = "/start";
     /// Says that the source's earlier tails have been filed.
@@ -20,6 +22,15 @@ pub(crate) mod owner {
     pub const END: &str = "/end";
     /// Stands in a copy for a source's last row, which has expired or was evicted.
     pub const GONE: &str = "/gone";
+
+    /// Of one network's [`crate::marks`], since the next uses the same positions.
+    pub fn done(network: NetworkId) -> String {
+        if network.is_named() { format!("{DONE}/{network}") } else { DONE.into() }
+    }
+
+    pub fn has_marks(owner: &str) -> bool {
+        owner.starts_with(DONE)
+    }
 
     pub fn has_records(owner: &str) -> bool {
         owner == TAIL || !owner.starts_with('/')

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use larkspur_protocol::PurgeId;
+use larkspur_protocol::{NetworkId, PurgeId};
 use rusqlite::params;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -19,7 +19,8 @@ const SCAN_BYTES: usize = 48 << 20;
 /// Opening a row costs as much as reading this many bytes of it.
 const ROW_COST_BYTES: usize = 1 << 10;
 const ANSWER_BYTES: usize = 64 << 10;
-/// A purge can be done a moment before it is recorded. Any earlier mark is of a former network's positions.
+/// A purge can be done a moment before it is recorded. Any earlier mark is of a former network's positions,
+/// since the networks of releases up to 0.3.0 all have one name.
 const DONE_AHEAD_MS: u64 = 500;
 /// Other tags are the weakest of near misses, and must not crowd out the rest.
 const MAX_OTHER_TAGS: usize = 3;
@@ -187,7 +188,14 @@ impl Store {
         })
     }
 
-    pub fn find(&self, publisher: &str, id: PurgeId, key_bytes: usize) -> Result<Option<Found>> {
+    /// That of the latest network that `is_wanted`, since each uses the same positions.
+    pub fn find(
+        &self,
+        publisher: &str,
+        id: PurgeId,
+        is_wanted: impl Fn(NetworkId) -> bool,
+        key_bytes: usize,
+    ) -> Result<Option<Found>> {
         let mut statement = self.0.prepare_cached(&format!(
             "SELECT {DATA} FROM rows INDEXED BY by_position
              WHERE owner = ?1 AND stream = ?2 AND last_position >= ?3 AND first_position <= ?3",
@@ -198,8 +206,10 @@ impl Store {
             while let Some(row) = rows.next()? {
                 for record in Items::<Record>::of(checked_data(row)?)? {
                     let record = record?;
-                    let is_later = latest.as_ref().is_none_or(|it| it.spot.network < record.spot.network);
-                    if record.spot.id() == id && record.request.publisher == publisher && is_later {
+                    let network = record.spot.network;
+                    let is_better =
+                        is_wanted(network) && latest.as_ref().is_none_or(|it| it.spot.network < network);
+                    if record.spot.id() == id && record.request.publisher == publisher && is_better {
                         latest = Some(record);
                     }
                 }
@@ -212,17 +222,17 @@ impl Store {
 
     fn with_done_time(&self, found: Found) -> Result<Found> {
         let (id, at_ms) = (found.record.spot.id(), found.record.spot.at_ms);
-        let since_ms = at_ms.saturating_sub(DONE_AHEAD_MS);
+        let (owner, since_ms) = (owner::done(found.record.spot.network), at_ms.saturating_sub(DONE_AHEAD_MS));
         // Once its own mark may have been evicted, the first that is left says nothing about it.
         let mut evicted = self.0.prepare_cached("SELECT 1 FROM gaps WHERE owner = ? AND last_ms >= ?")?;
-        if evicted.exists(params![owner::DONE, since_ms])? {
+        if evicted.exists(params![owner, since_ms])? {
             return Ok(found);
         }
         let mut statement = self.0.prepare_cached(&format!(
             "SELECT {DATA} FROM rows WHERE owner = ? AND stream = ? AND last_position >= ? AND +last_ms >= ?
              ORDER BY last_position LIMIT 1",
         ))?;
-        let mut rows = statement.query(params![owner::DONE, id.stream, id.position.0, since_ms])?;
+        let mut rows = statement.query(params![owner, id.stream, id.position.0, since_ms])?;
         let Some(row) = rows.next()? else { return Ok(found) };
         let done_ms =
             marks::done_ms(Items::of(checked_data(row)?)?, &found.record.request.publisher, id.position.0);

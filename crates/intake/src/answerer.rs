@@ -58,7 +58,8 @@ impl Answerer {
             }
             Question::Find { publisher, id } => {
                 let _turn = self.finding.lock().await;
-                to_stdvec(&self.recorder.find(publisher, id.id()).await?)?
+                let before = id.network.is_named().then_some(id.network);
+                to_stdvec(&self.recorder.find(publisher, id.id(), before).await?)?
             }
             Question::Brief { publisher, id } => match self.recorder.recent(&publisher, id.id()) {
                 None => {

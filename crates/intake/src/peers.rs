@@ -21,7 +21,7 @@ pub const SHORT_PATIENCE: Duration = Duration::from_millis(700);
 pub enum Question {
     Rows(Wanted),
     Search(Query),
-    /// One purge, with all its keys.
+    /// One purge, with all its keys. If `id` names a network, it asks for one of an earlier network.
     Find {
         publisher: String,
         id: Spot,

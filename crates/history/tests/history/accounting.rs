@@ -90,9 +90,9 @@ async fn a_flipped_bit_is_neither_listed_nor_copied_and_is_mended_from_the_copy(
     let rows = keeper.rows_for(from_the_start.clone()).await.unwrap();
     assert!(owner.rows_for(from_the_start).await.is_err());
     owner.keep(&early, rows).await.unwrap();
-    assert!(owner.find("p0".into(), id(1)).await.unwrap().is_none());
+    assert!(owner.find("p0".into(), id(1), None).await.unwrap().is_none());
     copy(&keeper, &owner, &BOTH).await;
-    assert_eq!(owner.find("p0".into(), id(1)).await.unwrap().unwrap().record.request, story);
+    assert_eq!(owner.find("p0".into(), id(1), None).await.unwrap().unwrap().record.request, story);
 }
 
 #[tokio::test]
@@ -101,7 +101,7 @@ async fn a_purge_whose_time_of_being_done_was_evicted_does_not_get_a_later_one()
     let recorder = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
     recorder.record([(id(1), &noise("quiet", 32))]);
     recorder.note_done(&[Position(1)], &[].into());
-    let done_ms = async || recorder.find("quiet".into(), id(1)).await.unwrap().unwrap().done_ms;
+    let done_ms = async || recorder.find("quiet".into(), id(1), None).await.unwrap().unwrap().done_ms;
     let truth = done_ms().await.unwrap();
     tokio::time::sleep(Duration::from_millis(5)).await;
     let mut position = 1;

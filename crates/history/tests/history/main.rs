@@ -108,8 +108,8 @@ async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied
     copy(&owner, &next, &[Lane::Quiet, Lane::Bulk]).await;
     assert_eq!(positions(&[&next], query(Some("p3"))).await, of_p3);
     for position in [3, 1_501, 2_999] {
-        assert!(next.find("p3".into(), id(position)).await.unwrap().is_some());
-        assert!(next.find("p4".into(), id(position)).await.unwrap().is_none());
+        assert!(next.find("p3".into(), id(position), None).await.unwrap().is_some());
+        assert!(next.find("p4".into(), id(position), None).await.unwrap().is_none());
     }
 }
 
@@ -120,7 +120,7 @@ async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
     (1..=500).for_each(|position| owner.record([(id(position), &noise(&format!("p{}", position % 50), 64))]));
     for position in 501..=900 {
         owner.record([(id(position), &noise("flood", 100_000))]);
-        owner.find("flood".into(), id(position)).await.unwrap().unwrap();
+        owner.find("flood".into(), id(position), None).await.unwrap().unwrap();
     }
     owner.record([(id(901), &noise("p1", 64))]);
     let files = fs::read_dir(folders[0].path()).unwrap();
@@ -150,7 +150,7 @@ async fn a_cap_that_falls_gives_the_disk_back_and_spares_the_quiet() {
     first.record([(id(1), &noise("quiet", 32))]);
     for position in 2..4_000 {
         first.record([(id(position), &noise("flood", 2_500))]);
-        first.find("flood".into(), id(position)).await.unwrap();
+        first.find("flood".into(), id(position), None).await.unwrap();
     }
     first.end().await.unwrap();
     let second = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
@@ -239,7 +239,7 @@ async fn a_purge_is_dated_done_by_its_own_stream() {
     recorder.record([1, 2].map(id).into_iter().zip([&noise("p0", 32); 2]));
     recorder.note_done(&[Position(1), Position(9)], &[].into());
     for (position, is_done) in [(1, true), (2, false)] {
-        let found = recorder.find("p0".into(), id(position)).await.unwrap().unwrap();
+        let found = recorder.find("p0".into(), id(position), None).await.unwrap().unwrap();
         assert_eq!(found.done_ms.is_some(), is_done);
     }
 }
@@ -254,7 +254,7 @@ async fn a_purge_is_not_dated_done_while_its_publishers_receipts_are_held() {
         recorder.note_done(&[Position(position)], &is_p0_held.then(|| "p0".into()).into_iter().collect());
     }
     for (position, (publisher, is_p0_held)) in (1..).zip(purges) {
-        let found = recorder.find(publisher.into(), id(position)).await.unwrap().unwrap();
+        let found = recorder.find(publisher.into(), id(position), None).await.unwrap().unwrap();
         assert_eq!(found.done_ms.is_none(), is_p0_held && publisher == "p0", "at {position}");
     }
 }
@@ -404,9 +404,36 @@ async fn a_former_networks_rows_say_nothing_of_a_new_purge() {
     restored.set_network(NetworkId(7));
     assert_eq!(restored.brief("p0".into(), id(1)).await.unwrap(), None);
     restored.record([(id(1), &request)]);
-    let found = restored.find("p0".into(), id(1)).await.unwrap().unwrap();
+    let found = restored.find("p0".into(), id(1), None).await.unwrap().unwrap();
     assert_eq!(
         (found.record.spot.network, found.record.request, found.done_ms),
         (NetworkId(7), request, None)
     );
+}
+
+#[tokio::test]
+async fn each_network_has_its_own_purge_and_time_of_being_done_at_one_position() {
+    let folder = tempfile::tempdir().unwrap();
+    let recorder = start(options(folder.path(), 0));
+    // All at one time, as if the former networks' clocks had been ahead. Only the first sees its purge done.
+    let networks = [0, 7, 8].map(NetworkId);
+    let requests = networks.map(|network| {
+        let request = noise("p0", 32);
+        recorder.set_network(network);
+        recorder.record([(id(2), &request)]);
+        recorder.note_done(&[Position(if network.is_named() { 1 } else { 9 })], &[].into());
+        request
+    });
+    let find = async |before| {
+        let found = recorder.find("p0".into(), id(2), before).await.unwrap().unwrap();
+        (found.record.request, found.done_ms)
+    };
+    assert_eq!(find(None).await, (requests[2].clone(), None));
+    let first = find(Some(networks[1])).await;
+    assert!(first.0 == requests[0] && first.1.is_some());
+
+    recorder.note_done(&[Position(2)], &[].into());
+    assert!(find(None).await.1.is_some());
+    assert_eq!(find(Some(networks[2])).await, (requests[1].clone(), None));
+    assert_eq!(find(Some(networks[1])).await, first);
 }

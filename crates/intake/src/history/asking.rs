@@ -1,5 +1,6 @@
 //! Asks the intakes for their history. A search asks them all, and a look-up the likeliest first.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,10 +8,9 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use larkspur_history::{Doubt, Found, Outcome, Query, Recorder, Request, Spot};
-use larkspur_protocol::{PeerStatus, PurgeId, Standing};
+use larkspur_protocol::{NetworkId, PeerStatus, PurgeId, Standing};
 use larkspur_service::pool::Pool;
 use larkspur_service::{LivePublishers, Node};
-use serde::de::DeserializeOwned;
 
 use super::keeping::{Keeping, keepers};
 use super::turns::Turns;
@@ -54,7 +54,11 @@ impl History {
             (0..intakes.len() as u8).filter(|&it| is_removed(it) && self.recorder.knows_of_removal(it)),
         );
         let ask = async |(index, intake): (u8, &PeerStatus)| {
-            if is_removed(index) { None } else { self.ask(index, intake, &question).await }
+            if is_removed(index) {
+                None
+            } else {
+                self.peers.ask(intake.address, &question, self.patience(index, intake)).await
+            }
         };
         let answers = join_all((0..).zip(&intakes).map(ask)).await;
         let mut outcome = Outcome::merge(query, answers, self.publishers.current().is_restored());
@@ -64,27 +68,49 @@ impl History {
         Ok(outcome)
     }
 
-    pub(super) async fn find(&self, publisher: &str, id: PurgeId) -> Result<Option<Found>, Failure> {
-        let question = Question::Find { publisher: publisher.into(), id: Spot::new(0, id) };
-        self.seek(publisher, id, question).await
+    /// Each network uses the same positions. `is_issued` tells the one that the purge was saved in.
+    pub(super) async fn find(
+        &self,
+        publisher: &str,
+        id: PurgeId,
+        is_issued: impl Fn(NetworkId) -> bool,
+    ) -> Result<Option<Found>, Failure> {
+        let is_issued = &is_issued;
+        let ask = |address, patience| async move {
+            let mut before = NetworkId::default();
+            loop {
+                let question =
+                    Question::Find { publisher: publisher.into(), id: Spot::new(0, id).within(before) };
+                let found: Option<Found> = self.peers.ask(address, &question, patience).await?;
+                match found.as_ref().map(|found| found.record.spot.network) {
+                    Some(network) if is_issued(network) => return Some(found),
+                    Some(network) if network.is_named() && network != before => before = network,
+                    _ => return Some(None),
+                }
+            }
+        };
+        self.seek(publisher, id, ask).await
     }
 
     /// The request, with as many keys as a reply lists.
     pub async fn brief(&self, publisher: &str, id: PurgeId) -> Option<Request> {
-        let question = || Question::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
+        let ask = |address, patience| async move {
+            let question = Question::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
+            self.peers.ask::<Option<Request>>(address, &question, patience).await
+        };
         let request = match self.recorder.recent(publisher, id) {
-            None => Box::pin(self.seek(publisher, id, question())).await.ok()?,
+            None => Box::pin(self.seek(publisher, id, ask)).await.ok()?,
             recent => recent,
         };
         request.filter(|it| it.keys.tenure() >= self.publishers.current().tenure_began_ms(publisher))
     }
 
     /// From whichever intake answers first, of the likeliest that has it. `None` only if all that were asked lack it.
-    async fn seek<T: DeserializeOwned>(
+    async fn seek<T, Answer: Future<Output = Option<Option<T>>>>(
         &self,
         publisher: &str,
         id: PurgeId,
-        question: Question,
+        ask: impl Fn(SocketAddr, Duration) -> Answer,
     ) -> Result<Option<T>, Failure> {
         let _place = self.finds.lease(publisher.into(), 1).ok_or(Failure::BUSY)?;
         let (peers, intakes) = (&self.peers, self.peers.statuses().await?);
@@ -100,7 +126,7 @@ impl History {
                 .zip(&intakes)
                 .filter(|&(index, intake)| turn(index) == now && intake.standing != Standing::Removed);
             let mut answers: FuturesUnordered<_> =
-                asked.map(|(index, intake)| self.ask::<Option<T>>(index, intake, &question)).collect();
+                asked.map(|(index, intake)| ask(intake.address, self.patience(index, intake))).collect();
             while let Some(answer) = answers.next().await {
                 has_heard_all &= answer.is_some();
                 if let Some(found) = answer.flatten() {
@@ -111,13 +137,7 @@ impl History {
         has_heard_all.then_some(None).ok_or(Failure::RecordOutOfReach)
     }
 
-    async fn ask<T: DeserializeOwned>(
-        &self,
-        index: u8,
-        intake: &PeerStatus,
-        question: &Question,
-    ) -> Option<T> {
-        let patience = if self.peers.is_up(index, intake) { PATIENCE } else { SHORT_PATIENCE };
-        self.peers.ask(intake.address, question, patience).await
+    fn patience(&self, index: u8, intake: &PeerStatus) -> Duration {
+        if self.peers.is_up(index, intake) { PATIENCE } else { SHORT_PATIENCE }
     }
 }

@@ -77,8 +77,7 @@ impl History {
         });
         let (publisher, id) = publisher.zip(parse_id(text)).ok_or(Failure::NO_SUCH_PURGE)?;
         // Only its record can show that an ID is from before a restore.
-        let found =
-            self.find(&publisher, id).await?.filter(|it| is_issued(it.record.spot.network, &publisher));
+        let found = self.find(&publisher, id, |network| is_issued(network, &publisher)).await?;
         if found.is_none() && !is_issued(network, &publisher) {
             return Err(Failure::NO_SUCH_PURGE);
         }
