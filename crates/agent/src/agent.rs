@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,6 +13,7 @@ use larkspur_service::{
     Admin, CacheKeys, CancellationToken, Config, Installer, KeysInForce, LivePublishers, Node, RoleSettings,
 };
 use larkspur_tier::{Holdings, Source};
+use larkspur_types::STALENESS_BOUND;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 
@@ -21,6 +23,7 @@ use crate::inquiries::{self, Look};
 use crate::late::LateEffects;
 use crate::machine::{Done, EdgeMachine, Effects};
 use crate::publishers;
+use crate::registration::Registration;
 use crate::sink::Sink;
 use crate::spool::Spool;
 use crate::vitals::{Bounds, Vitals};
@@ -36,6 +39,9 @@ pub struct Guard {
     pub clock: Clock,
     /// Says whose a host is.
     pub publishers: LivePublishers,
+    /// Unless the gate is confirmed, ask no origin by an older version of the publishers, since no receipt would wait
+    /// for that. It is zero once this process has been confirmed.
+    pub least_version: Arc<AtomicU64>,
     /// Turns a publisher's URLs and tags into the gate's keys.
     pub fingerprinter: Fingerprinter,
     /// Which purges the gate has applied, for a cache that has a shield or is one.
@@ -52,6 +58,7 @@ pub struct Agent {
     gate: Gate,
     holdings: Arc<Holdings>,
     keys: Arc<RwLock<CacheKeys>>,
+    registration: Arc<Registration>,
     publishers_file: PathBuf,
     spool_folder: PathBuf,
     look: Option<Look>,
@@ -64,7 +71,10 @@ impl Agent {
         let keys = Arc::new(RwLock::new(cache_keys(&node.keys)));
         let current = Arc::clone(&keys);
         follow_keys(node.keys.clone(), move |new| *current.write() = new);
+        let path = config.role.data_folder().map(|folder| folder.join(format!("{}-routes.json", S::SECTION)));
+        let edge = node.protocol.credentials.edge().map_or(0, |keys| keys.id.0);
         Ok(Self {
+            registration: Arc::new(Registration::open(path, edge)),
             node,
             keys,
             gate: Gate::new(),
@@ -80,6 +90,7 @@ impl Agent {
             gate: self.gate.clone(),
             clock: self.node.clock.clone(),
             publishers: self.node.publishers.clone(),
+            least_version: Arc::clone(&self.registration.least_version),
             fingerprinter: Fingerprinter::new(self.node.fingerprint_key),
             holdings: Arc::clone(&self.holdings),
             keys: Arc::clone(&self.keys),
@@ -109,7 +120,9 @@ impl Agent {
     /// Joins the network, and returns when the cache may take its first readers.
     pub async fn run(mut self, admin: Admin) -> Result<Running> {
         let running = self.join(Arc::new(self.gate.clone()), self.holdings.clone(), admin)?;
-        publishers::await_first(&self.node, &self.gate, &self.publishers_file).await?;
+        let (registration, clock) = (Arc::clone(&self.registration), self.node.clock.clone());
+        tokio::spawn(publishers::register_when_confirmed(registration, self.gate.clone(), clock));
+        publishers::await_first(&self.node, &self.registration, &self.publishers_file).await?;
         Ok(running)
     }
 
@@ -154,7 +167,7 @@ impl Agent {
             admin,
         )?;
         inquiries::answer(&self.node, self.look.take());
-        Ok(Running(protocol))
+        Ok(Running { protocol, registration: Arc::clone(&self.registration) })
     }
 
     fn start_installer(
@@ -166,11 +179,13 @@ impl Agent {
     ) -> std::io::Result<Installer> {
         let Guard { clock, publishers: live, fingerprinter, .. } = self.guard();
         let (observer, expecting) = (self.node.observer.clone(), Arc::clone(&holder));
+        let registration = Arc::clone(&self.registration);
         Installer::start(
             live.clone(),
             move |old, new| {
                 expecting.update(&mut |holdings| holdings.expect_through(Source::Table, new.version()));
                 gate.prepare(&fingerprinter, old, new, clock.now());
+                registration.prepare(new);
                 Bounds::follow(&bounds, old, new);
                 if new.rewinds(old) {
                     gate.invalidate_all();
@@ -189,7 +204,10 @@ impl Agent {
     }
 }
 
-pub struct Running(Protocol<EdgeMachine>);
+pub struct Running {
+    protocol: Protocol<EdgeMachine>,
+    registration: Arc<Registration>,
+}
 
 impl Running {
     /// Has other servers take over as head and relay, which takes two seconds at most. The cache may
@@ -199,7 +217,7 @@ impl Running {
             machine.core.hand_over(now);
             machine.core.has_handed_over(now)
         };
-        while self.0.call(is_done).await == Some(false) {
+        while self.protocol.call(is_done).await == Some(false) {
             tokio::time::sleep(HAND_OVER_POLL).await;
         }
     }
@@ -208,6 +226,10 @@ impl Running {
     /// serve no more copies. If the process just ends, receipts wait for its lease to run out, which is safe.
     pub async fn leave(self) {
         self.hand_over().await;
-        self.0.stop().await;
+        let age = self.protocol.call(|machine, now| machine.core.status(now).confirmation_age_ms).await;
+        let is_in_touch = age.flatten().is_some_and(|age| Duration::from_millis(age) < STALENESS_BOUND);
+        if self.registration.leave(is_in_touch) {
+            self.protocol.stop().await;
+        }
     }
 }

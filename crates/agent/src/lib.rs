@@ -36,6 +36,7 @@ mod machine;
 mod outline;
 mod place;
 mod publishers;
+mod registration;
 mod roll;
 mod shared;
 mod sink;

@@ -1,31 +1,49 @@
 //! The publishers that an edge goes by when it starts.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::Result;
 use larkspur_gate::Gate;
+use larkspur_runtime::Clock;
 use larkspur_service::{Node, publishers_file};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-/// How long the first readers are kept waiting for the table.
-const START_PATIENCE: Duration = Duration::from_secs(2);
+use crate::registration::Registration;
 
-/// Waits a moment for the table. An edge that starts while cut off then goes by its file, if it has
-/// one, and asks the origin on every read.
-pub async fn await_first(node: &Node, gate: &Gate, file: &Path) -> Result<()> {
-    let (deadline, has_table) = (Instant::now() + START_PATIENCE, || node.publishers.current().version() > 0);
-    while !has_table() && !node.shutdown.is_cancelled() && Instant::now() < deadline {
-        sleep(Duration::from_millis(10)).await;
+/// How long the first readers are kept waiting for a table that the edge may go by.
+const START_PATIENCE: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(10);
+
+pub async fn register_when_confirmed(registration: Arc<Registration>, gate: Gate, clock: Clock) {
+    while !gate.is_confirmed(clock.now()) {
+        sleep(POLL).await;
     }
-    if has_table() || gate.is_confirmed(node.clock.now()) || !file.exists() {
+    _ = spawn_blocking(move || registration.confirm()).await;
+}
+
+/// Waits a moment for the table. An edge that restarts while cut off then goes by its file, if that has
+/// the routes that it last had, and asks the origin on every read.
+pub async fn await_first(node: &Node, registration: &Registration, file: &Path) -> Result<()> {
+    let (deadline, version) = (Instant::now() + START_PATIENCE, || node.publishers.current().version());
+    let is_early = || version() < registration.least_version.load(SeqCst).max(1);
+    while is_early() && !node.shutdown.is_cancelled() && Instant::now() < deadline {
+        sleep(POLL).await;
+    }
+    if version() > 0 || registration.least_version.load(SeqCst) == 0 || !file.exists() {
         return Ok(());
     }
     let path = file.to_owned();
-    match tokio::task::spawn_blocking(move || publishers_file::read(&path)?.publishers.stand_in()).await? {
-        Ok(table) => {
+    match spawn_blocking(move || publishers_file::read(&path)?.publishers.stand_in()).await? {
+        Ok(table) if registration.has_routes_of(&table) => {
             node.publishers.stand_in(table);
             tracing::warn!(file = %file.display(), "going by this file until the network's publishers arrive");
+        }
+        Ok(_) => {
+            tracing::warn!(file = %file.display(), "not going by this file, since its origins may have changed")
         }
         Err(error) => {
             tracing::warn!(error = format!("{error:#}"), "no publishers until the network's arrive")

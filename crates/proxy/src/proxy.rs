@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
 
 use futures_util::FutureExt;
 use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
@@ -99,7 +100,14 @@ impl Proxy {
             return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
+        // Before the table is read, which is then no older than the confirmation.
+        let least_version = self.least_version.load(Acquire);
+        let is_known = least_version == 0 || self.gate.is_confirmed(self.clock.now());
         let publishers = self.publishers.current();
+        if !is_known && (1..least_version).contains(&publishers.version()) {
+            let message = "this edge has yet to confirm that its origins are current";
+            return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, message));
+        }
         let site = publishers.by_host(aim.host.as_str()).ok_or_else(|| match publishers.version() {
             0 => Refusal(StatusCode::SERVICE_UNAVAILABLE, "this edge has no publishers yet"),
             _ => Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),

@@ -43,7 +43,10 @@ impl Register {
     pub fn hear(&mut self, heard: LiveServer<'_>, version: Version, revision: u32) {
         let first = || Server { turn: 0, left_as: None, city: heard.city.into(), revision, version };
         let server = self.0.entry(heard.edge).or_insert_with(first);
-        server.version = server.version.max(version);
+        // A process with no table may yet go by the one that its predecessor had.
+        if heard.table_version > 0 || server.left_as.is_some() {
+            server.version = server.version.max(version);
+        }
         // Another intake may have had the goodbye of this very process.
         if server.left_as == Some(heard.incarnation) {
             return;
@@ -112,6 +115,16 @@ mod tests {
         empty.merge(old.clone());
         assert_eq!((least(&old), &old), (Some(1), &empty));
         assert!(old.versions(|_| 1).is_empty());
+    }
+
+    #[test]
+    fn a_restarted_server_is_not_credited_with_a_table_that_it_has_yet_to_get() {
+        let mut register = Register::default();
+        hear(&mut register, 1, 10, 1);
+        let (edge, silent_for) = (EdgeId(1), Duration::ZERO);
+        let restarted = LiveServer { edge, incarnation: 11, city: "paris", table_version: 0, silent_for };
+        register.hear(restarted, (NETWORK, 2), 0);
+        assert_eq!(least(&register), Some(1));
     }
 
     #[test]

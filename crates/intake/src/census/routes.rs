@@ -72,8 +72,8 @@ impl Routes {
         }
         let mut register = self.register.lock();
         for server in intake.live_servers(now) {
-            // One with no table asks no origin, and will get what every other has. Only changes of origin are noted, so
-            // that the register seldom changes.
+            // A newcomer asks no origin until it is confirmed, and then has what every other has. Only changes of origin
+            // are noted, so that the register seldom changes.
             let version = if server.table_version == 0 { intake.table_done() } else { server.table_version };
             register.hear(server, (network, version.min(rerouted)), counts.revision(server.city));
         }

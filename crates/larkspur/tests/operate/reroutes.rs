@@ -58,22 +58,70 @@ fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_o
     assert_eq!(listed()["done"], true);
 }
 
-#[test]
-#[should_panic(expected = "nobody waits for the edge")]
-fn known_issue_an_edge_that_starts_in_a_split_is_waited_for() {
-    let mut machines = Machines::prepare();
-    machines.restart(&[0, 1, 2]);
-    machines.purge(2, &machines.tokens[0], "a.example");
-    // The two sides of the split take turns to run.
-    (machines.daemons[0], machines.daemons[1]) = (None, None);
-    machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
-    let page =
-        || client().get(format!("http://{}:8080/", machines.site.ip(EDGE))).header("host", "a.example");
-    eventually("the edge asks the origin", || page().send().is_ok_and(|reply| reply.status() == 200));
-    machines.signal(EDGE, Signal::STOP);
-    machines.daemons[2] = None;
-    machines.restart(&[0, 1]);
+/// Sends the edge a signal that ends it, once it has noted that the intakes wait for it.
+fn stop_edge(machines: &mut Machines, signal: Signal) {
+    let record = machines.site.path().join(NODES[EDGE]).join("data/edge-lima-1/edge-routes.json");
+    eventually("the edge is registered", || record.exists());
+    machines.signal(EDGE, signal);
+    machines.daemons[EDGE].take().unwrap().0.wait().unwrap();
+}
 
-    let changed = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 60")));
-    assert!(!changed.status.success(), "nobody waits for the edge");
+fn start_edge(machines: &mut Machines) {
+    machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
+}
+
+/// Starts the edge beside intake 2, the only one that runs, and gives its first answer with that one's table.
+fn read_in_a_split(machines: &mut Machines) -> Result<String, u16> {
+    (machines.daemons[0], machines.daemons[1]) = (None, None);
+    start_edge(machines);
+    machines.site.await_status(EDGE, |status| status["edge"]["table_version"].as_u64() > Some(0));
+    machines.read("a.example")
+}
+
+#[test]
+fn an_edge_that_nobody_waits_for_asks_no_origin_until_it_is_confirmed() {
+    for is_new in [true, false] {
+        let mut machines = Machines::prepare();
+        machines.restart(if is_new { &[0, 1, 2] } else { &[0, 1, 2, EDGE] });
+        machines.purge(2, &machines.tokens[0], "a.example");
+        if !is_new {
+            stop_edge(&mut machines, Signal::TERM);
+        }
+        assert_eq!(read_in_a_split(&mut machines), Err(503), "new: {is_new}");
+
+        machines.restart(&[0, 1]);
+        eventually("it serves after the heal", || machines.read("a.example").is_ok());
+    }
+}
+
+#[test]
+fn an_edge_that_restarts_in_a_split_asks_the_origin_and_is_waited_for() {
+    let mut machines = Machines::start();
+    machines.run(0, "publisher set b --origin http://127.0.0.1:8");
+    stop_edge(&mut machines, Signal::KILL);
+    assert_eq!(read_in_a_split(&mut machines), Ok("0".into()));
+    stop_edge(&mut machines, Signal::TERM);
+    assert_eq!(read_in_a_split(&mut machines), Ok("0".into()), "after a clean stop in the split");
+
+    machines.signal(EDGE, Signal::STOP);
+    machines.restart(&[0, 1]);
+    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 20")));
+    assert!(String::from_utf8_lossy(&said.stderr).contains("may go on asking the old origin"), "{said:?}");
+}
+
+#[test]
+fn a_restarted_edge_does_not_go_by_a_file_with_a_former_origin() {
+    let mut machines = Machines::start();
+    machines.run(0, REROUTE);
+    stop_edge(&mut machines, Signal::KILL);
+    machines.daemons.fill_with(|| None);
+    let mut read_with = |file: usize| {
+        machines.put_file(EDGE, &machines.file(file));
+        machines.daemons[EDGE] = None;
+        start_edge(&mut machines);
+        machines.site.await_status(EDGE, |_| true);
+        ["a.example", "b.example"].map(|host| machines.read(host))
+    };
+    assert_eq!(read_with(EDGE), [Err(503), Err(503)]);
+    assert_eq!(read_with(0), [Err(502), Ok("0".into())], "with a current file");
 }

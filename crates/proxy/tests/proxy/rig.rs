@@ -81,6 +81,7 @@ impl Rig {
             gate: gate.clone(),
             clock: Clock::default(),
             publishers: publishers.clone(),
+            least_version: Arc::default(),
             fingerprinter: FINGERPRINTER,
             holdings: Arc::default(),
             keys: Arc::new(CACHE_KEYS.into()),
