@@ -39,6 +39,8 @@ impl Dates {
 pub(crate) struct Mentions {
     named: VecDeque<Mention>,
     last_reading: Option<Reading>,
+    /// The latest grantor's estimate, while the stream's own intake is silent.
+    stand_in: Option<Reading>,
 }
 
 /// An intake first named this position at `heard`, so its frame and all before it existed by then.
@@ -76,7 +78,14 @@ impl Reading {
     /// If neither clock erred between this reading and the stamp, the frame is no older than this.
     fn age(self, now: Time, frame: FrameRef<'_>) -> Option<Duration> {
         let sealed_after = Duration::from_micros(frame.stamp_us.checked_sub(self.clock.micros)?);
-        (frame.position.epoch() == self.clock.epoch).then(|| (now - self.at).saturating_sub(sealed_after))
+        // A new epoch's clock goes on from the last one's.
+        (frame.position.epoch() >= self.clock.epoch).then(|| (now - self.at).saturating_sub(sealed_after))
+    }
+
+    /// The same by a reading from after the stamp.
+    fn age_in_hindsight(self, now: Time, frame: FrameRef<'_>) -> Option<Duration> {
+        let sealed_before = Duration::from_micros(self.clock.micros.saturating_sub(frame.stamp_us));
+        (frame.position.epoch() <= self.clock.epoch).then(|| (now - self.at) + sealed_before)
     }
 }
 
@@ -86,6 +95,9 @@ impl Mentions {
             self.named.truncate(MAX_MENTIONS - 1);
             let reading_before = self.last_reading;
             self.named.push_back(Mention { position: vouch.position, heard: now, reading_before });
+        }
+        if self.stand_in.is_none_or(|last| last.at <= asked) {
+            self.stand_in = vouch.guessed_ms.is_none().then_some(Reading { at: asked, clock: vouch.clock });
         }
         if let Some(reading) = Reading::of(asked, vouch) {
             self.last_reading = Some(self.last_reading.map_or(reading, |last| last.then(reading)));
@@ -99,11 +111,13 @@ impl Mentions {
     /// Dates a frame that is `age` old by the latest reading, and had come by `came`.
     ///
     /// A clock may have erred since the frame was sealed. So the reading from before it dates it too, and the later
-    /// date counts. If clocks erred only one way between the two readings, that is never early.
+    /// date counts. If clocks erred only one way between the two readings, that is never early. A silent intake gives
+    /// no reading from after the frame, so the grantor's estimate stands in for that.
     pub fn date(&self, now: Time, frame: FrameRef<'_>, age: Duration, came: Time) -> Dates {
         let Some(first) = self.first_of(frame.position) else { return Dates::new(now, age, came) };
-        let other_age = first.reading_before.and_then(|reading| reading.age(now, frame));
-        Dates::new(now, other_age.map_or(age, |other| other.min(age)), first.heard.min(came))
+        let before = first.reading_before.and_then(|reading| reading.age(now, frame));
+        let after = self.stand_in.and_then(|reading| reading.age_in_hindsight(now, frame));
+        Dates::new(now, before.into_iter().chain(after).fold(age, Duration::min), first.heard.min(came))
     }
 
     fn first_of(&self, position: Position) -> Option<&Mention> {

@@ -503,28 +503,43 @@ fn known_issue_a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge() 
     assert!(by.is_zero(), "a hard purge only has older bodies checked");
 }
 
-/// No reading of the stream's clock comes after the purge, so the one from before the split dates it alone.
+/// The stream's own intake gives no reading after the purge.
 #[test]
-#[should_panic(expected = "a hard purge only has older bodies checked")]
-fn known_issue_a_clock_that_gains_in_a_split_in_which_the_intake_stops_softens_a_purge() {
-    let softened_at = |rate| {
+fn a_clock_that_errs_in_a_split_in_which_the_intake_stops_softens_no_purge() {
+    for (is_intakes, rate) in [(false, 1.0), (false, 1.1), (false, 3.0), (true, 0.9), (true, 0.3)] {
         let (mut net, _, south) = network();
+        let culprit = if is_intakes { 0 } else { south };
         net.excused.push(south);
         net.isolate(&[south]);
-        net[south].set_clock_rate(rate);
+        net[culprit].set_clock_rate(rate);
         net.run(secs(5));
-        net[south].set_clock_rate(1.0);
+        net[culprit].set_clock_rate(1.0);
         let (issued, purge) = (net[south].now(), net.acknowledged_purge(0));
         net.run(secs(1));
         net.crash(0);
         net.run(secs(5));
         net.heal();
         net.run_until(secs(10), |net| !net.lacks(south, purge));
-        softened(&net, south, purge, issued)
-    };
-    assert_eq!(softened_at(1.0), Duration::ZERO);
-    let by = softened_at(1.1);
-    assert!(by.is_zero(), "a hard purge only has older bodies checked, for {by:?}");
+        let by = softened(&net, south, purge, issued);
+        assert_eq!(by, Duration::ZERO, "at rate {rate}, on the intake: {is_intakes}");
+    }
+}
+
+/// The only reading from before the purge is of an earlier epoch.
+#[test]
+fn a_clock_that_loses_in_a_split_in_which_the_intake_restarts_softens_no_purge() {
+    let (mut net, _, south) = network();
+    net.excused.push(south);
+    net.isolate(&[south]);
+    net.restart(0);
+    net.run(secs(3));
+    let (issued, purge) = (net[south].now(), net.acknowledged_purge(0));
+    net[south].set_clock_rate(0.9);
+    net.run(secs(10));
+    net[south].set_clock_rate(1.0);
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(south, purge));
+    assert_eq!(softened(&net, south, purge, issued), Duration::ZERO);
 }
 
 /// Only a clock could show that the copy is the later, and no clock may decide that one is served unchecked.
