@@ -338,7 +338,12 @@ impl Machine for IntakeMachine {
             let status = self.intake.status(now);
             self.census.count(&status.cities);
             let counts = self.census.counts();
-            self.routes.count(&mut self.intake, now, &self.table.publishers.current(), &counts);
+            let routes_done =
+                self.routes.count(&mut self.intake, now, &self.table.publishers.current(), &counts);
+            if routes_done > 0 {
+                let (intake, mut host) = self.with_host(outbox);
+                intake.share_routes_done(now, routes_done, &mut host);
+            }
             self.intake.expect_servers(counts.servers());
             self.health.note_loss(now, &status.cities);
             if now - self.started >= START_GRACE {

@@ -40,6 +40,28 @@ impl Answers {
     }
 }
 
+/// As of the last count.
+#[derive(Default)]
+struct Tally {
+    /// The last change of origin that the register counts for.
+    whole_for: u64,
+    /// Each city's least version.
+    cities: BTreeMap<String, u64>,
+    /// What the others' registers show. No server goes back to a former origin, so that stays true.
+    by_others: u64,
+}
+
+impl Tally {
+    fn by_register(&self) -> u64 {
+        self.cities.values().copied().fold(self.whole_for, u64::min)
+    }
+
+    /// Questions take no detour, so an intake on one takes the others' word.
+    fn everywhere(&self) -> u64 {
+        if self.by_others > self.whole_for { self.by_others } else { self.by_register() }
+    }
+}
+
 /// The last change of origin that the register counts for, and the register.
 pub type Stored = (Version, Register);
 
@@ -47,8 +69,7 @@ pub struct Routes {
     own: u8,
     register: Mutex<Register>,
     answers: Mutex<Answers>,
-    /// As of the last count: the change of origin that it holds for, and each city's least version.
-    versions: Mutex<(u64, BTreeMap<String, u64>)>,
+    tally: Mutex<Tally>,
     /// Told of each change of origin.
     pub rerouted: Notify,
 }
@@ -56,11 +77,11 @@ pub struct Routes {
 impl Routes {
     pub fn new((whole_for, register): Stored, own: u8) -> Self {
         let answers = Answers { whole_for, ..Answers::default() }.into();
-        Self { own, register: register.into(), answers, versions: Mutex::default(), rerouted: Notify::new() }
+        Self { own, register: register.into(), answers, tally: Mutex::default(), rerouted: Notify::new() }
     }
 
-    /// Takes what the protocol has heard.
-    pub fn count(&self, intake: &mut Intake, now: Time, table: &Publishers, counts: &Counts) {
+    /// Takes what the protocol has heard. Returns the last change of origin that every server in the register has had.
+    pub fn count(&self, intake: &mut Intake, now: Time, table: &Publishers, counts: &Counts) -> u64 {
         let latest @ (network, rerouted) = (intake.network(), table.last_rerouted_at());
         let is_new = self.latest() != latest;
         // Held to the end, so that what is stored has this count's servers too.
@@ -83,24 +104,23 @@ impl Routes {
         }
         let here =
             |(city, version): (String, Version)| (city, if version.0 == network { version.1 } else { 0 });
-        let versions = register.versions(|city| counts.revision(city)).into_iter().map(here);
-        *self.versions.lock() = (whole_for, versions.collect());
+        let cities = register.versions(|city| counts.revision(city)).into_iter().map(here).collect();
+        let mut tally = self.tally.lock();
+        *tally = Tally { whole_for, cities, by_others: intake.others_routes_done() };
+        tally.by_register()
     }
 
     /// Every server that may be running has had the changes of origin up to this version.
     pub fn everywhere(&self) -> u64 {
-        let (whole_for, cities) = &*self.versions.lock();
-        cities.values().copied().fold(*whole_for, u64::min)
+        self.tally.lock().everywhere()
     }
 
     /// The cities that are known to have a server without the change of origin of this version.
     pub fn lacking(&self, version: u64) -> Vec<String> {
-        let (whole_for, cities) = &*self.versions.lock();
-        cities
-            .iter()
-            .filter(|(_, had)| **had < version.min(*whole_for))
-            .map(|(city, _)| city.clone())
-            .collect()
+        let tally = self.tally.lock();
+        let version = version.min(tally.whole_for);
+        let is_lacking = |had: u64| had.max(tally.everywhere()) < version;
+        tally.cities.iter().filter(|(_, had)| is_lacking(**had)).map(|(city, _)| city.clone()).collect()
     }
 
     /// For an intake whose own has this digest.
@@ -181,10 +201,10 @@ mod tests {
         assert_eq!(whole_for(&restarted, (NetworkId(8), 3)), 0);
     }
 
-    /// The table comes by a detour, and no answer does.
     #[test]
-    #[should_panic(expected = "receipts wait for a direct link")]
-    fn known_issue_an_intake_on_a_detour_finishes_receipts_after_a_change_of_origin() {
-        assert_eq!(whole_for(&answered_for(3), (NETWORK, 5)), 5, "receipts wait for a direct link");
+    fn the_others_word_counts_only_where_the_register_does_not() {
+        let everywhere =
+            |whole_for| Tally { whole_for, cities: [("lima".into(), 1)].into(), by_others: 5 }.everywhere();
+        assert_eq!([0, 3, 5].map(everywhere), [5, 5, 1]);
     }
 }

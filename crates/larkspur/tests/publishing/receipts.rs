@@ -51,3 +51,22 @@ fn a_head_that_is_told_to_stop_hands_over_and_holds_up_no_receipt() {
     let (status, receipt) = site.post("wait=applied&timeout_s=4", &json!({"urls": ["p0.example/a"]}));
     assert_eq!((status, &receipt["done"]), (200, &json!(true)), "{receipt}");
 }
+
+#[test]
+fn an_intake_on_a_detour_finishes_receipts_after_a_change_of_origin() {
+    let site = Site::with_servers("16");
+    let sides = json!([["london"], ["frankfurt", "chicago"]]);
+    site.testbed
+        .fault(&json!({"fault": "partition", "sides": sides, "for_ms": 600_000}).to_string())
+        .unwrap();
+    let [london, chicago] =
+        ["london", "chicago"].map(|city| site.manifest.intakes().find(|intake| intake.city == city).unwrap());
+    let secrets = site.testbed.dir().join("nodes/secrets.toml");
+    let admin =
+        format!("--admin {} --secrets {}", chicago.admin.trim_start_matches("http://"), secrets.display());
+    site.set(&format!("p0 --origin http://127.0.0.1:9 {admin}"));
+    eventually("a receipt is done", || {
+        let request = site.client.post(format!("{}/v1/purges?wait=applied&timeout_s=2", london.http));
+        site.send(request.json(&json!({"all": true}))).1["done"] == true
+    });
+}

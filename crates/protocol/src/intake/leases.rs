@@ -146,6 +146,21 @@ impl Intake {
         }
     }
 
+    /// Tells the others, by detours too, that every server has had the changes of origin up to this version.
+    pub fn share_routes_done(&mut self, now: Time, version: u64, network: &mut impl Network) {
+        self.tell_intakes(now, &Body::RoutesDone(version), network);
+    }
+
+    pub(super) fn hear_routes_done(&mut self, version: u64) {
+        self.others_routes_done = (self.network(), version.max(self.others_routes_done()));
+    }
+
+    /// The most that another intake of this network has shared.
+    pub fn others_routes_done(&self) -> u64 {
+        let (network, version) = self.others_routes_done;
+        if network == self.network() { version } else { 0 }
+    }
+
     fn tell_intakes(&mut self, now: Time, body: &Body, network: &mut impl Network) {
         for intake in self.overlay.other_intakes() {
             send_to_intake(now, &self.overlay, intake, body, &[], &mut self.node.cx.outbox, network);

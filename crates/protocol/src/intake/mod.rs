@@ -50,6 +50,8 @@ pub struct Intake {
     /// Those that the other intakes have yet to be sent.
     unshared: Vec<Sighting>,
     next_holds: Time,
+    /// The most that another intake has shared.
+    others_routes_done: (crate::NetworkId, u64),
     /// What was done when this intake last knew of every hold.
     done_abreast: Positions,
     capacity: Capacity,
@@ -96,6 +98,7 @@ impl Intake {
             fleet: Fleet::default(),
             unshared: Vec::new(),
             next_holds: now,
+            others_routes_done: Default::default(),
             done_abreast: Positions::default(),
             has_fresh_keys: own.has_fresh_keys,
             began_with_roster: !node.cx.roster().is_unknown(),
@@ -148,6 +151,7 @@ impl Intake {
             Body::LeaseAsks(batch) => self.handle_lease_asks(now, from, batch, host),
             Body::Sightings(sightings) => self.handle_sightings(now, sightings),
             Body::Holds(holds) => self.hear_holds(now, holds),
+            Body::RoutesDone(version) => self.hear_routes_done(version),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links(&links),

@@ -208,7 +208,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
     SignedAsk::new(ask, &edge_key())
 }
 
-fn lease_messages() -> [(&'static str, Body); 6] {
+fn lease_messages() -> [(&'static str, Body); 7] {
     let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
     let asks = PackedAsks::fill(&[Wants::Nothing, Wants::Goal].map(lease_ask));
@@ -237,6 +237,7 @@ fn lease_messages() -> [(&'static str, Body); 6] {
     let holds = [None, Some(cache)].map(|cache| super::Hold { edge: EdgeId(5), nonce: NONCE, cache });
     [
         ("holds", Body::Holds(holds.into())),
+        ("routes_done", Body::RoutesDone(21)),
         ("sightings", Body::Sightings(Sightings::pack(Sighting::of(&lease_ask(Wants::Lease).ask)).remove(0))),
         (
             "lease_ask",

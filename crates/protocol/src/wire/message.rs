@@ -98,6 +98,8 @@ pub(crate) enum Body {
     Blank(Blank),
     FormerTable(FormerTable),
     Holds(Vec<Hold>),
+    /// By the sender's register, every server has had the changes of origin up to this version of the table.
+    RoutesDone(u64),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -221,7 +223,7 @@ impl Body {
     pub fn is_between_intakes(&self) -> bool {
         match self {
             Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
-            Self::Blank(_) | Self::Holds(_) => true,
+            Self::Blank(_) | Self::Holds(_) | Self::RoutesDone(_) => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,
