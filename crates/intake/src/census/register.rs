@@ -3,7 +3,7 @@
 //!
 //! Intakes merge their registers. Every field only rises, so the order in which they do makes no difference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_protocol::{EdgeId, LiveServer, NetworkId};
@@ -15,12 +15,33 @@ const FRESH: Duration = Duration::from_secs(1);
 /// A version of the table. A restored network counts them afresh.
 pub type Version = (NetworkId, u64);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Server {
-    /// Rises when it leaves, returns or moves, so that the later state wins.
+/// Of one server. To forget that a process has ended can only make a change of origin wait.
+const MAX_ENDED: usize = 4;
+
+/// Processes have no order that all intakes know, so each has a state of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Process {
+    /// Even while it may be running. It rises when another process is heard in its place, and again if that was wrong.
     turn: u32,
-    /// The process that said goodbye.
-    left_as: Option<u64>,
+    /// Above those of the processes that were known to have ended before it.
+    rank: u32,
+}
+
+impl Process {
+    /// The turn of one that has said goodbye.
+    const LEFT: u32 = u32::MAX;
+
+    fn may_run(&self) -> bool {
+        self.turn.is_multiple_of(2)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Server {
+    /// By incarnation.
+    processes: BTreeMap<u64, Process>,
+    /// Rises when it moves, so that the later city wins.
+    moves: u32,
     city: String,
     /// That of its city's count, when it was last heard. An operator has forgotten those with an earlier one.
     revision: u32,
@@ -29,9 +50,28 @@ struct Server {
 }
 
 impl Server {
-    /// In a tie, it may be running.
-    fn state(&self) -> (u32, bool, Option<u64>, &str) {
-        (self.turn, self.left_as.is_none(), self.left_as, &self.city)
+    fn may_run(&self) -> bool {
+        self.processes.values().any(Process::may_run)
+    }
+
+    fn next_rank(&self) -> u32 {
+        self.processes.values().map(|it| it.rank.saturating_add(1)).max().unwrap_or(0)
+    }
+
+    fn end_all(&mut self, but: Option<u64>) {
+        let rank = self.next_rank();
+        for (_, process) in self.processes.iter_mut().filter(|(id, it)| it.may_run() && Some(**id) != but) {
+            *process = Process { turn: process.turn + 1, rank };
+        }
+        self.trim();
+    }
+
+    fn trim(&mut self) {
+        let ended = self.processes.iter().filter(|(_, it)| !it.may_run());
+        for (_, id) in BTreeSet::from_iter(ended.map(|(&id, it)| (it.rank, id))).iter().rev().skip(MAX_ENDED)
+        {
+            self.processes.remove(id);
+        }
     }
 }
 
@@ -41,46 +81,59 @@ pub struct Register(BTreeMap<EdgeId, Server>);
 
 impl Register {
     pub fn hear(&mut self, heard: LiveServer<'_>, version: Version, revision: u32) {
-        let first = || Server { turn: 0, left_as: None, city: heard.city.into(), revision, version };
-        let server = self.0.entry(heard.edge).or_insert_with(first);
+        let server = self.0.entry(heard.edge).or_default();
         // A process with no table may yet go by the one that its predecessor had.
-        if heard.table_version > 0 || server.left_as.is_some() {
+        if heard.table_version > 0 || !server.may_run() {
             server.version = server.version.max(version);
         }
-        // Another intake may have had the goodbye of this very process.
-        if server.left_as == Some(heard.incarnation) {
+        let is_new = !server.processes.contains_key(&heard.incarnation);
+        let process = server.processes.entry(heard.incarnation).or_default();
+        // Another intake may have had its goodbye, or have heard a later process.
+        if process.turn == Process::LEFT || !is_new && heard.silent_for >= FRESH {
             return;
         }
-        if server.left_as.is_some() || server.city != heard.city {
-            *server = Server { turn: server.turn.saturating_add(1), version: server.version, ..first() };
-        } else if heard.silent_for < FRESH {
-            server.revision = server.revision.max(revision);
+        process.turn = process.turn.next_multiple_of(2);
+        if server.city != heard.city {
+            (server.moves, server.city, server.revision) =
+                (server.moves.saturating_add(1), heard.city.into(), 0);
+        }
+        server.revision = server.revision.max(revision);
+        if heard.silent_for < FRESH {
+            server.end_all(Some(heard.incarnation));
         }
     }
 
+    /// A goodbye may be read late, so it speaks only for its own process.
     pub fn leave(&mut self, edge: EdgeId, incarnation: u64) {
-        if let Some(server) = self.0.get_mut(&edge).filter(|server| server.left_as.is_none()) {
-            (server.turn, server.left_as) = (server.turn.saturating_add(1), Some(incarnation));
+        if let Some(server) = self.0.get_mut(&edge) {
+            server.processes.insert(incarnation, Process { turn: Process::LEFT, rank: server.next_rank() });
+            server.trim();
         }
+    }
+
+    pub fn revoke(&mut self, edge: EdgeId) {
+        self.0.entry(edge).and_modify(|server| server.end_all(None));
     }
 
     pub fn merge(&mut self, theirs: Self) {
         for (edge, their) in theirs.0 {
-            let own = self.0.entry(edge).or_insert_with(|| their.clone());
-            let version = own.version.max(their.version);
-            if (their.state(), their.revision) > (own.state(), own.revision) {
-                *own = their;
+            let own = self.0.entry(edge).or_default();
+            for (id, their) in their.processes {
+                let process = own.processes.entry(id).or_default();
+                *process = Process { turn: process.turn.max(their.turn), rank: process.rank.max(their.rank) };
             }
-            own.version = version;
+            own.trim();
+            own.version = own.version.max(their.version);
+            if (their.moves, &their.city, their.revision) > (own.moves, &own.city, own.revision) {
+                (own.moves, own.city, own.revision) = (their.moves, their.city, their.revision);
+            }
         }
     }
 
     /// Of each city, the least version among its servers that have neither left nor been forgotten.
     pub fn versions(&self, revision_of: impl Fn(&str) -> u32) -> BTreeMap<String, Version> {
         let mut least = BTreeMap::<&str, Version>::new();
-        for server in
-            self.0.values().filter(|it| it.left_as.is_none() && it.revision >= revision_of(&it.city))
-        {
+        for server in self.0.values().filter(|it| it.may_run() && it.revision >= revision_of(&it.city)) {
             let version = least.entry(&server.city).or_insert(server.version);
             *version = server.version.min(*version);
         }
@@ -125,6 +178,36 @@ mod tests {
         let restarted = LiveServer { edge, incarnation: 11, city: "paris", table_version: 0, silent_for };
         register.hear(restarted, (NETWORK, 2), 0);
         assert_eq!(least(&register), Some(1));
+    }
+
+    #[test]
+    fn an_old_goodbye_does_not_end_a_later_process_however_it_arrives() {
+        let mut majority = Register::default();
+        hear(&mut majority, 1, 10, 1);
+        let mut away = majority.clone();
+        for incarnation in 10..20 {
+            hear(&mut away, 1, incarnation, 1);
+            away.leave(EdgeId(1), incarnation);
+        }
+        assert_eq!((least(&away), away.0[&EdgeId(1)].processes.len()), (None, MAX_ENDED));
+        hear(&mut majority, 1, 5, 1);
+        majority.merge(away.clone());
+        away.merge(majority.clone());
+        majority.leave(EdgeId(1), 19);
+        assert_eq!((least(&majority), &majority), (Some(1), &away));
+        majority.leave(EdgeId(1), 5);
+        away.merge(majority);
+        assert_eq!(least(&away), None);
+    }
+
+    #[test]
+    fn a_process_that_was_taken_for_ended_counts_again_when_it_is_heard() {
+        let mut register = Register::default();
+        [11, 10, 11].into_iter().for_each(|incarnation| hear(&mut register, 1, incarnation, 1));
+        register.leave(EdgeId(1), 10);
+        assert_eq!(least(&register), Some(1));
+        register.revoke(EdgeId(1));
+        assert_eq!(least(&register), None);
     }
 
     #[test]

@@ -98,10 +98,10 @@ impl Routes {
             let version = if server.table_version == 0 { intake.table_done() } else { server.table_version };
             register.hear(server, (network, version.min(rerouted)), counts.revision(server.city));
         }
-        let revoked = table.revoked_edges().ids().into_iter().map(|edge| (edge, 0));
-        for (edge, incarnation) in intake.take_departures().into_iter().chain(revoked) {
+        for (edge, incarnation) in intake.take_departures() {
             register.leave(edge, incarnation);
         }
+        table.revoked_edges().ids().into_iter().for_each(|edge| register.revoke(edge));
         let here =
             |(city, version): (String, Version)| (city, if version.0 == network { version.1 } else { 0 });
         let cities = register.versions(|city| counts.revision(city)).into_iter().map(here).collect();
