@@ -248,11 +248,11 @@ class Site(unittest.TestCase):
         self.start_on_machine("other", *sites.nginx_command(self.other))
         self.await_caches(2)
 
-    def drop_module_and_move(self) -> None:
+    def drop_module_and_move(self, by: int = 1) -> None:
         config = self.folder / {"nginx": "nginx.conf", "varnish": "site.vcl"}[self.cache]
-        text = config.read_text().replace(f":{self.port};", f":{self.port + 1};")
+        text = config.read_text().replace(f":{self.port};", f":{self.port + by};")
         config.write_text("\n".join(line for line in text.splitlines() if "larkspur" not in line))
-        self.port += 1
+        self.port += by
 
     def assert_waits_for_cache(self) -> None:
         eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
@@ -403,6 +403,25 @@ class Nginx(AgentRestarts):
             eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
             self.stop("agent", signal.SIGTERM)
             self.assertFalse(self.receipt(10)["done"])
+
+    def test_a_cache_without_the_module_is_waited_for_while_it_is_reloaded_onto_another_port(self) -> None:
+        self.await_caches(1)
+        self.stop("cache", signal.SIGKILL)
+        self.drop_module_and_move(by=0)
+        self.start_cache()
+        eventually(
+            "its port holds receipts", lambda: "something listens" in str(self.details()["cache_fault"])
+        )
+        eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
+        with ThreadPoolExecutor() as pool:
+            receipt = pool.submit(self.receipt, 12)
+            self.drop_module_and_move()
+            subprocess.check_call(
+                ["nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf", "-s", "reload"]
+            )
+            eventually("it has moved", lambda: is_listening(self.port))
+            self.assertFalse(receipt.result()["done"], "the move ended the wait")
+        self.assertIn("had the module", self.details()["cache_fault"])
 
     def test_a_cache_that_loses_the_module_is_waited_for_after_all_on_its_agent_restart(self) -> None:
         self.start_other_cache()

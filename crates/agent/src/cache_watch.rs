@@ -82,8 +82,11 @@ impl CacheWatch {
             Attendance::Absent => self.look_for_impostor(),
         };
         let state = state.and_then(|state| match state {
-            CacheState::Unguarded(_) | CacheState::Outdated => Ok(state),
-            _ => Ok(self.roll.call(attendance == Attendance::Guarded)?.map_or(state, CacheState::Unguarded)),
+            CacheState::Unguarded(_) | CacheState::Outdated => {
+                self.roll.notice_change();
+                Ok(state)
+            }
+            _ => self.call_roll(attendance == Attendance::Guarded, state),
         });
         // Otherwise the cache came or went while its sockets were being read.
         if self.attendance() == attendance {
@@ -91,6 +94,14 @@ impl CacheWatch {
                 CacheState::Unguarded(format!("the agent cannot read /proc: {error}"))
             });
         }
+    }
+
+    /// A hold ends only once the roll is sure, since the cache may merely have moved.
+    fn call_roll(&mut self, is_attended: bool, otherwise: CacheState) -> io::Result<CacheState> {
+        let truant = self.roll.call(is_attended)?.map(CacheState::Unguarded);
+        let last = self.gate.cache.lock().clone();
+        let is_held = matches!(last, CacheState::Unguarded(_)) && self.roll.doubt().is_some();
+        Ok(truant.unwrap_or(if is_held { last } else { otherwise }))
     }
 
     fn attendance(&self) -> Attendance {
