@@ -21,8 +21,15 @@ The time of that reading now moves on at most twice as fast as the readings do.
 
 **Tests.** `a_fast_clock_that_no_grant_corrects_does_not_soften_a_prompt_purge` and `a_clock_that_errs_one_way_in_a_split_softens_no_purge`. They were 1,095 and 235 ms early before.
 
+## When the intake stops in the split
+
+One reading was all that there was if the stream's intake had died, since none came from after the purge, or had restarted, since the one from before was of another epoch.
+The grantor's estimate of a silent stream's clock now stands in for the later reading, and the earlier one counts for later epochs too. Both can only make a date later, so a racing grantor does no harm.
+The cost is that a slow one drops bodies for as long after the purge as its clock lost.
+The tests are `a_clock_that_errs_in_a_split_in_which_the_intake_stops_softens_no_purge` and `a_clock_that_loses_in_a_split_in_which_the_intake_restarts_softens_no_purge`.
+
 ## What is left
 
 If a clock gains before the purge and loses as much after it, both readings are right. The edge hears just what it would with true clocks and an earlier purge, and must then spare the bodies in between.
-So no rule keeps both promises, and `known_issue_a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge` shows it. One reading is also all that there is if the stream's intake has died or restarted in the split.
+So no rule keeps both promises, and `known_issue_a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge` shows it.
 Those bodies are still checked with the origin, so an old one is served only after a wrong 304.

@@ -4,8 +4,8 @@
 The origin changed, and receipts said `done` while the edge served the former origin's page. A new edge did the same.
 
 **Cause.** The register was meant to list all who may ask an origin, but nothing held an edge to it. An edge went by any table that it could get.
-Reading found two twins. An edge that had had a change of origin could restart and go back to the former one, from its file or a cut-off intake.
-And the register credited a restarted edge that had no table yet with the newest.
+A model tester of the core, and reading, found a twin: an edge that had had a change of origin could restart and go back to the former one, from its file or a cut-off intake.
+The register also credited a restarted edge that had no table yet with the newest.
 
 **Fix.** One rule: an edge asks an origin only while a change of origin would wait for it. That is from its first confirmation until its goodbye, and by no table older than the routes that it last told of.
 It keeps that in `edge-routes.json`, which it writes before it tells of new routes, and deletes before its goodbye. An edge that is stopped while cut off keeps the file and says no goodbye.
