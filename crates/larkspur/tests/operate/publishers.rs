@@ -437,7 +437,9 @@ fn an_edit_can_be_undone_after_a_crash_that_came_just_after_it_was_saved() {
 
 #[test]
 fn an_edge_needs_no_file_but_goes_by_one_while_it_has_heard_from_nobody() {
-    let mut machines = Machines::prepare();
+    let mut machines = Machines::start();
+    crate::reroutes::stop_edge(&mut machines, Signal::KILL);
+    machines.daemons.fill_with(|| None);
     machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
     machines.site.await_status(EDGE, |status| status["ready"] == false);
     assert_eq!(machines.read("a.example").as_deref(), Ok("0"));

@@ -59,7 +59,7 @@ fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_o
 }
 
 /// Sends the edge a signal that ends it, once it has noted that the intakes wait for it.
-fn stop_edge(machines: &mut Machines, signal: Signal) {
+pub fn stop_edge(machines: &mut Machines, signal: Signal) {
     let record = machines.site.path().join(NODES[EDGE]).join("data/edge-lima-1/edge-routes.json");
     eventually("the edge is registered", || record.exists());
     machines.signal(EDGE, signal);
