@@ -406,6 +406,7 @@ class Nginx(AgentRestarts):
 
     def test_a_cache_without_the_module_is_waited_for_while_it_is_reloaded_onto_another_port(self) -> None:
         self.await_caches(1)
+        eventually("the network's first wait is over", lambda: self.receipt()["done"])
         self.stop("cache", signal.SIGKILL)
         self.drop_module_and_move(by=0)
         self.start_cache()
