@@ -18,6 +18,9 @@ An instance on that roll whose workers run, and hold no lock, is unguarded. No m
 **What is left.** Another instance or program, on other ports, that has never had the module. Nothing tells it from a server that is not Larkspur's, so no agent can wait for it.
 The same goes for a cache whose processes the agent cannot see. `test_another_program_that_takes_over_on_another_port_is_waited_for` shows it, and is expected to fail.
 
+No default is safe against it. Let the cache die, and let any program then listen on a new port. Whether readers are sent there is decided in a load balancer or in DNS, which the agent cannot see, so it sees the same in both cases.
+To be right in one it must hold receipts in both, and then a dead cache holds every receipt in the network, which `receipt-time` forbids. Even that would miss a program that listened all along, or on another machine.
+
 **Cost.** One more file. While a cache is absent, the agent reads `/proc` once a second. An nginx that is kept on as something other than a cache holds receipts until that file is deleted, as the agent's message says.
 
 **Test.** `test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for` and `test_a_cache_that_loses_the_module_is_waited_for_after_all_on_its_agent_restart` in `tests/caches/test_restarts.py`.

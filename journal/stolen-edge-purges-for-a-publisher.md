@@ -16,6 +16,18 @@ The rest is open. A second look, for each of the thief's three powers:
 | Holding up every receipt | Not while `done` covers unguarded caches. Only an edge's agent can see that its cache skips the gate. The thief runs the same agent beside such a cache, and then the claim is even true. An intake that passed over it would pass over an honest one, and say `done` beside an old page. |
 | Emptying every cache | Yes, but only with a new wire and log format, which was not tried. An edge applies a frame before it is proven, since proof takes a confirmation's round trip and `fast` leaves no time for that. So the frame would have to carry a signature, which [was weighed](true-frames.md) at 64 bytes and 12% of a core. |
 
+A third look measured that signature, with the project's own Ed25519, as the best of 50 rounds on an AMD EPYC. Nothing more was built.
+
+| | A frame of one purge | A full frame |
+|---|---|---|
+| To sign | 9 µs | 13 µs |
+| To verify | 38 µs | 40 µs |
+| Payload | From 28 bytes to 92 | 6% more |
+
+A flood's 7,000 frames a second would take 28% of the protocol thread's core at every edge, where a feeder's takes under 9% in a burst. Each forgery would cost as much to refuse, so 26,000 a second would stop an edge's protocol.
+Signing only anchors does not help, since a frame must be applied before the anchor that follows it. Nor can the signature be an appended field: relays of 0.3.0 drop those, and logs and chunks have no room for one.
+Edges would have to take unsigned frames until the last such node and log had gone, and a thief would send those. So it needs a new version of the wire and the log, and is left open. The harm is needless fetches until the revocation, and never an old page.
+
 **Test.** `they_do_not_use_up_the_rate_of_the_publishers_own` and `a_revoked_edge_holds_up_no_receipt`. Expected to fail: `known_issue_they_are_taken_until_the_edge_is_revoked`,
 `known_issue_a_stolen_edge_can_hold_up_every_receipt` and `known_issue_a_stolen_edge_can_empty_other_caches_with_false_purges`.
 
