@@ -105,7 +105,9 @@ impl Register {
 
     /// A goodbye may be read late, so it speaks only for its own process.
     pub fn leave(&mut self, edge: EdgeId, incarnation: u64) {
-        if let Some(server) = self.0.get_mut(&edge) {
+        if let Some(server) = self.0.get_mut(&edge)
+            && server.processes.get(&incarnation).is_none_or(|process| process.turn != Process::LEFT)
+        {
             server.processes.insert(incarnation, Process { turn: Process::LEFT, rank: server.next_rank() });
             server.trim();
         }
