@@ -7,6 +7,8 @@ use larkspur_keys::{Host, Url};
 
 use super::key::{Key, Kind};
 
+const SCHEMES: [&str; 2] = ["http://", "https://"];
+
 /// `a.example/x/https://a.example/y` may be one page or two, so all three go. An address on a host that no key
 /// has is left inside, since image servers name other sites in their paths, and those would get the list refused.
 ///
@@ -16,9 +18,10 @@ pub fn add_parts(keys: &mut Vec<Key>, typed: usize) -> Result<()> {
     let addresses =
         || keys.iter().enumerate().filter(|(_, key)| matches!(key.kind, Kind::Url | Kind::Prefix));
     let hosts: HashSet<_> = addresses().filter_map(|(_, key)| host(&key.text)).collect();
+    let names: HashSet<_> = addresses().map(|(_, key)| authority(&key.text)).collect();
     let mut parts = Vec::new();
     for (index, Key { kind, text, .. }) in addresses() {
-        let mut starts = inner_starts(text);
+        let mut starts = inner_starts(text, &names);
         starts.retain(|&at| host(&text[at..]).is_some_and(|host| hosts.contains(&host)));
         if kind.at_intake().reads_as_prefix(text.as_bytes()) {
             ensure!(
@@ -35,16 +38,27 @@ pub fn add_parts(keys: &mut Vec<Key>, typed: usize) -> Result<()> {
     Ok(())
 }
 
-/// Where a scheme comes, or in a key with none, its host again. After `=` that is a parameter's value.
-fn inner_starts(text: &str) -> Vec<usize> {
+/// Where a scheme comes, or in a key with none, one of `names` and a slash. After `=` that is a parameter's value.
+fn inner_starts(text: &str, names: &HashSet<&str>) -> Vec<usize> {
     let first = &text[..text.find('/').map_or(text.len(), |slash| slash + 1)];
-    let is_scheme = |at: &usize| ["http://", "https://"].iter().any(|scheme| text[*at..].starts_with(scheme));
+    let is_scheme = |at: &usize| SCHEMES.iter().any(|scheme| text[*at..].starts_with(scheme));
     let mut starts: Vec<_> = text.match_indices("http").map(|(at, _)| at).filter(is_scheme).collect();
     if starts.is_empty() {
-        starts.extend(text.match_indices(first).map(|(at, _)| at));
+        // The longest, since `www.a.example` ends in `a.example`.
+        let name_before = |end: usize| {
+            let segment = text[..end].rfind('/').map_or(0, |slash| slash + 1);
+            (segment..end).find(|&at| text.get(at..end).is_some_and(|name| names.contains(name)))
+        };
+        starts.extend(text.match_indices('/').filter_map(|(end, _)| name_before(end)));
     }
     starts.retain(|&at| at >= first.len() && !text[..at].ends_with('='));
     starts
+}
+
+/// The host and any port, as they were written.
+fn authority(text: &str) -> &str {
+    let rest = SCHEMES.iter().find_map(|scheme| text.strip_prefix(scheme)).unwrap_or(text);
+    rest.split_once('/').map_or(rest, |(authority, _)| authority)
 }
 
 fn host(text: &str) -> Option<Host> {
@@ -68,8 +82,10 @@ mod tests {
             ["https://a.example/?p=1", "http://b.example/?p=2"],
             ["https://a.example/caf%C3%A9", "https://a.example/y"],
             ["a.example/x", "a.example/y"],
+            ["a.example/x/", "b.example/y"],
+            ["a.example/x/", "www.a.example/y"],
         ] {
-            assert_eq!(added(&[&parts.concat(), "b.example/z"]), parts);
+            assert_eq!(added(&[&parts.concat(), "b.example/z", "www.a.example/z"]), parts);
         }
     }
 
