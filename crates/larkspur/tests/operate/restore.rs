@@ -213,3 +213,25 @@ fn a_backup_that_comes_after_the_restore_revives_no_token_that_an_edge_saw_revok
     eventually("the backup is in force", || machines.site.purge(0, &kept) == 200);
     eventually("the token is refused", || machines.site.purge(0, &leaked) == 401);
 }
+
+#[test]
+fn every_command_that_leaves_a_host_with_a_held_origin_waits_for_it() {
+    let machines = Machines::start();
+    machines.purge(0, &machines.tokens[0], "a.example");
+    machines.run(0, "publisher add wide --host *.example --origin http://127.0.0.1:9");
+    machines.signal(EDGE, Signal::STOP);
+    // Once the edge's lease has run out, only the origin is waited for.
+    machines.run(0, "publisher set b --purges-per-s 5");
+    let waits = |command: &str| {
+        let said = machines.site.run(&machines.on(0, &format!("publisher {command} --timeout-s 2")));
+        let (code, said) = (said.status.code(), String::from_utf8_lossy(&said.stderr));
+        assert!(code == Some(1) && said.contains("may go on asking the old origin"), "{command}: {said}");
+    };
+    machines.put_file(0, &machines.file(0).replacen(&machines.origin, "http://127.0.0.1:9", 1));
+    waits("push --force");
+    waits("remove a");
+    waits("add heir --host moving.example --origin http://127.0.0.1:9");
+    machines.run(0, "publisher set b --purges-per-s 6");
+    machines.signal(EDGE, Signal::CONT);
+    machines.run(0, "publisher push --force");
+}
