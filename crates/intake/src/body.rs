@@ -53,12 +53,14 @@ impl Body {
         Ok((bytes, memory))
     }
 
-    /// Discards a small body that nobody read. Returns whether the connection can take another request.
+    /// Discards a body that nobody read. Returns whether the connection can take another request, as after a small one.
     pub async fn skip(&mut self) -> bool {
         self.timeout = SKIP_TIMEOUT;
-        matches!(self.length(), Ok(Some(..=SMALL_BYTES)))
-            && self.read(|_| Ok(())).await.is_ok()
-            && self.finished
+        if matches!(self.length(), Ok(Some(..=SMALL_BYTES))) {
+            _ = self.read(|_| Ok(())).await;
+        }
+        self.unread = None;
+        self.finished
     }
 }
 

@@ -142,7 +142,14 @@ impl Service {
         let mut tally = self.metrics.tally(&publisher.id);
         // A body over the limit is refused at once, without waiting for a turn.
         body.length()?;
-        let _place = self.admission.screen(publisher).await?;
+        let _place = match self.admission.screen(publisher) {
+            Ok(place) => place,
+            Err(flood) => {
+                // Unread, it would keep the window that all of an HTTP/2 connection's requests share.
+                body.skip().await;
+                return Err(flood.refuse(&self.capacity).await);
+            }
+        };
         let Admitted { purges, doubtful, verdict } = self.admit(publisher, body, translate).await?;
         let (count, soft, admitted) = (purges.fingerprints.len(), purges.soft, self.clock.now());
         // A stream is applied in order, so the last ID speaks for all the parts of a request.
@@ -223,7 +230,10 @@ impl Service {
 
     /// Counts a request that purges nothing as one purge.
     pub async fn admit_question(&self, publisher: &Caller) -> Result<(), Failure> {
-        let _place = self.admission.screen(publisher).await?;
+        let _place = match self.admission.screen(publisher) {
+            Ok(place) => place,
+            Err(flood) => return Err(flood.refuse(&self.capacity).await),
+        };
         self.hold_back(self.clock.now(), &self.admission.charge(publisher, 1)?).await;
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use larkspur_protocol::Intake;
 use larkspur_runtime::Clock;
+use larkspur_service::http::Capacity;
 use larkspur_service::pool::{self, Pool};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -43,6 +44,22 @@ impl Allowance {
     }
 }
 
+/// A request that is to be refused.
+pub struct Flood {
+    verdict: Verdict,
+    place: Option<Lease>,
+}
+
+impl Flood {
+    /// Pauses first, unless other publishers need the memory that a waiting request holds.
+    pub async fn refuse(self, capacity: &Capacity) -> Failure {
+        if !capacity.is_short_of_memory() {
+            sleep(if self.place.is_some() { REFUSAL_PAUSE } else { LONG_REFUSAL_PAUSE }).await;
+        }
+        self.verdict.into()
+    }
+}
+
 pub struct Admission {
     pub allowance: Arc<Allowance>,
     clock: Clock,
@@ -67,17 +84,15 @@ impl Admission {
     }
 
     /// Refuses a flood before any work is spent on it. A request that will be slowed gets a place to wait.
-    pub async fn screen(&self, publisher: &Caller) -> Result<Option<Lease>, Failure> {
+    pub fn screen(&self, publisher: &Caller) -> Result<Option<Lease>, Flood> {
         let verdict = self.verdict(publisher, 0);
         if verdict.delay.is_zero() {
             return Ok(None);
         }
         match self.park(publisher) {
-            Some(place) if verdict.admitted => return Ok(Some(place)),
-            Some(_place) => sleep(REFUSAL_PAUSE).await,
-            None => sleep(LONG_REFUSAL_PAUSE).await,
+            Some(place) if verdict.admitted => Ok(Some(place)),
+            place => Err(Flood { verdict, place }),
         }
-        Err(verdict.into())
     }
 
     pub fn charge(&self, publisher: &Caller, purges: usize) -> Result<Verdict, Failure> {

@@ -1,13 +1,17 @@
 //! Publishers who speak HTTP/2.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use h2::client::SendRequest;
 use http::Request;
 use http::request::Builder;
 use larkspur_intake::Limits;
 use serde_json::json;
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 
 use crate::fixture::{Fixture, eventually, hard, tags};
 
@@ -90,4 +94,53 @@ fn replies_that_nobody_reads_use_up_only_their_own_publishers_memory() {
     intake.purge(1, json!({"tags": tags(5_000)})).expect(200, "id");
     drop(unread);
     eventually("the memory is free again", || search(0).status == 200);
+}
+
+/// An intake whose first publisher is far over its rate.
+fn flooded(connections: usize) -> Fixture {
+    let intake =
+        Fixture::with_limits(Limits { publisher_purges_per_s: 10, connections, ..Limits::default() });
+    intake.purge(0, json!({"tags": tags(2_000)})).expect(200, "id");
+    intake
+}
+
+fn post_as_second(intake: &Fixture) -> Builder {
+    Request::post("http://intake/v1/purges").header("authorization", format!("Bearer {}", intake.tokens[1]))
+}
+
+#[test]
+fn refused_uploads_do_not_hold_up_another_publishers_on_the_same_connection() {
+    // With so few places to wait, refusals take the long pause.
+    let intake = flooded(4);
+    intake.runtime.block_on(async {
+        let sender = connect(&intake).await;
+        let padded = || format!(r#"{{"tags": ["sale"]{}}}"#, " ".repeat(300_000));
+        let refused = join_all((0..8).map(|_| status(&sender, post(&intake), padded())));
+        let other = async {
+            sleep(Duration::from_millis(50)).await;
+            // It is only read, so no wait for a disk is timed.
+            status(&sender, post_as_second(&intake), " ".repeat(1_000_000)).await
+        };
+        match select(pin!(refused), pin!(other)).await {
+            Either::Left(_) => panic!("the upload waited for the refusals"),
+            Either::Right((other, refused)) => assert_eq!((other, refused.await), (400, vec![429; 8])),
+        }
+    });
+}
+
+#[test]
+fn refusals_that_pause_leave_memory_for_another_publishers_streams() {
+    let intake = flooded(64);
+    intake.runtime.block_on(async {
+        let (other, mut flood) = (connect(&intake).await, Vec::new());
+        for _ in 0..12 {
+            let sender = connect(&intake).await;
+            for _ in 0..100 {
+                let mut sender = sender.clone().ready().await.unwrap();
+                flood.push(sender.send_request(post(&intake).body(()).unwrap(), true).unwrap());
+            }
+        }
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(status(&other, post_as_second(&intake), r#"{"tags": ["sale"]}"#.into()).await, 200);
+    });
 }

@@ -54,8 +54,11 @@ impl Capacity {
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.connections() >= self.max_connections - self.max_connections / 8
-            || self.bytes.load(Relaxed) >= self.eighths(6)
+        self.connections() >= self.max_connections - self.max_connections / 8 || self.is_short_of_memory()
+    }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.bytes.load(Relaxed) >= self.eighths(6)
     }
 
     pub(super) fn is_full(&self) -> bool {
