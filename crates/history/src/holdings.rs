@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Reading;
 use crate::ledger::Ledger;
 use crate::row::{Cursor, Lane};
 
@@ -10,6 +11,7 @@ pub struct Holdings {
     /// In order of source.
     pub(crate) cursors: Vec<Cursor>,
     pub(crate) ledger: Ledger,
+    pub(crate) clock: Reading,
     /// Whether its last write succeeded.
     pub is_writable: bool,
     /// The intake that it asks to copy its own stream. That is the next voter, unless it is out of reach.

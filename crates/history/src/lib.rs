@@ -5,6 +5,7 @@
 //! merged into an [`Outcome`]. This crate has no network: the intake carries those messages.
 
 mod audit;
+mod clock;
 mod doubt;
 mod eviction;
 mod holdings;

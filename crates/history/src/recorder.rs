@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use crate::clock::{Moment, Reading};
 use crate::holdings::Holdings;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::ledger::Claim;
@@ -47,9 +48,14 @@ impl Recorder {
         NetworkId(self.network.load(Relaxed))
     }
 
+    /// The date that a record would get now, in milliseconds since 1970.
+    pub fn now_ms(&self) -> u64 {
+        self.shared.now_ms()
+    }
+
     /// Takes requests that have just been saved. It never waits for the disk.
     pub fn record<'a>(&self, saved: impl IntoIterator<Item = (PurgeId, &'a Request)>) {
-        let (now_ms, mut queue, mut recent) = (wall_ms(), self.shared.queue.lock(), self.recent.lock());
+        let (now_ms, mut queue, mut recent) = (self.now_ms(), self.shared.queue.lock(), self.recent.lock());
         for (id, request) in saved {
             let spot = Spot::new(now_ms, id).within(self.network());
             recent.push(spot, request);
@@ -68,7 +74,7 @@ impl Recorder {
     pub fn note_done(&self, positions: &[Position], except: &Exceptions) {
         let own = positions.get(usize::from(self.shared.options.stream));
         self.shared.done.lock().extend(own.map(|own| Mark {
-            at_ms: wall_ms(),
+            at_ms: self.now_ms(),
             network: self.network(),
             position: own.0,
             except: Arc::clone(except),
@@ -81,7 +87,8 @@ impl Recorder {
     }
 
     pub fn note_removal(&self, stream: u8, city: &str, last: Claim) {
-        self.shared.ledger.lock().note_removal(wall_ms(), stream, city, last);
+        let now_ms = self.now_ms();
+        self.shared.ledger.lock().note_removal(now_ms, stream, city, last);
     }
 
     /// Call it while the roster lists this intake. If that is out of date, the others note the removal again.
@@ -112,11 +119,13 @@ impl Recorder {
         let mut cursors = self.shared.written.borrow().clone();
         cursors.retain(|cursor| cursor.last_ms >= self.shared.expired_ms.load(Relaxed));
         let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
-        Holdings { cursors, ledger, is_writable: !self.shared.is_failing.load(Relaxed), stand_in }
+        let clock = Reading { stream: self.shared.options.stream, wall_ms: wall_ms() };
+        Holdings { cursors, ledger, clock, is_writable: !self.shared.is_failing.load(Relaxed), stand_in }
     }
 
-    /// Takes note of the runs that another intake knows of.
+    /// Takes note of the runs that another intake knows of, and of its clock.
     pub fn learn(&self, holdings: &Holdings) {
+        self.shared.clock.lock().learn(Moment::now(), holdings.clock);
         self.shared.ledger.lock().learn(&holdings.ledger);
     }
 
@@ -258,5 +267,32 @@ impl Recorder {
         });
         let outcome = outcome.await?;
         outcome.inspect_err(|error| self.shared.queue.lock().saw_damage |= is_damage(error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Api, KeyList};
+
+    #[tokio::test]
+    async fn a_purge_is_dated_by_the_other_intakes_if_the_wall_clock_is_a_month_behind_theirs() {
+        let temporary = tempfile::tempdir().unwrap();
+        let (folder, retention) = (temporary.path().into(), Duration::from_secs(7 * 86_400));
+        let options =
+            Options { folder, stream: 0, city: "lima".into(), random: 0, retention, max_disk_bytes: 1 << 30 };
+        let (recorder, true_ms) = (Recorder::start(options).unwrap(), wall_ms() + 30 * 86_400_000);
+        for stream in [1, 2] {
+            recorder.learn(&Holdings { clock: Reading { stream, wall_ms: true_ms }, ..Holdings::default() });
+        }
+        let id = PurgeId { stream: 0, position: Position(1), frames: 1, index: 0 };
+        let (from, keys) = ([192, 0, 2, 1].into(), KeyList::default());
+        let request =
+            Request { publisher: "p0".into(), token: None, from, api: Api::Larkspur, soft: false, keys };
+        recorder.record([(id, &request)]);
+        let found = recorder.find("p0".into(), id, None).await.unwrap().unwrap();
+        assert!(found.record.spot.at_ms >= true_ms);
     }
 }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rusqlite::ErrorCode;
 use tokio::sync::{oneshot, watch};
 
+use crate::clock::{Clock, Moment};
 use crate::eviction::Eviction;
 use crate::ledger::{Claim, Ledger};
 use crate::marks::Mark;
@@ -54,6 +55,7 @@ pub(crate) struct Shared {
     pub options: Options,
     /// The present run.
     pub run: AtomicU64,
+    pub clock: Mutex<Clock>,
     pub queue: Mutex<Queue>,
     /// It is kept and passed on even if the file cannot be written.
     pub ledger: Mutex<Ledger>,
@@ -72,6 +74,10 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    pub fn now_ms(&self) -> u64 {
+        self.clock.lock().date_ms(Moment::now())
+    }
+
     pub fn note_claim(&self, claim: Claim) {
         let mut latest = self.claim.lock();
         if std::mem::replace(&mut *latest, claim) != claim {
@@ -117,8 +123,6 @@ struct Writer {
     saved_ledger: Ledger,
     eviction: Eviction,
     cap: u64,
-    /// By both clocks.
-    started: (Instant, u64),
     next_upkeep: Instant,
     is_evicting: bool,
 }
@@ -126,10 +130,11 @@ struct Writer {
 pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
     let packer = Packer::new(wall_ms(), options.random, options.stream);
     let (queue, done, readers, written, copied, expired_ms, disk_bytes, failures) = Default::default();
-    let (run, ledger, claim, is_failing) = Default::default();
+    let (run, clock, ledger, claim, is_failing) = Default::default();
     let shared = Arc::new(Shared {
         options,
         run,
+        clock,
         queue,
         ledger,
         claim,
@@ -150,7 +155,6 @@ pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
         saved_ledger: Ledger::default(),
         eviction: Eviction::default(),
         cap: shared.options.max_disk_bytes,
-        started: (Instant::now(), wall_ms()),
         next_upkeep: Instant::now(),
         is_evicting: false,
     };
@@ -178,7 +182,7 @@ impl Writer {
             spare = records;
             let done = std::mem::take(&mut *self.shared.done.lock());
             done.into_iter().for_each(|mark| self.packer.add_done(mark));
-            let now_ms = wall_ms();
+            let now_ms = self.shared.now_ms();
             let rows = match is_ending {
                 true => self.packer.end(now_ms),
                 false => self.packer.take_rows(now_ms, UNFILED_BYTES.min(self.cap as usize / 8), is_urgent),
@@ -214,7 +218,7 @@ impl Writer {
     }
 
     fn write<'a>(&mut self, batches: impl Iterator<Item = &'a Rows>) -> Result<()> {
-        let Options { folder, retention, max_disk_bytes, .. } = &self.shared.options;
+        let Options { folder, stream, retention, max_disk_bytes, .. } = &self.shared.options;
         let store = match &mut self.store {
             Some(store) => store,
             none => {
@@ -223,14 +227,15 @@ impl Writer {
                 let store = Store::open(folder)?;
                 self.saved_ledger = store.ledger()?;
                 self.shared.ledger.lock().learn(&self.saved_ledger);
+                let copies = store.cursors()?.into_iter().filter(|cursor| cursor.source.stream() != *stream);
+                self.shared.clock.lock().copied_ms = copies.map(|cursor| cursor.last_ms).max();
                 none.insert(store)
             }
         };
         let is_upkeep_due = Instant::now() >= self.next_upkeep;
         if is_upkeep_due {
             self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
-            // A wall clock that leaps ahead must not expire everything.
-            let now_ms = wall_ms().min(self.started.1 + self.started.0.elapsed().as_millis() as u64);
+            let now_ms = self.shared.clock.lock().passed_ms(Moment::now());
             self.shared.expired_ms.store(now_ms.saturating_sub(retention.as_millis() as u64), Relaxed);
             let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
             let share = (disk.f_bavail * disk.f_frsize + file) / DISK_SHARE;
@@ -282,7 +287,7 @@ impl Writer {
             _ = fs::remove_file(folder.join(format!("{FILE_NAME}{suffix}")));
         }
         // Only the copy has what this run has written so far, so what follows must be a new run.
-        let now_ms = wall_ms().max(self.packer.run().started_ms() + 1);
+        let now_ms = self.shared.now_ms().max(self.packer.run().started_ms() + 1);
         self.packer = Packer::new(now_ms, self.shared.options.random, self.shared.options.stream);
         let mut readers = self.shared.readers.lock();
         readers.clear();

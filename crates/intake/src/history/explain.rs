@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, Subject, wall_ms};
+use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, Subject};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
 use larkspur_service::city_in_name;
 use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
@@ -42,7 +42,7 @@ impl History {
         let inquiry = &inquiry;
         let ask = |(city, address)| async move {
             let answer = self.inquire(address, inquiry).await;
-            (city, address, wall_ms(), answer)
+            (city, address, self.recorder.now_ms(), answer)
         };
         let answers: Vec<_> = stream::iter(edges).map(ask).buffer_unordered(EDGES_AT_ONCE).collect().await;
 

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
-use larkspur_history::{BRIEF_KEY_BYTES, Doubt, Found, Outcome, Query, Subject, wall_ms};
+use larkspur_history::{BRIEF_KEY_BYTES, Doubt, Found, Outcome, Query, Subject};
 use larkspur_keys::{Tag, Url};
 use larkspur_protocol::Roster;
 
@@ -31,7 +31,12 @@ impl History {
         let mut query = Query {
             publisher: search.publisher,
             subject: None,
-            since_ms: search.since.as_deref().map(parse_time).transpose()?.unwrap_or(0),
+            since_ms: search
+                .since
+                .as_deref()
+                .map(|text| parse_time(text, self.recorder.now_ms()))
+                .transpose()?
+                .unwrap_or(0),
             before: search.cursor.as_deref().map(cursor).transpose()?,
             limit,
             key_bytes: BRIEF_KEY_BYTES,
@@ -199,7 +204,7 @@ fn unreadable(kind: &str, text: &str, cause: &dyn ToString) -> Failure {
     Failure::BadRequest(format!("cannot look for the {kind} {}: {}", quote(text), cause.to_string()))
 }
 
-fn parse_time(text: &str) -> Result<u64, Failure> {
+fn parse_time(text: &str, now_ms: u64) -> Result<u64, Failure> {
     let number = || {
         let number = text.parse::<f64>().ok().filter(|number| number.is_finite() && *number >= 0.0)?;
         Some(if number < MAX_UNIX_SECONDS { number * 1e3 } else { number } as i64)
@@ -211,7 +216,7 @@ fn parse_time(text: &str) -> Result<u64, Failure> {
             .find_map(|text| text.parse().ok())
     };
     let age = || text.parse::<Span>().ok()?.to_duration(SpanRelativeTo::days_are_24_hours()).ok();
-    let ago = |age: SignedDuration| (wall_ms() as i64).saturating_sub(age.abs().as_millis() as i64);
+    let ago = |age: SignedDuration| (now_ms as i64).saturating_sub(age.abs().as_millis() as i64);
     let ms = number().or_else(|| time().map(Timestamp::as_millisecond)).or_else(|| age().map(ago));
     ms.map(|ms| ms.max(0) as u64).ok_or_else(|| {
         let forms = "2027-01-06T09:30:00Z, a date, seconds since 1970, or an age such as 15m";

@@ -130,6 +130,31 @@ fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
     assert_eq!(site.look_up(2, &token, &id), 200);
 }
 
+#[test]
+fn ids_from_before_and_after_a_restore_with_the_history_are_both_found() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let take = || Vec::from_iter((0..10).map(|_| site.take(0, &token, json!({"tags": ["sale"]}))));
+    let daemons = site.start_all();
+    let old = take();
+    // A search has them written.
+    assert!(site.history("--since 1h").1.contains(&old[9]));
+    drop(daemons);
+    let (history, backup) = (site.path().join("data/intake-london/history"), site.path().join("backup"));
+    fs::rename(&history, &backup).unwrap();
+    (0..3).for_each(|machine| site.wipe(machine));
+    fs::create_dir_all(&history).unwrap();
+    fs::rename(&backup, &history).unwrap();
+    let _daemons = site.start_all();
+    (0..3).for_each(|machine| site.await_refill(machine));
+    let new = take();
+    // All but the last ten digits are the purge's place.
+    assert!(old.iter().any(|old| new.iter().any(|new| old[..22] == new[..22])), "{old:?} {new:?}");
+    for id in new.iter().chain(&old) {
+        assert_eq!([2, 1, 0].map(|machine| site.look_up(machine, &token, id)), [200; 3], "{id}");
+    }
+}
+
 /// Loses every intake's folder after one purge, and starts them again on the publishers file.
 fn restore_without_the_history(site: &Site, back_up: impl Fn()) -> Vec<Daemon> {
     let token = site.add_publisher();
