@@ -31,6 +31,11 @@ impl Site {
         });
     }
 
+    fn await_copy_in_london(&self, key: &str) {
+        let copy = self.path().join("data/intake-london/history/history.sqlite-wal");
+        eventually("London has a copy", || String::from_utf8_lossy(&fs::read(&copy).unwrap()).contains(key));
+    }
+
     fn wipe(&self, machine: usize) {
         fs::remove_dir_all(self.path().join("data").join(NODES[machine])).unwrap();
     }
@@ -41,7 +46,8 @@ fn removing_a_dead_intake_leaves_a_warning_about_its_time_only() {
     let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = site.start_all();
-    site.take(2, &token, json!({"tags": ["before"]}));
+    site.take(2, &token, json!({"tags": ["farewell"]}));
+    site.await_copy_in_london("farewell");
     drop(daemons.remove(2));
     site.ok("intakes remove chicago");
     eventually("it is no longer listed", || !site.ok("intakes list").contains("chicago"));
@@ -113,10 +119,7 @@ fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
     let token = site.add_publisher();
     let mut daemons = site.start_all();
     let id = site.take(2, &token, json!({"tags": ["stranded"]}));
-    let copy = site.path().join("data/intake-london/history/history.sqlite-wal");
-    eventually("London has a copy", || {
-        String::from_utf8_lossy(&fs::read(&copy).unwrap()).contains("stranded")
-    });
+    site.await_copy_in_london("stranded");
     drop(daemons.remove(2));
     site.wipe(2);
 
