@@ -13,12 +13,13 @@ Only the origin saw both events. One conditional request asks it, and the body s
 
 ## The drop at a child: not mended
 
-A child's fetch may come after the purge and still bring an older body, from a shield that was cut off too. So the child dates such a purge by its last fetch through a shield. These were weighed, and none was built.
+A child's fetch may come after the purge and still bring an older body, from a shield that was cut off too. So the child dates such a purge by its last fetch through a shield. The third of these was tried in the gate, and the rest were only weighed.
 
 | Option | Why not |
 |---|---|
 | Only check those copies | With true clocks, a wrong 304 would then save a body that a hard purge must remove |
 | Date the child's body by the age in the shield's label | A child dates a prompt purge by its arrival, which can be after the shield's refetch. It would take that good copy for a purged one, each time that it asks |
-| Keep that date beside the fetch's own, for late purges alone | It could work. It changes each stored stamp and the shared gate of Varnish and nginx, to save a request that the shield usually answers from its own copy |
+| Apply a late purge as a hard one at its own date and a soft one at the floor. Drop a copy that the soft one reaches if the label dates its body before the hard one | It checked the body from after the purge, and dropped the one from before. But the gate cannot tell that soft date from a publisher's. A label's age errs on the old side, so a page that was once purged hard was dropped by a later soft purge, with no split. That is commoner than the bug |
+| The same, with a word in the gate that says when the last late purge came | It could work. It changes the shared gate and its checkpoint, and under a module of 0.3.0 a wrong 304 would save a purged body. All that it saves is a body that the shield usually has |
 
 **Test.** `known_issue_a_child_drops_a_body_that_it_fetched_in_a_split_after_its_purge`, in `crates/agent`.

@@ -68,7 +68,7 @@ impl Holder for Holdings {
 mod tests {
     use std::time::Duration;
 
-    use larkspur_gate::Gate;
+    use larkspur_gate::{Doubt, Gate, Verdict};
     use larkspur_tier::{Member, Spellings, TierKeys};
     use larkspur_types::{Fingerprint, Purge};
 
@@ -85,6 +85,11 @@ mod tests {
         Member { keys: TierKeys::new([7]), id: 1 }.demand(&holdings, fetched, &[], Spellings::default);
         let copy = fetch.finish([], None);
         gate.apply_late([Purge::new(key, false)], holdings.date(issued), healed);
-        assert!(!copy.is_dead(), "a body from after the purge is dropped");
+        gate.confirm(healed);
+        assert_eq!(
+            copy.check(healed),
+            Verdict::Revalidate(Doubt::SoftPurged),
+            "a body from after the purge is dropped"
+        );
     }
 }
