@@ -193,7 +193,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
 - [A `PURGE` at nginx waited a minute for a frozen intake](nginx-purge-hangs-on-a-frozen-intake.md)
 - [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
-- [A backup passes for the folder if the intake died just after a change](backup-over-an-unmarked-change.md)
+- [A backup passed for the folder if the intake died just after a change](backup-over-an-unmarked-change.md)
 - [A backup that came after the restore revived a token](late-backup-revived-a-token.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
 - [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
@@ -202,6 +202,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
 - [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
 - [A child kept a raw template](a-child-kept-a-raw-template.md)
+- [A child's own `Surrogate-Capability` gave its shield's readers the template](a-childs-capability-poisoned-its-shield.md)
 - [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
 - [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
@@ -209,7 +210,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
 - [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
+- [A file that was cut short revoked nothing](broken-file-revoked-nothing.md)
 - [A file that was cut short was taken for whole](cut-file-taken-for-whole.md)
+- [A flood's refusals held up other publishers over HTTP/2](refusals-held-up-other-publishers.md)
 - [A foreign folder replaced the table](a-foreign-folder-replaced-the-table.md)
 - [A former customer's token purged the site of the next one with its ID](reused-id-keeps-a-former-token.md)
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
@@ -224,6 +227,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A large chunked download was reset for a slow reader](slow-reader-of-a-large-download.md)
 - [A late ask undid a goodbye](a-late-ask-undid-a-goodbye.md)
 - [A late ask undid a server's goodbye](late-ask-undoes-a-goodbye.md)
+- [A late edit for a former customer reached the next one with its ID](late-edit-after-a-hand-over-in-one-version.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
 - [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
 - [A machine that woke from a freeze trusted its old lease](frozen-intake-takes-a-revoked-token.md)
@@ -237,12 +241,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
 - [A prefix was read apart, and emptied a site](a-prefix-was-read-apart.md)
+- [A prefix with another wildcard was still read apart](other-wildcards-were-read-apart.md)
 - [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
+- [A publisher whose origin hung could not purge at its site](a-hung-origin-blocked-purges-at-the-site.md)
 - [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
 - [A refused file of another network revoked an edge](foreign-file-revoked-an-edge.md)
 - [A refused purge can be undone at a child](a-refused-purge-can-be-undone-at-a-child.md)
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
+- [A reload onto another port ended a hold](a-reload-to-another-port-ended-a-hold.md)
 - [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
 - [A restarted child went back to an older page through its shield](a-restarted-child-went-back.md)
 - [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
@@ -264,12 +271,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
 - [A start looked up every dropped host, for each change that it replayed](a-start-looked-up-every-dropped-host.md)
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)
+- [A token that was taken out by hand still works, if another intake's copy added it](a-token-taken-out-at-another-intake.md)
+- [A wall clock that was wrong by more than the retention deleted history](history-loses-purge-under-a-wrong-clock.md)
 - [A woken feeder made dead edges count as `applied`](woken-feeder-revives-dead-edges.md)
 - [A woken intake said that dead edges had applied a purge](woken-intake-counts-dead-edges.md)
 - [A wrong clock made a hard purge act as a soft one](a-wrong-clock-softened-a-hard-purge.md)
 - [After a new intake key](after-a-new-intake-key.md)
-- [After a removal and the way back, an empty intake never returns](empty-intake-after-the-way-back.md)
+- [After a removal and the way back, an empty intake never returned](empty-intake-after-the-way-back.md)
 - [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
+- [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
 - [Amid an upgrade, a command blamed the secrets](an-upgrade-blamed-the-secrets.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
@@ -277,7 +287,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An edge that could not reach its parents got no others](cut-off-from-both-parents.md)
 - [An edge that restarted without a path to an intake never joined](joining-without-an-intake.md)
 - [An edge that started in a split emptied its cache at the heal](start-in-a-split-lost-the-cache.md)
-- [An edge that starts in a split is not waited for](an-edge-that-starts-in-a-split-is-not-waited-for.md)
+- [An edge that started in a split was not waited for](an-edge-that-starts-in-a-split-is-not-waited-for.md)
+- [An edge that was off at a restore on clocks that had gone back stays out](edge-stays-out-after-clocks-went-back.md)
 - [An edit for a former customer reached the next one with its ID](late-edit-reaches-the-next-customer.md)
 - [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
 - [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
@@ -287,11 +298,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An intake trusted an old register, and distrusted a good one](an-intake-trusted-an-old-register.md)
 - [An intake whose disk hung said that it was ready](hung-disk-stays-ready.md)
+- [An intake whose disk hung was shown as up](a-hung-disk-was-shown-as-up.md)
 - [An nginx child corrupted a `slice` download when its shield failed](nginx-child-corrupts-a-sliced-download.md)
 - [An nginx child sent a slow `POST` twice](nginx-child-sends-a-post-twice.md)
 - [An nginx child served expired pages when only its shield was dead](nginx-child-serves-stale-for-a-dead-shield.md)
 - [An nginx child stored half a page as whole](nginx-child-stores-half-a-page.md)
 - [An nginx shield mixed the variants that its built-in child keeps apart](a-shield-mixed-implied-variants.md)
+- [An old goodbye ended the wait for a running edge](an-old-goodbye-ended-a-wait.md)
 - [An older file was applied, and so was a refused one after a restart](older-or-refused-file-applied.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
@@ -317,7 +330,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
 - [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
 - [Long reply heads stayed in every connection's memory](long-reply-heads-stayed-in-memory.md)
+- [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
 - [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
+- [No edge joined a restore on new addresses from a backup older than a `node revoke`](moved-restore-with-an-earlier-key.md)
 - [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
 - [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)
 - [One 503 from the origin cost an unconfirmed Varnish its copy](an-error-replaced-an-unconfirmed-object.md)
@@ -350,6 +365,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Tags that VCL removed above the include were lost](tags-removed-above-the-include.md)
 - [The census counted a server beside its successor](census-counts-a-server-twice.md)
 - [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
+- [The figures of 0.2.0](figures-of-0.2.0.md)
 - [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
 - [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
 - [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)
@@ -361,11 +377,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Through a shield, every download of a changed file ended early](shield-keeps-a-sliced-download-broken.md)
 - [Two URLs on one line were purged as one](two-urls-read-as-one.md)
 - [Two clocks that raced in turn ended a wait early](two-clocks-that-race-in-turn.md)
+- [Two joined lines with no scheme, on two hosts, purged neither page](joined-lines-on-two-hosts.md)
 - [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
+- [Uploads to a hung origin had other publishers' hits refused](hung-uploads-refused-others-hits.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
 - [What a restore still got wrong](what-a-restore-still-got-wrong.md)
 - [What the fixes since 0.3.0 cost in speed](what-the-fixes-cost.md)
+- [With one fast wall clock, a reused ID read the former customer's history](reused-id-reads-history-under-skew.md)
 - [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
 - [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
 - [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
@@ -377,6 +396,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
 - [`larkspur status` exited 0 for a dead intake](status-falls-through-to-an-edge.md)
+- [`larkspur up` could fail to restart a cluster](up-lost-a-race-for-the-table.md)
+- [`publisher push` and `add` said "in force everywhere" while an edge asked the former origin](push-did-not-wait-for-an-origin.md)
 - [`status` could exit 0 before the others had said what they hold](status-exits-0-after-a-change-of-keepers.md)
 - [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)
 - [`status` exited 0 when its output was lost](a-lost-status-exited-0.md)
@@ -387,4 +408,5 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [nginx joined slices of two versions across a purge](nginx-joins-slices-across-a-purge.md)
 - [nginx shared across tiers what one tier keeps apart](nginx-shares-what-a-tier-keeps-apart.md)
 - [nginx stored an uncacheable reply for a reader who had waited](nginx-waiter-stores-an-uncacheable-reply.md)
+- [nginx tried `proxy_no_cache` on half a reply](nginx-tried-no-cache-on-half-a-reply.md)
 - [nginx's `mirror` leaked a purge's token, and kept children from caching](nginx-mirror.md)

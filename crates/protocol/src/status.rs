@@ -177,7 +177,7 @@ pub struct PeerStatus {
     #[serde(default)]
     pub table_version: u64,
     pub silent_ms: Option<u64>,
-    /// The daemon learns it, by asking an intake that is not up.
+    /// The daemon learns it, by asking that intake.
     #[serde(default)]
     pub disk_failed: bool,
 }
