@@ -8,7 +8,7 @@
 
 | What filled the link | Why | Fix |
 |---|---|---|
-| The push, to every feeder from two parents, with repeats | A feeder shed its copies only when frames were both late and lost. A deep queue loses none, and one that stands from the heal on is taken for the path. | Catch-up knows the round trip from before the split. Once it meets a deep or overflowing queue, the link is thin until catch-up ends. |
+| The push, to every feeder from two parents, with repeats | A feeder shed its copies only when frames were both late and lost. A deep queue loses none, and one that stands from the heal on is taken for the path. | Catch-up knows the round trip from before the split. Once it meets a deep or overflowing queue, the link is thin until [the backlog is read](catch-up-lingers-after-a-burst.md). |
 | Repairs, once for each feeder | The last 1,024 frames of a long gap counted as short, and pulls were repeated after the path's least round trip. | A gap stays catch-up's to the end. On a full link only short gaps are pulled, 250 ms apart. |
 | The first requests | Eight feeders began with 44 pieces from each of three logs. Behind that queue the logs seemed silent, and probes asked for five copies. | A window begins at 12 pieces. A probe repeats the request, which is small, before it asks for copies. |
 | The first chunks, once for each feeder | Feeders began before they had heard of each other. | One that hears of a higher rank drops its download from a log. |
@@ -25,10 +25,21 @@ Waiting 9 s and not 3 for a neighbour's chunk gained 0.3 s, and was left out.
 | One edge on 1 Mbit/s, with 50 ms of queue | Over 30 s | 17 s |
 
 **Cost.** While catch-up fills a link, its cities get each fresh frame once, so a lost one comes later. A blob of over 12 pieces takes one more round trip from a new source.
-[After 90% loss](slow-to-acknowledge-after-heavy-loss.md) intakes are slower still to acknowledge: 12,000 to 17,000 purges were late in six seeds, against 7,000 to 11,000 with the main changes undone.
+[After 90% loss](slow-to-acknowledge-after-heavy-loss.md) intakes became slower still to acknowledge: 12,000 to 17,000 purges were late in six seeds, against 7,000 to 11,000 with the main changes undone.
 
-**What remains.** Where the push alone overfills a link that also has a deep queue, hardly a piece arrives to show that. On 1 Mbit/s with 1 s of queue an edge took 47 to 49 s, and kept its cache. Before, it was not done after 60 s.
-`known_issue_an_edge_on_a_thin_link_with_a_deep_queue_catches_up_late` shows it.
+**A thin link with a deep queue.** On 0.8 Mbit/s with 1 s of queue an edge still took about 50 s. The guess was that hardly a piece arrives to show the queue. That was the lesser cause.
+Counted by kind, repairs of several times the link's rate were sent to it. They answered tail-loss probes, each of which fetched again all that the queue held.
+So a node whose catch-up fills its link sends no probes. And a queue also shows in the logs' answers to orders, when all are 240 ms late for a second.
+
+| Queue | No probes | And the late answers |
+|---|---|---|
+| 1 s | 25 s | 22 s |
+| 2 s | 51 s | 25 s |
+
+Waiting 1 s between pulls gained under 2 s, and was left out. The cost is that on such a link a dead parent's last frames wait for a digest.
+
+**What remains.** With two feeders the push and its repair take over half of that link, and the city took 42 s or was not done after 60, over four delays. A slightly different script was in time once. Without the late answers it took 43 s or was not done either.
+On 1 Mbit/s it takes 21 s, against 36 before. `known_issue_two_feeders_on_a_link_that_the_push_half_fills_catch_up_late` shows it.
 Nothing was run on 4,000 processes.
 
-**Tests.** `the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills` and `an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.
+**Tests.** `the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills`, `an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time` and `an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.

@@ -100,6 +100,13 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         }
     }
 
+    /// Somebody is waiting for what this source sends, so it is worth the risk of a queue.
+    pub fn hurry(&mut self, source: SocketAddr) {
+        if let Some(link) = self.links.get_mut(&source) {
+            link.hurry();
+        }
+    }
+
     /// Gives up the other transfers.
     pub fn retain(&mut self, is_wanted: impl Fn(&Name) -> bool) {
         self.set_aside.take_if(|transfer| !is_wanted(&transfer.name));

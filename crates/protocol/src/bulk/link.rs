@@ -95,6 +95,10 @@ impl<Name: Clone> Link<Name> {
         }
     }
 
+    pub fn hurry(&mut self) {
+        self.window.skip_slow_start();
+    }
+
     pub fn retain(&mut self, is_wanted: impl Fn(&Name) -> bool) {
         self.transfers.retain(|_, transfer| is_wanted(&transfer.name));
     }

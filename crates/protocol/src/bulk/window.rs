@@ -18,6 +18,8 @@ use crate::timing::{
 
 /// About as many as TCP begins with. A whole region begins at once, with several sources each, and may share one link.
 const FIRST_PIECES: usize = 12;
+/// What three round trips would make of that.
+const HURRIED_PIECES: usize = 64 * FIRST_PIECES;
 /// A piece that comes shows the loss of those before it.
 const LEAST_PIECES: usize = 4;
 /// A slow source is kept this busy.
@@ -60,6 +62,12 @@ impl Window {
 
     pub fn pieces(&self) -> usize {
         self.pieces as usize
+    }
+
+    pub fn skip_slow_start(&mut self) {
+        if !self.has_met_queue {
+            self.pieces = self.pieces.max(HURRIED_PIECES as f32);
+        }
     }
 
     pub fn has_met_queue(&self) -> bool {

@@ -17,12 +17,15 @@ pub(crate) struct Backlog {
     unreached: Option<Unreached>,
     catching_up_since: Option<Time>,
     is_long: bool,
+    keeps_up: bool,
 }
 
 /// The oldest goal that has not been reached.
 struct Unreached {
     goal: Positions,
     since: Time,
+    /// Whether the backlog was long then.
+    was_far: bool,
     /// The fewest positions that the node has lacked of it, and when that last fell.
     lacking: u64,
     progressed: Time,
@@ -54,6 +57,12 @@ impl Backlog {
     /// Whether some stream lacks more than pull repair would fetch. A gap that spans a change of epoch counts as vast.
     pub fn is_long(&self) -> bool {
         self.is_long
+    }
+
+    /// Whether it has reached a goal that was never far, since the backlog was last long. Under loss the newest goal
+    /// may always have a gap, but that is no backlog.
+    pub(super) fn keeps_up(&self) -> bool {
+        self.keeps_up
     }
 
     pub fn hear_clock(&mut self, now: Time, intake: u8, clock: Nonce) {
@@ -99,10 +108,17 @@ impl Backlog {
             (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
             return;
         };
-        self.unreached.take_if(|unreached| streams.covers(&unreached.goal));
+        let mut lacking = [0; MAX_INTAKES];
+        self.is_long = gaps(streams, goal).any(|(stream, gap)| {
+            lacking[usize::from(stream)] += gap.len();
+            lacking[usize::from(stream)] > LONG_GAP_FRAMES
+        });
+        let reached = self.unreached.take_if(|unreached| streams.covers(&unreached.goal));
+        self.keeps_up = !self.is_long && (self.keeps_up || reached.is_some_and(|it| !it.was_far));
         let unreached = self.unreached.get_or_insert_with(|| Unreached {
             goal: goal.clone(),
             since: now,
+            was_far: self.is_long,
             lacking: u64::MAX,
             progressed: now,
             idle_ticks: 0,
@@ -116,11 +132,6 @@ impl Backlog {
             (unreached.idle_ticks, unreached.pieces) = (0, 0);
             (unreached.lacking, unreached.progressed, unreached.gain) = (lacking, now, ClockGain::default());
         }
-        let mut lacking = [0; MAX_INTAKES];
-        self.is_long = gaps(streams, goal).any(|(stream, gap)| {
-            lacking[usize::from(stream)] += gap.len();
-            lacking[usize::from(stream)] > LONG_GAP_FRAMES
-        });
         if self.is_long || TICK * unreached.idle_ticks >= GAP_NEEDS_CATCH_UP_AFTER {
             self.catching_up_since.get_or_insert(now);
         }

@@ -35,7 +35,7 @@ pub(crate) use chunk::Chunk;
 pub(crate) use sources::Surroundings;
 pub use worker::ChunkWorker;
 
-/// How hard a node is catching up. It only rises until that ends.
+/// How hard a node is catching up. It only rises until the node keeps up again.
 ///
 /// A chunk crosses a link once for a whole region, and a push or a repair once for each feeder. So those make way.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,7 +135,7 @@ impl CatchUp {
         if let Some(event) = self.backlog.review(now, streams) {
             events.emit(now, event);
         }
-        if self.backlog.target().is_none() {
+        if self.backlog.target().is_none() || self.backlog.keeps_up() {
             self.effort = Effort::Short;
         } else if self.backlog.is_long() {
             self.effort = self.effort.max(Effort::Long);

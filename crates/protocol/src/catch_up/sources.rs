@@ -44,6 +44,8 @@ pub(crate) struct Surroundings {
     pub synced: Vec<(SocketAddr, Positions)>,
     /// This node is an intake that has yet to recover. Edges may be waiting for it, so it must not wait for them.
     pub is_recovering: bool,
+    /// This node is an intake that has long been unable to confirm itself.
+    pub is_unconfirmed: bool,
 }
 
 pub(super) struct Sources {
@@ -217,6 +219,19 @@ impl Sources {
         self.least_round_trips.get(&source).copied().or(from_feeder)
     }
 
+    /// Whether a majority of the logs lacks the chunk after an outage. Publishers are then waiting for it, and no edge
+    /// is likely to have it. In a flood logs lack frames too, but there haste would only lengthen the queues.
+    pub fn is_unsaved(&self, name: ChunkName) -> bool {
+        let Surroundings { synced, intakes, is_unconfirmed, .. } = &self.around;
+        let others_lacking = synced.iter().filter(|(_, it)| it[name.stream.into()] < name.position).count();
+        *is_unconfirmed && 2 * (others_lacking + 1) > intakes.len()
+    }
+
+    /// Whether to go on asking a source that has fallen silent. The push's layer drops a log that has died.
+    pub fn is_only_hope(&self, source: SocketAddr, name: ChunkName) -> bool {
+        self.is_intake(source) && self.is_unsaved(name)
+    }
+
     /// Whether a reader may wait for this node to fetch the chunk.
     pub fn outranks(&self, name: ChunkName, reader: SocketAddr, standing: Standing) -> bool {
         (self.standing(), rank(name, hash(self.own))) > (standing, rank(name, hash(reader)))
@@ -241,7 +256,7 @@ impl Sources {
         name: ChunkName,
         is_passed: impl Fn(SocketAddr) -> bool,
     ) -> Option<SocketAddr> {
-        if self.prefers_logs {
+        if self.prefers_logs || self.is_unsaved(name) {
             return None;
         }
         // Feeders have the most to send, so they do not supply each other. Members are many.
@@ -288,7 +303,7 @@ impl Sources {
             if self.is_site() { feeders.next() } else { feeders.max_by_key(|&it| rank(name, hash(it))) }
         };
         let log = || self.choose_log(name, is_open);
-        if self.prefers_logs { log().or_else(feeder) } else { feeder().or_else(log) }
+        if self.prefers_logs || self.is_unsaved(name) { log().or_else(feeder) } else { feeder().or_else(log) }
     }
 
     /// The first relay that is not `is_passed`. The other sites come last, for a frame that only some edge has kept.

@@ -166,7 +166,7 @@ impl ChunkWorker {
                 self.outbox.send(from, &Body::ChunkOffer(Box::new(offer)), network);
             }
             Body::ChunkOffer(offer) => {
-                self.orders.handle_offer(came, from, &offer, &self.waiters);
+                self.orders.handle_offer(came, from, &offer, &self.sources, &self.waiters);
                 // An intake goes by the other logs' own reports.
                 if let Some(gone) = offer.gone.filter(|_| !self.has_log() && self.sources.is_intake(from)) {
                     self.tally.gone.get_or_insert_with(|| gone.clone()).raise_to(&gone);
@@ -348,7 +348,7 @@ impl ChunkWorker {
             is_busy: self.is_busy,
             state_bytes: self.shelf.bytes() + self.downloads.bytes(),
             pieces_come: self.downloads.pieces_come(|&name| !self.view.holds(name)),
-            has_met_queue: self.downloads.has_met_queue(),
+            has_met_queue: self.downloads.has_met_queue() || self.orders.has_met_queue(),
             ..std::mem::take(&mut self.tally)
         };
         self.note(FromWorker::Tally(tally));
@@ -436,7 +436,7 @@ impl ChunkWorker {
             }
         };
         while let Some(name) = self.downloads.take_given_up() {
-            self.orders.pass(name);
+            self.orders.give_up(name, &self.sources);
         }
         if self.orders.has_unplaced() {
             self.send_orders(now, false, network);

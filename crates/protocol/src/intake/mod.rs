@@ -410,6 +410,7 @@ impl Intake {
             intakes: overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
             synced: reports.map(|it| (overlay.intake_address(it.index), it.synced.clone())).collect(),
             is_recovering: !self.replication.is_recovered(),
+            is_unconfirmed: !node.lease.is_valid(now),
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
         // An acknowledgement waits for this intake's vote, and beside a short round trip a beat is long.

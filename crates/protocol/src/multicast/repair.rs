@@ -275,7 +275,9 @@ impl Puller {
     /// The tail-loss probe. In a spell of loss, or when a parent dies, nothing comes that could reveal a gap.
     fn probe(&mut self, now: Time, streams: &Streams, source: Option<Source>, pulls: &mut Pulls) {
         self.probe_due = Time::NEVER;
-        let Some(source) = source.filter(|_| self.probes < MAX_TRIES) else { return };
+        // On a full link the push is only queued, and the answer would repeat all that the queue holds.
+        let is_useful = self.probes < MAX_TRIES && self.catch_up != Effort::FillsLink;
+        let Some(source) = source.filter(|_| is_useful) else { return };
         self.probe_due = now + self.timeout(source.round_trip, self.probes);
         self.probes += 1;
         self.ordered_frames += 1;

@@ -261,11 +261,56 @@ fn the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills() {
 
 /// The push and its copies alone overfill the link, so hardly a piece arrives to show the queue.
 #[test]
-#[should_panic(expected = "the push makes way too late")]
-fn known_issue_an_edge_on_a_thin_link_with_a_deep_queue_catches_up_late() {
-    let (mut net, edges) = region(1, 1, ms(40));
-    let is_in_time = catches_up_beside_the_push(&mut net, edges[0], |net| share_link(net, 0.8, secs(1)));
-    assert!(is_in_time, "the push makes way too late");
+fn an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time() {
+    for queue in [secs(1), secs(2)] {
+        let (mut net, edges) = region(1, 1, ms(40));
+        let is_in_time = catches_up_beside_the_push(&mut net, edges[0], |net| share_link(net, 0.8, queue));
+        assert!(is_in_time, "the push makes way too late behind {queue:?} of queue");
+    }
+}
+
+/// The push and its repair take over half of the link, and what is left would need 20 s for the backlog.
+#[test]
+#[should_panic(expected = "the city catches up late")]
+fn known_issue_two_feeders_on_a_link_that_the_push_half_fills_catch_up_late() {
+    for delay in [20, 30, 40, 50, 60] {
+        let (mut net, edges) = region(1, 2, ms(delay));
+        let is_in_time = catches_up_beside_the_push(&mut net, edges[0], |net| share_link(net, 0.8, secs(1)));
+        assert!(is_in_time, "the city catches up late");
+    }
+}
+
+/// While the push has no copies, a tenth of its frames is always being repaired, so no moment is without a gap.
+#[test]
+fn the_push_has_its_copies_back_once_the_backlog_of_a_lossy_burst_is_read() {
+    for seed in 1..=3 {
+        let (mut net, edges) = region(2, 2, ms(90));
+        // A second at 40,000 purges a second. It returns the share that took over 150 ms to reach an edge.
+        let burst = |net: &mut Net| {
+            let mut tickets = Vec::new();
+            let mut late = 0;
+            for step in 0..500 {
+                tickets.push(net.submit(step % 3, 80));
+                net.run(ms(2));
+                let due = step.checked_sub(74).map(|sent| tickets[sent]);
+                late += edges.iter().filter(|&&edge| due.is_some_and(|it| net.lacks(edge, it))).count();
+            }
+            late as f64 / ((500 - 74) * edges.len()) as f64
+        };
+        net.checks_promises = false;
+        net.isolate(&edges);
+        for step in 0..4000 {
+            net.submit(step % 3, 140);
+            net.run(ms(2));
+        }
+        net.heal();
+        let mut random = fastrand::Rng::with_seed(seed);
+        net.drop_if(move |packet| (packet.from < 3) != (packet.to < 3) && random.u8(..10) == 0);
+        share_link(&mut net, 30.0, ms(50));
+        let late_shares: [_; 12] = std::array::from_fn(|_| burst(&mut net));
+        assert!(edges.iter().all(|&edge| net.is_serving(edge)));
+        assert!(late_shares[8..].iter().all(|&share| share < 0.05), "seed {seed}: {late_shares:.2?}");
+    }
 }
 
 /// How long a far city takes over 11 MB, on a link with no limit that adds this delay towards it.

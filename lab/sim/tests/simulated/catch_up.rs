@@ -91,3 +91,18 @@ fn an_edge_that_is_reading_well_finishes_late_rather_than_empty_its_cache() {
     assert_eq!(run.is_safe().report.last_resorts, 0);
     assert!((25.0..60.0).contains(&run.report.catch_up_s.0), "{}", run.report);
 }
+
+/// How many purges are not acknowledged within a second, after 17 s in which hardly a frame was saved.
+pub fn late_after_heavy_loss(seed: u64) -> u64 {
+    let trial = Trial::lasting(22).args(|it| (it.servers, it.settle, it.seed) = (Some(6), Some(0.0), seed));
+    let trial = trial.and_load("purges_per_s = 3000, batch = 3");
+    let run = trial.fault("loss", 1.0..18.0, "where = 'all', percent = 90, burst_ms = 200").run();
+    assert!(run.report.is_safe(), "{}", run.report);
+    run.report.checks["accepts"].violations
+}
+
+#[test]
+fn intakes_copy_unsaved_frames_at_once_so_that_under_a_seconds_purges_are_late() {
+    let late = late_after_heavy_loss(0);
+    assert!(late < 3000, "{late}");
+}

@@ -1,5 +1,6 @@
 //! Misses of the promises of time that are known. Each test fails once its case passes.
 
+use crate::catch_up::late_after_heavy_loss;
 use crate::trial::{Run, Trial};
 
 #[track_caller]
@@ -32,13 +33,13 @@ fn known_issue_sound_servers_are_slow_until_starved_ones_have_lost_their_roles()
 }
 
 /// An intake goes on taking purges that it cannot save, and must copy them all before it acknowledges the next.
+/// That takes about the second that is allowed, so only some seeds miss.
 #[test]
 #[should_panic(expected = "some purges are not acknowledged in time")]
 fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
-    let trial = Trial::lasting(22).args(|args| (args.servers, args.settle) = (Some(6), Some(0.0)));
-    let trial = trial.and_load("purges_per_s = 3000, batch = 3");
-    let run = trial.fault("loss", 1.0..18.0, "where = 'all', percent = 90, burst_ms = 200").run();
-    assert_eq!(run.report.checks["accepts"].violations, 0, "some purges are not acknowledged in time");
+    for seed in 0..20 {
+        assert_eq!(late_after_heavy_loss(seed), 0, "some purges are not acknowledged in time");
+    }
 }
 
 /// Its intakes outwait the leases that a former network with the same keys may have granted.
