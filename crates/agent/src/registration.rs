@@ -21,7 +21,7 @@ struct Record {
     edge: u64,
     /// A digest of each host with its origin.
     routes: u64,
-    /// No later version that the edge has had changes them.
+    /// No later version changes them, up to the last that the edge has had.
     version: u64,
 }
 
@@ -31,6 +31,8 @@ struct State {
     record: Option<Record>,
     /// The one in force, or about to be.
     table: Publishers,
+    /// The edge has had every version from this one to that of `table`. Any that it skipped may have other routes.
+    unbroken_from: u64,
     is_confirmed: bool,
     has_left: bool,
 }
@@ -59,6 +61,9 @@ impl Registration {
     /// Call it before the intakes can hear that the edge has this table.
     pub fn prepare(&self, table: &Publishers) {
         let mut state = self.state.lock();
+        if table.version() != state.table.version() + 1 {
+            state.unbroken_from = table.version();
+        }
         state.table = table.clone();
         if state.is_confirmed || state.record.is_some_and(|record| record.version < table.version()) {
             self.store(&mut state);
@@ -82,7 +87,8 @@ impl Registration {
     fn store(&self, state: &mut State) {
         let Some(path) = self.path.as_ref().filter(|_| state.table.version() > 0) else { return };
         let new = Record { edge: self.edge, routes: routes(&state.table), version: state.table.version() };
-        let is_stored = |old: Record| old.routes == new.routes && old.version <= new.version;
+        let seen = state.unbroken_from..=new.version;
+        let is_stored = |old: Record| old.routes == new.routes && seen.contains(&old.version);
         if state.record.map_or(state.has_left, is_stored) {
             return;
         }
@@ -149,5 +155,18 @@ mod tests {
         assert!(!open(1).leave(false));
         assert!(open(1).leave(true));
         assert_eq!(least(1), u64::MAX);
+    }
+
+    #[test]
+    fn nor_by_a_version_that_it_skipped_though_the_next_put_the_routes_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Registration::open(Some(folder.path().join("routes.json")), 1);
+        let first = open();
+        first.prepare(&table(1, "http://old.example"));
+        first.confirm();
+        first.prepare(&table(3, "http://old.example"));
+        assert_eq!(open().least_version.load(SeqCst), 3);
+        open().prepare(&table(5, "http://old.example"));
+        assert_eq!(open().least_version.load(SeqCst), 5, "in a later process");
     }
 }
