@@ -18,8 +18,11 @@ A second tester found that a rule on `$sent_http_` variables never held for a sh
 The module takes the source from the compiled VCL, and the partition has every header that `vcl_backend_response` or a subroutine that it calls may read. nginx notes which request headers and cookies a condition about the reply has read when it is tried early.
 A partition by the names of all headers was weighed. It misses rules about a value, and splits the copy by browser. The cost is that a VCL which only logs or echoes a header there, such as a request ID, shares no copy across its values.
 
-**Still open.** nginx works out only the branch of a `map` that the reply selects, and its maps are private to their module. So `map $upstream_status $x { 200 $cookie_session; }` shows nothing of the cookie until the shield has stored the page.
-Nor does a variable that was worked out earlier, and no header shows VCL's `client.ip`. Only a partition by the whole request would cover these, and no two readers would then share a copy.
-`test_a_page_that_a_map_withholds_by_a_branch_which_reads_the_request_reaches_no_guest` is expected to fail.
+**A branch of a `map`.** nginx works out only the branch that the reply selects, so `map $upstream_status $x { 200 $cookie_session; }` showed nothing of the cookie beforehand. Nor did a variable that was set earlier.
+The module now lists what each map may read when the config loads. The partition has the value of each largest part of a condition that no reply can change. Where something other than a map reads the reply, the fetch is shared with nobody.
+Judging only once the reply has come was weighed. It protects the child's readers, but the shield's own would still get Alice's page. The cost is that the module reads one more of nginx's private structures.
 
-**Tests.** `test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest`, `test_a_page_that_one_map_of_request_and_reply_withholds_reaches_no_guest`, `test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest` and `test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader`.
+A model tester of that trial found two more faults. It forgot a variable that the config had set under a name such as `$cookie_skip`, and now leaves every settled value alone.
+It saw `$sent_http_content_type` without the charset that nginx adds last. That variable now counts like any sent header, so a child with a rule on it takes no shared reply.
+
+**Tests.** `test_a_page_that_a_map_withholds_by_a_branch_which_reads_the_request_reaches_no_guest` and the four after it, `test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest`, `test_a_page_that_one_map_of_request_and_reply_withholds_reaches_no_guest`, `test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest` and `test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader`.

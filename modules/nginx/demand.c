@@ -55,10 +55,7 @@ larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     ngx_list_part_t rest = r->headers_in.headers.part;
     for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));)
         larkspur_fetch_keep_apart(fetch->call, text(line->value));
-    /* The shield may store the reply, and must give it to no other reader. */
-    if (ngx_larkspur_is_withheld(r))
-        larkspur_fetch_keep_apart(fetch->call, (larkspur_text){(const char *)&fetch->began, sizeof fetch->began});
-    ngx_larkspur_name_what_is_read(r, fetch->call);
+    ngx_larkspur_name_rules(r, fetch->call);
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
     return larkspur_fetch_demand(gate_of(r), fetch->call);

@@ -17,6 +17,9 @@ typedef struct {
     ngx_int_t visit_index, etag_index, last_modified_index, demand_index;
     /* In some server, for the sake of purges. */
     bool keeps_odd_headers;
+    /* What each map may read, by the indexes of variables. */
+    const ngx_uint_t **map_inputs;
+    ngx_uint_t map_count;
 } main_conf_t;
 
 typedef struct {
@@ -70,6 +73,10 @@ static inline size_t path_length(larkspur_text target) {
 
 static inline bool is_same_text(ngx_str_t one, ngx_str_t other) {
     return one.len == other.len && (!one.len || !ngx_memcmp(one.data, other.data, one.len));
+}
+
+static inline bool begins(ngx_str_t name, const char *start) {
+    return name.len >= ngx_strlen(start) && !ngx_strncmp(name.data, start, ngx_strlen(start));
 }
 
 /* That has two parts: the upstream's name, and the URL that it gets. Ask before a shield has added to it. */

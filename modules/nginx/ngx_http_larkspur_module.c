@@ -9,6 +9,7 @@
 
 #include "children.h"
 #include "hooks.h"
+#include "maps.h"
 #include "names.h"
 #include "shields.h"
 
@@ -42,7 +43,7 @@ static ngx_int_t add_hooks(ngx_conf_t *cf) {
         *place = hooks[index].handler;
     }
     ngx_larkspur_add_reply_filter();
-    return NGX_OK;
+    return ngx_larkspur_read_maps(cf);
 }
 
 static void *create_main_conf(ngx_conf_t *cf) {

@@ -1,62 +1,76 @@
 #include "no_cache.h"
 #include "headers.h"
+#include "maps.h"
 
-typedef bool name_test_t(ngx_str_t variable);
-
-static bool begins(ngx_str_t name, const char *start) {
-    return name.len >= ngx_strlen(start) && !ngx_strncmp(name.data, start, ngx_strlen(start));
+static bool is_yet_to_be_sent(ngx_http_request_t *r, ngx_uint_t variable) {
+    return ngx_larkspur_awaits_reply(r, variable) && begins(variable_at(r, variable)->name, "sent_");
 }
 
-static bool is_of_request(ngx_str_t variable) {
-    return begins(variable, "http_") || begins(variable, "cookie_") || begins(variable, "remote_");
-}
-
-static bool is_of_reply(ngx_str_t variable) {
-    return begins(variable, "upstream_") || begins(variable, "sent_") || is_same_text(variable, (ngx_str_t)ngx_string("status"));
-}
-
-static bool is_yet_to_be_sent(ngx_str_t variable) {
-    return begins(variable, "sent_") && !is_same_text(variable, (ngx_str_t)ngx_string("sent_http_content_type"));
-}
-
-static const ngx_array_t *variables_of(ngx_http_request_t *r) {
-    return &((ngx_http_core_main_conf_t *)ngx_http_get_module_main_conf(r, ngx_http_core_module))->variables;
-}
-
-static ngx_str_t name_of(ngx_http_request_t *r, ngx_uint_t index) {
-    return ((const ngx_http_variable_t *)variables_of(r)->elts)[index].name;
-}
-
+/* Works variables out ahead of their time, and leaves the request as it was. */
 typedef struct {
     bool holds;
-    /* Of the request's headers and of the reply, only those that the conditions have read are set. NULL for want of memory. */
-    const ngx_http_variable_value_t *values;
+    /* Of the reply's, only those that have been read are set. NULL for want of memory. */
+    ngx_http_variable_value_t *values;
+    ngx_http_variable_value_t *real_values;
+#if (NGX_PCRE)
+    int *captures;
+    u_char *captures_data;
+    ngx_uint_t capture_count;
+#endif
 } trial_t;
 
-static trial_t try(ngx_http_request_t *r, ngx_array_t *conditions) {
-    ngx_http_variable_value_t *real = r->variables, *copy = copy_variables(r);
-    if (!copy)
-        return (trial_t){.holds = true};
+static bool begin_trial(ngx_http_request_t *r, trial_t *trial) {
+    *trial = (trial_t){.holds = true, .values = copy_variables(r), .real_values = r->variables};
+    if (!trial->values)
+        return false;
     for (ngx_uint_t index = 0; index < variables_of(r)->nelts; index++)
-        if (is_of_request(name_of(r, index)) || is_of_reply(name_of(r, index)))
-            copy[index] = (ngx_http_variable_value_t){0};
-    r->variables = copy;
-    bool holds = ngx_http_test_predicates(r, conditions) != NGX_OK;
-    r->variables = real;
-    return (trial_t){holds, copy};
+        if (ngx_larkspur_awaits_reply(r, index))
+            trial->values[index] = (ngx_http_variable_value_t){0};
+    r->variables = trial->values;
+#if (NGX_PCRE)
+    /* A map's pattern replaces $1, for which nginx may just have measured the room in its request. */
+    trial->captures = r->captures;
+    trial->captures_data = r->captures_data;
+    trial->capture_count = r->ncaptures;
+    r->realloc_captures = 1;
+#endif
+    return true;
+}
+
+static void end_trial(ngx_http_request_t *r, const trial_t *trial) {
+    r->variables = trial->real_values;
+#if (NGX_PCRE)
+    r->captures = trial->captures;
+    r->captures_data = trial->captures_data;
+    r->ncaptures = trial->capture_count;
+    r->realloc_captures = 1;
+#endif
+}
+
+static trial_t try(ngx_http_request_t *r, ngx_array_t *conditions) {
+    trial_t trial;
+    if (begin_trial(r, &trial)) {
+        trial.holds = ngx_http_test_predicates(r, conditions) != NGX_OK;
+        end_trial(r, &trial);
+    }
+    return trial;
+}
+
+static ngx_http_complex_value_t *condition_at(const ngx_http_request_t *r, ngx_uint_t place) {
+    return (ngx_http_complex_value_t *)r->upstream->conf->no_cache->elts + place;
 }
 
 static trial_t try_one(ngx_http_request_t *r, ngx_uint_t place) {
-    return try(r, &(ngx_array_t){.elts = (ngx_http_complex_value_t *)r->upstream->conf->no_cache->elts + place, .nelts = 1});
+    return try(r, &(ngx_array_t){.elts = condition_at(r, place), .nelts = 1});
 }
 
 static ngx_uint_t count_conditions(const ngx_http_request_t *r) {
     return r->upstream->conf->no_cache ? r->upstream->conf->no_cache->nelts : 0;
 }
 
-static bool has_read(ngx_http_request_t *r, trial_t trial, name_test_t *is_meant) {
+static bool has_read(ngx_http_request_t *r, trial_t trial, variable_test_t *is_meant) {
     for (ngx_uint_t index = 0; trial.values && index < variables_of(r)->nelts; index++)
-        if ((trial.values[index].valid || trial.values[index].not_found) && is_meant(name_of(r, index)))
+        if ((trial.values[index].valid || trial.values[index].not_found) && is_meant(r, index))
             return true;
     return false;
 }
@@ -64,25 +78,53 @@ static bool has_read(ngx_http_request_t *r, trial_t trial, name_test_t *is_meant
 bool ngx_larkspur_is_withheld(ngx_http_request_t *r) {
     for (ngx_uint_t place = 0; place < count_conditions(r); place++) {
         trial_t trial = try_one(r, place);
-        if (trial.holds && !has_read(r, trial, is_of_reply))
+        if (trial.holds && !has_read(r, trial, ngx_larkspur_awaits_reply))
             return true;
     }
     return false;
 }
 
-void ngx_larkspur_name_what_is_read(ngx_http_request_t *r, larkspur_fetch *fetch) {
-    for (ngx_uint_t place = 0; place < count_conditions(r); place++) {
-        trial_t trial = try_one(r, place);
-        if (!has_read(r, trial, is_of_reply))
+static bool is_about_reply(ngx_http_request_t *r, ngx_uint_t place) {
+    return ngx_larkspur_may_read(r, condition_at(r, place)->flushes, ngx_larkspur_awaits_reply) ||
+           has_read(r, try_one(r, place), ngx_larkspur_awaits_reply);
+}
+
+/* Names the value of each largest part that no reply can change. */
+static void name_values(ngx_http_request_t *r, const ngx_uint_t *variables, bool *seen, larkspur_fetch *fetch) {
+    for (; variables && *variables != NO_MORE_VARIABLES; variables++) {
+        if (seen[*variables] || ngx_larkspur_awaits_reply(r, *variables))
             continue;
-        for (ngx_uint_t index = 0; index < variables_of(r)->nelts; index++) {
-            const ngx_http_variable_value_t *value = &trial.values[index];
-            if (value->valid && value->len && is_of_request(name_of(r, index))) {
-                larkspur_fetch_keep_apart(fetch, text(name_of(r, index)));
-                larkspur_fetch_keep_apart(fetch, (larkspur_text){(const char *)value->data, value->len});
-            }
+        seen[*variables] = true;
+        const ngx_uint_t *inputs = ngx_larkspur_inputs_of(r, *variables);
+        if (!ngx_larkspur_is_settled(r, *variables) && ngx_larkspur_may_read(r, inputs, ngx_larkspur_awaits_reply)) {
+            name_values(r, inputs, seen, fetch);
+            continue;
+        }
+        const ngx_http_variable_value_t *value = ngx_http_get_flushed_variable(r, *variables);
+        if (value && !value->not_found && value->len) {
+            larkspur_fetch_keep_apart(fetch, text(variable_at(r, *variables)->name));
+            larkspur_fetch_keep_apart(fetch, (larkspur_text){(const char *)value->data, value->len});
         }
     }
+}
+
+/* False if that cannot be told, since something other than a map reads the reply. */
+static bool name_inputs(ngx_http_request_t *r, ngx_uint_t place, larkspur_fetch *fetch) {
+    bool *seen = new_marks(r);
+    trial_t trial;
+    if (!seen || !begin_trial(r, &trial))
+        return false;
+    name_values(r, condition_at(r, place)->flushes, seen, fetch);
+    end_trial(r, &trial);
+    return !has_read(r, trial, ngx_larkspur_awaits_reply);
+}
+
+void ngx_larkspur_name_rules(ngx_http_request_t *r, larkspur_fetch *fetch) {
+    bool may_share = !ngx_larkspur_is_withheld(r);
+    for (ngx_uint_t place = 0; may_share && place < count_conditions(r); place++)
+        may_share = !is_about_reply(r, place) || name_inputs(r, place, fetch);
+    if (!may_share)
+        larkspur_fetch_keep_alone(fetch);
 }
 
 /* Shows the conditions the reply as nginx will, once it has copied it to be sent. */
@@ -96,6 +138,11 @@ static trial_t try_reply(ngx_http_request_t *r) {
         r->headers_out.status = u->headers_in.status_n;
         r->headers_out.headers = u->headers_in.headers;
         r->headers_out.content_type = type ? type->value : sent.content_type;
+    } else if (sent.charset.len && sent.content_type_len == sent.content_type.len) {
+        u_char *type = ngx_pnalloc(r->pool, sent.content_type.len + sizeof "; charset=" + sent.charset.len);
+        if (!type)
+            return (trial_t){.holds = true};
+        r->headers_out.content_type = (ngx_str_t){ngx_sprintf(type, "%V; charset=%V", &sent.content_type, &sent.charset) - type, type};
     }
     trial_t trial = try(r, u->conf->no_cache);
     r->headers_out = sent;

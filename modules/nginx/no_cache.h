@@ -7,8 +7,8 @@
 /* Whether it keeps any reply to this request out of the cache. */
 bool ngx_larkspur_is_withheld(ngx_http_request_t *r);
 
-/* Has the shield keep requests apart by what a condition about the reply reads of them. */
-void ngx_larkspur_name_what_is_read(ngx_http_request_t *r, larkspur_fetch *fetch);
+/* Has the shield share a reply only among requests for which the conditions come to the same. */
+void ngx_larkspur_name_rules(ngx_http_request_t *r, larkspur_fetch *fetch);
 
 /* Whether it holds for the upstream's reply, with that one's status and headers as they stand. */
 bool ngx_larkspur_is_exempt(ngx_http_request_t *r);

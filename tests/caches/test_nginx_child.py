@@ -10,7 +10,6 @@ import time
 from http.client import IncompleteRead
 
 import sites
-from known_issue import known_issue
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Origin, OriginServer, Page, free_port, send
 from sites import Site
@@ -71,9 +70,9 @@ class ChildTest(ConfigTest):
         self.place = sites.beside(self.cluster)
         self.place.origin_port = shop.server_port
 
-    def shield(self, server: str = "") -> Site:
+    def shield(self, server: str = "", http: str = "") -> Site:
         common = f"proxy_http_version 1.1; {HOST} add_header Via shield always;"
-        return self.enterContext(sites.nginx(self.place, f"{common} {server} {PLAIN}"))
+        return self.enterContext(sites.nginx(self.place, f"{common} {server} {PLAIN}", http))
 
     def child(
         self, shield_port: int, server: str = "", edit: tuple[str, str] = ("", ""), http: str = ""
@@ -267,21 +266,67 @@ class Sharing(ChildTest):
                 child = self.child(shield.port, "add_header Secret yes; proxy_no_cache $withheld;", http=rule)
                 self.assert_each_gets_their_own(child, f"/sent/{name}")
 
-    def guests_page(self, path: str, rule: str) -> bytes:
-        child, page = self.child(self.shield().port, "proxy_no_cache $withheld;", http=rule), PAGES[path]
+    def assert_guests_get_their_own(self, path: str, rule: str, server: str = "") -> None:
+        shield, page = self.shield(), PAGES[path]
+        child = self.child(shield.port, server + "proxy_no_cache $withheld;", http=rule)
         page.text = "alice's"
         child.get(path, Cookie="session=alice")
         page.text = "a guest's"
-        return child.get(path).body
+        bodies = [site.get(path).body for site in (child, shield)]
+        self.assertEqual(bodies, [b"a guest's"] * 2, "a guest got alice's page")
 
     def test_a_page_that_one_map_of_request_and_reply_withholds_reaches_no_guest(self) -> None:
         rule = 'map "$cookie_session:$upstream_http_content_type" $withheld { ~.:text/html 1; }'
-        self.assertEqual(self.guests_page("/mapped", rule), b"a guest's")
+        self.assert_guests_get_their_own("/mapped", rule)
 
-    @known_issue("a guest got alice's page")
     def test_a_page_that_a_map_withholds_by_a_branch_which_reads_the_request_reaches_no_guest(self) -> None:
-        rule = "map $upstream_http_content_type $withheld { text/html $cookie_session; }"
-        self.assertEqual(self.guests_page("/branched", rule), b"a guest's", "a guest got alice's page")
+        PAGES["/branched/head"].headers["Site"] = PAGES["/branched/tail"].headers["Site"] = "a.b.c"
+        inner = "map $upstream_status $inner { 200 $cookie_session; 404 $withheld; }"
+        for name, (source, branches) in {
+            "exact": ("content_type", "text/html $cookie_session;"),
+            "pattern": ("content_type", "~html $cookie_session;"),
+            "default": ("content_type", "'' 0; default $cookie_session;"),
+            "head": ("site", "hostnames; *.x.b.c 0; *.b.c $cookie_session;"),
+            "tail": ("site", "hostnames; a.b.* $cookie_session;"),
+            "nested": ("content_type", "text/html $inner;"),
+        }.items():
+            with self.subTest(name):
+                rule = f"map $upstream_http_{source} $withheld {{ {branches} }} {inner}"
+                self.assert_guests_get_their_own(f"/branched/{name}", rule)
+
+    def test_a_page_that_a_rule_withholds_through_other_variables_reaches_no_guest(self) -> None:
+        rule = 'map "$user:$upstream_status" $withheld { alice:200 1; }'
+        self.assert_guests_get_their_own("/earlier", rule, "set $user $cookie_session;")
+        rule = """split_clients $upstream_status $unseen { * 1; }
+            map $unseen $withheld { 1 $inner; } map $upstream_status $inner { 200 $cookie_session; }"""
+        self.assert_guests_get_their_own("/split", rule)
+
+    def test_a_rule_holds_whatever_the_config_calls_its_variable(self) -> None:
+        for name in "cookie_skip", "upstream_skip", "http_skip", "sent_skip":
+            with self.subTest(name):
+                rule = f"map ${name} $withheld {{ alice 1; }}"
+                self.assert_guests_get_their_own(f"/named/{name}", rule, f"set ${name} $cookie_session;")
+
+    def test_a_rule_on_a_type_with_its_charset_holds_at_either_tier(self) -> None:
+        lines = "charset utf-8; proxy_no_cache $withheld;"
+        rule = 'map $sent_http_content_type $withheld { "text/html; charset=utf-8" 1; }'
+        self.assert_each_gets_their_own(self.child(self.shield().port, lines, http=rule), "/charset/child")
+        self.assert_each_gets_their_own(self.child(self.shield(lines, rule).port), "/charset/shield")
+
+    def test_guests_share_a_shields_copy_whatever_else_their_cookies_hold(self) -> None:
+        shield = self.shield()
+        rule = """map $http_cookie $has_session { ~session= 1; }
+            map $upstream_status $withheld { 200 $has_session; }"""
+        for cookie in "theme=dark", "theme=light":
+            self.child(shield.port, "proxy_no_cache $withheld;", http=rule).get("/guests", Cookie=cookie)
+        self.assertEqual(len(PAGES["/guests"].requests), 1)
+
+    def test_trying_a_rule_early_leaves_the_locations_captures_as_they_were(self) -> None:
+        lines = "location ~ ^/(.*) { proxy_set_header Captured $1;"
+        rule = "map $http_account $withheld { ~^(.*)$ 0; }"
+        child = self.child(self.shield().port, "proxy_no_cache $withheld;", ("location / {", lines), rule)
+        self.assertEqual(child.get("/captured", Account="a" * 3000).status, 200)
+        self.assertEqual(PAGES["/captured"].requests[0]["Captured"], "captured")
 
     def test_a_rule_about_the_type_or_status_goes_by_the_page_that_a_304_renews(self) -> None:
         shield = self.shield()

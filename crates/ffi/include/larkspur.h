@@ -174,6 +174,9 @@ void larkspur_fetch_cache_key(larkspur_fetch *fetch, larkspur_text key, const la
 /* Has the shield share its copy only among requests with the same text. Call it after the key, and before the demand. */
 void larkspur_fetch_keep_apart(larkspur_fetch *fetch, larkspur_text text);
 
+/* The same, but the shield is to give that copy to no other request. */
+void larkspur_fetch_keep_alone(larkspur_fetch *fetch);
+
 /* For Varnish. Given the text of each of a VCL's files, it tells the request headers to keep apart by. */
 larkspur_vcl *larkspur_vcl_read(const char *const *sources, size_t count);
 bool larkspur_vcl_goes_by(const larkspur_vcl *vcl, larkspur_text name);

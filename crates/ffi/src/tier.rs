@@ -27,6 +27,11 @@ pub unsafe extern "C" fn larkspur_fetch_keep_apart(fetch: &mut Fetch, text: Text
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_keep_alone(fetch: &mut Fetch) {
+    fetch.fetch.keep_alone();
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_vcl_read(
     sources: *const *const c_char,
     count: usize,

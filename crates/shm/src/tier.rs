@@ -178,6 +178,12 @@ impl Fetch {
         self.partition = Partition::by_digest(digest.finish());
     }
 
+    /// Has a shield give its copy to no other request.
+    pub fn keep_alone(&mut self) {
+        // Forked workers may draw the same numbers, and two machines' clocks may agree.
+        self.keep_apart([self.began.as_nanos(), fastrand::u64(..)].map(u64::to_le_bytes).as_flattened());
+    }
+
     /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.
     pub fn insist(&mut self) {
         self.insists = true;
