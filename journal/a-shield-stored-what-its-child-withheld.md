@@ -25,4 +25,7 @@ Judging only once the reply has come was weighed. It protects the child's reader
 A model tester of that trial found two more faults. It forgot a variable that the config had set under a name such as `$cookie_skip`, and now leaves every settled value alone.
 It saw `$sent_http_content_type` without the charset that nginx adds last. That variable now counts like any sent header, so a child with a rule on it takes no shared reply.
 
-**Tests.** `test_a_page_that_a_map_withholds_by_a_branch_which_reads_the_request_reaches_no_guest` and the four after it, `test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest`, `test_a_page_that_one_map_of_request_and_reply_withholds_reaches_no_guest`, `test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest` and `test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader`.
+**What no header shows.** If that VCL reads an address, or calls a module that `vcl_backend_fetch` calls too, the fetch is shared with nobody. So such a child's misses all reach the origin.
+The reading also took VCL's names as they were spelled, though Varnish ignores their case. A model tester found that.
+
+**Tests.** `test_a_page_that_a_child_withholds_for_its_readers_address_reaches_no_guest`, `test_a_page_that_a_map_withholds_by_a_branch_which_reads_the_request_reaches_no_guest` and the four after it, `test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest`, `test_a_page_that_one_map_of_request_and_reply_withholds_reaches_no_guest`, `test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest` and `test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader`.

@@ -15,12 +15,22 @@ Counting a restart as composing only when the URL has changed would have mended 
 **Cost.** Each read of such a page takes two requests to the shield, and a fetch of the page and of each fragment. So does a template that has no lifetime, under a child that would not store it, since nothing tells it from a personal one. It then fails while the origin does. The demand's partition has given up a bit for the flag.
 
 **Fragments.** A fragment's headers never reach a child, so at first the shield's rules alone shared it. A stamp now says whether the origin forbade sharing, and a shield gives no such copy to a child's page.
-The exception is a page that is a hit with such a mark itself. The child has then seen the mark and not asked again, so it overrides it too. Without that, a site whose origin marks everything `no-store` would lose all its stored fragments.
-A site that overrides the marks of fragments alone does lose them, for its children's readers. Varnish at first dropped the refused object, and its readers then queued for each other's fetches. It now keeps the newest.
+Varnish at first dropped the refused object, and its readers then queued for each other's fetches. It now keeps the newest.
 
-**Still open: a child's own rule.** It does not hold for a fragment, for a composed page whose origin has given it a lifetime, or for a reply that led to a restart or redirect. No fix is possible for the fragment while any are stored.
-Take two children that differ only in a rule about one header. They send the same request, and the shield has sent the page's headers before it meets the fragment. So it must give both the stored fragment, or neither.
-`test_a_fragment_that_only_a_childs_own_rule_withholds_reaches_no_other_reader` is expected to fail.
+At first there was an exception for a page that was a hit with such a mark itself, since the child had then seen the mark and not asked again. A model tester broke that with a shield that removed the page's `Set-Cookie`.
+
+**A child's own rule.** It did not hold for a fragment, for a composed page with a lifetime, or for a reply that led to a restart. An earlier note called that impossible to mend, since two children that differ in one rule send the same request. They need not.
+The demand now has a digest of the child's rules, with a bit for whether they may withhold what the origin allows, and a flag for an nginx that stores nothing without a lifetime.
+A shield with the same digest has applied those rules itself, which also replaces the exception. Any other gives the child no unseen copy that they might withhold.
+Only VCL decides on a restart, and by then the copy has been used. So the label says so, and the child asks again. nginx stores no reply that leads to another.
+
+| Weighed, and not built | Why not |
+|---|---|
+| A child with rules asks again for every composed page | It repeats fetches that were its own, and uses up one-time links |
+| No digest, only the bit | Nearly every VCL has such a rule, so tiers with one VCL would share no fragment |
+
+**Its cost.** Under a shield with other rules, each read by such a child fetches every fragment, and any page that a restart or redirect leads to, stored error pages included. So does a site whose tiers override the origin's marks in different words.
+The demand has one more word, which a shield of 0.3.0 takes for a key. Such a shield still shares those copies.
 
 **Still open: a template with no lifetime fails with its origin.** An nginx child without `proxy_cache_valid` answers 503 where its shield has a copy, as 0.3.0 did not. With no shield that child fails too, as it stores no such page.
 Falling back on the shared copy would mend it, but to both tiers this page and an account page with no headers look the same. The second would then reach other readers whenever the origin failed, so no fix is possible that keeps both promises.

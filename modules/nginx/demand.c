@@ -122,7 +122,7 @@ bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fet
         return false;
     }
     bool may_be_anothers =
-        larkspur_fetch_is_shared(fetch->call) && (!ngx_larkspur_would_store(r) || ngx_larkspur_reads_sent_header(r));
+        larkspur_fetch_may_be_anothers(fetch->call, !ngx_larkspur_would_store(r) || ngx_larkspur_reads_sent_header(r));
     /* A shield turns a dead origin into a status, for which nginx would not use its stale copy. */
     bool may_be_outage = u->headers_in.status_n >= NGX_HTTP_BAD_GATEWAY && u->headers_in.status_n <= NGX_HTTP_GATEWAY_TIME_OUT;
     if (!may_be_anothers && !(may_be_outage && fetch->has_stale_copy))

@@ -4,23 +4,27 @@
 #include "children.h"
 #include "headers.h"
 #include "names.h"
+#include "no_cache.h"
 #include "reader.h"
 #include "shields.h"
 
 #include <ngx_md5.h>
 
-static bool is_anothers_fragment(ngx_http_request_t *r, const reader_t *reader) {
-    if (!reader->request.child || r == r->main || is_clone(r) || !r->main->preserve_body)
+static bool is_anothers_part(ngx_http_request_t *r, const reader_t *reader) {
+    const larkspur_child *child = reader->request.child;
+    if (!child || is_clone(r))
         return false;
-    const reader_t *page = reader_of(r->main);
-    return larkspur_is_anothers_fragment(reader->note.stamp, page && r->main->cached ? page->note.stamp : (larkspur_text){0});
+    /* A child that found fault with this copy would ask again, and so repeat the fetch that has led here. */
+    if (r == r->main)
+        return ngx_larkspur_follows_fetch(r) && larkspur_child_is_stricter(child, ngx_larkspur_plain_rules(r));
+    return r->main->preserve_body && larkspur_child_might_withhold(child, ngx_larkspur_plain_rules(r), reader->note.stamp);
 }
 
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_cache_t *c = r->cache;
     reader->note = ngx_larkspur_read_note(c);
     reader->joint = ngx_larkspur_check_joint(r, (slice_t){true, reader->note.stamp, c->etag, c->last_modified});
-    reader->is_anothers = is_anothers_fragment(r, reader);
+    reader->is_anothers = is_anothers_part(r, reader);
     larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND && !reader->is_anothers ? reader->note.stamp : (larkspur_text){0};
     reader->finding = larkspur_check(gate_of(r), &reader->request, stamp);
     reader->is_judged = true;

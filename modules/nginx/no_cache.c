@@ -119,12 +119,40 @@ static bool name_inputs(ngx_http_request_t *r, ngx_uint_t place, larkspur_fetch 
     return !has_read(r, trial, ngx_larkspur_awaits_reply);
 }
 
+/* Only the text of such a condition means the same in every config. */
+static bool reads_only_reply(ngx_http_request_t *r, ngx_uint_t place) {
+    const ngx_uint_t *variable = condition_at(r, place)->flushes;
+    while (variable && *variable != NO_MORE_VARIABLES && ngx_larkspur_awaits_reply(r, *variable))
+        variable++;
+    return variable && *variable == NO_MORE_VARIABLES;
+}
+
+static bool needs_lifetime(const ngx_http_request_t *r) {
+    return !ngx_http_file_cache_valid(r->upstream->conf->cache_valid, NGX_HTTP_OK);
+}
+
+larkspur_rules ngx_larkspur_plain_rules(ngx_http_request_t *r) {
+    larkspur_rules rules = LARKSPUR_NO_RULES;
+    uint32_t laxity[] = {r->upstream->conf->ignore_headers & ~NGX_CONF_BITMASK_SET, needs_lifetime(r)};
+    if (laxity[0])
+        rules = larkspur_add_rule(rules, (larkspur_text){(const char *)laxity, sizeof laxity}, false);
+    for (ngx_uint_t place = 0; place < count_conditions(r); place++)
+        if (reads_only_reply(r, place))
+            rules = larkspur_add_rule(rules, text(condition_at(r, place)->value), true);
+    return rules;
+}
+
 void ngx_larkspur_name_rules(ngx_http_request_t *r, larkspur_fetch *fetch) {
-    bool may_share = !ngx_larkspur_is_withheld(r);
-    for (ngx_uint_t place = 0; may_share && place < count_conditions(r); place++)
-        may_share = !is_about_reply(r, place) || name_inputs(r, place, fetch);
+    bool may_share = !ngx_larkspur_is_withheld(r), are_plain = true;
+    for (ngx_uint_t place = 0; may_share && place < count_conditions(r); place++) {
+        if (reads_only_reply(r, place) || !is_about_reply(r, place))
+            continue;
+        are_plain = false;
+        may_share = name_inputs(r, place, fetch);
+    }
     if (!may_share)
         larkspur_fetch_keep_alone(fetch);
+    larkspur_fetch_rules(fetch, are_plain ? ngx_larkspur_plain_rules(r) : LARKSPUR_UNNAMED_RULES, needs_lifetime(r));
 }
 
 /* Shows the conditions the reply as nginx will, once it has copied it to be sent. */

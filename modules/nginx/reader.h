@@ -19,7 +19,7 @@ typedef struct {
     larkspur_finding finding;
     larkspur_joint joint;
     bool is_judged, is_refused;
-    /* The copy is a fragment that may be personal, and the page is a child's. */
+    /* The copy would be a part of a child's page, and the child might withhold it. */
     bool is_anothers;
     /* The connection's log level while it is muted, and otherwise 0. */
     ngx_uint_t log_level;

@@ -4,6 +4,7 @@
 #include "headers.h"
 #include "hooks.h"
 #include "names.h"
+#include "no_cache.h"
 #include "reader.h"
 
 static ngx_http_output_header_filter_pt next_header_filter;
@@ -90,7 +91,8 @@ static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
     bool has_fetched = !reader || !r->cached;
     if (!is_one_shared_copy(r, reader)) {
         larkspur_request request = {.child = child, .has_fetched = has_fetched, .is_composed = !has_fetched && is_composed(r)};
-        request.has_fetched |= request.is_composed && !may_be_personal(r);
+        request.has_fetched |=
+            request.is_composed && !may_be_personal(r) && !larkspur_child_is_stricter(child, ngx_larkspur_plain_rules(r));
         if (ngx_larkspur_name_request(r, &request) != NGX_OK)
             return NGX_ERROR;
         return ngx_larkspur_label(r, &request, (larkspur_text){0});

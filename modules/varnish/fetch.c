@@ -199,7 +199,10 @@ static void name_cache_key(const struct busyobj *bo, larkspur_fetch *fetch) {
 }
 
 /* vcl_backend_response may keep the reply out of this cache because of these, and by then the shield has stored it. */
-static void name_deciding_headers(const struct http *bereq, const larkspur_vcl *reading, larkspur_fetch *fetch) {
+static void name_rules(const struct http *bereq, const larkspur_vcl *reading, larkspur_fetch *fetch) {
+    larkspur_fetch_rules(fetch, larkspur_vcl_rules(reading), false);
+    if (larkspur_vcl_goes_by_reader(reading))
+        larkspur_fetch_keep_alone(fetch);
     for (unsigned line = HTTP_HDR_FIRST; line < bereq->nhd; line++)
         if (larkspur_vcl_goes_by(reading, name_in(bereq, line)))
             larkspur_fetch_keep_apart(fetch, field(bereq, line));
@@ -216,7 +219,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     if (state->request.child || !shield || !VRT_Healthy(ctx, shield, NULL))
         return;
     name_cache_key(ctx->bo, state->fetch);
-    name_deciding_headers(ctx->http_bereq, config_of(priv)->reading, state->fetch);
+    name_rules(ctx->http_bereq, config_of(priv)->reading, state->fetch);
     if (!write_demand(ctx, config_of(priv)->gate, state))
         return;
     state->route = AT_SHIELD;
@@ -248,10 +251,9 @@ static void restore_ttl(VRT_CTX, const struct fetch *state) {
 }
 
 /* No filter runs after a 304, so what VCL makes of one cannot be seen. Its headers may still be another reader's. */
-static bool is_anothers_304(const struct busyobj *bo, const struct fetch *state) {
-    return bo->was_304 && larkspur_fetch_is_shared(state->fetch) &&
-           (header(bo->beresp, H_Set_Cookie) || http_GetHdrField(bo->beresp, H_Cache_Control, "private", NULL) ||
-            http_GetHdrField(bo->beresp, H_Cache_Control, "no-store", NULL));
+static bool is_personal_304(const struct busyobj *bo) {
+    return bo->was_304 && (header(bo->beresp, H_Set_Cookie) || http_GetHdrField(bo->beresp, H_Cache_Control, "private", NULL) ||
+                           http_GetHdrField(bo->beresp, H_Cache_Control, "no-store", NULL));
 }
 
 VCL_BOOL vmod_shield_failed(VRT_CTX) {
@@ -261,7 +263,7 @@ VCL_BOOL vmod_shield_failed(VRT_CTX) {
     state->vary = header(ctx->http_beresp, H_Vary);
     if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)))) {
         state->route = SHIELD_FAILED;
-    } else if (is_anothers_304(ctx->bo, state)) {
+    } else if (larkspur_fetch_may_be_anothers(state->fetch, is_personal_304(ctx->bo))) {
         state->route = SHIELD_FAILED;
         state->asks_again = larkspur_fetch_ask_again(state->fetch);
     } else {
@@ -286,8 +288,8 @@ static bool names_more(const char *list, const char *other) {
 
 /* The shield has shared its reply more widely than this VCL would. */
 static bool may_be_anothers(const struct busyobj *bo, const struct fetch *state) {
-    return state->route == AT_SHIELD && larkspur_fetch_is_shared(state->fetch) &&
-           (bo->uncacheable || bo->fetch_objcore->ttl <= 0 || names_more(header(bo->beresp, H_Vary), state->vary));
+    bool is_withheld = bo->uncacheable || bo->fetch_objcore->ttl <= 0 || names_more(header(bo->beresp, H_Vary), state->vary);
+    return state->route == AT_SHIELD && larkspur_fetch_may_be_anothers(state->fetch, is_withheld);
 }
 
 static void read_line(larkspur_fetch *fetch, const char *line, size_t length) {

@@ -27,8 +27,12 @@ struct reader {
     larkspur_url urls[SPELLINGS];
     /* The newest object that this lookup has refused. Valid only while the lookup holds its lock. */
     struct objcore *refused;
-    /* This lookup has passed over a fragment that may be personal. */
+    /* This lookup has passed over a part of a child's page, which the child might withhold. */
     bool has_met_anothers;
+    /* Those of the VCL. */
+    larkspur_rules rules;
+    /* A lookup has allowed an object that the child might withhold. */
+    bool has_doubtful_object;
     /* On the object that was served or is being replaced. */
     larkspur_finding finding;
     /* The true req->t_req while that is put forward, and otherwise 0. */
@@ -111,10 +115,22 @@ static void prefetch_headers(struct worker *worker, struct objcore *object) {
         __builtin_prefetch(headers + offset);
 }
 
-static bool is_anothers_fragment(const struct reader *reader, struct objcore *object) {
-    const struct req *req = reader->req, *page = req->top->topreq;
-    return reader->request.child && req->esi_level && !(object->flags & OC_F_HFP) &&
-           larkspur_is_anothers_fragment(stamp_of(req->wrk, object), page->is_hit ? stamp_of(req->wrk, page->objcore) : text(NULL));
+static bool is_anothers_part(const struct reader *reader, struct objcore *object) {
+    const struct req *req = reader->req;
+    const larkspur_child *child = reader->request.child;
+    if (!child || object->flags & OC_F_HFP)
+        return false;
+    /* A child that found fault with this object would ask again, and so repeat the fetch that has led here. */
+    if (!req->esi_level)
+        return !reader->is_first_lookup && larkspur_child_is_stricter(child, reader->rules);
+    return larkspur_child_might_withhold(child, reader->rules, stamp_of(req->wrk, object));
+}
+
+/* The object may lead to another reply, which will not have its headers. */
+static void note_use(struct reader *reader, struct objcore *object) {
+    const larkspur_child *child = reader->request.child;
+    reader->has_doubtful_object |=
+        child && larkspur_child_might_withhold(child, reader->rules, stamp_of(reader->req->wrk, object));
 }
 
 static const struct vcf_return *judge_object(struct reader *reader, struct objcore *object) {
@@ -125,7 +141,7 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
     if (reader->has_met_anothers)
         return discard(object);
     /* It stays until a lookup finds it behind a newer one. With no object to meet, readers would queue for each fetch. */
-    if (is_anothers_fragment(reader, object)) {
+    if (is_anothers_part(reader, object)) {
         reader->has_met_anothers = true;
         reader->req->hash_ignore_busy = 1;
         return VCF_CONTINUE;
@@ -139,6 +155,7 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
     bool is_replaced = reader->refused && !(reader->finding.began && reader->finding.began < finding.began);
     if (finding.is_newer || (is_allowed && !is_replaced)) {
         reader->finding = finding;
+        note_use(reader, object);
         return VCF_DEFAULT;
     }
     /* Doubt alone is no reason to drop it: the newer object may be an error that lasts a second. */
@@ -198,6 +215,7 @@ VCL_VOID vmod_arrive(VRT_CTX) {
     if (!reader)
         return;
     reader->is_first_lookup = !ctx->req->restarts || (reader->is_first_lookup && !reader->has_met_object);
+    reader->request.hides_copy |= reader->has_doubtful_object;
     /* A request that is piped after a restart would take these to the origin. */
     if (ctx->req->restarts)
         unset_handover(ctx->http_req);
@@ -232,6 +250,7 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
         return;
     }
     reader->gate = config_of(priv)->gate;
+    reader->rules = larkspur_vcl_rules(config_of(priv)->reading);
     reader->finding = (larkspur_finding){.verdict = LARKSPUR_SERVE};
     reader->filter = (struct vcf){.magic = VCF_MAGIC, .func = filter, .priv = reader};
     ctx->req->vcf = &reader->filter;
@@ -281,6 +300,7 @@ VCL_VOID vmod_synth(VRT_CTX, struct vmod_priv *priv) {
         return;
     /* A pass whose fetch was abandoned shows only here. */
     reader->has_met_object = true;
+    reader->request.hides_copy |= reader->has_doubtful_object;
     if (reader->request.child)
         label(ctx, config_of(priv)->gate, reader, text(NULL), true);
 }
@@ -332,7 +352,8 @@ static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *read
     struct objcore *object = req->objcore;
     reader->request.is_composed = is_assembled || !reader->is_first_lookup;
     bool is_own = !req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object));
-    is_own |= reader->request.is_composed && !may_be_personal(reader);
+    is_own |= reader->request.is_composed && !may_be_personal(reader) &&
+              !larkspur_child_is_stricter(reader->request.child, reader->rules);
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
     bool may_keep = is_stored && !reader->request.is_composed;
     bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);

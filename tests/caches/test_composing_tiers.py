@@ -37,9 +37,14 @@ WAYS = {
     "esi": Way("varnish", ESI, '<esi:include src="/end"/>'),
     "restart": Way("varnish", RESTART),
 }
+STOCK = {"nginx": "", "varnish": ""}
 STORES_ALL = {
     "nginx": "proxy_ignore_headers Cache-Control; proxy_cache_valid 1h; proxy_cache_lock on;",
     "varnish": "sub vcl_backend_response { set beresp.ttl = 1h; return (deliver); }",
+}
+WITHHOLDS_SECRETS = {
+    "nginx": "proxy_no_cache $upstream_http_secret;",
+    "varnish": "sub vcl_backend_response { if (beresp.http.Secret) { set beresp.uncacheable = true; } }",
 }
 HANGS_UP = "if ($http_hang_up) { return 444; }"
 FORBIDS_BROWSERS = {
@@ -88,19 +93,21 @@ class Composing(ConfigTest):
         lines = re.sub(r"_timeout \d+s", f"_timeout {PATIENCE_S}s", lines)
         return sites.nginx(place, config + lines, f"upstream shields {{ {servers} }}")
 
-    def routes(self, test: str, settings: dict[str, str], headers: dict[str, str]) -> Iterator[Route]:
-        """Each page reads as its text and a full stop."""
+    def routes(
+        self, test: str, settings: dict[str, str], headers: dict[str, str], rules: dict[str, str] = STOCK
+    ) -> Iterator[Route]:
+        """Each page reads as its text and a full stop. `settings` are the shields', and `rules` the children's."""
         PAGES["/end"].text = "."
         for name, way in WAYS.items():
             if way.cache not in settings:
                 continue
             with self.shield(way.cache, way.config + settings[way.cache]) as shield:
-                for cache in "nginx", "varnish":
+                for cache, rule in rules.items():
                     path = f"{test}/{name}/{cache}"
                     if not way.markup:
                         PAGES[f"/{path}"].headers["X-Accel-Redirect"] = f"/{path}/file"
                     page = PAGES[f"/{path}" if way.markup else f"/{path}/file"] = Page(headers=headers)
-                    with self.child(cache, shield) as child:
+                    with self.child(cache, shield, rule) as child:
                         yield Route(path, child, shield, way, page)
 
     def test_a_template_that_only_its_shield_would_store_reaches_no_other_reader(self) -> None:
@@ -111,9 +118,11 @@ class Composing(ConfigTest):
                 got[route.name, reader] = route.read()
         self.assertEqual(got, {(name, reader): f"{reader}." for name, reader in got})
 
-    def greetings(self, test: str, headers: dict[str, str], settings: dict[str, str]) -> Iterator[Route]:
+    def greetings(
+        self, test: str, headers: dict[str, str], settings: dict[str, str], rules: dict[str, str] = STOCK
+    ) -> Iterator[Route]:
         """The page of each route is the fragment of a public template."""
-        for route in self.routes(test, settings, {}):
+        for route in self.routes(test, settings, {}, rules):
             if route.way.markup:
                 route.page.text = "<p>" + route.way.markup.replace("/end", f"/{route.name}/name")
                 route.page = PAGES[f"/{route.name}/name"] = Page(headers=headers)
@@ -146,16 +155,73 @@ class Composing(ConfigTest):
             self.assertEqual(len(end.requests), 1, way.cache)
         del PAGES["/end"]
 
-    @known_issue("a reader got another's fragment")
     def test_a_fragment_that_only_a_childs_own_rule_withholds_reaches_no_other_reader(self) -> None:
-        PAGES["/welcome"].text = '<!--# include virtual="/name" -->'
-        name = PAGES["/name"] = Page(headers={"Secret": "1"})
-        shield = self.enterContext(self.shield("nginx", "ssi on;"))
-        child = self.enterContext(self.child("nginx", shield, "proxy_no_cache $upstream_http_secret;"))
-        for reader in "alice", "bob":
-            name.text = reader
-            body = child.get("/welcome").body
-        self.assertEqual(body, b"bob", "a reader got another's fragment")
+        for route in self.greetings("welcome", {"Secret": "1"}, STOCK, WITHHOLDS_SECRETS):
+            with self.subTest(route.name):
+                for reader in "alice", "bob":
+                    route.page.text = reader
+                    self.assertEqual(route.read(), reader, "a reader got another's fragment")
+
+    def test_a_mark_that_a_shield_hides_on_a_template_shares_no_personal_fragment(self) -> None:
+        hides = {
+            "nginx": "proxy_hide_header Set-Cookie; proxy_ignore_headers Set-Cookie;",
+            "varnish": "sub vcl_backend_response { unset beresp.http.Set-Cookie; }",
+        }
+        settings = {cache: hides[cache] + STORES_ALL[cache] for cache in hides}
+        for route in self.greetings("hidden-mark", {"Cache-Control": "private"}, settings):
+            PAGES[f"/{route.name}"].headers = {"Set-Cookie": "visit=1"}
+            with self.subTest(route.name):
+                for reader in "alice", "bob":
+                    route.page.text = reader
+                    self.assertEqual(route.read(), reader)
+
+    def test_a_fragment_with_no_lifetime_reaches_no_other_reader_of_an_nginx_child(self) -> None:
+        for route in self.greetings("unmarked", {"Cache-Control": WITHHELD}, STORES_ALL, {"nginx": ""}):
+            with self.subTest(route.name):
+                for reader in "alice", "bob":
+                    route.page.text = reader
+                    self.assertEqual(route.read(), reader)
+
+    def test_a_composed_page_that_only_a_childs_own_rule_withholds_reaches_no_other_reader(self) -> None:
+        for route in self.routes("secret", STOCK, {"Secret": "1"}, WITHHOLDS_SECRETS):
+            with self.subTest(route.name):
+                for reader in "alice", "bob":
+                    route.write(reader)
+                    self.assertEqual(route.read(), f"{reader}.")
+
+    def test_a_personal_reply_that_leads_to_a_public_file_leads_no_other_reader_there(self) -> None:
+        for route in itertools.chain(
+            self.routes("private-lead", STORES_ALL, {}),
+            self.routes("secret-lead", STOCK, {}, WITHHOLDS_SECRETS),
+        ):
+            if route.way.markup:
+                continue
+            mark = {"Secret": "1"} if "secret" in route.name else {"Cache-Control": "private"}
+            with self.subTest(route.name):
+                for reader in "alice", "bob":
+                    PAGES[file := f"/{route.name}/{reader}"].text = reader
+                    PAGES[f"/{route.name}"].headers = mark | {"X-Accel-Redirect": file}
+                    self.assertEqual(route.read(), reader)
+
+    def test_a_childs_own_rule_has_no_private_redirect_fetched_twice(self) -> None:
+        for route in self.routes("once", STOCK, {"Secret": "1"}, WITHHOLDS_SECRETS):
+            if not route.way.markup:
+                permit = PAGES[f"/{route.name}"]
+                permit.headers["Cache-Control"] = "private"
+                for _ in range(3):
+                    route.read()
+                self.assertEqual(len(permit.requests), 3, route.name)
+
+    def test_tiers_with_the_same_rules_share_the_fragments_that_those_allow(self) -> None:
+        for way in WAYS["ssi"], WAYS["esi"]:
+            config = way.config + WITHHOLDS_SECRETS[way.cache]
+            markup = way.markup.replace("/end", path := f"/alike/{way.cache}/end")
+            page = PAGES[f"/alike/{way.cache}"] = Page(text=f"<p>{markup}")
+            child = self.enterContext(
+                self.child(way.cache, self.enterContext(self.shield(way.cache, config)), config)
+            )
+            self.assertEqual([child.get(f"/alike/{way.cache}").body for _ in range(3)], [b"<p>1"] * 3)
+            self.assertEqual((len(page.requests), len(PAGES[path].requests)), (1, 1), way.cache)
 
     @known_issue("the shield's copy is not served")
     def test_a_template_with_no_lifetime_outlasts_its_origin_at_a_child_as_at_its_shield(self) -> None:
@@ -275,7 +341,7 @@ class Composing(ConfigTest):
 
     def test_a_page_that_a_child_would_store_is_composed_of_the_shields_copies(self) -> None:
         for route in itertools.chain(
-            self.routes("public", {"nginx": "", "varnish": ""}, {}),
+            self.routes("public", STOCK, {}),
             self.routes("hidden", {"nginx": ""}, {"Cache-Control": WITHHELD, "X-Accel-Expires": "600"}),
         ):
             route.write("page")

@@ -130,6 +130,18 @@ class VarnishTiers(unittest.TestCase):
         page.text = "the page"
         self.assertEqual(child.get("/draft").body, b"the page", "a guest got the draft")
 
+    def test_a_page_that_a_child_withholds_for_its_readers_address_reaches_no_guest(self) -> None:
+        rule = """acl staff { "127.0.0.2"; }
+            sub vcl_backend_response { if (client.ip ~ staff) { set beresp.uncacheable = true; } }"""
+        child, page = self.child(self.varnish().port, rule), PAGES["/office"]
+        page.text = "the draft"
+        office = http.client.HTTPConnection("127.0.0.1", child.port, source_address=("127.0.0.2", 0))
+        with contextlib.closing(office):
+            office.request("GET", "/office", headers={"Host": "p0.example"})
+            self.assertEqual(office.getresponse().read(), b"the draft")
+        page.text = "the page"
+        self.assertEqual(child.get("/office").body, b"the page")
+
     def test_children_share_a_copy_across_request_headers_that_their_rules_do_not_read(self) -> None:
         rule = "sub vcl_backend_response { if (bereq.http.Preview) { set beresp.uncacheable = true; } }"
         shield = self.varnish()

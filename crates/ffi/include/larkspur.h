@@ -52,6 +52,8 @@ typedef struct {
     bool has_fetched;
     /* For a label: the origin would give the child something else, such as a template or a redirect. */
     bool is_composed;
+    /* For a label: an earlier lookup found a copy that the child might withhold, and that has led to this reply. */
+    bool hides_copy;
 } larkspur_request;
 
 typedef enum {
@@ -177,9 +179,19 @@ void larkspur_fetch_keep_apart(larkspur_fetch *fetch, larkspur_text text);
 /* The same, but the shield is to give that copy to no other request. */
 void larkspur_fetch_keep_alone(larkspur_fetch *fetch);
 
-/* For Varnish. Given the text of each of a VCL's files, it tells the request headers to keep apart by. */
+/* Stands for what the config has changed in the rules of storing. */
+typedef uint64_t larkspur_rules;
+enum { LARKSPUR_NO_RULES = 0, LARKSPUR_UNNAMED_RULES = 1 };
+larkspur_rules larkspur_add_rule(larkspur_rules so_far, larkspur_text text, bool may_withhold);
+
+/* Call it before the demand is made. `needs_lifetime` if this cache stores no reply that states none. */
+void larkspur_fetch_rules(larkspur_fetch *fetch, larkspur_rules rules, bool needs_lifetime);
+
+/* For Varnish. Given the text of each of a VCL's files, it tells what to keep apart by, and whether to keep alone. */
 larkspur_vcl *larkspur_vcl_read(const char *const *sources, size_t count);
 bool larkspur_vcl_goes_by(const larkspur_vcl *vcl, larkspur_text name);
+bool larkspur_vcl_goes_by_reader(const larkspur_vcl *vcl);
+larkspur_rules larkspur_vcl_rules(const larkspur_vcl *vcl);
 void larkspur_vcl_free(larkspur_vcl *vcl);
 
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
@@ -191,8 +203,11 @@ larkspur_text larkspur_fetch_demand(const larkspur_gate *gate, larkspur_fetch *f
 /* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
 bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
 
-/* Whether the shield may have fetched its reply for another reader. If this cache may not store it, do not use it. */
+/* Whether the shield may have fetched its reply for another reader. */
 bool larkspur_fetch_is_shared(const larkspur_fetch *fetch);
+
+/* Whether the shield's reply must not be used. `is_withheld` if this cache may not store it. */
+bool larkspur_fetch_may_be_anothers(const larkspur_fetch *fetch, bool is_withheld);
 
 /* Call it for such a reply. If it is true, the demand is void: send the shield a new one. Otherwise ask the origin. */
 bool larkspur_fetch_ask_again(larkspur_fetch *fetch);
@@ -247,10 +262,16 @@ larkspur_sharing larkspur_add_sharing(larkspur_sharing so_far, larkspur_text nam
 bool larkspur_may_be_personal(larkspur_sharing sharing, bool was_led_there, bool is_authorised);
 
 /*
- * For a fragment of a child's page. Give the stamps of its copy, and of the page if that was a hit. If it is true, fetch the
- * fragment with no validators, and wait for no other reader's fetch.
+ * Whether the child may withhold more than this cache's `own` rules. If so, it must judge every template, and may have no copy
+ * that an earlier reply has led to.
  */
-bool larkspur_is_anothers_fragment(larkspur_text fragment, larkspur_text page);
+bool larkspur_child_is_stricter(const larkspur_child *child, larkspur_rules own);
+
+/*
+ * For a copy whose headers the child will not see. If it is true of a fragment, fetch that with no validators,
+ * and wait for no other reader's fetch.
+ */
+bool larkspur_child_might_withhold(const larkspur_child *child, larkspur_rules own, larkspur_text stamp);
 
 void larkspur_child_free(larkspur_child *child);
 

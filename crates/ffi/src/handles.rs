@@ -51,6 +51,7 @@ pub struct Request {
     is_last_url_canonical: bool,
     pub(crate) has_fetched: bool,
     pub(crate) is_composed: bool,
+    pub(crate) hides_copy: bool,
 }
 
 impl Request {

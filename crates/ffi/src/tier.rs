@@ -4,8 +4,8 @@ use std::ffi::{CStr, c_char};
 
 use larkspur_shm::{Gate, Making};
 use larkspur_tier::template::Markup;
-use larkspur_tier::vcl::DecidingHeaders;
-use larkspur_tier::{OWN_CAPABILITY, POLL_INTERVAL, Sharing, Standing};
+use larkspur_tier::vcl::Reading;
+use larkspur_tier::{OWN_CAPABILITY, POLL_INTERVAL, Rules, Sharing, Standing};
 
 use crate::handles::{Child, Fetch, Request, Text, slice};
 
@@ -32,21 +32,40 @@ pub extern "C" fn larkspur_fetch_keep_alone(fetch: &mut Fetch) {
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_vcl_read(
-    sources: *const *const c_char,
-    count: usize,
-) -> Box<DecidingHeaders> {
+pub unsafe extern "C" fn larkspur_vcl_read(sources: *const *const c_char, count: usize) -> Box<Reading> {
     let sources = unsafe { slice(sources, count) }.iter();
-    Box::new(DecidingHeaders::of(sources.map(|&source| unsafe { CStr::from_ptr(source) }.to_bytes())))
+    Box::new(Reading::of(&Vec::from_iter(
+        sources.map(|&source| unsafe { CStr::from_ptr(source) }.to_bytes()),
+    )))
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_vcl_goes_by(headers: &DecidingHeaders, name: Text) -> bool {
-    headers.contains(unsafe { name.bytes() })
+pub unsafe extern "C" fn larkspur_vcl_goes_by(vcl: &Reading, name: Text) -> bool {
+    vcl.goes_by_header(unsafe { name.bytes() })
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_vcl_free(_: Option<Box<DecidingHeaders>>) {}
+pub extern "C" fn larkspur_vcl_goes_by_reader(vcl: &Reading) -> bool {
+    vcl.goes_by_reader
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_rules(vcl: &Reading) -> Rules {
+    vcl.rules
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_free(_: Option<Box<Reading>>) {}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_add_rule(so_far: Rules, text: Text, may_withhold: bool) -> Rules {
+    so_far.and(unsafe { text.bytes() }, may_withhold)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_rules(fetch: &mut Fetch, rules: Rules, needs_lifetime: bool) {
+    fetch.fetch.set_rules(rules, needs_lifetime);
+}
 
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_demand(gate: &Gate, fetch: &mut Fetch) -> Text {
@@ -71,6 +90,11 @@ pub extern "C" fn larkspur_fetch_insist(fetch: &mut Fetch) {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_is_shared(fetch: &Fetch) -> bool {
     fetch.fetch.is_shared()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_may_be_anothers(fetch: &Fetch, is_withheld: bool) -> bool {
+    fetch.fetch.may_be_anothers(is_withheld)
 }
 
 #[unsafe(no_mangle)]
@@ -136,7 +160,11 @@ pub unsafe extern "C" fn larkspur_gather_s(gate: &Gate, host: Text) -> f64 {
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_child_label(gate: &Gate, request: &Request, stamp: Text) -> Text {
-    let making = Making { is_own: request.has_fetched, is_composed: request.is_composed };
+    let making = Making {
+        is_own: request.has_fetched,
+        is_composed: request.is_composed,
+        hides_copy: request.hides_copy,
+    };
     let label = unsafe { request.lend(|lent| gate.label(lent, stamp.bytes(), making)) };
     let Some(child) = (unsafe { request.child.as_mut() }) else { return Text::of("") };
     child.label = label.unwrap_or_default();
@@ -158,8 +186,13 @@ pub extern "C" fn larkspur_may_be_personal(
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_is_anothers_fragment(fragment: Text, page: Text) -> bool {
-    unsafe { larkspur_shm::is_anothers_fragment(fragment.bytes(), page.bytes()) }
+pub extern "C" fn larkspur_child_is_stricter(child: &Child, own: Rules) -> bool {
+    child.child.is_stricter(own)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_child_might_withhold(child: &Child, own: Rules, stamp: Text) -> bool {
+    unsafe { child.child.might_withhold(own, stamp.bytes()) }
 }
 
 #[unsafe(no_mangle)]

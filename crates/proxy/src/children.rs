@@ -104,7 +104,7 @@ async fn label_of(child: &Demand, object: &Object, is_own: bool) -> Label {
     let (keys, age) = (object.stamp.keys().collect(), child.age_of(object.at_origin));
     let may_have_trailer = !object.headers.contains_key(CONTENT_LENGTH);
     if may_have_trailer && !matches!(timeout(TRAILER_PATIENCE, object.whole()).await, Ok(Some(_))) {
-        return Label::Assembled(Assembly { owners: keys, is_own, is_composed: false });
+        return Label::Assembled(Assembly { owners: keys, is_own, ..Assembly::default() });
     }
     Label::Known(Provenance { keys, age, trust: object.trust, is_own })
 }

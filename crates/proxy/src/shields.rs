@@ -109,7 +109,9 @@ impl Shield {
             return Err(Unusable::PassedOver(PassedOver::Refused));
         };
         // A shield with laxer rules has stored it, so it may have been made for another reader.
-        if label.is_shared() && freshness::is_personal(reply.status, &reply.headers, &read.headers) {
+        if label.hides_copy()
+            || label.is_shared() && freshness::is_personal(reply.status, &reply.headers, &read.headers)
+        {
             reply.discard();
             return Err(if demand.may_ask_again(&label) {
                 Unusable::ComposedOfCopies

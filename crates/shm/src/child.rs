@@ -1,7 +1,7 @@
 use std::sync::OnceLock;
 
 use larkspur_clock::boot_time;
-use larkspur_tier::{Demand, Partition, Refusal};
+use larkspur_tier::{Demand, Partition, Refusal, Rules, Sharing};
 use larkspur_types::{Fingerprint, Time};
 
 use crate::region::Region;
@@ -37,6 +37,22 @@ impl Child {
     /// If so, each lookup for it is to fetch, and to wait for no other reader's fetch.
     pub fn refuses_copies(&self) -> bool {
         self.demand().is_some_and(Demand::refuses_copies)
+    }
+
+    /// Whether the child may withhold a reply that a shield with these rules has stored, though the origin allows that.
+    pub fn is_stricter(&self, own: Rules) -> bool {
+        self.demand().is_some_and(|demand| demand.rules().may_exceed(own))
+    }
+
+    /// For a copy whose headers the child will not see.
+    pub fn might_withhold(&self, own: Rules, stamp: &[u8]) -> bool {
+        let Some(demand) = self.demand() else { return false };
+        self.is_stricter(own)
+            || match Stamp::parse(stamp).map(|stamp| stamp.sharing) {
+                Some(Sharing::Forbidden) => !demand.rules().are_same_as(own),
+                Some(Sharing::Unstated) => demand.needs_lifetime(),
+                Some(Sharing::Allowed) | None => false,
+            }
     }
 
     /// A fetch from while the child waited may lack the very purge that it waited for.

@@ -7,7 +7,7 @@ use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_tier::template::REDIRECT_HEADER;
-use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance, Sharing};
+use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance, Rules, Sharing};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
@@ -36,14 +36,17 @@ pub struct Fetch {
     inherited: Vec<Fingerprint>,
     tags: Vec<Tag>,
     validators: ValidatorLines,
-    is_personal: bool,
+    sharing: Sharing,
     /// What a shield has said of its copy.
     pub(crate) shields_copy: Option<Provenance>,
     /// The reply came through another cache, which has not said that it may be shared, or named all that purges it.
     pub(crate) is_for_one_reader: bool,
     pub(crate) partition: Partition,
+    pub(crate) rules: Rules,
+    pub(crate) needs_lifetime: bool,
     pub(crate) insists: bool,
     pub(crate) is_shared: bool,
+    pub(crate) hides_copy: bool,
     pub(crate) may_ask_again: bool,
     pub(crate) refuses_copies: bool,
     /// The copy that it replaces could be revalidated.
@@ -75,13 +78,6 @@ pub fn parse_date(text: &[u8]) -> Option<SystemTime> {
 /// Whether a copy's body is what the origin would send the reader who fetched it last. A 304 to a date does not show that.
 pub fn is_fetchers_body(stamp: &[u8]) -> bool {
     Stamp::parse(stamp).is_none_or(|stamp| !stamp.is_second_hand || stamp.trust == Trust::Strong)
-}
-
-/// Whether a shield must not put this copy into a child's page. A child never sees a fragment's headers. But it has
-/// judged those of a `page` that was a hit, and has asked again unless it overrides such marks too.
-pub fn is_anothers_fragment(fragment: &[u8], page: &[u8]) -> bool {
-    let is_personal = |stamp| Stamp::parse(stamp).is_some_and(|stamp| stamp.is_personal);
-    is_personal(fragment) && !is_personal(page)
 }
 
 impl ValidatorLines {
@@ -126,12 +122,15 @@ impl Fetch {
             inherited: Vec::new(),
             tags: Vec::new(),
             validators: ValidatorLines::default(),
-            is_personal: false,
+            sharing: Sharing::Unstated,
             shields_copy: None,
             is_for_one_reader: false,
             partition: Partition::NONE,
+            rules: Rules::NONE,
+            needs_lifetime: false,
             insists: false,
             is_shared: false,
+            hides_copy: false,
             may_ask_again: false,
             refuses_copies: false,
             has_copy: false,
@@ -171,7 +170,7 @@ impl Fetch {
                 sample.encoding = line.value.to_vec();
             }
         }
-        self.is_personal |= Sharing::of_line(line.name, line.value) == Sharing::Forbidden;
+        self.sharing = self.sharing.max(Sharing::of_line(line.name, line.value));
         self.validators.add(line);
         line.read_tags(|tag| self.tags.push(tag));
     }
@@ -222,7 +221,7 @@ impl Fetch {
             is_second_hand: shields_copy.is_some(),
             is_from_shield: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
-            is_personal: std::mem::take(&mut self.is_personal),
+            sharing: std::mem::replace(&mut self.sharing, Sharing::Unstated),
             hosts: self.asked.tenures().chain(inherited.iter().copied()).collect(),
             claims: SmallVec::new(),
         }

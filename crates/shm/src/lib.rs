@@ -59,7 +59,7 @@ mod writer;
 pub use attendance::Attendance;
 pub use checkpoint::{Checkpoints, Commit};
 pub use child::Child;
-pub use fetch::{Fetch, Renewal, is_anothers_fragment, is_fetchers_body, parse_date};
+pub use fetch::{Fetch, Renewal, is_fetchers_body, parse_date};
 pub use gate::{Finding, Gate};
 pub use purger::Purger;
 pub use region::Layout;

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use larkspur_gate::validators::Trust;
 use larkspur_gate::{Verdict, rule};
 use larkspur_keys::PublisherKeys;
+use larkspur_tier::Sharing;
 use larkspur_types::{Fingerprint, Time};
 use smallvec::{SmallVec, smallvec};
 
@@ -16,6 +17,7 @@ const DIGITS: usize = 16;
 
 // The third word has the count of claims, that of hosts, and then these. Release 0.2.0 left them all zero.
 const HOSTS_SHIFT: u32 = 32;
+const IS_UNSTATED: u64 = 1 << 53;
 const IS_PERSONAL: u64 = 1 << 54;
 const IS_FROM_SHIELD: u64 = 1 << 55;
 const TRUST_SHIFT: u32 = 56;
@@ -65,8 +67,8 @@ pub struct Stamp {
     /// A shield answered its last fetch, and vouched for no keys but those that it carries.
     pub is_from_shield: bool,
     pub lacks_publisher: bool,
-    /// The origin forbade sharing it, and the config has stored it all the same.
-    pub is_personal: bool,
+    /// What the origin said. The config may have stored it all the same.
+    pub sharing: Sharing,
     /// The tenure key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
     pub claims: SmallVec<[Claim; 16]>,
@@ -84,7 +86,8 @@ impl Stamp {
             | flag(IS_SECOND_HAND, self.is_second_hand)
             | flag(IS_FROM_SHIELD, self.is_from_shield)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
-            | flag(IS_PERSONAL, self.is_personal)
+            | flag(IS_PERSONAL, self.sharing == Sharing::Forbidden)
+            | flag(IS_UNSTATED, self.sharing == Sharing::Unstated)
             | flag(HAS_REQUEST, self.request.is_some())
             | flag(HAS_AT_ORIGIN, at_origin.is_some())
             | flag(HAS_QUERIES, queries.is_some())
@@ -124,7 +127,11 @@ impl Stamp {
             is_second_hand: shape & IS_SECOND_HAND != 0,
             is_from_shield: shape & IS_FROM_SHIELD != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
-            is_personal: shape & IS_PERSONAL != 0,
+            sharing: match shape & (IS_PERSONAL | IS_UNSTATED) {
+                0 => Sharing::Allowed,
+                IS_UNSTATED => Sharing::Unstated,
+                _ => Sharing::Forbidden,
+            },
             hosts: hosts.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             claims: claims.iter().map(|bytes| Claim(word(bytes))).collect(),
         })

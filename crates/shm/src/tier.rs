@@ -10,7 +10,7 @@ use larkspur_gate::{GATHER, rule};
 use larkspur_keys::{Host, SenderKey};
 use larkspur_tier::template::Markup;
 use larkspur_tier::{
-    Assembly, Demand, Label, Member, Partition, Provenance, Refusal, Spellings, Standing, TierKeys,
+    Assembly, Demand, Label, Member, Partition, Provenance, Refusal, Rules, Spellings, Standing, TierKeys,
 };
 use larkspur_types::{Fingerprint, Purge};
 use memchr::memmem;
@@ -32,6 +32,8 @@ pub struct Making {
     pub is_own: bool,
     /// The origin would give the child something else.
     pub is_composed: bool,
+    /// See [`Assembly::hides_copy`].
+    pub hides_copy: bool,
 }
 
 impl Gate {
@@ -57,6 +59,8 @@ impl Gate {
                     clean_for,
                     partition: fetch.partition,
                     refuses_copies: fetch.refuses_copies,
+                    rules: fetch.rules,
+                    needs_lifetime: fetch.needs_lifetime,
                     has_copy: fetch.has_copy,
                 }
             };
@@ -118,7 +122,8 @@ impl Gate {
     /// For a child's reply that is the copy with this stamp and nothing else. Any other reply has no stamp, nor has one
     /// that this cache would not store. `None` unless the demand was met.
     pub fn label(&self, request: &Request<'_>, stamp: &[u8], making: Making) -> Option<String> {
-        let Making { is_own, is_composed } = making;
+        let Making { is_own, is_composed, hides_copy } = making;
+        let is_composed = is_composed || hides_copy;
         let demand = request.child.filter(|child| child.met.get().is_some())?.demand()?;
         let provenance = |region: &Region| {
             let (mut keys, stamp) = (listing::keys(stamp)?, Stamp::parse(stamp)?);
@@ -130,7 +135,7 @@ impl Gate {
         let region = self.region(boot_time());
         let region = region.as_deref()?;
         let owners = || request.keys(region).owners().map(|owner| owner.everything()).collect();
-        let assembled = || Label::Assembled(Assembly { owners: owners(), is_own, is_composed });
+        let assembled = || Label::Assembled(Assembly { owners: owners(), is_own, is_composed, hides_copy });
         Some(demand.label_text(&provenance(region).map_or_else(assembled, Label::Known)))
     }
 
@@ -184,6 +189,11 @@ impl Fetch {
         self.keep_apart([self.began.as_nanos(), fastrand::u64(..)].map(u64::to_le_bytes).as_flattened());
     }
 
+    /// Tells a shield by what this cache would judge the copies whose headers it will not see.
+    pub fn set_rules(&mut self, rules: Rules, needs_lifetime: bool) {
+        (self.rules, self.needs_lifetime) = (rules, needs_lifetime);
+    }
+
     /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.
     pub fn insist(&mut self) {
         self.insists = true;
@@ -194,7 +204,12 @@ impl Fetch {
         self.is_shared
     }
 
-    /// For a shared reply that this cache may not store. If true, make a new demand for the shield. If not, ask the origin.
+    /// Whether the shield's reply must not be used. `is_withheld` if this cache's rules forbid storing it.
+    pub fn may_be_anothers(&self, is_withheld: bool) -> bool {
+        self.hides_copy || self.is_shared && is_withheld
+    }
+
+    /// For such a reply. If true, make a new demand for the shield. If not, ask the origin.
     pub fn ask_again(&mut self) -> bool {
         self.refuses_copies |= self.may_ask_again;
         std::mem::take(&mut self.may_ask_again)
@@ -226,7 +241,7 @@ impl Fetch {
     #[must_use]
     pub fn accept_label(&mut self, demand: &Demand, label: &[u8]) -> bool {
         let Some(label) = demand.read_label(label) else { return false };
-        self.is_shared = label.is_shared();
+        (self.is_shared, self.hides_copy) = (label.is_shared(), label.hides_copy());
         self.may_ask_again = demand.may_ask_again(&label);
         match label {
             Label::Known(copy) => self.shields_copy = Some(copy),

@@ -8,6 +8,7 @@ use siphasher::sip::SipHasher24;
 
 use crate::holdings::{Holdings, Run};
 use crate::partition::Partition;
+use crate::rules::Rules;
 use crate::words;
 
 pub const DEMAND_HEADER: &str = "larkspur-demand";
@@ -78,6 +79,9 @@ pub struct Spellings {
     pub partition: Partition,
     /// The shield is to compose the reply of fetches for this reader alone. See [`Demand::may_ask_again`].
     pub refuses_copies: bool,
+    pub rules: Rules,
+    /// The child stores no reply that states no lifetime.
+    pub needs_lifetime: bool,
     /// The child has a copy to revalidate, so the page is none that its shield composes. This is not sent.
     pub has_copy: bool,
 }
@@ -119,7 +123,7 @@ pub enum Label {
     Assembled(Assembly),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Assembly {
     /// The key for everything of each publisher whose tags the copies carry.
     pub owners: Vec<Fingerprint>,
@@ -127,15 +131,23 @@ pub struct Assembly {
     pub is_own: bool,
     /// The origin would give the child something else, such as a template.
     pub is_composed: bool,
+    /// A copy that the child might withhold has led to this reply, which does not have its headers.
+    pub hides_copy: bool,
 }
 
 impl Label {
     /// Whether the origin may have made the reply for another reader.
     pub fn is_shared(&self) -> bool {
         match self {
-            Self::Known(Provenance { is_own, .. }) | Self::Assembled(Assembly { is_own, .. }) => !is_own,
+            Self::Known(Provenance { is_own, .. }) => !is_own,
+            Self::Assembled(Assembly { is_own, hides_copy, .. }) => !is_own || *hides_copy,
             Self::Unknown => false,
         }
+    }
+
+    /// If so, the child must not use the reply, whatever its headers say.
+    pub fn hides_copy(&self) -> bool {
+        matches!(self, Self::Assembled(Assembly { hides_copy: true, .. }))
     }
 }
 
@@ -145,8 +157,12 @@ const ASSEMBLED: u64 = u64::MAX;
 const IS_OWN: u64 = 1 << 8;
 /// Beside [`IS_OWN`], in the place of an assembly's age.
 const IS_COMPOSED: u64 = 1 << 9;
+const HIDES_COPY: u64 = 1 << 10;
 /// Beside a demand's count of sources.
 const REFUSES_COPIES: u64 = 1 << 8;
+/// The demand's last word is the child's rules. A shield of release 0.3.0 takes it for a key, which nobody purges.
+const HAS_RULES: u64 = 1 << 9;
+const NEEDS_LIFETIME: u64 = 1 << 10;
 
 fn flag(bit: u64, is_set: bool) -> u64 {
     if is_set { bit } else { 0 }
@@ -235,11 +251,14 @@ impl Member {
             wanted.push(runs.as_chunks().0.iter().copied().map(Run::from_words).collect());
             keys = rest;
         }
+        let rules = if sources & HAS_RULES == 0 { None } else { keys.split_off_last() };
         let spellings = Spellings {
             keys: fingerprints(keys),
             clean_for: Duration::from_nanos(clean_for_ns),
             partition: Partition(sources >> Partition::SHIFT),
             refuses_copies: sources & REFUSES_COPIES != 0,
+            rules: rules.copied().map_or(Rules::NONE, Rules),
+            needs_lifetime: sources & NEEDS_LIFETIME != 0,
             has_copy: false,
         };
         Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new(), is_unsettled: false })
@@ -273,13 +292,17 @@ impl Demand {
             [runs.len() as u64].into_iter().chain(runs.iter().flat_map(|run| run.to_words()))
         });
         let keys = self.keys().iter().map(|key| key.to_bits());
+        let rules = (self.rules() != Rules::NONE).then_some(self.rules().0);
         let sources = self.wanted.len() as u64
+            | flag(HAS_RULES, rules.is_some())
+            | flag(NEEDS_LIFETIME, self.needs_lifetime())
             | flag(REFUSES_COPIES, self.refuses_copies())
             | self.partition().0 << Partition::SHIFT;
         [self.sender, nanos(self.spellings.clean_for), sources]
             .into_iter()
             .chain(wanted)
             .chain(keys)
+            .chain(rules)
             .collect()
     }
 
@@ -298,6 +321,14 @@ impl Demand {
 
     pub fn refuses_copies(&self) -> bool {
         self.spellings.refuses_copies
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.spellings.rules
+    }
+
+    pub fn needs_lifetime(&self) -> bool {
+        self.spellings.needs_lifetime
     }
 
     /// For a shared reply that the child's own rules forbid storing. If only the shield can compose the page, the child
@@ -341,8 +372,9 @@ impl Demand {
                 (keys, nanos(*age), *trust as u64 | flag(IS_OWN, *is_own))
             }
             // It has no age, so that word is free.
-            Label::Assembled(Assembly { owners, is_own, is_composed }) => {
-                (owners, flag(IS_OWN, *is_own) | flag(IS_COMPOSED, *is_composed), ASSEMBLED)
+            Label::Assembled(Assembly { owners, is_own, is_composed, hides_copy }) => {
+                let making = flag(IS_OWN, *is_own) | flag(IS_COMPOSED, *is_composed);
+                (owners, making | flag(HIDES_COPY, *hides_copy), ASSEMBLED)
             }
             Label::Unknown => return words::to_text([self.signature]),
         };
@@ -369,6 +401,7 @@ impl Demand {
                         owners: keys,
                         is_own: age_ns & IS_OWN != 0,
                         is_composed: age_ns & IS_COMPOSED != 0,
+                        hides_copy: age_ns & HIDES_COPY != 0,
                     }),
                     _ => Label::Known(Provenance {
                         keys,

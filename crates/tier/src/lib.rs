@@ -25,6 +25,7 @@ mod demand;
 mod holdings;
 pub mod key_list;
 mod partition;
+mod rules;
 mod sharing;
 pub mod template;
 pub mod vcl;
@@ -36,6 +37,7 @@ pub use demand::{
 };
 pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
 pub use partition::Partition;
+pub use rules::Rules;
 pub use sharing::Sharing;
 
 /// The `Surrogate-Capability` of the built-in edge, which assembles nothing.

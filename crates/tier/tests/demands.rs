@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use larkspur_tier::{
-    Assembly, Demand, Holdings, Label, Member, Partition, Refusal, Run, Source, Spellings, Standing, TierKeys,
+    Assembly, Demand, Holdings, Label, Member, Partition, Refusal, Rules, Run, Source, Spellings, Standing,
+    TierKeys,
 };
 use larkspur_types::{Fingerprint, Time};
 
@@ -107,7 +108,7 @@ fn no_copy_of_a_shields_serves_a_child_that_cannot_name_its_purges() {
     assert!(demand(&child).is_met_by(&shield) && demand(&child).refuses_copies());
     assert_eq!(sent(true).standing(&shield, true, Duration::ZERO), Standing::Refused(Refusal::Behind));
 
-    let assembled = |is_own| Label::Assembled(Assembly { owners: Vec::new(), is_own, is_composed: false });
+    let assembled = |is_own| Label::Assembled(Assembly { is_own, ..Assembly::default() });
     let is_taken = |label| sent(false).read_label(sent(false).label_text(&label).as_bytes()).is_some();
     assert_eq!([assembled(true), assembled(false), Label::Unknown].map(is_taken), [true, false, false]);
 }
@@ -128,9 +129,14 @@ fn only_another_cache_of_the_same_network_is_admitted() {
         clean_for: Duration::MAX,
         partition: Partition::by_digest(3),
         refuses_copies: true,
+        rules: Rules::UNNAMED,
+        needs_lifetime: true,
         has_copy: false,
     };
     let text = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings).to_text();
+    let got = member(2).admit(text.as_bytes(), Time::ZERO).unwrap();
+    assert_eq!((got.keys(), got.partition()), (&spellings().keys[..], spellings().partition));
+    assert_eq!((got.rules(), got.needs_lifetime()), (Rules::UNNAMED, true));
     let refusal = |shield: Member, text: &[u8]| shield.admit(text, Time::ZERO).err();
     assert_eq!(refusal(member(1), text.as_bytes()), Some(Refusal::Loop));
     let stranger = Member { keys: TierKeys::new([8]), id: 2 };
@@ -159,7 +165,7 @@ fn a_child_asks_again_only_for_a_composed_page_and_only_once() {
         let sent = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings);
         let received = member(2).admit(sent.to_text().as_bytes(), Time::ZERO).unwrap();
         assert_eq!((received.refuses_copies(), received.partition()), (refuses_copies, Partition::NONE));
-        let label = Label::Assembled(Assembly { owners: Vec::new(), is_own: false, is_composed });
+        let label = Label::Assembled(Assembly { is_composed, ..Assembly::default() });
         let label = sent.read_label(received.label_text(&label).as_bytes()).unwrap();
         assert!(label.is_shared());
         assert_eq!(sent.may_ask_again(&label), is_composed && !refuses_copies);

@@ -242,6 +242,22 @@ async fn a_shields_copy_that_this_edge_would_not_share_goes_to_no_reader() {
 }
 
 #[tokio::test]
+async fn a_public_page_to_which_a_personal_copy_has_led_is_asked_of_the_shield_once_more() {
+    let (rig, shield) = shielded().await;
+    let reader = rig.get("/");
+    for (hides_copy, body) in [(true, "another's"), (false, "own")] {
+        let asked = asked_of(&shield).await;
+        let demand = demand_in(&asked);
+        assert_eq!(demand.refuses_copies(), !hides_copy);
+        let assembly =
+            Assembly { owners: vec![keys().everything()], is_own: true, is_composed: true, hides_copy };
+        let label = demand.label_text(&Label::Assembled(assembly));
+        asked.reply(200, &format!("{FRESH}\nLarkspur-Label: {label}"), body).await;
+    }
+    assert_eq!(reader.await.unwrap().body, "own");
+}
+
+#[tokio::test]
 async fn a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_once_more() {
     for is_own_at_last in [true, false] {
         let (rig, shield) = shielded().await;
@@ -250,7 +266,8 @@ async fn a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_onc
             let asked = asked_of(&shield).await;
             let demand = demand_in(&asked);
             assert_eq!(demand.refuses_copies(), refuses_copies);
-            let assembly = Assembly { owners: vec![keys().everything()], is_own, is_composed: true };
+            let assembly =
+                Assembly { owners: vec![keys().everything()], is_own, is_composed: true, hides_copy: false };
             let label = demand.label_text(&Label::Assembled(assembly));
             let headers = format!("Cache-Control: private\nLarkspur-Label: {label}");
             asked.reply(200, &headers, if is_own { "own" } else { "another's" }).await;
