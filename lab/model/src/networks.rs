@@ -14,7 +14,8 @@ pub const CHANGE_IS_KEPT: &str =
 pub const LOSS_IS_REPORTED: &str =
     "no version is made in silence by an intake that has been shown a lost one";
 pub const REPORT_IS_TRUE: &str = "no loss is reported unless there was one";
-pub const CAN_GO_ON: &str = "all voters can go on together, and so can a sound majority";
+pub const CAN_GO_ON: &str = "all voters can go on together, and so can a sound majority that hears the fleet";
+pub const FLEETS_CHANGE_IS_KEPT: &str = "no snapshot undoes a change that had reached the fleet";
 /// Guards against a search that is safe because it is stuck.
 pub const ALL_HAS_HAPPENED: &str = "the edge is confirmed after every fault and change";
 
@@ -39,6 +40,8 @@ pub enum Rule {
     BackersHeedEdges,
     /// An edge keeps its version across a restart.
     EdgesRemember,
+    /// A bare majority's era is drawn only by a process that has heard from the fleet, for which the edge stands.
+    FleetIsHeard,
     /// A version that passes over lost ones is never the first of an era.
     SkipsShow,
     /// The first version of an era reports no loss, even if it has no content.
@@ -135,6 +138,8 @@ struct Intake {
     rumoured: u64,
     /// A version that it or the edge has had, and that an era may have begun without.
     former: u64,
+    /// Whether the edge has spoken to this process.
+    has_heard_fleet: bool,
     /// No rule reads these two. They are the changes that this process could have known of, and its disk's true state.
     shown: u8,
     is_copy: bool,
@@ -162,6 +167,8 @@ pub struct World {
     has_purged: bool,
     has_lost: bool,
     has_bad_disk: bool,
+    /// The changes that the edge had when that disk went bad.
+    in_fleet_at_fault: u8,
     is_edge_confirmed: bool,
     faults: u8,
     versions: u8,
@@ -213,7 +220,14 @@ impl Bounds {
     }
 
     fn strike(&self, world: &mut World, fault: Fault) -> Option<()> {
-        let restarted = |it: Intake| Intake { is_recovered: false, rumoured: 0, former: 0, shown: 0, ..it };
+        let restarted = |it: Intake| Intake {
+            is_recovered: false,
+            rumoured: 0,
+            former: 0,
+            shown: 0,
+            has_heard_fleet: false,
+            ..it
+        };
         let blank = Intake { is_outdated: true, ..Intake::default() };
         match fault {
             Fault::Restart(index) => world.intakes[index] = restarted(world.intakes[index]),
@@ -227,7 +241,7 @@ impl Bounds {
                 let is_outdated = is_copy && self.has(Rule::CopiesShow);
                 let old = Intake { is_copy, is_outdated, ..restarted(Intake::running()) };
                 world.intakes[index] = if fault == Fault::Wipe(index) { blank } else { old };
-                world.has_bad_disk = true;
+                (world.has_bad_disk, world.in_fleet_at_fault) = (true, world.edge.claim().changes);
             }
             Fault::Move => {
                 world.working_era(MAJORITIES[0])?;
@@ -306,6 +320,7 @@ impl Bounds {
         if edge.network == world.network {
             intake.meet(edge.era);
         }
+        intake.has_heard_fleet = true;
         let claim = edge.claim();
         if claim.version / VERSIONS_IN_AN_ERA > intake.rumoured / VERSIONS_IN_AN_ERA
             && self.has(Rule::LateClaimsReport)
@@ -364,16 +379,19 @@ impl Bounds {
             let doubts_first = by.contains(&0) && intake.home_of_first == Home::IN_DOUBT;
             !may_lack_change && !doubts_first
         };
+        let has_heard_fleet = world.intakes[drawer].has_heard_fleet || !self.has(Rule::FleetIsHeard);
         by.contains(&drawer)
             && !world.intakes[drawer].is_recovered
             && world.common_era(by).is_some()
-            && (by == EVERYONE && self.has(Rule::EveryoneFounds) || by.iter().all(|&index| is_sound(index)))
+            && (by == EVERYONE && self.has(Rule::EveryoneFounds)
+                || has_heard_fleet && by.iter().all(|&index| is_sound(index)))
     }
 
     fn found(&self, world: &mut World, by: &'static [usize]) {
         let dropped = world.acknowledged & !world.newest(by).changes;
         let could_know = world.of(by).any(|it| it.is_copy || it.shown & dropped != 0);
         world.require(CHANGE_IS_KEPT, dropped == 0 || !could_know || world.has_lost);
+        world.require(FLEETS_CHANGE_IS_KEPT, dropped & world.in_fleet_at_fault == 0 || world.has_lost);
         world.has_lost |= dropped != 0;
         world.eras += 1;
         let era = Era::new(world.intakes[by[0]].era.number() + 1, world.eras.into());
@@ -383,7 +401,9 @@ impl Bounds {
 
     fn can_go_on(&self, world: &World) -> bool {
         MAJORITIES.into_iter().filter(|by| world.common_era(by).is_some()).all(|by| {
-            let is_sound = world.of(by).all(|it| !it.is_outdated && it.rumoured <= it.table.version);
+            let is_sound = world
+                .of(by)
+                .all(|it| !it.is_outdated && it.rumoured <= it.table.version && it.has_heard_fleet);
             let has_a_way = |&index: &usize| {
                 world.intakes[index].is_recovered
                     || self.can_found(world, index, by)
@@ -467,6 +487,9 @@ impl Model for Bounds {
                 world.broken != Some(VERSION_NAMES_TABLE)
             }),
             Property::always(CHANGE_IS_KEPT, |_, world: &World| world.broken != Some(CHANGE_IS_KEPT)),
+            Property::always(FLEETS_CHANGE_IS_KEPT, |_, world: &World| {
+                world.broken != Some(FLEETS_CHANGE_IS_KEPT)
+            }),
             Property::always(LOSS_IS_REPORTED, |_, world: &World| world.broken != Some(LOSS_IS_REPORTED)),
             Property::always(REPORT_IS_TRUE, |_, world: &World| world.broken != Some(REPORT_IS_TRUE)),
             Property::always(CAN_GO_ON, Self::can_go_on),

@@ -41,6 +41,7 @@ fn a_disk_is_put_back() {
         (Rule::CopiesShow, CHANGE_IS_KEPT),
         (Rule::BackersHeedEdges, CHANGE_IS_KEPT),
         (Rule::EdgesRemember, CHANGE_IS_KEPT),
+        (Rule::FleetIsHeard, FLEETS_CHANGE_IS_KEPT),
     ];
     needs(bounds(&[Copy(1), Snapshot(1), EdgeRestart], 2, 1, 1), &rules);
 }

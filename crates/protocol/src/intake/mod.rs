@@ -188,8 +188,11 @@ impl Intake {
             self.table.hear_claim(now, FormerTable { version: ask.table, voucher }, &self.node.table);
         }
         self.overlay.hear_ask(now, from, ask);
-        if let Some(index) = ask.profile.as_ref().and_then(Profile::intake) {
-            self.replication.hear_of(now, index, from);
+        if let Some(profile) = &ask.profile {
+            match profile.intake() {
+                Some(index) => self.replication.hear_of(now, index, from),
+                None => self.replication.turnout.hear(now, profile.city),
+            }
         }
         let overlay = self.profile().map(|profile| (&self.overlay, profile));
         self.node.answer(now, from, ask, overlay, None, network);

@@ -36,8 +36,11 @@ impl Intake {
         self.succession = Some(succession);
     }
 
-    /// How many servers each city should have. Receipts count those too that this process has never heard.
+    /// How many servers each city should have. Receipts count those too that this process has never heard, and an era
+    /// waits for half of them.
     pub fn expect_servers(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
+        let census = Vec::from_iter(census);
+        self.replication.turnout.expect(&census);
         self.fleet.expect(census);
     }
 

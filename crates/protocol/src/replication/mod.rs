@@ -16,6 +16,7 @@ mod quorum;
 mod recovery_guard;
 mod reporter;
 mod reports;
+mod turnout;
 mod writer;
 
 use std::sync::Arc;
@@ -54,6 +55,7 @@ use pending::PendingQueue;
 use quorum::Phase;
 use recovery_guard::{RecoveryGuard, avoid_forgotten_epoch};
 use reporter::Reporter;
+use turnout::Turnout;
 use writer::Writer;
 
 pub(crate) struct Replication {
@@ -90,6 +92,7 @@ pub(crate) struct Replication {
     holds_requests: bool,
     /// The highest version of the table that any edge has claimed.
     edges_version: u64,
+    pub turnout: Turnout,
     /// Whether its host has found that the disk is a copy, and it has yet to recover.
     pub is_on_copy: bool,
     announced_state: Option<IntakeState>,
@@ -144,6 +147,7 @@ impl Replication {
             silence_excused_until: Time::ZERO,
             holds_requests: config.present_intakes().count() == 1,
             edges_version: 0,
+            turnout: Turnout::default(),
             is_on_copy: false,
             announced_state: None,
         }
@@ -424,10 +428,10 @@ impl Replication {
     pub fn tick(&mut self, now: Time, streams: &mut Streams, edges_version: u64, rng: &mut fastrand::Rng) {
         self.edges_version = edges_version;
         avoid_forgotten_epoch(streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
+        // Only the drawer must hear the fleet. If no edge is ahead of it, none is ahead of the era.
+        let may_lack_change = self.may_lack_change() || !self.is_recovered() && !self.turnout.is_enough(now);
         // An intake with a full disk could not open its era, and the others would wait for it.
-        if self.era_timer.is_due(now, self.index, &self.quorum, self.may_lack_change())
-            && !self.quorum.is_stuck
-        {
+        if self.era_timer.is_due(now, self.index, &self.quorum, may_lack_change) && !self.quorum.is_stuck {
             self.quorum.draw_era(rng.u32(1..));
         }
         if !self.is_unlisted && !self.is_outside() {

@@ -20,6 +20,8 @@ pub struct Disk {
     /// The table's records, and the one that is not synced yet.
     pub table: Vec<Vec<u8>>,
     pub unsynced_table: Option<TableBatch>,
+    /// How many servers each city should have. A test must write it.
+    pub census: Vec<(String, u32)>,
     /// While set, no sync completes.
     pub is_held: bool,
     /// While set, every sync fails.
@@ -38,6 +40,7 @@ impl Disk {
             unsynced: None,
             table: Vec::new(),
             unsynced_table: None,
+            census: Vec::new(),
             is_held: false,
             is_broken: false,
         }

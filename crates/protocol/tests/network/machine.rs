@@ -118,6 +118,9 @@ impl Machine {
             ))),
             None => Process::Edge(Box::new(Edge::resume(config, now, bookmark))),
         };
+        if let Process::Intake(intake) = &mut self.process {
+            intake.expect_servers(self.host.disk.census.clone());
+        }
     }
 
     pub(super) fn receive(&mut self, message: &[u8]) {

@@ -175,6 +175,13 @@ impl Net {
         self.machines[edge].start(1000 + self.starts, bookmark);
     }
 
+    /// Puts it on every disk, for the intakes' next starts.
+    pub fn write_census(&mut self, census: &[(&str, u32)]) {
+        for machine in &mut self.machines {
+            machine.host.disk.census = census.iter().map(|&(city, servers)| (city.into(), servers)).collect();
+        }
+    }
+
     /// The intakes are about to begin again, and may give out the same positions and versions. Edges still owe purges.
     pub fn forget_network(&mut self) {
         self.promises.ids.clear();

@@ -457,7 +457,70 @@ fn an_edge_that_returns_with_a_change_that_an_era_passed_over_has_the_loss_repor
     net.run_until(secs(5), |net| net.all_have(first + 2));
 }
 
-/// No host can tell a snapshot of a whole disk from the disk.
+#[test]
+fn a_snapshot_undoes_no_change_while_most_of_the_fleet_is_out_of_reach() {
+    let mut net = Net::new(3);
+    let (north, [south]) = (net.add_city::<2>("north"), net.add_city("south"));
+    net.write_census(&[("north", 2), ("south", 1)]);
+    // The edge that stays in reach has never had the change.
+    net.crash(south);
+    lose_change_to_a_copy(&mut net, |net| {
+        net.isolate(&north);
+        net.restart(south);
+    });
+    net.run_while(secs(45), |net| [0, 2].iter().all(|&it| net.state(it) == IntakeState::AwaitingPeers));
+    net.heal();
+    net.run_while(secs(25), |net| [0, 2].iter().all(|&it| net.state(it) == IntakeState::AwaitingPeers));
+    net.restart(1);
+    net.run_until(secs(5), |net| net.all_have(2));
+}
+
+#[test]
+fn a_bare_majority_goes_on_after_a_power_cut_with_half_of_the_fleet_which_remembers_nothing() {
+    let mut net = Net::new(3);
+    let ([north], _) = (net.add_city("north"), net.add_city::<1>("south"));
+    net.write_census(&[("north", 1), ("south", 1), ("closed", 0)]);
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    net.ids().for_each(|node| net.crash(node));
+    net.run(ms(100));
+    [0, 1, north].into_iter().for_each(|node| net.restart(node));
+    await_service(&mut net, &[0, 1], north);
+}
+
+#[test]
+fn one_starting_intake_that_hears_the_fleet_is_enough_for_an_era() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.write_census(&[("north", 1)]);
+    net.crash(2);
+    net.cut(0, edge);
+    (0..2).for_each(|intake| net.restart(intake));
+    await_service(&mut net, &[0, 1], edge);
+}
+
+#[test]
+fn a_majority_whose_fleet_is_gone_goes_on_once_that_is_forgotten_or_its_disks_are_trusted() {
+    for trusts_disks in [false, true] {
+        let mut net = Net::new(3);
+        net.run(secs(1));
+        net.write_census(&[("closed", 5)]);
+        net.crash(2);
+        (0..2).for_each(|intake| net.restart(intake));
+        net.run_while(secs(25), |net| net.state(0) == IntakeState::AwaitingPeers);
+        for intake in 0..2 {
+            if trusts_disks {
+                net[intake].intake_config.as_mut().unwrap().trust_disks = true;
+                net.restart(intake);
+            } else {
+                net.with_intake(intake, |intake, _, _| intake.expect_servers([("closed".into(), 0)]));
+            }
+        }
+        net.run_until(secs(25), |net| all_accept(net, 0..2));
+    }
+}
+
+/// No host can tell a snapshot of a whole disk from the disk, and here the census has no edge that could.
 #[test]
 #[should_panic(expected = "a copied disk has undone a change")]
 fn known_issue_a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach() {

@@ -496,7 +496,20 @@ fn an_era_of_former_voters_does_not_stand_in_for_the_present_voters_purges() {
     assert!(!net.lacks(edge, purge));
 }
 
-/// No host can tell a snapshot of a whole disk from the disk.
+#[test]
+fn snapshots_of_former_voters_form_no_network_out_of_reach_of_most_of_the_fleet() {
+    let mut net = network(3);
+    let [north] = net.add_city("north");
+    net.write_census(&[("north", 2), ("south", 1)]);
+    let edge = revive_former_voters(&mut net);
+    net.run_while(secs(25), |net| net.state(1) == IntakeState::AwaitingPeers && !net.is_serving(edge));
+    let purge = net.acknowledged_purge(0);
+    net.heal();
+    net.run_until(secs(10), |net| net.is_serving(edge) && !net.lacks(north, purge));
+    assert_eq!(net[north].host.last_resorts(), []);
+}
+
+/// No host can tell a snapshot of a whole disk from the disk, and here the census has no edge that could.
 #[test]
 #[should_panic(expected = "former voters have formed a second network")]
 fn known_issue_copies_of_former_voters_form_a_second_network_while_they_are_cut_off() {
