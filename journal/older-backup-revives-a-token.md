@@ -11,9 +11,17 @@
 At first edges kept the list only in memory, and intakes asked three of each city, and only once the versions had shown a loss. A model tester of the core showed that a fourth edge was never asked.
 The versions show no loss either if the restored table has passed the edge's number. Now the list is in a file, and every intake asks every edge once. The question names the digests of the lists that it knows, so nearly every answer is empty.
 
-**Still open.** The token works until an edge that has had the revocation is reached, which no rule can mend. Until then the restored intakes have the same backup and hear the same as they would had nothing been revoked, and then the token must work.
+**Second fix.** This entry used to say that no rule can mend the time before an edge is reached, since "then the token must work". A model reviewer showed that it need not: an intake may answer 503.
+On real processes, with the edge running throughout, the token worked for 0.21 to 0.29 s after each restore, because intakes took tokens first and asked afterwards.
+An intake that starts with no table and gets one from a pulled file, or that starts on a copied folder, is now not ready and takes no token until it has asked.
+That ends 2 s after its table is first confirmed, if every edge that has joined has answered and what they named is revoked, and otherwise after 5 s. So no edge can prolong it, and a restore needs none.
 
-**Cost.** 32 bytes more in a revocation, and in each edge's table. An edge writes a file after a revocation. Each start of an intake costs two small calls to each edge.
+**Still open.** The token works until an edge that has had the revocation is asked, if none was in those seconds. Waiting for such an edge without limit would mend that unless all of them missed it, but a restore with no edge left would never come up.
+Nor is there a wait if nothing shows a restore: the file was never pulled or changed by a command on a running network, it is put in place after the intakes began with an empty one, or whole disks come from snapshots.
+The wait is not on disk, so an intake that is restarted within it skips the rest.
+
+**Cost.** 2 to 5 s without purges after a restore, at the first start on a moved folder, and at an empty intake of a network that was once restored. 32 bytes more in a revocation, and in each edge's table. An edge writes a file after a revocation. Each start of an intake costs two small calls to each edge.
 
 **Test.** `a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarted` and `an_edge_that_returns_after_the_restored_table_has_passed_its_version_still_brings_the_revocation`.
+`a_token_that_was_revoked_after_the_backup_never_works_after_a_restore`, and the two beside it.
 `known_issue_a_restore_from_an_older_backup_revives_a_token_until_an_edge_is_reached` shows what is left.

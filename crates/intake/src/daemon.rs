@@ -36,7 +36,7 @@ use crate::original::Mark;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
 use crate::publishers::admin::Port;
-use crate::publishers::{Confirmation, Editor, Watcher, salvage_revocations};
+use crate::publishers::{Confirmation, Editor, Quarantine, Watcher, salvage_revocations};
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
@@ -131,7 +131,9 @@ impl Daemon {
         let connections = affordable(settings.limits.connections, threads.len());
         let limits = Limits { connections, ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
-        let confirmation = Arc::new(Confirmation::new(node.clock.clone()));
+        let mark = Mark::open(settings.data.join(TABLE_FOLDER));
+        let quarantine = Quarantine::new(stored_table.version() > 0, mark.is_on_copy());
+        let confirmation = Arc::new(Confirmation::new(node.clock.clone(), quarantine));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let census = Arc::new(Census::open(settings.data.join(HISTORY_FOLDER).join(CENSUS_FILE)));
         let peers =
@@ -185,7 +187,6 @@ impl Daemon {
         }
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
-        let mark = Mark::open(settings.data.join(TABLE_FOLDER));
         let disk = Disk::start(
             log,
             store,

@@ -363,6 +363,7 @@ impl Machine for IntakeMachine {
         self.health.add_to(&mut status);
         status.routes_done = self.done.routes_done();
         status.misrouting = self.routes.lacking(self.table.publishers.current().last_rerouted_at());
+        status.is_asking_edges = self.table.confirmation.quarantine.holds(&self.table.publishers.current());
         status.is_timing_out = match self.last_save {
             LastSave::Fine => false,
             LastSave::JustRefused => true,

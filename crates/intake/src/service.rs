@@ -113,6 +113,7 @@ impl Service {
             (false, _) if self.disk_failure.get().is_some() => Err(Refusal::DiskFailed.into()),
             (_, 0) => Err(Refusal::Recovering.into()),
             (false, _) => Err(Refusal::NoMajority.into()),
+            (true, _) if self.confirmation.quarantine.holds(&table) => Err(Refusal::Recovering.into()),
             (true, _) => Ok(table),
         }
     }

@@ -147,6 +147,9 @@ pub struct IntakeStatus {
     /// The daemon sets it: the last purge that it took, moments ago, was not saved in time.
     #[serde(default)]
     pub is_timing_out: bool,
+    /// The daemon sets it: its table came from a backup, and it has yet to ask the edges what was revoked since.
+    #[serde(default)]
+    pub is_asking_edges: bool,
     /// The daemon sets it: every server that may be running has had the changes of origin up to this version.
     #[serde(default)]
     pub routes_done: u64,

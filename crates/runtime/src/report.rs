@@ -39,6 +39,9 @@ impl Report {
                 Some(_) => None,
             },
             Self::Intake(intake) => match intake.state {
+                IntakeState::Accepting if intake.is_asking_edges => {
+                    Some("recovering: asking the edges for revoked tokens")
+                }
                 IntakeState::Accepting => {
                     intake.is_timing_out.then_some("too few intakes' disks save a purge in time")
                 }

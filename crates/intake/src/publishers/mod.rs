@@ -7,6 +7,7 @@ pub(crate) mod admin;
 mod editor;
 mod last_file;
 pub mod messages;
+mod quarantine;
 mod salvage;
 mod watcher;
 
@@ -18,6 +19,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use editor::Editor;
+pub(crate) use quarantine::Quarantine;
 pub(crate) use salvage::salvage_revocations;
 pub(crate) use watcher::Watcher;
 
@@ -32,11 +34,14 @@ pub(crate) struct Confirmation {
     void_through: AtomicU64,
     freezes: FreezeWatch,
     clock: Clock,
+    /// No majority can show the changes that were lost with its disks.
+    pub quarantine: Quarantine,
 }
 
 impl Confirmation {
-    pub fn new(clock: Clock) -> Self {
-        Self { as_of: 0.into(), void_through: 0.into(), freezes: FreezeWatch::new(clock.clone()), clock }
+    pub fn new(clock: Clock, quarantine: Quarantine) -> Self {
+        let freezes = FreezeWatch::new(clock.clone());
+        Self { as_of: 0.into(), void_through: 0.into(), freezes, clock, quarantine }
     }
 
     pub fn raise(&self, as_of: Time) {

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use larkspur_publishers::{Operation, TokenHash};
 use larkspur_service::{Questions, RevokedTokens, random_u64};
 use larkspur_types::VERSIONS_IN_AN_ERA;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Editor;
 
@@ -20,6 +20,10 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// Once every edge has answered.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The edges in reach of a restored network have joined it after this.
+const JOINED_AFTER: Duration = Duration::from_secs(2);
+/// Neither a large fleet nor an edge that answers slowly keeps tokens out for longer.
+const LONGEST_QUARANTINE: Duration = Duration::from_secs(5);
 const EDGES_AT_ONCE: usize = 16;
 const LISTS_REMEMBERED: usize = 16;
 /// No edge can keep an intake asking for ever.
@@ -27,9 +31,21 @@ const MAX_PAGES: usize = 2048;
 /// Nor fill its memory.
 const TOKENS_REMEMBERED: usize = 200_000;
 
+pub async fn salvage_revocations(editor: Arc<Editor>, questions: Questions) {
+    while editor.confirmation.as_of().is_none() || editor.table().version() == 0 {
+        sleep(INTERVAL).await;
+    }
+    let end_quarantine = async {
+        sleep(LONGEST_QUARANTINE).await;
+        editor.confirmation.quarantine.lift();
+    };
+    tokio::join!(ask_edges(&editor, &questions), end_quarantine);
+}
+
 /// Every edge is asked once, since a loss need not show in the versions. Nearly all have a list that is known
 /// already, and say so in one datagram.
-pub async fn salvage_revocations(editor: Arc<Editor>, questions: Questions) {
+async fn ask_edges(editor: &Editor, questions: &Questions) {
+    let (began, quarantine) = (Instant::now(), &editor.confirmation.quarantine);
     let (mut asked, mut known, mut found, mut lineage) = (HashSet::new(), Vec::new(), Vec::new(), None);
     let (mut named, mut checked) = (HashSet::<TokenHash>::new(), None);
     loop {
@@ -46,14 +62,16 @@ pub async fn salvage_revocations(editor: Arc<Editor>, questions: Questions) {
         if checked.replace((latest, table.version())) != Some((latest, table.version())) {
             found.extend(named.iter().copied().filter(works));
         }
-        let mut edges = live_edges(&editor).await;
+        let live = live_edges(editor).await;
+        let have_joined = live.is_some() && began.elapsed() >= JOINED_AFTER;
+        let mut edges = live.unwrap_or_default();
         edges.retain(|edge| !asked.contains(edge) && !table.is_empty());
         // Silent ones must keep no others from being asked.
         edges.sort_by_cached_key(|_| random_u64());
         if !edges.is_empty() {
             let own = RevokedTokens::digest(&editor.publishers.all_revoked_tokens());
             let unless = Vec::from_iter(known.iter().copied().rev().take(LISTS_REMEMBERED).chain([own]));
-            let ask = async |&edge| Some((edge, revoked_tokens_at(edge, &unless, &questions).await?));
+            let ask = async |&edge| Some((edge, revoked_tokens_at(edge, &unless, questions).await?));
             for (edge, tokens) in
                 join_all(edges.iter().take(EDGES_AT_ONCE).map(ask)).await.into_iter().flatten()
             {
@@ -63,20 +81,23 @@ pub async fn salvage_revocations(editor: Arc<Editor>, questions: Questions) {
                 found.extend(tokens.into_iter().filter(works));
             }
         }
-        if !found.is_empty() && revoke(&editor, found.clone()).await {
+        if !found.is_empty() && revoke(editor, found.clone()).await {
             found.clear();
         }
-        let is_idle = edges.is_empty() && table.lost_after().is_none();
+        if have_joined && edges.is_empty() && found.is_empty() {
+            quarantine.lift();
+        }
+        let is_idle = edges.is_empty() && table.lost_after().is_none() && !quarantine.holds(&table);
         sleep(if is_idle { IDLE_INTERVAL } else { INTERVAL }).await;
     }
 }
 
-async fn live_edges(editor: &Editor) -> Vec<SocketAddr> {
+async fn live_edges(editor: &Editor) -> Option<Vec<SocketAddr>> {
     let edges = editor.protocol.call(|machine, now| {
         let cities = machine.core().status(now).cities;
         Vec::from_iter(cities.into_iter().flat_map(|city| machine.core().edges_in(now, &city.name)))
     });
-    edges.await.unwrap_or_default()
+    edges.await
 }
 
 /// `None` if it did not answer. One of an earlier release knows of none.

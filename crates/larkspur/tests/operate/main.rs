@@ -11,6 +11,7 @@ mod publishers;
 mod reroutes;
 mod restore;
 mod revocation;
+mod salvage;
 mod site;
 mod stolen_edge;
 mod thief;

@@ -1,0 +1,26 @@
+//! Keeps an intake whose table came from a backup from taking tokens, until it has asked the edges in reach which
+//! were revoked since.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use larkspur_publishers::Publishers;
+
+pub(crate) struct Quarantine {
+    is_on_copy: bool,
+    is_lifted: AtomicBool,
+}
+
+impl Quarantine {
+    /// A process that starts with a table in its own folder follows one that has been through this.
+    pub fn new(has_table: bool, is_on_copy: bool) -> Self {
+        Self { is_on_copy, is_lifted: (has_table && !is_on_copy).into() }
+    }
+
+    pub fn holds(&self, table: &Publishers) -> bool {
+        !self.is_lifted.load(Ordering::Acquire) && (self.is_on_copy || table.is_restored())
+    }
+
+    pub(super) fn lift(&self) {
+        self.is_lifted.store(true, Ordering::Release);
+    }
+}
