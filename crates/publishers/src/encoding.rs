@@ -81,6 +81,9 @@ struct StoredStep<'a> {
 /// The earliest version that is remembered, the steps, the files, the former publishers and the rerouted ones.
 type Recollection<Step, File> = (u64, Vec<Step>, Vec<File>, [Arc<BTreeMap<String, u64>>; 2]);
 
+/// It may follow the [`Recollection`]. A loss before the first version says as much.
+const FOLLOWS_LOST_TABLE: &[u8] = &[1];
+
 fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
     (
         updates.iter().map(|(id, publisher)| (&**id, publisher.as_deref().map(public))).collect(),
@@ -215,6 +218,7 @@ impl Publishers {
     /// too, only the version rises.
     pub fn apply(&mut self, version: u64, public: &[u8], secret: &[u8]) -> Result<()> {
         let lost_after = self.lost_after().or(reports_loss(self.version, version).then_some(self.version));
+        self.history.follows_lost_table |= reports_loss(self.version, version) && !self.history.is_edited;
         if public.is_empty() {
             (self.version, self.history.lost_after) = (version, lost_after);
             return Ok(());
@@ -275,7 +279,9 @@ impl Publishers {
             history.files().collect(),
             [&self.former, &self.rerouted].map(Arc::clone),
         );
-        [write(&snapshot), write(&recollection)].concat()
+        let ending =
+            if history.follows_lost_table && lost_after != Some(0) { FOLLOWS_LOST_TABLE } else { &[] };
+        [&write(&snapshot), &write(&recollection), ending].concat()
     }
 
     /// On an edge `secret` is empty. If `public` is empty too, so is the table.
@@ -309,7 +315,12 @@ impl Publishers {
                 Vec::new(),
                 Default::default(),
             ),
-            bytes => read(bytes)?,
+            bytes => {
+                let (recollection, ending) = take(bytes)?;
+                table.history.follows_lost_table =
+                    ending.starts_with(FOLLOWS_LOST_TABLE) || snapshot.lost_after == Some(0);
+                recollection
+            }
         };
         [table.former, table.rerouted] = by_id;
         let history = &mut table.history;

@@ -51,6 +51,8 @@ pub(crate) struct History {
     pub table_id: u64,
     /// Whether any change has been more than the takeover of an intake's file.
     pub is_edited: bool,
+    /// Whether a loss was reported before any edit, so that the lost changes were an earlier table's.
+    pub follows_lost_table: bool,
     /// See [`crate::Publishers::lost_after`].
     pub lost_after: Option<u64>,
 }

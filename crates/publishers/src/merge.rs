@@ -11,10 +11,11 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::accidents::Edit;
 use crate::history::TakenFile;
-use crate::three_way::{differences, names};
+use crate::three_way::{differences, has_only_lost_tokens, names};
 use crate::{Change, Publisher, Publishers, PublishersFile, Revision, Update};
 
 const TOO_OLD: &str = "the table has changed too much since it was written to tell what was edited";
+const FOREIGN: &str = "it was written from another network's table";
 const OLDER: &str = "it is an older copy than the file that it replaced, or was edited apart from it";
 
 /// The last file that an intake took up.
@@ -119,6 +120,19 @@ impl Publishers {
         backups.any(|backup| mark.has_later_root_than(backup) || mark.extends(backup))
     }
 
+    /// Whether the file was written from a table that is neither this one nor one that this was restored from.
+    fn is_foreign(&self, file: &PublishersFile, baseline: Option<&Baseline>) -> bool {
+        let (mark, own) = (file.mark(), baseline.map(|baseline| baseline.file.mark()));
+        let mut known = self.history.files().map(|taken| &taken.revision).chain(&own);
+        mark.is_of_another_table(self.id())
+            && !self.is_unused()
+            && !known.any(|it| it.shares_table_with(&mark))
+    }
+
+    fn is_unused(&self) -> bool {
+        self.is_empty() && !self.history.is_edited
+    }
+
     /// Whether the table has had every edit of the file, whoever made them.
     pub fn has_had(&self, file: &PublishersFile) -> bool {
         file.publishers.digest == self.digest || self.version_having(file).is_some()
@@ -133,6 +147,15 @@ impl Publishers {
     ) -> Result<Outcome> {
         if self.version == 0 {
             return self.take_over(request, file);
+        }
+        if self.is_foreign(file, baseline) {
+            ensure!(baseline.is_none(), FOREIGN);
+            let outcome = self.take_over(request, file)?;
+            return Ok(Outcome {
+                is_taken: false,
+                dispute: outcome.dispute.or(Some(FOREIGN.into())),
+                ..outcome
+            });
         }
         let nothing = Outcome::taking(Change::new(request, Vec::new()));
         let unchanged = baseline.filter(|baseline| baseline.file.is_same(file) && !self.is_disputed(file));
@@ -216,9 +239,11 @@ impl Publishers {
         let (mark, wanted, pulled) = (file.mark(), &file.publishers, file.version_in(self));
         // A new publisher with an old ID must inherit nothing that the former one was given elsewhere.
         for (id, _) in self.former_lacked(wanted).filter(|&(_, &began_ms)| began_ms > 0) {
-            let is_as_in = |file: &Self| differences(self.by_id(id), file.by_id(id)).is_empty();
+            let current = self.by_id(id);
             ensure!(
-                self.by_id(id).is_none() || is_as_in(&ancestor.publishers) || is_as_in(wanted),
+                current.is_none()
+                    || has_only_lost_tokens(ancestor.publishers.by_id(id), current)
+                    || differences(current, wanted.by_id(id)).is_empty(),
                 "it gives the ID {id} to a new publisher, which conflicts with a change to the former one that was \
                  made elsewhere"
             );
@@ -302,7 +327,7 @@ impl Publishers {
         let change = |updates: Vec<Update>| -> Result<_> {
             Ok(Change { is_takeover: true, ..self.plan_updates(request, updates)? })
         };
-        if self.is_empty() && !self.history.is_edited {
+        if self.is_unused() {
             return Ok(Outcome::taking(change(wanted.updates_since(self))?).recording(file, wanted));
         }
         if wanted.is_empty() || self.version_with(wanted.digest).is_some() {

@@ -54,9 +54,10 @@ impl Publishers {
         (self.history.earliest..=self.version).contains(&version).then_some(digest)
     }
 
-    /// Whether the table began as a file that was written from an earlier one, as far as its history shows.
+    /// Whether an earlier table came before this one, as an edge or its first file with any publishers has shown.
     pub fn is_restored(&self) -> bool {
-        self.history.files().next().is_some_and(|first| first.version == 1 && first.revision.is_of_a_table())
+        let first = self.history.files().find(|taken| taken.digest != 0);
+        self.history.follows_lost_table || first.is_some_and(|it| it.revision.is_of_another_table(self.id()))
     }
 
     pub(crate) fn taken(&self, revision: &Revision, digest: u64) -> Option<&TakenFile> {

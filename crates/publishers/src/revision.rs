@@ -37,8 +37,12 @@ impl Revision {
         if self.table == table_id as u32 { self.version } else { 0 }
     }
 
-    pub(crate) fn is_of_a_table(&self) -> bool {
-        self.version > 0
+    pub(crate) fn is_of_another_table(&self, table_id: u64) -> bool {
+        self.version > 0 && self.table != table_id as u32
+    }
+
+    pub(crate) fn shares_table_with(&self, other: &Self) -> bool {
+        self.version > 0 && other.version > 0 && self.table == other.table
     }
 
     /// Whether a file with this digest is just as a command with no intake at hand left it.

@@ -44,6 +44,12 @@ pub(crate) fn differences<'a>(
         .collect()
 }
 
+/// That is no reason to keep a publisher. A refused copy of the file that removes it revokes its tokens ahead of the rest.
+pub(crate) fn has_only_lost_tokens(base: Option<&Arc<Publisher>>, current: Option<&Arc<Publisher>>) -> bool {
+    let is_lost = |field: &Field| matches!(field, Field::Token(it) if base.is_some_and(|base| base.tokens.contains(it)));
+    differences(base, current).iter().all(is_lost)
+}
+
 fn unshared<'a, T: Eq + Hash>(one: &'a [T], other: &'a [T]) -> impl Iterator<Item = &'a T> {
     let (head, tail) = crate::patch::common_ends(one, other);
     let [one, other] = [one, other].map(|list| FxHashSet::from_iter(&list[head..list.len() - tail]));
@@ -82,7 +88,10 @@ fn merge_records(
     current: Option<&Arc<Publisher>>,
     has_conflict: &mut bool,
 ) -> Option<Option<Arc<Publisher>>> {
-    if base == current || edited.as_ref() == current {
+    if base == current
+        || edited.as_ref() == current
+        || edited.is_none() && has_only_lost_tokens(base, current)
+    {
         return Some(edited);
     }
     let (edited, current) = (edited?, current?);

@@ -182,9 +182,24 @@ fn a_search_of_the_time_before_a_restore_without_the_history_is_not_complete() {
 }
 
 #[test]
-#[should_panic(expected = "a search that lacks a purge is called complete")]
-fn known_issue_a_restore_from_a_file_that_was_never_pulled_passes_for_a_new_network() {
+fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled() {
     let site = Site::init();
+    let memory = site.path().join("data/edge-lima-1/edge-memory.json");
+    let _daemons =
+        restore_without_the_history(&site, || eventually("the edge remembers", || memory.exists()));
+    let is_incomplete =
+        || matches!(site.history("--since 1h"), (Some(1), text) if text.contains("restored from a backup"));
+    eventually("the search is incomplete", is_incomplete);
+    site.ok("publisher push");
+    assert!(is_incomplete(), "once the loss is settled");
+}
+
+/// Nothing is left that differs from a new network.
+#[test]
+#[should_panic(expected = "a search that lacks a purge is called complete")]
+fn known_issue_a_restore_from_a_file_that_was_never_pulled_passes_for_a_new_network_if_no_edge_remembers() {
+    let site = Site::init();
+    site.edit("edge-lima-1.toml", "data = ", "# data = ");
     let _daemons = restore_without_the_history(&site, || ());
     let (status, text) = site.history("--since 1h");
     assert!(status != Some(0), "a search that lacks a purge is called complete: {text}");

@@ -1,6 +1,6 @@
 //! Copies of one file that reach different intakes, late, twice, or after a restore.
 
-use larkspur_publishers::{Fields, Operation, PublishersFile, TokenHash};
+use larkspur_publishers::{Fields, Operation, Publisher, PublishersFile, TokenHash};
 
 use crate::watcher::{
     Watcher, assert_refused, by_command, by_hand, by_offline_command, generated, remove, start,
@@ -213,4 +213,19 @@ fn known_issue_an_edit_by_hand_does_not_take_out_a_token_that_another_intakes_co
     let outcome = chicago.sees(&mut network, &by_hand(&first, &[revoke("leaked"), set_rate("b", 5)]));
     assert_refused(outcome, "lacks edits of a that");
     assert!(network.intake.by_token(b"leaked").is_none(), "a token that was taken out still works");
+}
+
+#[test]
+fn a_whole_copy_is_taken_after_a_cut_one_has_revoked_its_tokens() {
+    let successor = Operation::Add(Publisher { tokens: Vec::new(), ..publisher("b") });
+    for edits in [vec![remove("b")], vec![remove("b"), successor], vec![revoke("b"), set_bound("b", 2)]] {
+        let (mut network, mut watcher, file) = start(&["a", "b", "c"]);
+        let whole = edits.into_iter().fold(file, |file, edit| by_offline_command(&file, edit));
+        let text = whole.to_text();
+        let cut = PublishersFile::revoked_tokens_in(&text[..text.len() - 20]).unwrap();
+        network.commit(&network.intake.revocations_in(1, &cut).unwrap());
+        assert!(network.intake.by_token(b"b").is_none());
+        watcher.sees(&mut network, &whole).unwrap();
+        assert_eq!(network.intake.digest(), whole.publishers.digest());
+    }
 }

@@ -3,6 +3,7 @@ mod copies;
 mod edits;
 mod limits;
 mod offers;
+mod restores;
 mod revoked_edges;
 mod tenures;
 mod text;

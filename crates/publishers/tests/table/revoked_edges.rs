@@ -87,3 +87,24 @@ fn a_later_backup_revokes_its_edges_though_an_earlier_one_came_first() {
     assert_refused(Watcher::default().sees(&mut restored, &later), "came from another file");
     assert_eq!(revoked(&restored.intake), ["lima-1"]);
 }
+
+#[test]
+fn a_file_of_another_network_changes_nothing_whatever_publishers_it_has() {
+    for ids in [&["a", "b"][..], &["test"], &[]] {
+        let mut staging = Network::default();
+        let additions = Vec::from_iter(ids.iter().map(|id| Operation::Add(publisher(id))));
+        staging.commit(&staging.intake.plan(7, &additions).unwrap());
+        let foreign = by_command(&mut staging, revoke(&["lima-1"]));
+        for has_disk in [true, false] {
+            let (mut production, watcher, _) = start(&["a", "b"]);
+            production.run(&[add_token("a", "second")]).unwrap();
+            let (mut watcher, before) =
+                (if has_disk { watcher } else { Watcher::default() }, production.intake.digest());
+            assert_refused(watcher.sees(&mut production, &foreign), "another");
+            assert!(revoked(&production.intake).is_empty() && production.intake.digest() == before);
+        }
+        let (mut production, mut watcher, _) = start(&["a", "b"]);
+        assert_refused(watcher.sees(&mut production, &foreign), "another");
+        assert!(revoked(&production.intake).is_empty());
+    }
+}
