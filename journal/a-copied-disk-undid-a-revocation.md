@@ -26,13 +26,14 @@ Each feeder asks each intake every second, and shows its version and its roster,
 | Edges that remember no version | They count. Otherwise a power cut would stop a fleet with no data folders for good. |
 | Exactly half | It is enough. Those servers have a majority of their peers, and a network of two cities survives the loss of one. |
 | Most of the fleet is gone for good | The intakes wait for `larkspur forget`, or `--trust-disks`. |
-| A lying edge | It can speak for any city, which gives the former behaviour. It cannot silence one. |
+| A lying edge | It can speak for any city, which gives the former behaviour. It cannot silence one. A stolen one can add cities to the census, which hold up an era until they are forgotten. |
 | Edges and census files of 0.3.0 | They send and hold all that the rule reads. |
 
 **Still open.** A snapshot still undoes a change that none of the edges heard has had or remembers, or if the census is empty. Only giving up a bare majority's eras would stop that.
 The alarm needs the era's first change among the changes that the intakes still keep, which is up to 1,024.
 
-**Cost.** A bare majority with sound disks now waits too, while no starting intake in it is in direct reach of half of the servers. The edges that it does reach ask their origins meanwhile.
+**Cost.** A bare majority with sound disks now waits too, while no starting intake in it is in direct reach of half of the servers. The edges that it does reach ask their origins meanwhile. Its status, log and refusals say so.
+The simulator's intakes now have a census too, and the lab's checks demand an era only where this rule allows one.
 An edge writes its memory file after each change to the publishers, at most twice a second, and an intake [its mark](backup-over-an-unmarked-change.md). An intake whose folder was moved to another disk counts towards no era in its first start there.
 
 **Tests.** `an_edge_that_has_had_a_lost_change_holds_up_an_era_through_any_intake_and_after_a_restart`, `a_copied_folder_founds_no_era_that_would_undo_a_revocation`, the two of

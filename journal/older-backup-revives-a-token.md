@@ -16,8 +16,10 @@ On real processes, with the edge running throughout, the token worked for 0.21 t
 An intake that starts with no table and gets one from a pulled file, or that starts on a copied folder, is now not ready and takes no token until it has asked.
 That ends 2 s after its table is first confirmed, if every edge that has joined has answered and what they named is revoked, and otherwise after 5 s. So no edge can prolong it, and a restore needs none.
 
+That first knew a restore by a pulled file at version 1. A model tester of the table showed that with a large file an edge's claim comes first, and takes that number. [Either sign counts now](a-restored-history-looked-whole.md).
+
 **Still open.** The token works until an edge that has had the revocation is asked, if none was in those seconds. Waiting for such an edge without limit would mend that unless all of them missed it, but a restore with no edge left would never come up.
-Nor is there a wait if nothing shows a restore: the file was never pulled or changed by a command on a running network, it is put in place after the intakes began with an empty one, or whole disks come from snapshots.
+Nor is there a wait if nothing shows a restore: the file was never pulled or changed by a command on a running network, it is put in place seconds after the intakes began with an empty one, or whole disks come from snapshots.
 The wait is not on disk, so an intake that is restarted within it skips the rest.
 
 **Cost.** 2 to 5 s without purges after a restore, at the first start on a moved folder, and at an empty intake of a network that was once restored. 32 bytes more in a revocation, and in each edge's table. An edge writes a file after a revocation. Each start of an intake costs two small calls to each edge.

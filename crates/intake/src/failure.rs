@@ -38,6 +38,12 @@ pub enum Failure {
     TooManyQuestions,
     #[error("{0}; try another intake")]
     Unavailable(#[from] Refusal),
+    #[error(
+        "this intake has restarted, and waits for the missing intakes or half of the servers; try another intake"
+    )]
+    AwaitingServers,
+    #[error("this intake has been restored, and is asking the servers which tokens were revoked; try again")]
+    AskingEdges,
     #[error("an intake that may have that purge's record did not answer; try again")]
     RecordOutOfReach,
     #[error("this intake is shutting down; try another")]
@@ -73,9 +79,12 @@ impl Failure {
             Self::OverRate { .. } | Self::TooManyUploads | Self::TooManyQuestions => {
                 (StatusCode::TOO_MANY_REQUESTS, "rate_limited")
             }
-            Self::Unavailable(_) | Self::RecordOutOfReach | Self::ShuttingDown | Self::PublisherChanged => {
-                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
-            }
+            Self::Unavailable(_)
+            | Self::AwaitingServers
+            | Self::AskingEdges
+            | Self::RecordOutOfReach
+            | Self::ShuttingDown
+            | Self::PublisherChanged => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
         }
     }
 
@@ -86,6 +95,8 @@ impl Failure {
             Self::TooManyUploads
             | Self::TooManyQuestions
             | Self::Unavailable(_)
+            | Self::AwaitingServers
+            | Self::AskingEdges
             | Self::RecordOutOfReach
             | Self::ShuttingDown
             | Self::PublisherChanged => Some(1),

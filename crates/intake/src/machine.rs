@@ -1,6 +1,7 @@
 //! The protocol's intake, as the node's protocol thread drives it.
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -124,7 +125,8 @@ pub struct IntakeMachine {
     /// What the history has been told.
     marked_done: Positions,
     next_own_bounds_check: Time,
-    logged_state: Option<(IntakeState, Time)>,
+    /// The state, and whether it waited for servers.
+    logged_state: Option<((IntakeState, bool), Time)>,
     started: Time,
     next_state_check: Time,
 }
@@ -255,13 +257,19 @@ impl IntakeMachine {
         self.intake.change_roster(now, change)
     }
 
+    fn status(&self, now: Time) -> IntakeStatus {
+        let is_asking_edges = self.table.confirmation.quarantine.holds(&self.table.publishers.current());
+        IntakeStatus { is_asking_edges, ..self.intake.status(now) }
+    }
+
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
     fn log_state(&mut self, now: Time, status: &IntakeStatus) {
-        let is_news = self.logged_state.is_none_or(|(state, at)| {
-            state != status.state || state != IntakeState::Accepting && now - at >= REMINDER_INTERVAL
+        let state = (status.state, status.is_asking_edges || !status.awaited_cities.is_empty());
+        let is_news = self.logged_state.is_none_or(|(logged, at)| {
+            logged != state || status.state != IntakeState::Accepting && now - at >= REMINDER_INTERVAL
         });
         if is_news {
-            self.logged_state = Some((status.state, now));
+            self.logged_state = Some((state, now));
             explain(status);
         }
     }
@@ -335,7 +343,11 @@ impl Machine for IntakeMachine {
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
             *self.disk.spare.lock() = self.intake.spare_frames(now);
-            let status = self.intake.status(now);
+            let status = self.status(now);
+            self.table
+                .confirmation
+                .awaits_servers
+                .store(!status.awaited_cities.is_empty(), Ordering::Relaxed);
             self.census.count(&status.cities);
             let counts = self.census.counts();
             let routes_done =
@@ -358,12 +370,11 @@ impl Machine for IntakeMachine {
     }
 
     fn report(&self, now: Time) -> Report {
-        let mut status = self.intake.status(now);
+        let mut status = self.status(now);
         status.cities = self.census.show(status.cities);
         self.health.add_to(&mut status);
         status.routes_done = self.done.routes_done();
         status.misrouting = self.routes.lacking(self.table.publishers.current().last_rerouted_at());
-        status.is_asking_edges = self.table.confirmation.quarantine.holds(&self.table.publishers.current());
         status.is_timing_out = match self.last_save {
             LastSave::Fine => false,
             LastSave::JustRefused => true,
@@ -440,10 +451,21 @@ fn explain(status: &IntakeStatus) {
     let silent: Vec<_> = silent.iter().map(|peer| peer.address).collect();
     let recovering: Vec<_> = heard.iter().filter(|peer| !peer.recovered).map(|peer| peer.address).collect();
     match status.state {
+        IntakeState::Accepting if status.is_asking_edges => tracing::info!(
+            "not accepting purges yet: the publishers came from a backup or a copy, so it asks the edges which tokens \
+             were revoked since. That takes at most 5 s"
+        ),
         IntakeState::Accepting => tracing::info!(epoch = status.epoch, "accepting purges"),
         IntakeState::Copying => {
             tracing::info!("not accepting purges yet: copying what the other intakes hold")
         }
+        IntakeState::AwaitingPeers if !status.awaited_cities.is_empty() => tracing::warn!(
+            ?silent,
+            cities = ?status.awaited_cities,
+            "not accepting purges yet: a bare majority of intakes goes on only while it hears half of the servers, \
+             which may have newer publishers. Bring back the silent intakes or cities. If a city is gone for good, \
+             run `larkspur forget CITY`. If the silent intakes are off and no disk was put back, `--trust-disks` goes on"
+        ),
         IntakeState::AwaitingPeers => tracing::warn!(
             ?silent,
             ?recovering,

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use larkspur_history::{Api, BRIEF_KEY_BYTES, Request, Understood};
@@ -98,7 +99,7 @@ impl Service {
     /// Gives [`Service::publishers`] a moment to succeed, if it would not now. An intake that is still starting
     /// does not, since another can take the request sooner.
     pub async fn await_publishers(&self) {
-        if self.publishers().is_err()
+        if self.publishers().is_err_and(|failure| !matches!(failure, Failure::AskingEdges))
             && (self.confirmation.as_of().is_some() || Box::pin(self.trouble()).await.is_none())
         {
             Box::pin(wait_until(CONFIRMATION_PATIENCE, || self.publishers().is_ok())).await;
@@ -111,9 +112,12 @@ impl Service {
         match (is_confirmed, table.version()) {
             // Without its disk it gets no confirmations, though it may hear every other intake.
             (false, _) if self.disk_failure.get().is_some() => Err(Refusal::DiskFailed.into()),
+            (false, _) if self.confirmation.awaits_servers.load(Ordering::Relaxed) => {
+                Err(Failure::AwaitingServers)
+            }
             (_, 0) => Err(Refusal::Recovering.into()),
             (false, _) => Err(Refusal::NoMajority.into()),
-            (true, _) if self.confirmation.quarantine.holds(&table) => Err(Refusal::Recovering.into()),
+            (true, _) if self.confirmation.quarantine.holds(&table) => Err(Failure::AskingEdges),
             (true, _) => Ok(table),
         }
     }

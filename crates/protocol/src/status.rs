@@ -147,6 +147,9 @@ pub struct IntakeStatus {
     /// The daemon sets it: the last purge that it took, moments ago, was not saved in time.
     #[serde(default)]
     pub is_timing_out: bool,
+    /// The silent cities, while they have most of the servers and so keep a bare majority from founding an era.
+    #[serde(default)]
+    pub awaited_cities: Vec<String>,
     /// The daemon sets it: its table came from a backup, and it has yet to ask the edges what was revoked since.
     #[serde(default)]
     pub is_asking_edges: bool,

@@ -45,6 +45,9 @@ impl Report {
                 IntakeState::Accepting => {
                     intake.is_timing_out.then_some("too few intakes' disks save a purge in time")
                 }
+                IntakeState::AwaitingPeers if !intake.awaited_cities.is_empty() => {
+                    Some("recovering: too few intakes have answered, and under half of the servers")
+                }
                 IntakeState::AwaitingPeers => Some("recovering: too few intakes have answered"),
                 IntakeState::Copying => Some("recovering: copying from the other intakes"),
                 IntakeState::NoMajority => Some("out of touch with a majority of intakes"),

@@ -81,7 +81,9 @@ impl IntakeProcess {
         let wall_time = host.clock.wall(host.env.now_ns);
         let has_fresh_keys = !host.env.shared.plan.may_be_restored();
         let own = IntakeConfig { wall_time, has_fresh_keys, ..IntakeConfig::new(index) };
-        let core = Intake::new(config, own, stored, stored_table, now);
+        let mut core = Intake::new(config, own, stored, stored_table, now);
+        let cities = host.env.shared.plan.world.cities().iter();
+        core.expect_servers(cities.map(|city| (city.id.clone(), city.servers as u32)));
         host.notify(Notice::Voters(core.roster().voters()));
         Ok(Self {
             core,

@@ -11,7 +11,7 @@ mod quarantine;
 mod salvage;
 mod watcher;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use larkspur_runtime::{Clock, FreezeWatch};
@@ -36,12 +36,21 @@ pub(crate) struct Confirmation {
     clock: Clock,
     /// No majority can show the changes that were lost with its disks.
     pub quarantine: Quarantine,
+    /// None comes until the intake hears more of the servers. It only words a refusal.
+    pub awaits_servers: AtomicBool,
 }
 
 impl Confirmation {
     pub fn new(clock: Clock, quarantine: Quarantine) -> Self {
         let freezes = FreezeWatch::new(clock.clone());
-        Self { as_of: 0.into(), void_through: 0.into(), freezes, clock, quarantine }
+        Self {
+            as_of: 0.into(),
+            void_through: 0.into(),
+            freezes,
+            clock,
+            quarantine,
+            awaits_servers: false.into(),
+        }
     }
 
     pub fn raise(&self, as_of: Time) {

@@ -17,7 +17,15 @@ impl Quarantine {
     }
 
     pub fn holds(&self, table: &Publishers) -> bool {
-        !self.is_lifted.load(Ordering::Acquire) && (self.is_on_copy || table.is_restored())
+        if self.is_lifted.load(Ordering::Acquire) {
+            return false;
+        }
+        let is_suspect = self.is_on_copy || table.is_restored();
+        // An edge can show a restore later, and an intake that has been ready then stays so.
+        if !is_suspect && !table.is_empty() {
+            self.lift();
+        }
+        is_suspect
     }
 
     pub(super) fn lift(&self) {

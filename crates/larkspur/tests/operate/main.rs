@@ -1,5 +1,6 @@
 //! The operator's guide, followed on loopback: no emulator, and only the commands that it names.
 
+mod census;
 #[path = "../common/mod.rs"]
 mod common;
 mod history;

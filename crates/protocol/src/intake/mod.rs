@@ -496,6 +496,7 @@ impl Intake {
             cities: self.fleet.cities(now, &self.receipts),
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
+            awaited_cities: self.replication.awaited_cities(now),
             is_asking_edges: false,
             routes_done: 0,
             misrouting: Vec::new(),

@@ -197,6 +197,18 @@ impl Replication {
         self.is_on_copy || self.edges_version > self.quorum.synced_version()
     }
 
+    /// The silent cities, while a bare majority would draw an era if it heard them.
+    pub fn awaited_cities(&self, now: Time) -> Vec<String> {
+        let waits = self.quorum.needs_era(now, Time::ZERO)
+            && !self.quorum.hears_everyone(now)
+            && !self.may_lack_change()
+            && !self.turnout.is_enough(now);
+        let mut cities =
+            Vec::from_iter(self.turnout.silent(now).filter(|_| waits).map(|(city, _)| city.clone()));
+        cities.sort_unstable();
+        cities
+    }
+
     pub fn is_held_elsewhere(&self) -> bool {
         self.claimer.is_held_elsewhere()
     }

@@ -12,14 +12,14 @@ use crate::wire::CityId;
 
 #[derive(Default)]
 pub(crate) struct Turnout {
-    servers: BTreeMap<CityId, u32>,
+    servers: BTreeMap<CityId, (String, u32)>,
     /// Only of cities in the census, since an edge can name any.
     heard: BTreeMap<CityId, Time>,
 }
 
 impl Turnout {
     pub fn expect(&mut self, census: &[(String, u32)]) {
-        self.servers = census.iter().map(|(city, servers)| (CityId::named(city), *servers)).collect();
+        self.servers = census.iter().map(|entry| (CityId::named(&entry.0), entry.clone())).collect();
     }
 
     /// A feeder has asked, and so has shown its version of the table and its roster.
@@ -31,11 +31,16 @@ impl Turnout {
 
     /// Half will do, since with a majority of the intakes those servers have a majority of their peers.
     pub(super) fn is_enough(&self, now: Time) -> bool {
-        let (mut present, mut absent) = (0, 0);
-        for (city, &servers) in &self.servers {
-            let is_heard = self.heard.get(city).is_some_and(|&heard| now - heard < CITY_VOUCHES_FOR);
-            *(if is_heard { &mut present } else { &mut absent }) += u64::from(servers);
-        }
-        present >= absent
+        let weight = |(_, servers): &(String, u32)| u64::from(*servers);
+        2 * self.silent(now).map(weight).sum::<u64>() <= self.servers.values().map(weight).sum()
+    }
+
+    /// The name and the servers of each city that has not asked lately.
+    pub(super) fn silent(&self, now: Time) -> impl Iterator<Item = &(String, u32)> {
+        let is_heard = move |city| self.heard.get(city).is_some_and(|&heard| now - heard < CITY_VOUCHES_FOR);
+        self.servers
+            .iter()
+            .filter(move |(city, entry)| entry.1 > 0 && !is_heard(*city))
+            .map(|(_, entry)| entry)
     }
 }

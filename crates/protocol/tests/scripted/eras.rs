@@ -508,6 +508,7 @@ fn a_majority_whose_fleet_is_gone_goes_on_once_that_is_forgotten_or_its_disks_ar
         net.crash(2);
         (0..2).for_each(|intake| net.restart(intake));
         net.run_while(secs(25), |net| net.state(0) == IntakeState::AwaitingPeers);
+        assert_eq!(net.with_intake(0, |intake, now, _| intake.status(now).awaited_cities), ["closed"]);
         for intake in 0..2 {
             if trusts_disks {
                 net[intake].intake_config.as_mut().unwrap().trust_disks = true;

@@ -36,6 +36,9 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     let advice = "a server may ask an origin that has been changed, which holds that publisher's receipts. \
                   If it is gone for good, use `larkspur forget`";
     add("former_origin", advice, intake.misrouting.iter().collect());
+    let advice = "no server is heard, and a bare majority of intakes goes on only with half of all servers. \
+                  Bring back servers or a missing intake. If a city is gone for good, use `larkspur forget`";
+    add("servers_awaited", advice, intake.awaited_cities.iter().collect());
     add("heavy_loss", "so many packets are lost that purges are late", cities(&|city| city.has_heavy_loss));
     lines
 }

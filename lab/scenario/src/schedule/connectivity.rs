@@ -209,6 +209,17 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         let least_majority = least_majority(intakes, faults, now);
         let is_sound = |intake: usize| !is_outdated[intake];
         let has_majority = |side| count(side, &|intake| recovered[intake]) >= majority;
+        // Only a starting intake draws an era, and only while half of the servers can ask it directly.
+        let may_draw = |intake: usize| {
+            let asks = |&server: &usize| {
+                standings[server] != Standing::Absent
+                    && !links.is_cut(server, intake, now_ns)
+                    && !links.is_cut(intake, server, now_ns)
+            };
+            !recovered[intake]
+                && is_sound(intake)
+                && 2 * (intakes..nodes).filter(asks).count() >= nodes - intakes
+        };
         for intake in (0..intakes).filter(|&intake| !recovered[intake]) {
             let side = sides[intake];
             recovery[intake] = match recovery[intake] {
@@ -219,6 +230,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                     Recovery::DoneAt(now + RECOVERY_US + votes_after_us[intake])
                 }
                 _ if !is_sound(intake) || count(side, &is_sound) < majority => Recovery::Waiting,
+                _ if count(side, &may_draw) == 0 => Recovery::Waiting,
                 state @ Recovery::FoundingBy(_) => state,
                 _ => Recovery::FoundingBy(now + ERA_US),
             };
