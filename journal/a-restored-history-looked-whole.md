@@ -11,7 +11,7 @@ file, as the manual's backup does, there was an earlier network. A search that r
 **Second fix.** A model tester of the table restored 12,000 publishers beside running edges, and the search said `complete` again. The file had to be version 1, but an edge's claim had been quicker and made the intakes skip.
 Now the first file with any publishers counts, if it names another table. And a skip before the first edit is a sign of its own, which the table keeps in one more byte of its snapshot. That also shows a restore from a file that was never pulled.
 
-**What remains.** If no edge remembers the earlier network, or none shows it before the first edit, a restore from a master copy that was never pulled gives the intakes the same bytes as a new network has. Calling every search of the time before a network began
+**What remains.** Edges claim no table that has never changed. So then, or if none shows its claim before the first edit, a restore from a master copy that was never pulled gives the intakes the same bytes as a new network has. Calling every search of the time before a network began
 incomplete would be true, but would make `larkspur history` and `explain` exit 1 for the first week of each new network.
 
 **Cost.** After a restore without the history, a search with no `since`, and so `explain`, exits 1 until that time has expired.

@@ -19,13 +19,25 @@ pub(crate) struct Edit<'a> {
     pub updates: &'a [Update],
 }
 
+/// What shows whether a file was cut short.
+pub(crate) enum End<'a> {
+    Marked,
+    /// The lines of the last file and of the new one.
+    ShownByOrder(&'a Publishers, &'a Publishers),
+    Unknown,
+}
+
 impl Edit<'_> {
-    /// `files` are the last one and the new one, if the order of their lines can show a cut.
-    pub fn refuse_mass_removal(&self, files: Option<(&Publishers, &Publishers)>) -> Result<()> {
+    pub fn refuse_mass_removal(&self, end: End) -> Result<()> {
         let removals: Vec<_> = self.updates.iter().filter(|(_, new)| new.is_none()).cloned().collect();
         let count = removals.len();
+        let may_lack_end = || match end {
+            End::Marked => false,
+            End::ShownByOrder(before, after) => self.lacks_end((before, after), count),
+            End::Unknown => true,
+        };
         ensure!(
-            count == 0 || count <= MAX_REMOVALS && !files.is_some_and(|files| self.lacks_end(files, count)),
+            count == 0 || count <= MAX_REMOVALS && !may_lack_end(),
             "it would remove {count} publisher{} ({}), as if it were cut short or an old copy",
             if count == 1 { "" } else { "s" },
             names(&removals)

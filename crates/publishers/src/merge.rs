@@ -9,13 +9,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::accidents::Edit;
+use crate::accidents::{Edit, End};
 use crate::history::TakenFile;
 use crate::three_way::{differences, has_only_lost_tokens, names};
 use crate::{Change, Publisher, Publishers, PublishersFile, Revision, Update};
 
 const TOO_OLD: &str = "the table has changed too much since it was written to tell what was edited";
 const FOREIGN: &str = "it was written from another network's table";
+const UNRELATED: &str = "the file that it replaced was written from the table, and its `revision` shows neither that \
+    nor another file that it was made from. So it may undo changes, as an old copy would";
 const OLDER: &str = "it is an older copy than the file that it replaced, or was edited apart from it";
 
 /// The last file that an intake took up.
@@ -93,13 +95,28 @@ impl Publishers {
             false => self.also_revoking_tokens_as(merge.change, file)?,
         };
         if let Some((taken, content)) = merge.record {
-            let next = self.updated(self.version + 1, &change)?;
-            let differing = content.updates_since(&next);
-            let content = Some(next.patches_to(&content, differing.iter().map(|(id, _)| id)));
-            change.is_takeover |= change.is_empty();
-            change.file = Some(TakenFile { content, holder: baseline.map_or(0, |it| it.holder), ..taken });
+            let taken = TakenFile { holder: baseline.map_or(0, |it| it.holder), ..taken };
+            change = self.also_recording(change, taken, &content)?;
         }
         Ok(Merge { change, is_taken: merge.is_taken, dispute: merge.dispute })
+    }
+
+    /// Replaces the table with a file. The command then writes over it, so one from elsewhere is recorded for its next edit.
+    pub fn plan_push(&self, request: u64, file: &PublishersFile) -> Result<Change> {
+        let change = self.plan_replacement(request, &file.publishers)?;
+        match file.mark().is_of_a_table() || change.updates.is_empty() {
+            true => Ok(change),
+            false => self.also_recording(change, TakenFile::of(file, false), &file.publishers),
+        }
+    }
+
+    fn also_recording(&self, mut change: Change, taken: TakenFile, content: &Self) -> Result<Change> {
+        let next = self.updated(self.version + 1, &change)?;
+        let differing = content.updates_since(&next);
+        let content = Some(next.patches_to(content, differing.iter().map(|(id, _)| id)));
+        change.is_takeover |= change.is_empty();
+        change.file = Some(TakenFile { content, ..taken });
+        Ok(change)
     }
 
     /// For a file that is refused.
@@ -123,10 +140,12 @@ impl Publishers {
     /// Whether the file was written from a table that is neither this one nor one that this was restored from.
     fn is_foreign(&self, file: &PublishersFile, baseline: Option<&Baseline>) -> bool {
         let (mark, own) = (file.mark(), baseline.map(|baseline| baseline.file.mark()));
-        let mut known = self.history.files().map(|taken| &taken.revision).chain(&own);
+        let known = self.history.files().map(|taken| &taken.revision).chain(&own);
+        let earlier = Vec::from_iter(known.filter(|it| it.is_of_another_table(self.id())));
+        let awaits_backup = self.is_unused() || self.history.follows_lost_table && earlier.is_empty();
         mark.is_of_another_table(self.id())
-            && !self.is_unused()
-            && !known.any(|it| it.shares_table_with(&mark))
+            && !awaits_backup
+            && !earlier.iter().any(|it| it.shares_table_with(&mark))
     }
 
     fn is_unused(&self) -> bool {
@@ -214,7 +233,11 @@ impl Publishers {
         let (mark, pulled) = (file.mark(), file.version_in(self));
         ensure!(pulled <= self.version, "it is from version {pulled}, which this intake lacks");
         let own = baseline.filter(|baseline| pulled <= baseline.file.version_in(self));
-        if let Some(earlier) = own.map(|baseline| baseline.file.mark()) {
+        if let Some(baseline) = own {
+            let earlier = baseline.file.mark();
+            if earlier.is_of_a_table() && !mark.is_of_a_table() {
+                return self.ancestor_from_elsewhere(&mark, baseline.holder).map(Some);
+            }
             let may_follow = mark.may_descend_from(&earlier) || mark.has_later_root_than(&earlier);
             ensure!(file.revision.is_none() || may_follow, OLDER);
         }
@@ -233,6 +256,17 @@ impl Publishers {
         };
         let is_in_order = recorded.is_none() && own.is_some();
         Ok(Some(Ancestor { publishers: publishers.context(TOO_OLD)?, version, is_certain, is_in_order }))
+    }
+
+    /// A command has written the table over this intake's file, and a generator or a master copy knows nothing of that.
+    /// Its file follows the last one that it sent here, or that began or replaced the table.
+    fn ancestor_from_elsewhere(&self, mark: &Revision, holder: u64) -> Result<Ancestor> {
+        let is_certain = |taken: &TakenFile| mark.descends_from(&taken.revision, taken.digest);
+        let mut copies = self.copies_since(mark, 0).filter(|it| !it.is_partial && it.digest != 0);
+        let taken =
+            copies.find(|it| is_certain(it) || [holder, 0].contains(&it.holder)).context(UNRELATED)?;
+        let publishers = self.content_of(taken).context(TOO_OLD)?;
+        Ok(Ancestor { publishers, version: taken.version, is_certain: is_certain(taken), is_in_order: false })
     }
 
     fn edit(&self, request: u64, file: &PublishersFile, ancestor: &Ancestor) -> Result<Outcome> {
@@ -273,7 +307,11 @@ impl Publishers {
 
         let edit = Edit { table: self, before: &before, after: &after, updates: &updates };
         let may_be_cut = ancestor.is_in_order && !mark.is_sealed(wanted.digest);
-        edit.refuse_mass_removal(may_be_cut.then_some((&ancestor.publishers, wanted)))?;
+        edit.refuse_mass_removal(match (may_be_cut, &file.revision) {
+            (true, _) => End::ShownByOrder(&ancestor.publishers, wanted),
+            (false, Some(_)) => End::Marked,
+            (false, None) => End::Unknown,
+        })?;
         // Earlier releases kept no record, so any change of their time may have come from a copy of this file.
         let is_on_record = self.history.files().next().is_some_and(|first| first.version <= ancestor.version);
         let had_until = latest.map_or(ancestor.version, |latest| latest.version);
@@ -360,10 +398,15 @@ impl Outcome {
     }
 
     fn recording(self, file: &PublishersFile, content: &Publishers) -> Self {
-        let (revision, digest) = (file.mark(), file.publishers.digest);
         let is_partial = self.dispute.is_some();
         let content = if is_partial { content } else { &file.publishers };
-        let taken = TakenFile { version: 0, holder: 0, revision, digest, is_partial, content: None };
-        Self { record: Some((taken, content.clone())), ..self }
+        Self { record: Some((TakenFile::of(file, is_partial), content.clone())), ..self }
+    }
+}
+
+impl TakenFile {
+    fn of(file: &PublishersFile, is_partial: bool) -> Self {
+        let (revision, digest) = (file.mark(), file.publishers.digest);
+        Self { version: 0, holder: 0, revision, digest, is_partial, content: None }
     }
 }

@@ -37,6 +37,10 @@ impl Revision {
         if self.table == table_id as u32 { self.version } else { 0 }
     }
 
+    pub(crate) fn is_of_a_table(&self) -> bool {
+        self.version > 0
+    }
+
     pub(crate) fn is_of_another_table(&self, table_id: u64) -> bool {
         self.version > 0 && self.table != table_id as u32
     }

@@ -119,7 +119,7 @@ fn plan(table: &Publishers, request: u64, action: &Action) -> anyhow::Result<Cha
         Action::Apply(operations) => table.plan(request, operations),
         Action::Replace { text, version } => {
             anyhow::ensure!(table.version() == *version, "another change came first: run this again");
-            table.plan_replacement(request, &PublishersFile::parse(text.as_bytes())?.publishers)
+            table.plan_push(request, &PublishersFile::parse(text.as_bytes())?)
         }
     }
 }

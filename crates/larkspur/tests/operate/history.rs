@@ -184,9 +184,17 @@ fn a_search_of_the_time_before_a_restore_without_the_history_is_not_complete() {
 #[test]
 fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled() {
     let site = Site::init();
-    let memory = site.path().join("data/edge-lima-1/edge-memory.json");
-    let _daemons =
-        restore_without_the_history(&site, || eventually("the edge remembers", || memory.exists()));
+    let [file, memory] =
+        ["publishers.jsonl", "data/edge-lima-1/edge-memory.json"].map(|it| site.path().join(it));
+    let _daemons = restore_without_the_history(&site, || {
+        let first = fs::read(&file).unwrap();
+        site.ok("token add news");
+        eventually("the edge remembers a table", || {
+            let text = fs::read(&memory).unwrap_or_default();
+            serde_json::from_slice::<Value>(&text).is_ok_and(|memory| memory["table"].is_object())
+        });
+        fs::write(&file, first).unwrap();
+    });
     let is_incomplete =
         || matches!(site.history("--since 1h"), (Some(1), text) if text.contains("restored from a backup"));
     eventually("the search is incomplete", is_incomplete);
@@ -194,12 +202,11 @@ fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled() {
     assert!(is_incomplete(), "once the loss is settled");
 }
 
-/// Nothing is left that differs from a new network.
+/// No edge claims a table that has never changed.
 #[test]
 #[should_panic(expected = "a search that lacks a purge is called complete")]
-fn known_issue_a_restore_from_a_file_that_was_never_pulled_passes_for_a_new_network_if_no_edge_remembers() {
+fn known_issue_a_restore_from_a_file_that_was_never_pulled_passes_for_a_new_network() {
     let site = Site::init();
-    site.edit("edge-lima-1.toml", "data = ", "# data = ");
     let _daemons = restore_without_the_history(&site, || ());
     let (status, text) = site.history("--since 1h");
     assert!(status != Some(0), "a search that lacks a purge is called complete: {text}");

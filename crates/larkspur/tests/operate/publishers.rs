@@ -307,6 +307,8 @@ fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
 fn a_refused_file_stays_refused_through_a_restart_even_once_its_cause_has_passed() {
     let mut machines = Machines::start();
     machines.run(0, "token add a");
+    fs::write(machines.site.path().join("publishers.jsonl"), machines.file(0)).unwrap();
+    machines.run(0, "token add a");
     machines.run(0, "publisher list");
     machines.site.ok("publisher set b --host edited.example");
     machines.put_file(0, &fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap());

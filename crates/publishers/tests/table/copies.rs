@@ -131,7 +131,9 @@ fn a_backup_carries_its_revocations_into_the_restored_table() {
     network.commit(&network.intake.merge(99, &backup, None, true).unwrap().change);
     watcher.sees(&mut network, &backup).unwrap();
     assert_refused(watcher.sees(&mut network, &older), "older copy");
-    assert_refused(watcher.sees(&mut network, &generated(&["a", "b"])), "revoked");
+    assert_refused(watcher.sees(&mut network, &generated(&["a", "b"])), "may undo changes");
+    let revived = PublishersFile::new(generated(&["a", "b"]).publishers, backup.revision.clone());
+    assert_refused(watcher.sees(&mut network, &revived), "revoked");
     network.commit(&network.intake.plan_replacement(1, &older.publishers).unwrap());
     assert!(network.intake.by_token(b"a").is_none() && network.intake.by_token(b"b").is_none());
 }

@@ -1,6 +1,7 @@
 mod changes;
 mod copies;
 mod edits;
+mod generators;
 mod limits;
 mod offers;
 mod restores;
