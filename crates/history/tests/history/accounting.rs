@@ -35,6 +35,21 @@ async fn a_run_that_left_no_trace_is_shown_by_its_epoch() {
     assert_eq!(search(&[&fourth], &Query { since_ms: last + 1, ..query(None) }).await.doubts, []);
 }
 
+/// The backup was made while the intake was stopped, and a restored network counts its epochs from one.
+#[tokio::test]
+async fn the_time_between_a_cold_backup_and_its_restore_is_missing() {
+    for epochs in [1..=1, 1..=2] {
+        let folder = tempfile::tempdir().unwrap();
+        for epoch in epochs {
+            run(options(folder.path(), 0), epoch).await.end().await.unwrap();
+        }
+        let restored = run(options(folder.path(), 0), 1).await;
+        let doubts = search(&[&restored], &query(None)).await.doubts;
+        let [Doubt::Missing { stream: 0, first: 1.., last }] = doubts[..] else { panic!("{doubts:?}") };
+        assert_eq!(search(&[&restored], &Query { since_ms: last + 1, ..query(None) }).await.doubts, []);
+    }
+}
+
 #[tokio::test]
 async fn a_stream_that_has_lost_every_copy_is_not_taken_for_a_new_one() {
     let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
