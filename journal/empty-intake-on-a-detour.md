@@ -13,6 +13,9 @@ Joining on a confirmed edge's word was dropped on paper, since a stolen edge cou
 Now a feeder sends each intake that is silent an ask under its own key. An unconfirmed intake notes who has asked it, and asks through them.
 Answering whoever sends a datagram that cannot be read was dropped on paper, since a stranger could then aim the intake's asks. The test that was expected to fail assumed that way, and one on real processes has replaced it.
 
+**Third fix.** A model tester of the table showed that an intake which had an earlier key of its own still waited. It asks each intake in turn, itself too, and its own answer ended the search before one came through an edge.
+Now an answer that brings nothing new counts only from an intake that is in touch with a majority.
+
 **Cost.** It takes about 2 s longer than in 0.3.0. Once an edge has been revoked, each feeder sends a silent intake two small datagrams a second.
 
-**Tests.** `an_empty_intake_that_reaches_the_others_only_through_a_city_recovers` and `an_empty_intake_that_reaches_no_other_gets_a_replaced_packet_key_through_an_edge`.
+**Tests.** `an_intake_that_has_missed_a_revocation_gets_the_key_through_an_edge`, `an_empty_intake_that_reaches_the_others_only_through_a_city_recovers` and `an_empty_intake_that_reaches_no_other_gets_a_replaced_packet_key_through_an_edge`.

@@ -328,9 +328,14 @@ impl<M: Machine> Rekeyer<M> {
         if grant.version < self.version && !(self.is_starved && grant.is_current) {
             return;
         }
-        (self.nonce, self.unanswered) = (random_u64(), 0);
         let is_revoked = grant.notices.is_empty();
-        if is_revoked != self.parts.keys.borrow().is_revoked {
+        let was_revoked = self.parts.keys.borrow().is_revoked;
+        // An intake that is as far behind, be it this one, must not end the search for one that is not.
+        if grant.version == self.version && !grant.is_current && is_revoked == was_revoked {
+            return;
+        }
+        (self.nonce, self.unanswered) = (random_u64(), 0);
+        if is_revoked != was_revoked {
             self.parts.keys.send_modify(|keys| keys.is_revoked = is_revoked);
             if is_revoked {
                 tracing::error!("{REVOKED_ADVICE}");

@@ -22,15 +22,19 @@ impl RoleSettings for IntakeSettings {
     }
 }
 
-/// Its table has a revoked edge, so its packet key is not the one in the edges' file.
-async fn intake(files: &Files) -> Running {
-    let (secrets, address) = (Secrets::generate(), free_address());
-    secrets.enrol("lima-1").unwrap().write(&files.config().secrets).unwrap();
-    let config = Config {
+fn intake_config(files: &Files) -> Config<IntakeSettings> {
+    let address = free_address();
+    Config {
         admin: free_address(),
         secrets: files.0.path().join("intake.secrets.toml"),
         ..Config::new(address, "oslo", vec![IntakeEntry::new("oslo", address)], IntakeSettings {})
-    };
+    }
+}
+
+/// Its table has a revoked edge, so its packet key is not the one in the edges' file.
+async fn intake(files: &Files) -> Running {
+    let (secrets, config) = (Secrets::generate(), intake_config(files));
+    secrets.enrol("lima-1").unwrap().write(&files.config().secrets).unwrap();
     secrets.write(&config.secrets).unwrap();
     let intake = Running::start_confirmed(&config);
     let mut keys = intake.node.keys.clone();
@@ -49,6 +53,27 @@ async fn set(node: &Running, change: impl FnOnce(&mut NodeStatus) + Send + 'stat
         }
     });
     set.await.unwrap();
+}
+
+/// The only intake that it reaches, which is itself, has an earlier key and answers at once.
+#[tokio::test]
+async fn an_intake_that_has_missed_a_revocation_gets_the_key_through_an_edge() {
+    let files = Files::new();
+    let (current, edge) = (intake(&files).await, Running::start(&files.config()));
+    let (upstream, first) = (current.address, Publishers::clone(&current.node.publishers.current()));
+    set(&edge, move |status| (status.acquaintances, status.upstreams) = (vec![upstream], vec![upstream]))
+        .await;
+    let mut keys = current.node.keys.clone();
+    let first_key = keys.borrow().packet_keys[0];
+    let change = first.plan(2, &[Operation::RevokeEdges { names: vec!["rome-2".into()] }]).unwrap();
+    current.node.publishers.replace(first.after(2, &change).unwrap());
+    let keys_id =
+        keys.wait_for(|keys| !keys.packet_keys.contains(&first_key)).await.unwrap().packet_keys_id();
+    edge.status_when(|status| status.packet_keys == keys_id).await;
+
+    let late = Running::start(&Config { seeds: vec![edge.address], ..intake_config(&files) });
+    late.node.publishers.replace(first);
+    late.status_when(|status| status.packet_keys == keys_id).await;
 }
 
 #[tokio::test]
