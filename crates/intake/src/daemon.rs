@@ -219,7 +219,11 @@ impl Daemon {
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
         let admin = take_changes(config, intake_config, &node, service);
-        let routes = admin.routes.merge(keeper::routes(Arc::clone(&census), Arc::clone(&node.verifier)));
+        let routes = admin.routes.merge(keeper::routes(
+            Arc::clone(&census),
+            peers.clone(),
+            Arc::clone(&node.verifier),
+        ));
         let routes = routes.merge(roster::routes(config, protocol.clone(), Arc::clone(&node.verifier)));
         tokio::spawn(
             shutdown

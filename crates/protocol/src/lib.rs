@@ -76,6 +76,6 @@ pub use symptom::Symptom;
 pub use table::{
     MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
 };
-pub use timing::{BEAT, BULK_BURST, next_beat};
+pub use timing::{BEAT, BULK_BURST, SERVER_SILENT_AFTER, next_beat};
 pub use trailer::{Link, Tip};
 pub use wire::{FormerTable, Hold, LinkState};

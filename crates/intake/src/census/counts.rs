@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use larkspur_protocol::CityStatus;
 use larkspur_service::files;
 use parking_lot::Mutex;
@@ -116,15 +116,20 @@ impl Census {
         counts.0.iter().filter(|(_, entry)| entry.servers > 0).map(complete).collect()
     }
 
-    /// Starts the city's count afresh, from the servers that report after this. Returns the city's own spelling.
-    pub fn forget(&self, city: &str) -> Result<String> {
+    /// The city's own spelling.
+    pub fn find(&self, city: &str) -> Result<String> {
+        let counts = self.counts.lock();
+        let known = counts.0.keys().filter(|name| name.to_lowercase() == city.trim().to_lowercase());
+        let name = known.min_by_key(|name| *name != city).cloned();
+        name.with_context(|| format!("no city is called {city:?}: `larkspur status` lists them"))
+    }
+
+    /// Starts the city's count afresh, from the servers that are live. Returns its revision.
+    pub fn forget(&self, city: &str) -> u32 {
         let mut counts = self.counts.lock();
-        let known = counts.0.iter_mut().filter(|(name, _)| name.to_lowercase() == city.trim().to_lowercase());
-        let Some((name, entry)) = known.min_by_key(|(name, _)| *name != city) else {
-            bail!("no city is called {city:?}: `larkspur status` lists them");
-        };
+        let entry = counts.0.entry(city.into()).or_default();
         (entry.revision, entry.servers) = (entry.revision.saturating_add(1), 0);
-        Ok(name.clone())
+        entry.revision
     }
 }
 
@@ -165,8 +170,9 @@ mod tests {
             );
         }
 
-        assert!(replaced.forget("paris").is_err());
-        assert_eq!([" LIMA", "oslo"].map(|name| replaced.forget(name).unwrap()), ["lima", "oslo"]);
+        assert!(replaced.find("paris").is_err());
+        assert_eq!([" LIMA", "oslo"].map(|name| replaced.find(name).unwrap()), ["lima", "oslo"]);
+        assert_eq!(["lima", "oslo"].map(|name| replaced.forget(name)), [1, 1]);
         replaced.merge(restarted.counts());
         restarted.merge(replaced.counts());
         for census in [&restarted, &replaced] {

@@ -1,19 +1,33 @@
 //! What the intakes do about servers that they expect and do not hear.
 
+use std::fs;
+
+use larkspur_harness::Signal;
 use serde_json::Value;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
+use crate::revocation::add_edge;
 use crate::site::NODES;
+
+const REROUTE: &str = "publisher set a --origin http://127.0.0.1:9";
+
+fn history_file(machines: &Machines, intake: usize, file: &str) -> std::path::PathBuf {
+    machines.site.path().join(format!("{0}/data/{0}/history/{file}", NODES[intake]))
+}
+
+fn await_count(machines: &Machines, servers: u32) {
+    for intake in 0..EDGE {
+        eventually("the edges are counted", || {
+            let text = fs::read_to_string(history_file(machines, intake, "census.json"));
+            text.is_ok_and(|text| text.contains(&format!(r#""servers":{servers}"#)))
+        });
+    }
+}
 
 /// Kills every node, and starts only the first two intakes.
 fn leave_a_bare_majority(machines: &mut Machines) {
-    for name in &NODES[..2] {
-        let census = machines.site.path().join(format!("{name}/data/{name}/history/census.json"));
-        eventually("the edge is counted", || {
-            std::fs::read_to_string(&census).is_ok_and(|text| text.contains(r#""servers":1"#))
-        });
-    }
+    await_count(machines, 1);
     machines.daemons.fill_with(|| None);
     for (daemon, name) in machines.daemons.iter_mut().zip(&NODES[..2]) {
         *daemon = Some(machines.site.start(&format!("{name}/{name}")));
@@ -53,4 +67,66 @@ fn or_when_their_city_is_forgotten() {
     await_the_reason(&machines);
     machines.site.ok(&format!("forget lima --admin {}", machines.site.admin(1)));
     machines.purge(0, &machines.tokens[0], "a.example");
+}
+
+#[test]
+fn a_server_that_was_killed_just_before_is_forgotten() {
+    let machines = Machines::start();
+    let second = add_edge(&machines, "lima-2");
+    await_count(&machines, 2);
+    drop(second);
+    machines.site.ok(&format!("forget lima --admin {}", machines.site.admin(0)));
+    machines.run(0, &format!("{REROUTE} --timeout-s 60"));
+    await_count(&machines, 1);
+}
+
+#[test]
+fn an_intake_without_a_majority_forgets_nobody() {
+    let mut machines = Machines::start();
+    await_count(&machines, 1);
+    machines.daemons[1..].fill_with(|| None);
+    let said = machines.site.refused(&format!("forget lima --admin {}", machines.site.admin(0)));
+    assert!(said.contains("majority"), "{said}");
+    assert_eq!(machines.site.status(0)["intake"]["cities"][0]["servers"], 1);
+}
+
+/// Restores the intakes while the edge hears nothing, with these files of the history's folder. Tells whether a change
+/// of origin then waits for it.
+fn waits_after_a_restore_with(files: &[&str]) -> bool {
+    let mut machines = Machines::start();
+    await_count(&machines, 1);
+    machines.run(0, "publisher set b --origin http://127.0.0.1:8");
+    eventually("the register is stored", || {
+        fs::read(history_file(&machines, 0, "servers")).is_ok_and(|it| it.windows(4).any(|it| it == b"lima"))
+    });
+    machines.run(0, "publisher pull");
+    let backup = machines.file(0);
+    let saved = Vec::from_iter(files.iter().map(|file| fs::read(history_file(&machines, 0, file)).unwrap()));
+    machines.signal(EDGE, Signal::STOP);
+    machines.daemons[..EDGE].fill_with(|| None);
+    for (intake, name) in NODES[..EDGE].iter().enumerate() {
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+        fs::create_dir_all(history_file(&machines, intake, "")).unwrap();
+        files
+            .iter()
+            .zip(&saved)
+            .for_each(|(file, it)| fs::write(history_file(&machines, intake, file), it).unwrap());
+        machines.put_file(intake, &backup);
+    }
+    machines.restart(&[0, 1, 2]);
+    let waits = !machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 20"))).status.success();
+    machines.signal(EDGE, Signal::CONT);
+    machines.run(0, &format!("{REROUTE} --timeout-s 60"));
+    waits
+}
+
+#[test]
+fn the_guides_restore_keeps_the_wait_for_an_edge_that_is_cut_off() {
+    assert!(waits_after_a_restore_with(&["servers", "census.json"]));
+}
+
+#[test]
+#[should_panic(expected = "a change of origin does not wait for the edge")]
+fn known_issue_a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list() {
+    assert!(waits_after_a_restore_with(&[]), "a change of origin does not wait for the edge");
 }

@@ -48,7 +48,8 @@ fits!(INTAKE_LAGS_AFTER, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL => LEASE_HU
 pub(crate) const ABOUT_INTERVAL: Duration = ms(400);
 /// How often intakes tell each other of unguarded caches, while there are any.
 pub(crate) const HOLDS_INTERVAL: Duration = ms(60);
-pub(crate) const SERVER_SILENT_AFTER: Duration = secs(3);
+/// A server counts as live until it has been silent for this long.
+pub const SERVER_SILENT_AFTER: Duration = secs(3);
 /// An intake that has not run for this long cannot tell how old the messages in its socket are.
 pub(crate) const STALLED_AFTER: Duration = secs(1);
 pub(crate) const BACKLOG_READ_WITHIN: Duration = ms(500);
