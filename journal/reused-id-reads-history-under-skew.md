@@ -11,6 +11,7 @@ Equality would not do, since a restore from a master copy can bring back a small
 
 **Cost.** 15 bytes in each record of a reused ID. A purge that an intake of 0.3.0 takes for a reused ID has no tenure, and only an operator sees it. A former publisher's purge gets 404 by ID, where it got an empty list.
 
-**Left, by reading.** An ID that changes hands for the second time within one edit of a master copy is noticed only if that machine's clock is past the time of the first.
+**Third fix.** A model tester of the table gave an ID away twice in a master copy, and sent the first copy only after making the second. The third holder read the second's history.
+The table still raised a file's time to that of its arrival, as the first fix had needed, and so the next file's was lower. A file's time now stays as it is.
 
-**Tests.** `a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates`, `an_id_that_was_removed_with_no_note_of_it_is_known_as_reused` and `a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges`.
+**Tests.** `each_hand_over_in_a_master_copy_begins_one_later_tenure_however_late_it_comes`, `a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates`, `an_id_that_was_removed_with_no_note_of_it_is_known_as_reused` and `a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges`.

@@ -17,11 +17,11 @@ impl Publishers {
 
     /// Has a change note the time, if it gives a former publisher's ID to a new one.
     pub fn dated(&self, mut change: Change, now_ms: u64) -> Change {
-        // Unless this is a restore, the former publisher could purge until now, whenever the file was edited.
-        let reused = change.former.values_mut().filter(|began| **began > 0 && !change.is_takeover);
-        reused.for_each(|began| *began = now_ms.max(*began));
-        let new: Vec<_> =
-            self.reusers(&change).filter(|new| !self.has_returned(new)).map(|new| new.id.clone()).collect();
+        // A file's own time stays, so that its next hand-over is a later one.
+        let is_dated =
+            |id: &String| change.former.get(id).is_some_and(|&began| began > self.tenure_began_ms(id));
+        let new = self.reusers(&change).filter(|new| !is_dated(&new.id) && !self.has_returned(new));
+        let new = Vec::from_iter(new.map(|new| new.id.clone()));
         change.former.extend(
             new.into_iter().map(|id| (id.clone(), now_ms.max(self.tenure_began_ms(&id).saturating_add(1)))),
         );

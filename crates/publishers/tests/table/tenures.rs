@@ -25,14 +25,24 @@ fn its_time_is_noted_and_outlasts_snapshots_and_restores() {
     }
 }
 
+/// Every copy arrives long after the last was made.
 #[test]
-fn in_a_master_copy_it_counts_from_when_the_table_takes_that_up() {
-    let (mut network, mut watcher, file) = start(&["a", "b"]);
-    let file = by_offline_command(&by_offline_command(&file, remove("a")), add_again("a"));
-    let began = network.now_ms();
-    watcher.sees(&mut network, &file).unwrap();
-    watcher.sees(&mut network, &file).unwrap();
-    assert_eq!(network.intake.tenure_began_ms("a"), began);
+fn each_hand_over_in_a_master_copy_begins_one_later_tenure_however_late_it_comes() {
+    for is_removal_sent_first in [false, true] {
+        let (mut network, mut watcher, mut file) = start(&["a", "b"]);
+        for round in 0..3 {
+            let before = network.intake.tenure_began_ms("a");
+            file = by_offline_command(&file, remove("a"));
+            if is_removal_sent_first && round == 0 {
+                watcher.sees(&mut network, &file).unwrap();
+            }
+            file = by_offline_command(&file, add_again("a"));
+            watcher.sees(&mut network, &file).unwrap();
+            let began = network.intake.tenure_began_ms("a");
+            watcher.sees(&mut network, &file).unwrap();
+            assert!(began > before && network.intake.tenure_began_ms("a") == began, "round {round}");
+        }
+    }
 }
 
 #[test]
