@@ -17,7 +17,7 @@ struct fetch {
     vtim_real t_first;
     /* NULL for a pass, and if the lookup was not guarded. */
     larkspur_fetch *fetch;
-    /* The reader's, as far as bereq0 has it. */
+    /* The reader's, as it was at the lookup. */
     larkspur_request request;
     larkspur_url urls[SPELLINGS];
     bool refuses_304;
@@ -88,15 +88,11 @@ static struct fetch *fetch_of(VRT_CTX, unsigned methods, const char *function) {
 static void begin(VRT_CTX, const larkspur_gate *gate, struct fetch *state) {
     const struct http *bereq = ctx->bo->bereq0;
     const char *asked = header(bereq, H_ASKED), *demand = header(bereq, H_DEMAND);
-    if (!asked)
+    if (!asked || !read_urls(asked, state->urls))
         return;
     char trouble[256];
     if (larkspur_trouble(gate, trouble, sizeof trouble))
         VSLb(ctx->vsl, SLT_Error, "larkspur: %s", trouble);
-    const char *space = strchr(asked, ' ');
-    if (space)
-        state->urls[AS_SENT] = (larkspur_url){text(space + 1), {asked, space - asked}};
-    state->urls[AS_REWRITTEN] = url_of(bereq);
     state->request = (larkspur_request){
         .urls = state->urls,
         .url_count = SPELLINGS,
@@ -104,6 +100,10 @@ static void begin(VRT_CTX, const larkspur_gate *gate, struct fetch *state) {
         .child = demand ? larkspur_child_admit(gate, text(demand)) : NULL,
     };
     state->fetch = larkspur_fetch_begin(gate, &state->request);
+    /* vcl_miss has changed it since the lookup. */
+    larkspur_url latest = url_of(bereq);
+    if (!is_same_url(latest, state->urls[AS_REWRITTEN]))
+        larkspur_fetch_url(state->fetch, latest.host, latest.path_and_query);
     if (ctx->bo->stale_oc)
         larkspur_fetch_replaces(state->fetch, stamp_of(ctx->bo->wrk, ctx->bo->stale_oc));
 }

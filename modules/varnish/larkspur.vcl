@@ -17,7 +17,7 @@ sub vcl_hash {
 }
 
 sub vcl_hit {
-    if (obj.ttl <= 0s && !larkspur.prepare_fetch()) {
+    if (!larkspur.prepare_fetch()) {
         return (pass);
     }
 }

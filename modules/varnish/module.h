@@ -24,8 +24,8 @@
 #define H_LABEL NAME("\017Larkspur-Label:")
 #define H_SENDER NAME("\020Larkspur-Sender:")
 /*
- * A fetch shares nothing but headers with its request. These have "URL HOST" as the reader sent them, and the hosts
- * that may stand in. Only a lookup that was guarded sets them.
+ * A fetch shares nothing but headers with its request. These have the URLs of the lookup, and the hosts that may stand
+ * in. Only a lookup that was guarded sets them.
  */
 #define H_ASKED NAME("\017Larkspur-Asked:")
 #define H_FRONT NAME("\017Larkspur-Front:")
@@ -68,6 +68,14 @@ static inline larkspur_url url_of(const struct http *request) {
     return (larkspur_url){text(header(request, H_Host)), field(request, HTTP_HDR_URL)};
 }
 
+static inline bool is_same_text(larkspur_text one, larkspur_text other) {
+    return one.length == other.length && (!one.length || !memcmp(one.data, other.data, one.length));
+}
+
+static inline bool is_same_url(larkspur_url one, larkspur_url other) {
+    return is_same_text(one.host, other.host) && is_same_text(one.path_and_query, other.path_and_query);
+}
+
 static inline larkspur_text stamp_of(struct worker *worker, struct objcore *object) {
     return text(HTTP_GetHdrPack(worker, object, H_STAMP));
 }
@@ -89,6 +97,10 @@ unsigned room_in(struct ws *workspace);
 
 /* Adds a header if it fits, with some lines and half the workspace to spare. Varnish would drop it and fail the task. */
 bool add_header(struct http *http, hdr_t name, larkspur_text value);
+
+/* The value of H_ASKED, which the caller frees, and its URLs. */
+char *write_urls(const larkspur_url urls[SPELLINGS]);
+bool read_urls(const char *value, larkspur_url urls[SPELLINGS]);
 
 /* Whether the reader's request is a purge that must reach an intake or nothing. */
 bool is_for_intake(VRT_CTX, const struct config *config);

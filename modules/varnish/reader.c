@@ -29,6 +29,8 @@ struct reader {
     struct objcore *refused;
     /* This lookup has passed over a part of a child's page, which the child might withhold. */
     bool has_met_anothers;
+    /* If not, even a hit may begin a fetch. */
+    bool has_fresh_object;
     /* Those of the VCL. */
     larkspur_rules rules;
     /* A lookup has allowed an object that the child might withhold. */
@@ -51,12 +53,22 @@ static void unset_handover(struct http *request) {
     http_Unset(request, H_FRONT);
 }
 
+static bool hand_over(const struct reader *reader, struct http *request) {
+    char *asked = write_urls(reader->urls);
+    larkspur_text front = reader->request.front_host;
+    bool fits = add_header(request, H_ASKED, text(asked)) && (!front.length || add_header(request, H_FRONT, front));
+    free(asked);
+    return fits;
+}
+
 static void end_read(VRT_CTX, void *state) {
     struct reader *reader = state;
-    /* VCL is rolling the request back to the URL as sent. The fetch must still learn that its lookup was guarded. */
+    /* VCL is rolling the request back, and its workspace too. The fetch must still learn what was looked up. */
     if (reader->gate && ctx->method & (VCL_MET_MISS | VCL_MET_HIT)) {
         unset_handover(reader->req->http0);
-        http_SetHeader(reader->req->http0, "Larkspur-Asked: same");
+        if (!hand_over(reader, reader->req->http0))
+            VRT_fail(ctx, "larkspur: no room to roll this request back: raise http_max_hdr or workspace_client");
+        reader->req->ws_req = WS_Snapshot(reader->req->ws);
     }
     /* A pass never reaches the lookup, which would otherwise clear the filter. */
     if (reader->req->vcf == &reader->filter)
@@ -182,6 +194,10 @@ static const struct vcf_return *filter(struct req *req, struct objcore **object,
     }
     if (step == EACH_OBJECT)
         return judge_object(reader, *object);
+    if (step == AFTER_OBJECTS) {
+        reader->urls[AS_REWRITTEN] = url_of(req->http);
+        reader->has_fresh_object = *object;
+    }
     if (step == AFTER_OBJECTS && reader->refused && !*object && !*stale) {
         /* The fetch revalidates or replaces the stale object. To a request from the far future it has no grace. */
         *stale = reader->refused;
@@ -269,18 +285,13 @@ VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
     struct reader *reader = reader_of(ctx, VCL_MET_MISS | VCL_MET_HIT, "prepare_fetch");
     if (!reader)
         return false;
+    if (ctx->method == VCL_MET_HIT && reader->has_fresh_object)
+        return true;
     struct http *request = ctx->http_req;
     unset_handover(request);
     if (!reader->gate)
         return true;
-    larkspur_text host = reader->urls[AS_SENT].host, url = reader->urls[AS_SENT].path_and_query;
-    larkspur_text front = reader->request.front_host;
-    char *asked = malloc(url.length + host.length + sizeof " ");
-    AN(asked);
-    sprintf(asked, "%.*s %.*s", PRINTED(url), PRINTED(host));
-    bool fits = add_header(request, H_ASKED, text(asked)) && (!front.length || add_header(request, H_FRONT, front)) &&
-                (!reader->request.child || add_header(request, H_DEMAND, text(reader->demand)));
-    free(asked);
+    bool fits = hand_over(reader, request) && (!reader->request.child || add_header(request, H_DEMAND, text(reader->demand)));
     if (!fits)
         VSLb(ctx->vsl, SLT_Error, "larkspur: no room to cache this request: raise http_max_hdr or workspace_client");
     return fits;

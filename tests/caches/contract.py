@@ -20,6 +20,12 @@ from urllib.parse import urlsplit
 
 from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, free_port, is_listening, running, send
 
+# VCL that looks a page up without its query, and then puts that back for the origin.
+RESTORES_QUERY = {
+    name: r"""sub vcl_recv { set req.http.Sent = req.url; set req.url = regsub(req.url, "\?.*", ""); }"""
+    + f"sub vcl_miss {{ {line} }}"
+    for name, line in {"set": "set req.url = req.http.Sent;", "rollback": "std.rollback(req);"}.items()
+}
 LONG_AGO = "Mon, 01 Jan 2024 00:00:00 GMT"
 
 

@@ -346,6 +346,27 @@ class Varnish(contract.Contract):
                 self.assertIsNone(page.requests[-1]["Larkspur-Asked"])
                 self.assert_guarded()
 
+    def test_a_url_that_vcl_miss_puts_back_revives_no_purged_body(self) -> None:
+        for name, restore in contract.RESTORES_QUERY.items():
+            with self.subTest(name):
+                self.use(restore)
+                page = PAGES[path := f"/put-back/{name}"] = Page(headers={"ETag": '"stuck"'})
+                self.warm(f"{path}?utm=1")
+                self.change(path)
+                self.assertEqual(self.get(f"{path}?utm=1").body, b"2")
+                self.assertIsNone(page.requests[-1]["If-None-Match"])
+                self.assert_guarded()
+
+    def test_a_hit_that_begins_a_fetch_while_its_object_has_a_ttl_is_no_fault(self) -> None:
+        # Rounding does this once in a while from Varnish 7.6 on. Before 7.5, so does a new ttl.
+        brief = "sub vcl_backend_response { set beresp.ttl = 1ms; set beresp.grace = 1h; }"
+        self.use(brief, above="import purge; sub vcl_hit { if (obj.ttl <= 0s) { purge.soft(1h, 1h); } }")
+        self.get("/expiring")
+        time.sleep(0.01)
+        self.get("/expiring")
+        eventually("it is fetched again", lambda: len(PAGES["/expiring"].requests) == 2)
+        self.assert_guarded()
+
     def test_a_purge_uncovers_no_object_that_a_forced_miss_has_replaced(self) -> None:
         self.use("sub vcl_recv { if (req.http.Refresh) { set req.hash_always_miss = true; } }")
         self.warm("/refreshed")

@@ -7,7 +7,7 @@ import unittest
 from typing import ClassVar
 
 import sites
-from contract import LONG_AGO
+from contract import LONG_AGO, RESTORES_QUERY
 from rig import PAGES, Cluster, Page, free_port, read_together
 from sites import Site
 
@@ -165,6 +165,15 @@ class VarnishTiers(unittest.TestCase):
         PAGES["/alias"].version = 2
         self.cluster.purge(urls=["p0.example/canonical"])
         self.assertEqual(child.get("/alias").body, b"2")
+
+    def test_a_purge_of_the_url_that_a_child_looked_up_reaches_its_shield(self) -> None:
+        shield = self.varnish()
+        for name, restore in RESTORES_QUERY.items():
+            child, path = self.child(shield.port, "import std;" + restore), f"/looked-up/{name}"
+            child.warm(f"{path}?utm=1")
+            PAGES[path].version = 2
+            self.cluster.purge(urls=[f"p0.example{path}"])
+            self.assertEqual(child.get(f"{path}?utm=1").body, b"2", name)
 
     def test_a_request_is_rewritten_once_when_the_shield_fails(self) -> None:
         PAGES["/site/page"].text = "found"
