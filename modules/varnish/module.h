@@ -64,6 +64,11 @@ static inline larkspur_text name_in(const struct http *http, unsigned line) {
     return (larkspur_text){http->hd[line].b, strcspn(http->hd[line].b, ":")};
 }
 
+static inline larkspur_text value_in(const struct http *http, unsigned line) {
+    const char *colon = strchr(http->hd[line].b, ':');
+    return text(colon ? colon + 1 : NULL);
+}
+
 static inline larkspur_url url_of(const struct http *request) {
     return (larkspur_url){text(header(request, H_Host)), field(request, HTTP_HDR_URL)};
 }

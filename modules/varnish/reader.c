@@ -346,19 +346,24 @@ static void round_age_up(VRT_CTX, const struct objcore *object) {
 static bool may_be_personal(const struct reader *reader) {
     const struct http *reply = reader->req->resp;
     larkspur_sharing sharing = LARKSPUR_SHARING_UNSTATED;
-    for (unsigned line = HTTP_HDR_FIRST; line < reply->nhd; line++) {
-        larkspur_text name = name_in(reply, line);
-        const char *colon = name.data + name.length;
-        sharing = larkspur_add_sharing(sharing, name, text(*colon ? colon + 1 : NULL));
-    }
+    for (unsigned line = HTTP_HDR_FIRST; line < reply->nhd; line++)
+        sharing = larkspur_add_sharing(sharing, name_in(reply, line), value_in(reply, line));
     return larkspur_may_be_personal(sharing, !reader->is_first_lookup, header(reader->req->http, H_Authorization));
+}
+
+/* Whether the rest of vcl_deliver may make the reply unfit for the child's other readers. */
+static bool will_be_tailored(const struct req *req, const larkspur_vcl *reading) {
+    for (unsigned line = HTTP_HDR_FIRST; line < req->http->nhd; line++)
+        if (larkspur_vcl_tailors_to(reading, name_in(req->http, line), value_in(req->http, line)))
+            return true;
+    return larkspur_vcl_tailors(reading, header(req->resp, H_Vary));
 }
 
 /*
  * A child may keep a body of unstated length only once it is whole. In HTTP/1.0 a break looks like the end, and Varnish
  * ends even a chunked body in good order if its fetch fails just before delivery begins.
  */
-static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *reader, bool is_assembled) {
+static void label_object(VRT_CTX, const struct config *config, struct reader *reader, bool is_assembled) {
     struct req *req = ctx->req;
     struct objcore *object = req->objcore;
     reader->request.is_composed = is_assembled || !reader->is_first_lookup;
@@ -366,7 +371,7 @@ static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *read
     is_own |= reader->request.is_composed && !may_be_personal(reader) &&
               !larkspur_child_is_stricter(reader->request.child, reader->rules);
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
-    bool may_keep = is_stored && !reader->request.is_composed;
+    bool may_keep = is_stored && !reader->request.is_composed && !will_be_tailored(req, config->reading);
     bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);
     if (!header(req->resp, H_Content_Length) || is_unzipped) {
         bool has_ended = may_keep ? awaits_end(req->wrk, object) : !is_arriving(req->wrk, object);
@@ -376,7 +381,7 @@ static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *read
     }
     if (may_keep && req->is_hit && !reader->finding.is_newer)
         round_age_up(ctx, object);
-    label(ctx, gate, reader, may_keep ? stamp_of(req->wrk, object) : text(NULL), is_own);
+    label(ctx, config->gate, reader, may_keep ? stamp_of(req->wrk, object) : text(NULL), is_own);
 }
 
 /* Varnish answers 304 after vcl_deliver, by rules under which a reader could keep a version that was purged. */
@@ -442,7 +447,7 @@ VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
     bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);
     limit_conditions(req, is_assembled);
     if (reader->request.child)
-        label_object(ctx, config_of(priv)->gate, reader, is_assembled);
+        label_object(ctx, config_of(priv), reader, is_assembled);
     else
         add_status(ctx, reader);
     char name[LARKSPUR_NAME_BYTES];

@@ -65,6 +65,23 @@ class VarnishTiers(unittest.TestCase):
         shield = self.varnish("sub vcl_backend_response { set beresp.uncacheable = true; }")
         self.assert_own_pages(self.child(shield.port), "/unstored")
 
+    def test_a_child_keeps_no_reply_that_its_shields_vcl_deliver_fits_to_one_reader(self) -> None:
+        lines = "unset resp.http.Vary; set resp.http.Token = req.http.Account;"
+        child = self.child(self.varnish(f"sub vcl_deliver {{ {lines} }}").port)
+        PAGES["/hidden-vary"] = Page(is_personal=True, headers={"Vary": "X-Reader"})
+        self.assert_own_pages(child, "/hidden-vary")
+        self.assertEqual(len(PAGES["/hidden-vary"].requests), len(READERS), "the shield keeps them")
+        self.assertEqual([child.get("/token", Account=it).headers["Token"] for it in READERS], READERS)
+
+    def test_a_child_keeps_a_reply_if_those_lines_are_for_browsers_only(self) -> None:
+        shield = self.varnish("""sub vcl_miss { set req.http.Note = "miss"; }
+            sub vcl_deliver {
+                set resp.http.Note = req.http.Note;
+                if (!larkspur.is_child()) { unset resp.http.Vary; set resp.http.Token = req.http.Account; }
+            }""")
+        child, PAGES["/shown-vary"] = self.child(shield.port), Page(headers={"Vary": "Account"})
+        self.assertEqual([child.get("/shown-vary", Account="a").is_hit for _ in range(2)], [False, True])
+
     def test_no_vcl_can_restart_a_refusal(self) -> None:
         shield = self.varnish("sub vcl_synth { if (req.restarts == 0) { return (restart); } }")
         self.assertEqual(shield.get("/refused", Larkspur_Demand="probe").status, 403)

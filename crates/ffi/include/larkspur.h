@@ -192,6 +192,9 @@ larkspur_vcl *larkspur_vcl_read(const char *const *sources, size_t count);
 bool larkspur_vcl_goes_by(const larkspur_vcl *vcl, larkspur_text name);
 bool larkspur_vcl_goes_by_reader(const larkspur_vcl *vcl);
 larkspur_rules larkspur_vcl_rules(const larkspur_vcl *vcl);
+/* Whether vcl_deliver may make a reply unfit for a child to keep: for any request, and for one with this line. */
+bool larkspur_vcl_tailors(const larkspur_vcl *vcl, bool has_vary);
+bool larkspur_vcl_tailors_to(const larkspur_vcl *vcl, larkspur_text name, larkspur_text value);
 void larkspur_vcl_free(larkspur_vcl *vcl);
 
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */

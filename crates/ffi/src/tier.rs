@@ -55,6 +55,16 @@ pub extern "C" fn larkspur_vcl_rules(vcl: &Reading) -> Rules {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_tailors(vcl: &Reading, has_vary: bool) -> bool {
+    vcl.delivery.tailors(has_vary)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_vcl_tailors_to(vcl: &Reading, name: Text, value: Text) -> bool {
+    unsafe { vcl.delivery.tailors_to(name.bytes(), value.bytes()) }
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_vcl_free(_: Option<Box<Reading>>) {}
 
 #[unsafe(no_mangle)]

@@ -1,21 +1,22 @@
 //! Why a Varnish child may refuse to store a reply. By then its shield has stored it, so the shield must be told
 //! beforehand. VCL cannot be run ahead of the reply, but it can be read.
 
-use std::collections::{HashMap, HashSet};
+mod delivery;
+mod source;
 
+use std::collections::HashSet;
+
+use self::delivery::Delivery;
+use self::source::{RESPONSE, header_in, reached, read_in, recalls, subroutines, tokens};
 use crate::rules::Rules;
 
-const RESPONSE: &[u8] = b"vcl_backend_response";
 const FETCH: &[u8] = b"vcl_backend_fetch";
 /// A module can read these without naming them.
 const CREDENTIALS: [&[u8]; 2] = [b"cookie", b"authorization"];
 /// No header shows what these read.
 const OF_CONNECTION: [&[u8]; 5] = [b"client.", b"remote.", b"local.", b"server.ip", b"proxy."];
-/// These carry nothing but headers from one subroutine to another.
-const STATELESS: [&[u8]; 5] = [b"bereq", b"server", b"storage", b"std", b"larkspur"];
 /// The built-in VCL goes by these.
 const MARKS: [&[u8]; 4] = [b"cache-control", b"surrogate-control", b"set-cookie", b"vary"];
-const DECLARATIONS: [&[u8]; 7] = [b"sub", b"vcl", b"import", b"include", b"backend", b"probe", b"acl"];
 
 /// What `vcl_backend_response`, and all that it may call, goes by.
 pub struct Reading {
@@ -24,16 +25,8 @@ pub struct Reading {
     /// It reads something of the request that no header shows.
     pub goes_by_reader: bool,
     pub rules: Rules,
+    pub delivery: Delivery,
 }
-
-#[derive(Default)]
-struct Subroutine<'a> {
-    tokens: Vec<&'a [u8]>,
-    /// These count only for what they call.
-    built_in: Vec<&'a [u8]>,
-}
-
-type Subroutines<'a> = HashMap<&'a [u8], Subroutine<'a>>;
 
 impl Reading {
     /// Takes each file of one VCL, which has compiled. The built-in one comes last.
@@ -41,19 +34,13 @@ impl Reading {
         let files = Vec::from_iter(sources.iter().map(|source| tokens(source)));
         let subroutines = subroutines(&files);
         let (response, fetch) = (reached(&subroutines, RESPONSE), reached(&subroutines, FETCH));
-        let read = || {
-            let before = [&b""[..]].into_iter().chain(response.iter().copied());
-            before.zip(&response).filter(|(before, _)| !matches!(*before, b"set" | b"unset")).map(|it| *it.1)
-        };
-        let mut headers: HashSet<_> = read().filter_map(|token| header_in(token, b"bereq.http.")).collect();
+        let mut headers: HashSet<_> =
+            read_in(&response).filter_map(|token| header_in(token, b"bereq.http.")).collect();
         headers.extend(CREDENTIALS.map(Vec::from));
         // Every shield goes by it.
         headers.remove(&b"host"[..]);
-        let filled: HashSet<_> = fetch.iter().copied().filter_map(module_in).collect();
-        let goes_by_reader = read().any(|token| {
-            OF_CONNECTION.iter().any(|start| token.starts_with(start))
-                || module_in(token).is_some_and(|module| filled.contains(module))
-        });
+        let goes_by_reader = recalls(&response, &fetch)
+            || read_in(&response).any(|token| OF_CONNECTION.iter().any(|start| token.starts_with(start)));
         // Which tier assembles or compresses a body makes no difference to who may have it.
         let is_rule =
             |code: &&[&[u8]]| !matches!(code, [b"set", name, ..] if name.starts_with(b"beresp.do_"));
@@ -61,24 +48,12 @@ impl Reading {
             response.split_inclusive(|&token| matches!(token, b";" | b"{" | b"}")).filter(is_rule);
         let rules =
             statements.fold(Rules::NONE, |rules, code| rules.and(&code.join(&b' '), may_withhold(code)));
-        Self { headers, goes_by_reader, rules }
+        Self { headers, goes_by_reader, rules, delivery: Delivery::of(&subroutines) }
     }
 
     pub fn goes_by_header(&self, name: &[u8]) -> bool {
         self.headers.iter().any(|known| known.eq_ignore_ascii_case(name))
     }
-}
-
-fn header_in(token: &[u8], message: &[u8]) -> Option<Vec<u8>> {
-    let name = token.strip_prefix(message)?;
-    Some(name.strip_prefix(b"\"").unwrap_or(name).to_vec())
-}
-
-/// The module or object of a call that may keep or recall something. A director only picks a backend.
-fn module_in(token: &[u8]) -> Option<&[u8]> {
-    let module = &token[..memchr::memchr(b'.', token)?];
-    let is_name = module.first().is_some_and(u8::is_ascii_alphabetic);
-    (is_name && !STATELESS.contains(&module) && !token.ends_with(b".backend")).then_some(module)
 }
 
 /// Whether a statement can keep a reply from other readers.
@@ -93,85 +68,6 @@ fn may_withhold(statement: &[&[u8]]) -> bool {
         }
         _ => false,
     }
-}
-
-fn subroutines(files: &[Vec<Vec<u8>>]) -> Subroutines<'_> {
-    let mut subroutines = Subroutines::new();
-    for (place, file) in files.iter().enumerate() {
-        let tokens = Vec::from_iter(file.iter().map(Vec::as_slice));
-        let mut rest = &tokens[..];
-        while !rest.is_empty() {
-            let (name, code) = match take_statement(&mut rest) {
-                [b"sub", name, b"{", code @ .., b"}"] => (*name, code),
-                [first, ..] if DECLARATIONS.contains(first) => continue,
-                // A file may be included in the middle of any subroutine.
-                code => (RESPONSE, code),
-            };
-            let subroutine = subroutines.entry(name).or_default();
-            let is_built_in = place + 1 == files.len();
-            if is_built_in { &mut subroutine.built_in } else { &mut subroutine.tokens }.extend(code);
-        }
-    }
-    subroutines
-}
-
-/// Up to the semicolon or brace that ends it.
-fn take_statement<'a, 'b>(rest: &mut &'b [&'a [u8]]) -> &'b [&'a [u8]] {
-    let mut depth = 0;
-    let is_last = |&token: &&[u8]| {
-        depth += i32::from(token == b"{") - i32::from(token == b"}");
-        depth <= 0 && matches!(token, b";" | b"}")
-    };
-    let length = rest.iter().position(is_last).map_or(rest.len(), |last| last + 1);
-    rest.split_off(..length).unwrap_or_default()
-}
-
-/// The operator's code that may run in this subroutine. Any token that names another may call it.
-fn reached<'a>(subroutines: &Subroutines<'a>, start: &'a [u8]) -> Vec<&'a [u8]> {
-    let (mut code, mut pending, mut seen) = (Vec::new(), vec![start], HashSet::new());
-    while let Some(name) = pending.pop() {
-        if let Some(Subroutine { tokens, built_in }) = subroutines.get(name).filter(|_| seen.insert(name)) {
-            if !tokens.is_empty() {
-                code.extend([name, b"{"].iter().chain(tokens));
-            }
-            pending.extend(tokens.iter().chain(built_in));
-        }
-    }
-    code
-}
-
-/// What lies between each of these pairs is one token. The longer openings come first.
-const QUOTES: [(&[u8], &[u8]); 4] =
-    [(b"\"\"\"", b"\"\"\""), (b"{\"", b"\"}"), (b"\"", b"\""), (b"C{", b"}C")];
-const COMMENTS: [(&[u8], &[u8]); 3] = [(b"/*", b"*/"), (b"//", b"\n"), (b"#", b"\n")];
-
-/// Identifiers are in lower case. One that ends in a quoted name has that, with its opening quote.
-fn tokens(mut rest: &[u8]) -> Vec<Vec<u8>> {
-    let until = |text: &[u8], end: &[u8]| memchr::memmem::find(text, end).unwrap_or(text.len());
-    let mut tokens = Vec::new();
-    while !rest.is_empty() {
-        let enclosed = |pairs: &[(&[u8], &[u8])]| {
-            let (open, close) = pairs.iter().find(|(open, _)| rest.starts_with(open))?;
-            Some(rest.len().min(open.len() + until(&rest[open.len()..], close) + close.len()))
-        };
-        let mut length =
-            rest.iter().take_while(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(byte)).count();
-        if let Some(comment) = enclosed(&COMMENTS) {
-            length = comment;
-        } else if let Some(quote) = enclosed(&QUOTES) {
-            length = quote;
-            tokens.push(rest[..length].to_vec());
-        } else if rest[..length].ends_with(b".") && rest[length..].starts_with(b"\"") {
-            length += 1 + until(&rest[length + 1..], b"\"");
-            tokens.push(rest[..length].to_ascii_lowercase());
-            length += 1;
-        } else {
-            length = length.max(1);
-            tokens.extend((!rest[0].is_ascii_whitespace()).then(|| rest[..length].to_ascii_lowercase()));
-        }
-        rest = rest.get(length..).unwrap_or_default();
-    }
-    tokens
 }
 
 #[cfg(test)]
