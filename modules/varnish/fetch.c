@@ -218,6 +218,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     state->has_shield = true;
     if (state->request.child || !shield || !VRT_Healthy(ctx, shield, NULL))
         return;
+    larkspur_fetch_take_esi(state->fetch);
     name_cache_key(ctx->bo, state->fetch);
     name_rules(ctx->http_bereq, config_of(priv)->reading, state->fetch);
     if (!write_demand(ctx, config_of(priv)->gate, state))
@@ -268,6 +269,7 @@ VCL_BOOL vmod_shield_failed(VRT_CTX) {
         state->asks_again = larkspur_fetch_ask_again(state->fetch);
     } else {
         show_as_fresh(ctx, state);
+        ctx->bo->do_esi |= !ctx->bo->was_304 && larkspur_fetch_is_template(state->fetch);
     }
     return state->route == SHIELD_FAILED;
 }

@@ -248,6 +248,12 @@ VCL_BOOL vmod_is_child(VRT_CTX) {
     return reader && reader->request.child && !reader->refusal;
 }
 
+/* VCL 4.1 can switch ESI off only in vcl_deliver, which is after the label. */
+VCL_VOID vmod_leave_esi_to_child(VRT_CTX) {
+    if (is_in(ctx, VCL_MET_RECV, "leave_esi_to_child") && vmod_is_child(ctx))
+        ctx->req->disable_esi = 1;
+}
+
 /* An origin may answer it with a template, and no Vary. */
 static void hash_capabilities(VRT_CTX) {
     const struct http *sent = ctx->req->http0;
@@ -312,6 +318,7 @@ VCL_VOID vmod_synth(VRT_CTX, struct vmod_priv *priv) {
     /* A pass whose fetch was abandoned shows only here. */
     reader->has_met_object = true;
     reader->request.hides_copy |= reader->has_doubtful_object;
+    reader->request.is_template = false;
     if (reader->request.child)
         label(ctx, config_of(priv)->gate, reader, text(NULL), true);
 }
@@ -444,7 +451,10 @@ VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
     }
     reader->has_met_object = true;
     hide_lines(ctx->http_resp, reader->request.child);
-    bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);
+    if (reader->request.child && !larkspur_child_takes_esi(reader->request.child))
+        req->disable_esi = 0;
+    bool has_esi = ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA), is_assembled = has_esi && !req->disable_esi;
+    reader->request.is_template = has_esi && !is_assembled;
     limit_conditions(req, is_assembled);
     if (reader->request.child)
         label_object(ctx, config_of(priv), reader, is_assembled);

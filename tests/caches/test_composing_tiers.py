@@ -233,6 +233,23 @@ class Composing(ConfigTest):
         self.assertEqual(shield.get("/lasting").status, 200)
         self.assertEqual(child.get("/lasting").status, 200, "the shield's copy is not served")
 
+    def test_a_shield_leaves_esi_only_to_a_child_that_assembles_it(self) -> None:
+        usual = """sub vcl_backend_response { if (beresp.http.Surrogate-Control ~ "ESI/1.0") {
+            unset beresp.http.Surrogate-Control; set beresp.do_esi = true; } }"""
+        shield = self.enterContext(
+            self.shield("varnish", usual + "sub vcl_recv { larkspur.leave_esi_to_child(); }")
+        )
+        PAGES["/end"].text = "."
+        PAGES["/left"] = Page(
+            text=f"<p>{WAYS['esi'].markup}", headers={"Surrogate-Control": 'content="ESI/1.0"'}
+        )
+        for cache, config in ("varnish", usual), ("nginx", ""):
+            child = self.enterContext(self.child(cache, shield, config))
+            replies = [child.get("/left") for _ in range(2)]
+            self.assertEqual([reply.body for reply in replies], [b"<p>."] * 2, cache)
+            self.assertEqual(replies[1].is_hit, cache == "varnish")
+        self.assertEqual(shield.get("/left").body, b"<p>.")
+
     def test_a_template_for_a_child_that_assembles_it_reaches_no_other_reader(self) -> None:
         capable = 'sub vcl_recv { set req.http.Surrogate-Capability = "abc=ESI/1.0"; }'
         for cache in "nginx", "varnish":

@@ -54,6 +54,8 @@ typedef struct {
     bool is_composed;
     /* For a label: an earlier lookup found a copy that the child might withhold, and that has led to this reply. */
     bool hides_copy;
+    /* For a label: the reply has ESI that is left to the child. */
+    bool is_template;
 } larkspur_request;
 
 typedef enum {
@@ -197,6 +199,10 @@ bool larkspur_vcl_tailors(const larkspur_vcl *vcl, bool has_vary);
 bool larkspur_vcl_tailors_to(const larkspur_vcl *vcl, larkspur_text name, larkspur_text value);
 void larkspur_vcl_free(larkspur_vcl *vcl);
 
+/* Before the demand is made, it promises to assemble the shield's reply if the second is true once the label has come. */
+void larkspur_fetch_take_esi(larkspur_fetch *fetch);
+bool larkspur_fetch_is_template(const larkspur_fetch *fetch);
+
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
 void larkspur_fetch_insist(larkspur_fetch *fetch);
 
@@ -245,6 +251,9 @@ bool larkspur_is_own_capability(larkspur_text value);
 
 /* If so, every copy reads as purged for this child. Do not let it wait for another reader's fetch. */
 bool larkspur_child_refuses_copies(const larkspur_child *child);
+
+/* Only then may ESI be left to the child. */
+bool larkspur_child_takes_esi(const larkspur_child *child);
 
 /* Seconds for which to hold a child back next, so that children share revalidations while the gate is unconfirmed. */
 double larkspur_gather_s(const larkspur_gate *gate, larkspur_text host);

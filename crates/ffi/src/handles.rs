@@ -52,6 +52,7 @@ pub struct Request {
     pub(crate) has_fetched: bool,
     pub(crate) is_composed: bool,
     pub(crate) hides_copy: bool,
+    pub(crate) is_template: bool,
 }
 
 impl Request {

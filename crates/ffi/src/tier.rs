@@ -98,6 +98,16 @@ pub extern "C" fn larkspur_fetch_insist(fetch: &mut Fetch) {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_take_esi(fetch: &mut Fetch) {
+    fetch.fetch.take_esi();
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_is_template(fetch: &Fetch) -> bool {
+    fetch.fetch.is_template()
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_is_shared(fetch: &Fetch) -> bool {
     fetch.fetch.is_shared()
 }
@@ -155,6 +165,11 @@ pub extern "C" fn larkspur_child_refuses_copies(child: &Child) -> bool {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_takes_esi(child: &Child) -> bool {
+    child.child.takes_esi()
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_child_standing(gate: &Gate, child: &Child) -> i32 {
     match gate.standing(&child.child) {
         Standing::Met => MET,
@@ -174,6 +189,7 @@ pub unsafe extern "C" fn larkspur_child_label(gate: &Gate, request: &Request, st
         is_own: request.has_fetched,
         is_composed: request.is_composed,
         hides_copy: request.hides_copy,
+        is_template: request.is_template,
     };
     let label = unsafe { request.lend(|lent| gate.label(lent, stamp.bytes(), making)) };
     let Some(child) = (unsafe { request.child.as_mut() }) else { return Text::of("") };

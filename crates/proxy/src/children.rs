@@ -74,6 +74,7 @@ pub fn straight_from_origin(keys: Vec<Fingerprint>, trust: Trust, mut response: 
         age: Duration::ZERO,
         trust,
         is_own: true,
+        is_template: false,
     }));
     response
 }
@@ -106,5 +107,5 @@ async fn label_of(child: &Demand, object: &Object, is_own: bool) -> Label {
     if may_have_trailer && !matches!(timeout(TRAILER_PATIENCE, object.whole()).await, Ok(Some(_))) {
         return Label::Assembled(Assembly { owners: keys, is_own, ..Assembly::default() });
     }
-    Label::Known(Provenance { keys, age, trust: object.trust, is_own })
+    Label::Known(Provenance { keys, age, trust: object.trust, is_own, is_template: false })
 }

@@ -34,6 +34,8 @@ pub struct Making {
     pub is_composed: bool,
     /// See [`Assembly::hides_copy`].
     pub hides_copy: bool,
+    /// See [`Provenance::is_template`].
+    pub is_template: bool,
 }
 
 impl Gate {
@@ -61,6 +63,7 @@ impl Gate {
                     refuses_copies: fetch.refuses_copies,
                     rules: fetch.rules,
                     needs_lifetime: fetch.needs_lifetime,
+                    takes_esi: fetch.takes_esi,
                     has_copy: fetch.has_copy,
                 }
             };
@@ -122,7 +125,7 @@ impl Gate {
     /// For a child's reply that is the copy with this stamp and nothing else. Any other reply has no stamp, nor has one
     /// that this cache would not store. `None` unless the demand was met.
     pub fn label(&self, request: &Request<'_>, stamp: &[u8], making: Making) -> Option<String> {
-        let Making { is_own, is_composed, hides_copy } = making;
+        let Making { is_own, is_composed, hides_copy, is_template } = making;
         let is_composed = is_composed || hides_copy;
         let demand = request.child.filter(|child| child.met.get().is_some())?.demand()?;
         let provenance = |region: &Region| {
@@ -130,12 +133,13 @@ impl Gate {
             // The child must see the purges of the URL as this cache has rewritten it, too.
             keys.extend(request.keys(region).keys);
             let age = demand.age_of(at_origin(region, &stamp));
-            Some(Provenance { keys: distinct(keys), age, trust: stamp.trust, is_own })
+            Some(Provenance { keys: distinct(keys), age, trust: stamp.trust, is_own, is_template })
         };
         let region = self.region(boot_time());
         let region = region.as_deref()?;
         let owners = || request.keys(region).owners().map(|owner| owner.everything()).collect();
-        let assembled = || Label::Assembled(Assembly { owners: owners(), is_own, is_composed, hides_copy });
+        let assembled =
+            || Label::Assembled(Assembly { owners: owners(), is_own, is_composed, hides_copy, is_template });
         Some(demand.label_text(&provenance(region).map_or_else(assembled, Label::Known)))
     }
 
@@ -194,6 +198,15 @@ impl Fetch {
         (self.rules, self.needs_lifetime) = (rules, needs_lifetime);
     }
 
+    /// Promises a shield to assemble the reply if [`Self::is_template`].
+    pub fn take_esi(&mut self) {
+        self.takes_esi = true;
+    }
+
+    pub fn is_template(&self) -> bool {
+        self.is_template
+    }
+
     /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.
     pub fn insist(&mut self) {
         self.insists = true;
@@ -242,6 +255,7 @@ impl Fetch {
     pub fn accept_label(&mut self, demand: &Demand, label: &[u8]) -> bool {
         let Some(label) = demand.read_label(label) else { return false };
         (self.is_shared, self.hides_copy) = (label.is_shared(), label.hides_copy());
+        self.is_template = label.is_template();
         self.may_ask_again = demand.may_ask_again(&label);
         match label {
             Label::Known(copy) => self.shields_copy = Some(copy),

@@ -82,6 +82,8 @@ pub struct Spellings {
     pub rules: Rules,
     /// The child stores no reply that states no lifetime.
     pub needs_lifetime: bool,
+    /// The child assembles a reply that its label calls a template.
+    pub takes_esi: bool,
     /// The child has a copy to revalidate, so the page is none that its shield composes. This is not sent.
     pub has_copy: bool,
 }
@@ -133,6 +135,8 @@ pub struct Assembly {
     pub is_composed: bool,
     /// A copy that the child might withhold has led to this reply, which does not have its headers.
     pub hides_copy: bool,
+    /// As [`Provenance::is_template`].
+    pub is_template: bool,
 }
 
 impl Label {
@@ -143,6 +147,14 @@ impl Label {
             Self::Assembled(Assembly { is_own, hides_copy, .. }) => !is_own || *hides_copy,
             Self::Unknown => false,
         }
+    }
+
+    pub fn is_template(&self) -> bool {
+        matches!(
+            self,
+            Self::Known(Provenance { is_template: true, .. })
+                | Self::Assembled(Assembly { is_template: true, .. })
+        )
     }
 
     /// If so, the child must not use the reply, whatever its headers say.
@@ -158,11 +170,14 @@ const IS_OWN: u64 = 1 << 8;
 /// Beside [`IS_OWN`], in the place of an assembly's age.
 const IS_COMPOSED: u64 = 1 << 9;
 const HIDES_COPY: u64 = 1 << 10;
+/// Beside [`IS_OWN`], in both kinds of label.
+const IS_TEMPLATE: u64 = 1 << 11;
 /// Beside a demand's count of sources.
 const REFUSES_COPIES: u64 = 1 << 8;
 /// The demand's last word is the child's rules. A shield of release 0.3.0 takes it for a key, which nobody purges.
 const HAS_RULES: u64 = 1 << 9;
 const NEEDS_LIFETIME: u64 = 1 << 10;
+const TAKES_ESI: u64 = 1 << 11;
 
 fn flag(bit: u64, is_set: bool) -> u64 {
     if is_set { bit } else { 0 }
@@ -180,6 +195,8 @@ pub struct Provenance {
     /// The origin made the reply for this very request. If not, a child whose own rules forbid storing it must not
     /// use it, since it may be another reader's page.
     pub is_own: bool,
+    /// The shield has left its ESI to the child. It may have removed the header by which the child would know that.
+    pub is_template: bool,
 }
 
 impl Provenance {
@@ -259,6 +276,7 @@ impl Member {
             refuses_copies: sources & REFUSES_COPIES != 0,
             rules: rules.copied().map_or(Rules::NONE, Rules),
             needs_lifetime: sources & NEEDS_LIFETIME != 0,
+            takes_esi: sources & TAKES_ESI != 0,
             has_copy: false,
         };
         Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new(), is_unsettled: false })
@@ -296,6 +314,7 @@ impl Demand {
         let sources = self.wanted.len() as u64
             | flag(HAS_RULES, rules.is_some())
             | flag(NEEDS_LIFETIME, self.needs_lifetime())
+            | flag(TAKES_ESI, self.takes_esi())
             | flag(REFUSES_COPIES, self.refuses_copies())
             | self.partition().0 << Partition::SHIFT;
         [self.sender, nanos(self.spellings.clean_for), sources]
@@ -329,6 +348,10 @@ impl Demand {
 
     pub fn needs_lifetime(&self) -> bool {
         self.spellings.needs_lifetime
+    }
+
+    pub fn takes_esi(&self) -> bool {
+        self.spellings.takes_esi
     }
 
     /// For a shared reply that the child's own rules forbid storing. If only the shield can compose the page, the child
@@ -368,13 +391,13 @@ impl Demand {
     /// It repeats the signature, so a label that some cache in between has stored answers no other demand.
     pub fn label_text(&self, label: &Label) -> String {
         let (keys, age_ns, trust) = match label {
-            Label::Known(Provenance { keys, age, trust, is_own }) => {
-                (keys, nanos(*age), *trust as u64 | flag(IS_OWN, *is_own))
+            Label::Known(Provenance { keys, age, trust, is_own, is_template }) => {
+                (keys, nanos(*age), *trust as u64 | flag(IS_OWN, *is_own) | flag(IS_TEMPLATE, *is_template))
             }
             // It has no age, so that word is free.
-            Label::Assembled(Assembly { owners, is_own, is_composed, hides_copy }) => {
+            Label::Assembled(Assembly { owners, is_own, is_composed, hides_copy, is_template }) => {
                 let making = flag(IS_OWN, *is_own) | flag(IS_COMPOSED, *is_composed);
-                (owners, making | flag(HIDES_COPY, *hides_copy), ASSEMBLED)
+                (owners, making | flag(HIDES_COPY, *hides_copy) | flag(IS_TEMPLATE, *is_template), ASSEMBLED)
             }
             Label::Unknown => return words::to_text([self.signature]),
         };
@@ -402,12 +425,14 @@ impl Demand {
                         is_own: age_ns & IS_OWN != 0,
                         is_composed: age_ns & IS_COMPOSED != 0,
                         hides_copy: age_ns & HIDES_COPY != 0,
+                        is_template: age_ns & IS_TEMPLATE != 0,
                     }),
                     _ => Label::Known(Provenance {
                         keys,
                         age,
-                        trust: Trust::from_number(trust & !IS_OWN),
+                        trust: Trust::from_number(trust & !(IS_OWN | IS_TEMPLATE)),
                         is_own: trust & IS_OWN != 0,
+                        is_template: trust & IS_TEMPLATE != 0,
                     }),
                 })
             }

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
+use larkspur_gate::validators::Trust;
 use larkspur_tier::{
-    Assembly, Demand, Holdings, Label, Member, Partition, Refusal, Rules, Run, Source, Spellings, Standing,
-    TierKeys,
+    Assembly, Demand, Holdings, Label, Member, Partition, Provenance, Refusal, Rules, Run, Source, Spellings,
+    Standing, TierKeys,
 };
 use larkspur_types::{Fingerprint, Time};
 
@@ -111,6 +112,11 @@ fn no_copy_of_a_shields_serves_a_child_that_cannot_name_its_purges() {
     let assembled = |is_own| Label::Assembled(Assembly { is_own, ..Assembly::default() });
     let is_taken = |label| sent(false).read_label(sent(false).label_text(&label).as_bytes()).is_some();
     assert_eq!([assembled(true), assembled(false), Label::Unknown].map(is_taken), [true, false, false]);
+    let known = |is_own| {
+        let (age, trust) = (Duration::ZERO, Trust::Strong);
+        Label::Known(Provenance { keys: Vec::new(), age, trust, is_own, is_template: false })
+    };
+    assert_eq!([known(true), known(false)].map(is_taken), [true, false]);
 }
 
 #[test]
@@ -131,12 +137,13 @@ fn only_another_cache_of_the_same_network_is_admitted() {
         refuses_copies: true,
         rules: Rules::UNNAMED,
         needs_lifetime: true,
+        takes_esi: true,
         has_copy: false,
     };
     let text = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings).to_text();
     let got = member(2).admit(text.as_bytes(), Time::ZERO).unwrap();
     assert_eq!((got.keys(), got.partition()), (&spellings().keys[..], spellings().partition));
-    assert_eq!((got.rules(), got.needs_lifetime()), (Rules::UNNAMED, true));
+    assert_eq!((got.rules(), got.needs_lifetime(), got.takes_esi()), (Rules::UNNAMED, true, true));
     let refusal = |shield: Member, text: &[u8]| shield.admit(text, Time::ZERO).err();
     assert_eq!(refusal(member(1), text.as_bytes()), Some(Refusal::Loop));
     let stranger = Member { keys: TierKeys::new([8]), id: 2 };

@@ -46,6 +46,7 @@ fn label_for(asked: &Asked<TcpStream>, trust: Trust, more_keys: &[Fingerprint]) 
         age: Duration::ZERO,
         trust,
         is_own: false,
+        is_template: false,
     };
     format!("Larkspur-Label: {}", demand_in(asked).label_text(&Label::Known(copy)))
 }
@@ -249,8 +250,13 @@ async fn a_public_page_to_which_a_personal_copy_has_led_is_asked_of_the_shield_o
         let asked = asked_of(&shield).await;
         let demand = demand_in(&asked);
         assert_eq!(demand.refuses_copies(), !hides_copy);
-        let assembly =
-            Assembly { owners: vec![keys().everything()], is_own: true, is_composed: true, hides_copy };
+        let assembly = Assembly {
+            owners: vec![keys().everything()],
+            is_own: true,
+            is_composed: true,
+            hides_copy,
+            is_template: false,
+        };
         let label = demand.label_text(&Label::Assembled(assembly));
         asked.reply(200, &format!("{FRESH}\nLarkspur-Label: {label}"), body).await;
     }
@@ -266,8 +272,12 @@ async fn a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_onc
             let asked = asked_of(&shield).await;
             let demand = demand_in(&asked);
             assert_eq!(demand.refuses_copies(), refuses_copies);
-            let assembly =
-                Assembly { owners: vec![keys().everything()], is_own, is_composed: true, hides_copy: false };
+            let assembly = Assembly {
+                owners: vec![keys().everything()],
+                is_own,
+                is_composed: true,
+                ..Assembly::default()
+            };
             let label = demand.label_text(&Label::Assembled(assembly));
             let headers = format!("Cache-Control: private\nLarkspur-Label: {label}");
             asked.reply(200, &headers, if is_own { "own" } else { "another's" }).await;
