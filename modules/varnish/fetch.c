@@ -10,6 +10,8 @@
 
 #define H_VARNISH NAME("\012X-Varnish:")
 #define HIT_FOR_MISS_S 120
+/* For the readers who wait for a reply that has expired at the shield. */
+#define LEAST_TTL_S 0.1
 
 struct fetch {
     /* Together they tell it from every other fetch. */
@@ -34,6 +36,8 @@ struct fetch {
     const char *vary;
     /* For a reply that has expired at the shield: its ttl, and the one that VCL is shown. Otherwise 0. */
     float true_ttl, shown_ttl;
+    /* Of a reply that the shield has shared, before VCL runs. Otherwise 0. */
+    float age, stated_ttl;
 };
 
 /* std.rollback(bereq) ends a task's state. A fetch keeps to one thread, so its state waits here for the next call. */
@@ -50,11 +54,21 @@ __attribute__((constructor)) static void make_key(void) {
     AZ(pthread_key_create(&rolled_back, free_fetch));
 }
 
+/* A ttl that VCL sets counts from now, so the page would live it once in each tier. After a 304 nothing runs sooner. */
+static void take_off_age(const struct fetch *state) {
+    struct objcore *object = state->bo->fetch_objcore;
+    if (!state->age || !object || object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP) || object->ttl == state->stated_ttl)
+        return;
+    object->ttl = fmin(object->ttl, fmax(object->ttl - state->age, state->age + LEAST_TTL_S));
+}
+
 static void end_fetch(VRT_CTX, void *state) {
-    if (ctx->method)
+    if (ctx->method) {
         AZ(pthread_setspecific(rolled_back, state));
-    else
-        free_fetch(state);
+        return;
+    }
+    take_off_age(state);
+    free_fetch(state);
 }
 
 static struct fetch *resume_or_start(const struct busyobj *bo) {
@@ -156,7 +170,7 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
         VRT_l_bereq_backend(ctx, state->origin);
     }
     state->has_spared_copy = state->asks_again = false;
-    state->shown_ttl = 0;
+    state->shown_ttl = state->age = 0;
     withhold(bo, H_ASKED);
     withhold(bo, H_FRONT);
     withhold(bo, H_DEMAND);
@@ -235,7 +249,7 @@ static void show_as_fresh(VRT_CTX, struct fetch *state) {
     if (ctx->bo->was_304 || object->ttl <= 0 || object->ttl > age)
         return;
     state->true_ttl = object->ttl;
-    state->shown_ttl = object->ttl = nextafterf(age + 0.1, INFINITY);
+    state->shown_ttl = object->ttl = nextafterf(age + LEAST_TTL_S, INFINITY);
 }
 
 static void restore_ttl(VRT_CTX, const struct fetch *state) {
@@ -268,6 +282,8 @@ VCL_BOOL vmod_shield_failed(VRT_CTX) {
         state->route = SHIELD_FAILED;
         state->asks_again = larkspur_fetch_ask_again(state->fetch);
     } else {
+        state->age = larkspur_fetch_is_shared(state->fetch) ? ctx->now - ctx->bo->fetch_objcore->t_origin : 0;
+        state->stated_ttl = ctx->bo->fetch_objcore->ttl;
         show_as_fresh(ctx, state);
         ctx->bo->do_esi |= !ctx->bo->was_304 && larkspur_fetch_is_template(state->fetch);
     }

@@ -3,11 +3,13 @@
 import contextlib
 import http.client
 import threading
+import time
 import unittest
 from typing import ClassVar
 
 import sites
 from contract import LONG_AGO, RESTORES_QUERY
+from known_issue import known_issue
 from rig import PAGES, Cluster, Page, free_port, read_together
 from sites import Site
 
@@ -231,6 +233,30 @@ class VarnishTiers(unittest.TestCase):
         child = self.child(shield.port)
         shield.warm("/aged")
         self.assertGreaterEqual(int(child.get("/aged").headers["Age"]), 1)
+
+    @known_issue("the child takes the copy for new")
+    def test_a_child_learns_the_age_that_its_shield_hides_from_browsers(self) -> None:
+        shield = self.varnish("sub vcl_deliver { unset resp.http.Age; }")
+        PAGES["/ageless"].headers["Age"] = "1000"
+        shield.warm("/ageless")
+        age = int(self.child(shield.port).get("/ageless").headers["Age"])
+        self.assertGreaterEqual(age, 1000, "the child takes the copy for new")
+
+    def test_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier(self) -> None:
+        vcl = """sub vcl_backend_response {
+            set beresp.ttl = 10m; set beresp.grace = 0s; set beresp.keep = 1h;
+            set beresp.http.Renewed = beresp.was_304; }"""
+        shield, PAGES["/lived"] = self.varnish(vcl), Page(headers={"Age": "900"})
+        child = self.child(shield.port, vcl)
+        shield.warm("/lived")
+        for is_renewed in "false", "true":
+            reply = child.get("/lived")
+            self.assertEqual((reply.is_hit, reply.headers["Renewed"]), (False, is_renewed))
+            time.sleep(1)
+        self.assertFalse(child.get("/lived").is_hit, "a 304 gave it a second life")
+        self.assertEqual(len(PAGES["/lived"].requests), 1)
+        shield.warm("/young")
+        child.warm("/young")
 
     def test_a_copy_that_has_expired_at_the_shield_sends_no_child_to_the_origin(self) -> None:
         page = PAGES["/brief"] = Page(headers={"Cache-Control": "max-age=1"})
