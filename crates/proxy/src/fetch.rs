@@ -110,7 +110,7 @@ impl Job {
     }
 
     fn has_passed_shield(&self, reply: &Reply) -> bool {
-        reply.label.is_none() && !self.proxy.shields.is_empty()
+        reply.label.is_none() && self.proxy.shields.has_other_for(&self.read)
     }
 
     /// Besides its tags, a copy answers to what purges it at the shield, and at the child that it is fetched for.

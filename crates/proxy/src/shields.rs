@@ -34,6 +34,8 @@ pub struct Shield {
     origins: Arc<Origins>,
     is_up: watch::Sender<bool>,
     is_probing: AtomicBool,
+    /// Its last reply showed it to be this very edge.
+    is_self: AtomicBool,
 }
 
 /// Why a fetch went to the origin although the edge has shields.
@@ -59,6 +61,7 @@ impl Shields {
             origins: Arc::clone(origins),
             is_up: watch::Sender::new(true),
             is_probing: AtomicBool::new(false),
+            is_self: AtomicBool::new(false),
         };
         Self(urls.iter().map(shield).map(Arc::new).collect())
     }
@@ -67,12 +70,20 @@ impl Shields {
         self.0.is_empty()
     }
 
-    /// By rendezvous hashing, so that all children choose the same one for a page, and a dead one's pages spread.
     pub fn choose(&self, read: &Read) -> Option<&Arc<Shield>> {
-        let (hasher, page) = (BuildHasherDefault::<DefaultHasher>::new(), read.publisher.url(&read.url));
-        let live = self.0.iter().filter(|shield| *shield.is_up.borrow());
-        live.max_by_key(|shield| hasher.hash_one((page, shield.url.as_str())))
+        first_for(read, self.0.iter().filter(|shield| *shield.is_up.borrow()))
     }
+
+    /// Whether the page belongs to a shield other than this edge itself.
+    pub fn has_other_for(&self, read: &Read) -> bool {
+        first_for(read, self.0.iter()).is_some_and(|shield| !shield.is_self.load(Ordering::Relaxed))
+    }
+}
+
+/// By rendezvous hashing, so that all children choose the same one for a page, and a dead one's pages spread.
+fn first_for<'a>(read: &Read, shields: impl Iterator<Item = &'a Arc<Shield>>) -> Option<&'a Arc<Shield>> {
+    let (hasher, page) = (BuildHasherDefault::<DefaultHasher>::new(), read.publisher.url(&read.url));
+    shields.max_by_key(|shield| hasher.hash_one((page, shield.url.as_str())))
 }
 
 impl Shield {
@@ -101,9 +112,12 @@ impl Shield {
                 return Err(Unusable::PassedOver(PassedOver::Down));
             }
         };
-        let Some(label) =
-            reply.headers.remove(LABEL_HEADER).and_then(|text| demand.read_label(text.as_bytes()))
-        else {
+        let label = reply.headers.remove(LABEL_HEADER).and_then(|text| demand.read_label(text.as_bytes()));
+        self.is_self.store(
+            label.is_none() && reply.status == larkspur_tier::Refusal::Loop.status(),
+            Ordering::Relaxed,
+        );
+        let Some(label) = label else {
             tracing::debug!(shield = %self.url, status = reply.status.as_u16(), "a shield has refused");
             reply.discard();
             return Err(Unusable::PassedOver(PassedOver::Refused));

@@ -22,13 +22,22 @@ pub enum Markup {
     Ssi,
 }
 
-const OPENINGS: [(Markup, &[u8]); 3] =
-    [(Markup::Esi, b"<esi:"), (Markup::Esi, b"<!--esi"), (Markup::Ssi, b"<!--#")];
+const ESI_OPENINGS: [&[u8]; 2] = [b"<esi:", b"<!--esi"];
+const SSI_OPENING: &[u8] = b"<!--#";
+
+/// A comment may begin with a row of `#` too.
+fn has_ssi(text: &[u8]) -> bool {
+    let is_command = |start| {
+        text[start + SSI_OPENING.len()..].trim_ascii_start().first().is_some_and(u8::is_ascii_alphabetic)
+    };
+    memmem::find_iter(text, SSI_OPENING).any(is_command)
+}
 
 /// Whether a body may have markup other than the child's `own`. `encoding` is its `Content-Encoding`, if it has one.
 pub fn may_be_template(encoding: &[u8], body: &[u8], own: Markup) -> bool {
     let has_markup = |text: &[u8]| {
-        OPENINGS.iter().any(|&(markup, opening)| markup != own && memmem::find(text, opening).is_some())
+        own != Markup::Esi && ESI_OPENINGS.iter().any(|opening| memmem::find(text, opening).is_some())
+            || own != Markup::Ssi && has_ssi(text)
     };
     let body = &body[..body.len().min(SEARCHED_BYTES)];
     match &encoding.trim_ascii().to_ascii_lowercase()[..] {
@@ -63,6 +72,12 @@ mod tests {
                 assert_eq!(may_be_template(b"", body.as_bytes(), own), own != markup, "{body}");
             }
         }
+    }
+
+    #[test]
+    fn a_banner_is_no_command() {
+        assert!(!may_be_template(b"", b"<!--#### HEADER ####--><!--#", Markup::None));
+        assert!(may_be_template(b"", b"<!--#### HEADER ####--><!--#include -->", Markup::None));
     }
 
     #[test]

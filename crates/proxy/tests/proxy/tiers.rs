@@ -416,6 +416,19 @@ async fn a_child_keeps_no_template_that_it_fetched_past_its_shield() {
 }
 
 #[tokio::test]
+async fn an_edge_that_is_its_own_shield_keeps_a_page_with_markup() {
+    let (rig, shield) = shielded().await;
+    let reader = rig.get("/");
+    asked_of(&shield).await.reply(508, "Connection: close", "").await;
+    rig.asked().await.reply(200, FRESH, "<esi:include/>").await;
+    reader.await.unwrap();
+    tokio::select! {
+        _ = asked_of(&shield) => panic!("it was not kept"),
+        got = rig.get("/") => assert_eq!(got.unwrap().body, "<esi:include/>"),
+    }
+}
+
+#[tokio::test]
 async fn a_shield_gives_no_copy_to_a_child_that_refuses_them() {
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "page").await;
