@@ -20,6 +20,9 @@
 
 **A wrong turn.** At first a cache that has a shield, and is asked as one, kept no `X-Accel-Redirect` either. Its label then had no keys, so a tag that it hid did not purge what its child followed the redirect to.
 
+**Another.** A Varnish or nginx shield that had shields of its own named that key in its labels. After a soft purge, a child then dropped a sound copy if the 304 came from another shield than the body had, or the body from the origin.
+The outside checker showed it as `no-over-purge`, in two of four runs with shields. Labels now leave the key out (`a_shield_that_has_shields_too_renews_the_copy_of_one_that_has_none`).
+
 **Two more**, found by a model tester. Any `<!--#` counted as SSI, even a comment's row of `#`, so a command's name must now follow. And a built-in edge that was in its own list took its 508 for a shield that it had passed over, and never kept such a page.
 It now remembers which shield it is, from its first own miss on (`an_edge_that_is_its_own_shield_keeps_a_page_with_markup`). A Varnish or nginx that reaches itself still keeps no markup that it does not assemble.
 

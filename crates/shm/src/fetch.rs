@@ -199,6 +199,9 @@ impl Fetch {
         } else {
             stamp.claims.clear();
         }
+        // Only this cache purges that one, and another shield's 304 could not vouch for it.
+        let is_common = |key: &Fingerprint| Some(*key) != self.digests.map(Digests::key);
+        let keys = keys.map(|keys| keys.into_iter().filter(is_common).collect());
         match keys.and_then(|keys| keys_for_children(region, keys, renewal)) {
             Some(keys) => listing::prepend(&keys, &stamp.to_text()),
             None => stamp.to_text(),

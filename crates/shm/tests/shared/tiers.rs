@@ -204,6 +204,31 @@ fn a_shields_304_adds_a_hidden_tag_that_the_reply_which_led_to_it_has_too() {
 }
 
 #[test]
+fn a_shield_that_has_shields_too_renews_the_copy_of_one_that_has_none() {
+    let mut tiers = Tiers { child: member(TINY), ..Tiers::new() };
+    let stamps = [false, true].map(|has_shields| {
+        let (_, admitted) = tiers.ask(&tiers.child.cache.begin());
+        let mut fetch =
+            tiers.shield.cache.0.begin_fetch(&Request { child: Some(&admitted), front_host: b"a", ..HOME });
+        if has_shields {
+            fetch.pass_over();
+        }
+        finish(fetch, "a")
+    });
+    for [first, second] in [[0, 1], [1, 0]] {
+        let copy = finish(tiers.answered(&stamps[first], false), "a");
+        tiers.child.purge("a", true);
+        // Its ledger can no longer clear a key that is new to the copy.
+        tiers.child.flood(10_000);
+        tick();
+        let renewed = tiers
+            .answered(&stamps[second], false)
+            .stamp(Some(Renewal { stamp: copy.as_bytes(), by_etag: true }));
+        assert_eq!(tiers.child.cache.verdict(&renewed), Verdict::Serve, "from shield {first}");
+    }
+}
+
+#[test]
 fn an_unconfirmed_child_does_not_vouch_for_a_spelling() {
     let mut tiers = Tiers::settled();
     tiers.read("/?a");
