@@ -1,12 +1,28 @@
 # A refused purge can be undone at a child
 
-**Found** by reading the manual against its promises. It is open.
+**Found** by reading the manual against its promises. It is mended for splits, and open if the intake loses the frame.
 
-**How it shows.** A cut-off intake pushes a purge to a child, refuses it, and then loses its disk. Its next epoch writes the frame off, so the
-shield never takes it. The child's demand now names only the later position, and the shield meets that with a copy from before the purge. With the
-disk kept, the frame reaches everyone after the heal.
+**How it showed.** A cut-off intake pushes a purge to a child and refuses it. The frame is then written off, so the shield never takes it. The child's demand now names only the later position,
+and the shield meets that with a copy from before the purge. This was thought to need the loss of the intake's disk. A script showed that any split of 5 s would do: the child had 450 refused purges, and the shield none.
 
-**What was weighed.** None of these was built.
+**Cause.** An idle intake wrote its unsaved frames off after 3 s, in case retention should drop them. After the heal that write-off came first, and nobody asked for what it covered.
+But a log no longer ages while its intake is cut off, so the reason had nearly gone.
+
+**Fix.** An intake writes frames off only once its log has dropped one. So a refused purge reaches every edge after the heal, under its own date.
+With that alone, 239 to 592 purges missed `accepts` after a split of 70 s, since the frames had left the history and came as chunks. So the history keeps an intake's own unsaved frames.
+
+**Cost.** The first purges after a heal wait for the refused ones to be copied. Simulated, with the load at the intake that is cut off, one to three seeds each:
+
+| Purges a second | Split | p99.9 of acknowledgements before, ms | After |
+|---|---|---|---|
+| 3,000, London | 10 s | 613 to 614 | 624 to 666 |
+| 3,000, Tokyo | 70 s | 650 to 714 | 728 to 760 |
+| 40,000, London | 10 s | 637 to 638 | 982 to 1,206 |
+| 40,000, Tokyo | 70 s | 706 | 1,318 |
+
+None of those runs failed `accepts`, but in a burst the first requests after a heal can take over a second.
+
+**What remains.** If the intake also loses the frame, with its disk or in a power cut before the sync, its next epoch must write it off. For that case these were weighed, and none was built.
 
 | Way | Why not |
 |---|---|
@@ -22,6 +38,8 @@ A second look found two ways that would work. Neither was built, so no attempt h
 | The child keeps the keys of written-off frames in a Bloom filter, with the time. It asks the origin if a label has such a key and an older body | A full filter only costs fetches, which answers the bound. But an edge keeps no purges of a frame in doubt once its history drops it. The filter must also be in the shared gate and the checkpoint, and both modules must consult it |
 | The child hands the frame to an intake, which can check its tag, and purges its keys anew | A new kind of message. The child must pass over its shields until then, and the new purge drops bodies from after the refused one |
 
+Both also leave the time in which the shield has proven the write-off and the child has not, unless the shield stops meeting such positions by its proof.
 The publisher has had a 503 or no reply, and sending the purge again ends it.
 
-**Test.** `known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand` in `crates/protocol`.
+**Tests.** `refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal` in `crates/protocol`, and `an_intake_acknowledges_in_time_after_a_split_that_outlasts_the_history` in `lab/sim`.
+For what remains, `known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand`.

@@ -92,6 +92,10 @@ impl Framer {
         ClockReading { epoch: self.opening.epoch(), micros }
     }
 
+    pub fn saved(&self) -> Position {
+        self.saved
+    }
+
     pub fn next_position(&self) -> Position {
         self.next
     }
@@ -130,8 +134,8 @@ impl Framer {
         self.sealed.drain(..)
     }
 
-    /// Seals the open purges if it is time, and returns when it next will be.
-    pub fn poll(&mut self, now: Time) -> Time {
+    /// Seals the open purges if it is time, and returns when it next will be. The log has `discarded` the stream up to there.
+    pub fn poll(&mut self, now: Time, discarded: Position) -> Time {
         if !self.open.is_empty() && self.next_seal <= now {
             let is_quiet = self.open.len() < BUSY_FRAME_PURGES * Purge::BYTES;
             self.next_seal = now + if is_quiet { self.spacing / 2 } else { self.spacing };
@@ -139,9 +143,11 @@ impl Framer {
                 self.seal(now, 0, self.links.back().copied(), payload);
             }
         }
-        // In a long split only this log holds the frames of refused requests, and retention may drop them. An empty
-        // frame covers their positions from time to time, or every edge would be left with a gap for good.
+        // Some edges have applied the frames of refused requests, so the rest must get them too, or a child could refill
+        // from a shield that lacks one. Only if the log has dropped any does an empty frame cover their positions from
+        // time to time, since every edge would be left with a gap for good.
         if self.unsaved.is_empty()
+            && self.saved < discarded
             && self.saved.next() < self.next
             && now - self.last_sealed > INTAKE_DOWN_AFTER
         {

@@ -341,7 +341,8 @@ impl Replication {
 
     /// Seals the open frame if it is time, and returns when it next will be.
     pub fn seal(&mut self, now: Time) -> Time {
-        self.framer.as_mut().map_or(Time::NEVER, |framer| framer.poll(now))
+        let discarded = self.writer.discarded()[usize::from(self.index)];
+        self.framer.as_mut().map_or(Time::NEVER, |framer| framer.poll(now, discarded))
     }
 
     /// The frames that were sealed since the last call. Call it after anything that takes a request or seals.
@@ -452,6 +453,7 @@ impl Replication {
         self.count_votes(now);
         if let Some(framer) = &self.framer {
             streams.set_own_clock(now, self.index, framer.clock(now));
+            streams.keep_unsaved(self.index, framer.saved());
         }
     }
 

@@ -185,6 +185,12 @@ impl Streams {
         self.streams[usize::from(stream)].clock.hear_writer(now, now, reading);
     }
 
+    /// For an intake's own stream. After a split its next purges wait for the frames above `saved`, and a pull from
+    /// the history brings those sooner than a chunk from the log.
+    pub fn keep_unsaved(&mut self, stream: u8, saved: Position) {
+        self.streams[usize::from(stream)].kept_above = saved;
+    }
+
     /// Takes the estimates that another intake made after this one `asked`. It `writes` a stream once it has recovered.
     pub fn hear_clocks(&mut self, asked: Time, now: Time, times: &[StreamTime], writes: Option<u8>) {
         for ((index, stream), &time) in (0..).zip(&mut self.streams).zip(times) {

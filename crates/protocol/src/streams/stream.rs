@@ -37,6 +37,8 @@ pub(crate) struct Stream {
     shared_end: Option<Tip>,
     /// Where a peer said that a new edge may start. A bookmark has no links, so a resumed edge can name no other frame.
     pub(super) told_start: Option<Tip>,
+    /// Frames above this stay in the history however old they are.
+    pub(super) kept_above: Position,
 }
 
 /// A frame that the node did not hold before.
@@ -85,6 +87,7 @@ impl Stream {
             noted_end: None,
             shared_end: None,
             told_start: None,
+            kept_above: Position(u64::MAX),
         }
     }
 
@@ -257,7 +260,10 @@ impl Stream {
         let clock_us = if self.clock.is_known() { self.clock.estimate(now).micros } else { newest_us };
         let expired_us = clock_us.saturating_sub(keep.as_micros() as u64);
         while self.history.len() > ALWAYS_KEPT_FRAMES
-            && self.history.oldest().is_some_and(|frame| frame.stamp_us < expired_us)
+            && self
+                .history
+                .oldest()
+                .is_some_and(|frame| frame.stamp_us < expired_us && frame.position <= self.kept_above)
         {
             self.history.drop_oldest();
         }

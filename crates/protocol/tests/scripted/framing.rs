@@ -56,6 +56,37 @@ fn refused_frames_are_written_off() {
     assert_eq!(net[edge].host.last_resorts(), []);
 }
 
+fn purges_applied(net: &Net, edge: NodeId) -> usize {
+    let purges =
+        |(_, told): &(_, Told)| if let Told::Apply { frame, .. } = told { frame.purges().len() } else { 0 };
+    net[edge].host.told.iter().map(purges).sum()
+}
+
+/// A child that has such a purge would otherwise refill from a shield that never gets it.
+#[test]
+fn refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal() {
+    // The longer split outlasts the intake's history.
+    for split in [secs(5), secs(70)] {
+        let mut net = Net::new(3);
+        let ([child], [shield]) = (net.add_city("north"), net.add_city("south"));
+        net.isolate(&[0, child]);
+        let refused = net.run_with_purges(ms(900), 0, ms(2));
+        net.run(split);
+        assert!(refused.iter().all(|&request| net.outcome(request) == Some(Err(Refusal::NoMajority))));
+        net.heal();
+        let purge = net.acknowledged_purge(0);
+        net.run_until(secs(10), |net| net.is_done(purge) && net.is_serving(child));
+        assert_eq!([child, shield].map(|edge| purges_applied(&net, edge)), [refused.len() + 1; 2]);
+    }
+}
+
+/// Intake 0 takes a purge that it cannot save, and its log then drops the frame, as one that is full would.
+fn discard_an_unsaved_frame(net: &mut Net) {
+    net.submit(0, 1);
+    net.run(ms(10));
+    net[0].host.disk.marks.discarded[0] = own_frames(net, 0).last().unwrap().position;
+}
+
 #[test]
 #[should_panic(expected = "a shield that lacks the child's purge meets its demand")]
 fn known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand() {
@@ -73,10 +104,7 @@ fn known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand() {
     net.heal();
     net.run(secs(10));
 
-    let has_purged = |edge: NodeId| {
-        let is_purge = |told: &Told| matches!(told, Told::Apply { frame, .. } if frame.purges().len() > 0);
-        net[edge].host.told.iter().any(|(_, told)| is_purge(told))
-    };
+    let has_purged = |edge: NodeId| purges_applied(&net, edge) > 0;
     let held = |edge: NodeId| net[edge].edge().unwrap().held().unwrap().next().unwrap().1;
     let is_met = held(child).runs().iter().all(|run| run.through <= held(shield).proven());
     assert!(has_purged(child));
@@ -91,8 +119,8 @@ fn no_write_off_follows_a_frame_that_an_earlier_one_has_covered() {
     let saved = own_frames(&net, 0).last().unwrap().position;
     // The refused frame reaches a second disk only after it has been written off, and the write-offs reach none.
     (1..3).for_each(|intake| net[intake].host.disk.is_held = true);
-    net.submit(0, 1);
-    net.run(secs(4));
+    discard_an_unsaved_frame(&mut net);
+    net.run(ms(3990));
     net.drop_if(|packet| packet.carries_frames());
     net[1].host.disk.is_held = false;
     net.run_until(secs(1), |net| {
@@ -113,8 +141,8 @@ fn a_write_off_covers_just_the_refused_frames_and_repeats_every_three_seconds() 
     assert_eq!(own_frames(&net, 0).last().unwrap().position, saved, "nothing was refused");
 
     net.isolate(&[0]);
-    net.submit(0, 1);
-    net.run(secs(7));
+    discard_an_unsaved_frame(&mut net);
+    net.run(ms(6990));
     let spans: Vec<_> =
         own_frames(&net, 0)[3..].iter().map(|frame| (frame.span().after, frame.span().len())).collect();
     assert_eq!(spans, [(saved, 2), (saved, 3)]);

@@ -103,3 +103,11 @@ fn a_city_is_cut_off_from_its_own_intake_and_a_server_from_its_city() {
     let run = trial.run();
     run.recovers().revalidates(12.1..20.0, &["washington-0"]).hits(0.0..26.0, &["eu", "washington-1"]);
 }
+
+/// Its refused frames must be saved before its next, and are older than any other frame in a history.
+#[test]
+fn an_intake_acknowledges_in_time_after_a_split_that_outlasts_the_history() {
+    let trial = Trial::lasting(75).args(|args| (args.servers, args.settle) = (Some(6), Some(0.0)));
+    let trial = trial.and_load("purges_per_s = 1000, batch = 2, from = 'tokyo', distinct = true");
+    trial.cut_off(2.0..72.0, &["as"]).run().passes(&["accepts"]).acknowledges(73.0..75.0, &["tokyo"]);
+}
