@@ -99,6 +99,7 @@ impl Intake {
             self.early_claims
                 .review(now, &self.node.streams, |asker, progress| self.granter.record(asker, progress));
             let progress = self.granter.progress(self.node.progress());
+            self.receipts.installed = self.node.table.installed();
             self.receipts.count(progress, self.replication.quorum());
             self.done_abreast = self.done_but_for_holds(now, None);
         }
@@ -114,6 +115,7 @@ impl Intake {
             node.adopt_confirmation();
         }
         let progress = self.granter.progress(node.progress());
+        self.receipts.installed = node.table.installed();
         self.receipts.tick(now, progress, quorum, &node.clocks);
         debug_assert!(
             quorum.synced().covers(&self.receipts.settled().positions),

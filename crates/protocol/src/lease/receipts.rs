@@ -68,6 +68,9 @@ pub(crate) struct Receipts {
     /// A new network's only intake may have no edge yet, and so no second clock by which to time its first wait.
     pub starts_alone: bool,
     is_timer_held: bool,
+    /// The version that the host has in force. The host qualifies each receipt by its table, so a purge is not done
+    /// here while that may lack a change from before the purge.
+    pub installed: u64,
     /// What this intake's own leaseholders had applied at the last count.
     progress: Progress,
     settled: Progress,
@@ -93,6 +96,7 @@ impl Receipts {
             predates_table,
             starts_alone: false,
             is_timer_held: false,
+            installed: u64::MAX,
             progress: zero.clone(),
             settled: zero.clone(),
             timeline: VecDeque::new(),
@@ -208,9 +212,9 @@ impl Receipts {
             self.timeline.drain(..self.timeline.len().saturating_sub(MAX_MOMENTS));
             self.timeline.push_back(Moment { at: now, saved, newest_version });
         }
-        while let Some(moment) =
-            self.timeline.pop_front_if(|moment| moment.at < horizon && !self.is_timer_held)
-        {
+        while let Some(moment) = self.timeline.pop_front_if(|moment| {
+            moment.at < horizon && !self.is_timer_held && moment.newest_version <= self.installed
+        }) {
             self.done.raise_to(&moment.saved);
         }
         if !self.is_timer_held {
@@ -239,7 +243,8 @@ impl Receipts {
             });
         self.done.table = self.done.table.max(settled_version);
         // An edge that has a purge but not its version may still serve the host under its former owner.
-        if let Some(moment) = self.timeline.iter().rfind(|moment| moment.newest_version <= self.done.table) {
+        let version = self.done.table.min(self.installed);
+        if let Some(moment) = self.timeline.iter().rfind(|moment| moment.newest_version <= version) {
             let mut settled = quorum.agreed(&self.settled.positions, |report, stream| {
                 match report.circle == Some(circle) {
                     true => report.settled.positions[stream]

@@ -68,6 +68,21 @@ fn an_intake_that_is_in_touch_but_lacks_a_version_stops_taking_tokens() {
     assert!(!net.takes_tokens(2));
 }
 
+/// Its host would not know that the change gave a publisher another origin, and that the receipt must wait for that.
+#[test]
+fn an_intake_calls_no_purge_done_while_it_lacks_an_earlier_change() {
+    let (mut net, _) = with_table();
+    net[2].host.table.is_held = true;
+    net.acknowledged_change(0, b"b");
+    let purge = net.acknowledged_purge(0);
+    let id = net.outcome(purge).unwrap().unwrap();
+    let is_done_at = |net: &Net, intake: NodeId| id.is_within(net[intake].intake().unwrap().done());
+    net.run_while(secs(12), |net| !is_done_at(net, 2));
+    assert!(is_done_at(&net, 0));
+    net[2].host.table.is_held = false;
+    net.run_until(ms(500), |net| is_done_at(net, 2));
+}
+
 #[test]
 fn an_intake_that_is_behind_on_purges_still_takes_tokens() {
     let (mut net, _) = with_table();
