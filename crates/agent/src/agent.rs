@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use larkspur_gate::Gate;
@@ -29,6 +29,8 @@ use crate::spool::Spool;
 use crate::vitals::{Bounds, Vitals};
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(20);
+/// An edge whose disk takes longer stops without a goodbye.
+const DISK_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a cache consults on each request.
 #[derive(Clone)]
@@ -72,9 +74,9 @@ impl Agent {
         let current = Arc::clone(&keys);
         follow_keys(node.keys.clone(), move |new| *current.write() = new);
         let path = config.role.data_folder().map(|folder| folder.join(format!("{}-routes.json", S::SECTION)));
-        let edge = node.protocol.credentials.edge().map_or(0, |keys| keys.id.0);
+        let edge = publishers::edge_id(&node.keys.borrow());
         Ok(Self {
-            registration: Arc::new(Registration::open(path, edge)),
+            registration: Registration::open(path, edge).start()?,
             node,
             keys,
             gate: Gate::new(),
@@ -121,7 +123,12 @@ impl Agent {
     pub async fn run(mut self, admin: Admin) -> Result<Running> {
         let running = self.join(Arc::new(self.gate.clone()), self.holdings.clone(), admin)?;
         let (registration, clock) = (Arc::clone(&self.registration), self.node.clock.clone());
-        tokio::spawn(publishers::register_when_confirmed(registration, self.gate.clone(), clock));
+        tokio::spawn(publishers::register_when_confirmed(
+            registration,
+            self.node_keys(),
+            self.gate.clone(),
+            clock,
+        ));
         publishers::await_first(&self.node, &self.registration, &self.publishers_file).await?;
         Ok(running)
     }
@@ -159,6 +166,7 @@ impl Agent {
             EdgeMachine {
                 shown: Default::default(),
                 vitals,
+                registration: Arc::clone(&self.registration),
                 core,
                 effects,
                 bulk: self.node.bulk.clone(),
@@ -228,7 +236,12 @@ impl Running {
         self.hand_over().await;
         let age = self.protocol.call(|machine, now| machine.core.status(now).confirmation_age_ms).await;
         let is_in_touch = age.flatten().is_some_and(|age| Duration::from_millis(age) < STALENESS_BOUND);
-        if self.registration.leave(is_in_touch) {
+        let deadline = Instant::now() + DISK_PATIENCE;
+        let is_leaving = self.registration.leave(is_in_touch);
+        while is_leaving && !self.registration.has_left() && Instant::now() < deadline {
+            tokio::time::sleep(HAND_OVER_POLL / 4).await;
+        }
+        if self.registration.has_left() {
             self.protocol.stop().await;
         }
     }

@@ -13,6 +13,7 @@ use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
 use crate::holdings::{Editions, Holder};
+use crate::registration::Registration;
 use crate::sink::Sink;
 use crate::vitals::Vitals;
 
@@ -21,6 +22,7 @@ pub struct EdgeMachine {
     pub effects: Effects,
     pub bulk: Bulk,
     pub vitals: Vitals,
+    pub registration: Arc<Registration>,
     pub freezes: FreezeWatch,
     pub shown: Editions,
 }
@@ -75,6 +77,7 @@ impl Machine for EdgeMachine {
         self.watch_for_freeze(now, outbox);
         match done {
             Done::TableInstalled(snapshot) => {
+                self.core.set_routes_unrecorded(self.registration.is_behind());
                 self.core.handle_table_installed(now, snapshot, &mut Host(&self.effects, outbox));
             }
         }
@@ -82,6 +85,7 @@ impl Machine for EdgeMachine {
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         self.watch_for_freeze(now, outbox);
+        self.core.set_routes_unrecorded(self.registration.is_behind());
         self.vitals.check(now, &mut self.core, &*self.effects.gate);
         for note in self.bulk.take_notes() {
             self.core.handle_note(now, note, &mut Host(&self.effects, outbox));

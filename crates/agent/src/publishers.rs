@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use larkspur_gate::Gate;
 use larkspur_runtime::Clock;
-use larkspur_service::{Node, publishers_file};
+use larkspur_service::{KeysInForce, Node, publishers_file};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
+use tokio::sync::watch::Receiver;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -18,11 +20,30 @@ use crate::registration::Registration;
 const START_PATIENCE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(10);
 
-pub async fn register_when_confirmed(registration: Arc<Registration>, gate: Gate, clock: Clock) {
-    while !gate.is_confirmed(clock.now()) {
-        sleep(POLL).await;
+/// Again whenever the edge is given new keys, since the intakes know it by those.
+pub async fn register_when_confirmed(
+    registration: Arc<Registration>,
+    mut keys: Receiver<KeysInForce>,
+    gate: Gate,
+    clock: Clock,
+) {
+    // Only a confirmation from after the change of keys lasts beyond this.
+    let mut old_lease_ends = Time::ZERO;
+    loop {
+        let edge = edge_id(&keys.borrow_and_update());
+        while !gate.is_confirmed(clock.now().max(old_lease_ends)) {
+            sleep(POLL).await;
+        }
+        registration.confirm(edge);
+        if keys.wait_for(|keys| edge_id(keys) != edge).await.is_err() {
+            return;
+        }
+        old_lease_ends = clock.now() + lease_term(STALENESS_BOUND);
     }
-    _ = spawn_blocking(move || registration.confirm()).await;
+}
+
+pub fn edge_id(keys: &KeysInForce) -> u64 {
+    keys.node.credentials.edge().map_or(0, |keys| keys.id.0)
 }
 
 /// Waits a moment for the table. An edge that restarts while cut off then goes by its file, if that has

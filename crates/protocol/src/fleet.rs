@@ -8,6 +8,7 @@ mod lag;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_credentials::EdgeId;
 use larkspur_types::{STALENESS_BOUND, Time};
@@ -20,7 +21,7 @@ use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
 use crate::status::{CityStatus, LiveServer, Receipt};
-use crate::symptom::Symptom;
+use crate::symptom::{ROUTES_UNRECORDED, Symptom};
 use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
 use crate::wire::{About, Nonce, Sighting};
 
@@ -68,8 +69,8 @@ pub(crate) struct Fleet {
     homes: FxHashMap<EdgeId, String>,
     hearing: Hearing,
     holds: Holds,
-    /// The process that said goodbye, of each edge that has not been heard since.
-    departures: BTreeMap<EdgeId, u64>,
+    /// The process that said goodbye, of each edge that has not been heard since, and when it last asked.
+    departures: BTreeMap<EdgeId, (u64, Option<Time>)>,
     /// When this process first had a majority, through which it hears of every server.
     in_touch_since: Option<Time>,
     /// The most servers that this process has known of at once, in each city of the census.
@@ -85,12 +86,16 @@ impl Fleet {
         if dated == Time::NEVER {
             // Its next process may have been heard already.
             let is_last = same.is_some() || held.is_none();
+            let departure = (nonce.incarnation, same.map(|it| it.heard));
             if same.is_some_and(Server::is_unguarded) {
                 self.holds.end(edge, nonce);
             }
             if is_last {
                 self.remove(edge);
-                self.departures.insert(edge, nonce.incarnation);
+                // A goodbye is repeated, and only the first finds the server.
+                if self.departures.get(&edge).is_none_or(|&(last, _)| last != nonce.incarnation) {
+                    self.departures.insert(edge, departure);
+                }
             }
             return;
         }
@@ -202,12 +207,14 @@ impl Fleet {
             incarnation: server.nonce.incarnation,
             city: &server.about.city.name,
             table_version: server.progress.table,
+            may_go_back: server.about.health & ROUTES_UNRECORDED != 0,
             silent_for: now - server.heard,
         })
     }
 
-    pub fn take_departures(&mut self) -> Vec<(EdgeId, u64)> {
-        std::mem::take(&mut self.departures).into_iter().collect()
+    pub fn take_departures(&mut self, now: Time) -> Vec<(EdgeId, u64, Option<Duration>)> {
+        let departures = std::mem::take(&mut self.departures).into_iter();
+        departures.map(|(edge, (incarnation, heard))| (edge, incarnation, heard.map(|at| now - at))).collect()
     }
 
     pub fn remove(&mut self, edge: EdgeId) {

@@ -169,6 +169,8 @@ pub struct LiveServer<'a> {
     pub city: &'a str,
     /// The version of the table that it has in force, or zero if it has none yet.
     pub table_version: u64,
+    /// A restart could take it back to origins that this version has replaced.
+    pub may_go_back: bool,
     pub silent_for: Duration,
 }
 

@@ -83,7 +83,7 @@ impl Register {
     pub fn hear(&mut self, heard: LiveServer<'_>, version: Version, revision: u32) {
         let server = self.0.entry(heard.edge).or_default();
         // A process with no table may yet go by the one that its predecessor had.
-        if heard.table_version > 0 || !server.may_run() {
+        if !heard.may_go_back && (heard.table_version > 0 || !server.may_run()) {
             server.version = server.version.max(version);
         }
         let is_new = !server.processes.contains_key(&heard.incarnation);
@@ -103,11 +103,14 @@ impl Register {
         }
     }
 
-    /// A goodbye may be read late, so it speaks only for its own process.
-    pub fn leave(&mut self, edge: EdgeId, incarnation: u64) {
-        if let Some(server) = self.0.get_mut(&edge)
-            && server.processes.get(&incarnation).is_none_or(|process| process.turn != Process::LEFT)
-        {
+    /// A goodbye may be read late, so it speaks only for its own process. But one that has just asked takes the place
+    /// of the others as in [`Self::hear`], which it may have been too brief to meet.
+    pub fn leave(&mut self, edge: EdgeId, incarnation: u64, silent_for: Option<Duration>) {
+        let Some(server) = self.0.get_mut(&edge) else { return };
+        if silent_for.is_some_and(|it| it < FRESH) {
+            server.end_all(Some(incarnation));
+        }
+        if server.processes.get(&incarnation).is_none_or(|process| process.turn != Process::LEFT) {
             server.processes.insert(incarnation, Process { turn: Process::LEFT, rank: server.next_rank() });
             server.trim();
         }
@@ -151,8 +154,19 @@ mod tests {
 
     fn hear(register: &mut Register, edge: u64, incarnation: u64, version: u64) {
         let (edge, silent_for) = (EdgeId(edge), Duration::ZERO);
-        let server = LiveServer { edge, incarnation, city: "paris", table_version: version, silent_for };
+        let server = LiveServer {
+            edge,
+            incarnation,
+            city: "paris",
+            table_version: version,
+            may_go_back: false,
+            silent_for,
+        };
         register.hear(server, (NETWORK, version), 0);
+    }
+
+    fn leave(register: &mut Register, incarnation: u64, silent_for: Duration) {
+        register.leave(EdgeId(1), incarnation, Some(silent_for));
     }
 
     fn least(register: &Register) -> Option<u64> {
@@ -177,7 +191,14 @@ mod tests {
         let mut register = Register::default();
         hear(&mut register, 1, 10, 1);
         let (edge, silent_for) = (EdgeId(1), Duration::ZERO);
-        let restarted = LiveServer { edge, incarnation: 11, city: "paris", table_version: 0, silent_for };
+        let restarted = LiveServer {
+            edge,
+            incarnation: 11,
+            city: "paris",
+            table_version: 0,
+            may_go_back: false,
+            silent_for,
+        };
         register.hear(restarted, (NETWORK, 2), 0);
         assert_eq!(least(&register), Some(1));
     }
@@ -189,24 +210,37 @@ mod tests {
         let mut away = majority.clone();
         for incarnation in 10..20 {
             hear(&mut away, 1, incarnation, 1);
-            away.leave(EdgeId(1), incarnation);
+            leave(&mut away, incarnation, FRESH);
         }
         assert_eq!((least(&away), away.0[&EdgeId(1)].processes.len()), (None, MAX_ENDED));
         hear(&mut majority, 1, 5, 1);
         majority.merge(away.clone());
         away.merge(majority.clone());
-        majority.leave(EdgeId(1), 19);
+        leave(&mut majority, 19, FRESH);
         assert_eq!((least(&majority), &majority), (Some(1), &away));
-        majority.leave(EdgeId(1), 5);
+        leave(&mut majority, 5, FRESH);
         away.merge(majority);
         assert_eq!(least(&away), None);
+    }
+
+    #[test]
+    fn a_process_that_came_and_went_between_two_counts_ends_its_killed_predecessor() {
+        let mut heard = Register::default();
+        hear(&mut heard, 1, 10, 1);
+        let mut told = heard.clone();
+        leave(&mut told, 11, FRESH);
+        assert_eq!(least(&told), Some(1));
+        heard.merge(told.clone());
+        leave(&mut heard, 11, FRESH / 2);
+        told.merge(heard);
+        assert_eq!(least(&told), None);
     }
 
     #[test]
     fn a_process_that_was_taken_for_ended_counts_again_when_it_is_heard() {
         let mut register = Register::default();
         [11, 10, 11].into_iter().for_each(|incarnation| hear(&mut register, 1, incarnation, 1));
-        register.leave(EdgeId(1), 10);
+        leave(&mut register, 10, FRESH);
         assert_eq!(least(&register), Some(1));
         register.revoke(EdgeId(1));
         assert_eq!(least(&register), None);
@@ -217,7 +251,7 @@ mod tests {
         let mut missed = Register::default();
         hear(&mut missed, 1, 10, 1);
         let mut told = missed.clone();
-        told.leave(EdgeId(1), 10);
+        leave(&mut told, 10, FRESH);
         told.merge(missed.clone());
         missed.merge(told.clone());
         hear(&mut missed, 1, 10, 1);

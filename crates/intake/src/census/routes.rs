@@ -98,8 +98,8 @@ impl Routes {
             let version = if server.table_version == 0 { intake.table_done() } else { server.table_version };
             register.hear(server, (network, version.min(rerouted)), counts.revision(server.city));
         }
-        for (edge, incarnation) in intake.take_departures() {
-            register.leave(edge, incarnation);
+        for (edge, incarnation, silent_for) in intake.take_departures(now) {
+            register.leave(edge, incarnation, silent_for);
         }
         table.revoked_edges().ids().into_iter().for_each(|edge| register.revoke(edge));
         let here =

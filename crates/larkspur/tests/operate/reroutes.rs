@@ -1,10 +1,11 @@
 //! A change of origin, while an edge cannot hear of it.
 
 use std::fs;
+use std::path::PathBuf;
 
 use larkspur_harness::Signal;
 use reqwest::blocking::RequestBuilder;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
@@ -58,10 +59,29 @@ fn a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_o
     assert_eq!(listed()["done"], true);
 }
 
-/// Sends the edge a signal that ends it, once it has noted that the intakes wait for it.
-pub fn stop_edge(machines: &mut Machines, signal: Signal) {
+/// Returns the file in which the edge has noted that the intakes wait for it.
+fn await_record(machines: &Machines) -> PathBuf {
     let record = machines.site.path().join(NODES[EDGE]).join("data/edge-lima-1/edge-routes.json");
     eventually("the edge is registered", || record.exists());
+    record
+}
+
+/// Changes an origin, and finds that the edge alone holds that up.
+#[track_caller]
+fn assert_reroute_waits_for_the_edge(machines: &Machines) {
+    machines.run(0, &format!("{REROUTE} --no-wait"));
+    machines.site.await_status(0, |status| {
+        let intake = &status["intake"];
+        intake["misrouting"] == json!(["lima"]) && intake["table_done"] == intake["node"]["table_version"]
+    });
+    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 2")));
+    assert_eq!(said.status.code(), Some(1), "{said:?}");
+    assert!(String::from_utf8_lossy(&said.stderr).contains("Waiting for lima"), "{said:?}");
+}
+
+/// Sends the edge a signal that ends it, once it is registered.
+pub fn stop_edge(machines: &mut Machines, signal: Signal) {
+    await_record(machines);
     machines.signal(EDGE, signal);
     machines.daemons[EDGE].take().unwrap().0.wait().unwrap();
 }
@@ -105,8 +125,61 @@ fn an_edge_that_restarts_in_a_split_asks_the_origin_and_is_waited_for() {
 
     machines.signal(EDGE, Signal::STOP);
     machines.restart(&[0, 1]);
-    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 20")));
-    assert!(String::from_utf8_lossy(&said.stderr).contains("may go on asking the old origin"), "{said:?}");
+    assert_reroute_waits_for_the_edge(&machines);
+}
+
+#[test]
+fn a_new_edge_that_hears_nobody_does_not_go_by_its_file() {
+    let mut machines = Machines::prepare();
+    start_edge(&mut machines);
+    machines.site.await_status(EDGE, |_| true);
+    assert_eq!(machines.read("a.example"), Err(503));
+}
+
+#[test]
+fn an_edge_that_cannot_record_a_change_of_origin_follows_it_but_is_waited_for() {
+    let machines = Machines::start();
+    let data = await_record(&machines).parent().unwrap().to_owned();
+    // As on a read-only disk, the record can be neither replaced nor deleted, and may be read again.
+    let aside = data.with_extension("aside");
+    fs::rename(&data, &aside).unwrap();
+    eventually("a file stands in for the folder", || {
+        _ = fs::remove_dir_all(&data);
+        fs::write(&data, "").is_ok()
+    });
+    assert_reroute_waits_for_the_edge(&machines);
+    eventually("it asks the new origin", || machines.read("a.example") == Err(502));
+    machines.purge(0, &machines.tokens[1], "b.example");
+
+    fs::remove_file(&data).unwrap();
+    machines.purge(0, &machines.tokens[0], "a.example");
+}
+
+#[test]
+fn an_edge_that_was_given_new_keys_asks_the_origin_after_a_crash_in_a_split() {
+    let mut machines = Machines::start();
+    let (record, site) = (await_record(&machines), &machines.site);
+    let before = fs::read(&record).unwrap();
+    site.ok("node enrol lima-1b");
+    let secrets = site.path().join(NODES[EDGE]).join("lima-1.secrets.toml");
+    fs::rename(site.path().join("lima-1b.secrets.toml"), secrets).unwrap();
+    eventually("the record follows the keys", || fs::read(&record).unwrap() != before);
+    stop_edge(&mut machines, Signal::KILL);
+    assert_eq!(read_in_a_split(&mut machines), Ok("0".into()));
+}
+
+#[test]
+fn a_killed_edge_is_not_waited_for_once_its_next_process_has_left_however_soon() {
+    let mut machines = Machines::start();
+    for port in 1..=3 {
+        // It is in the register once a change has waited for it.
+        machines.run(0, &format!("publisher set b --origin http://127.0.0.1:{port}"));
+        stop_edge(&mut machines, Signal::KILL);
+        machines.restart(&[EDGE]);
+        stop_edge(&mut machines, Signal::TERM);
+        machines.run(0, &format!("publisher set a --origin http://127.0.0.1:{port}"));
+        machines.restart(&[EDGE]);
+    }
 }
 
 #[test]

@@ -1,7 +1,9 @@
-use larkspur_harness::NodeEntry;
-use serde_json::json;
+use std::process::Command;
 
-use crate::common::eventually;
+use larkspur_harness::NodeEntry;
+use serde_json::{Value, json};
+
+use crate::common::{LARKSPUR, eventually};
 use crate::site::{Site, page};
 
 #[test]
@@ -65,8 +67,28 @@ fn an_intake_on_a_detour_finishes_receipts_after_a_change_of_origin() {
     let admin =
         format!("--admin {} --secrets {}", chicago.admin.trim_start_matches("http://"), secrets.display());
     site.set(&format!("p0 --origin http://127.0.0.1:9 {admin}"));
-    eventually("a receipt is done", || {
+    let purge = || {
         let request = site.client.post(format!("{}/v1/purges?wait=applied&timeout_s=2", london.http));
-        site.send(request.json(&json!({"all": true}))).1["done"] == true
+        site.send(request.json(&json!({"all": true}))).1
+    };
+    eventually("a receipt is done", || purge()["done"] == true);
+
+    // The others' word must not pass over an edge that is cut off.
+    let far = &site.manifest.edges().find(|edge| edge.continent.to_string() == "oc").unwrap().city;
+    site.testbed
+        .fault(&json!({"fault": "partition", "sides": [[far], ["rest"]], "for_ms": 600_000}).to_string())
+        .unwrap();
+    let file = site.testbed.dir().join("nodes/publishers.jsonl");
+    let change =
+        format!("publisher set p0 --origin http://127.0.0.1:8 --no-wait {admin} --file {}", file.display());
+    assert!(Command::new(LARKSPUR).args(change.split(' ')).status().unwrap().success());
+    let mut id = Value::Null;
+    eventually("a purge is saved", || {
+        id = purge()["id"].take();
+        id.is_string()
     });
+    // That outlasts the edge's lease.
+    let url = format!("{}/v1/purges/{}?wait=applied&timeout_s=12", london.http, id.as_str().unwrap());
+    let (code, receipt) = site.send(site.client.get(url));
+    assert_eq!((code, &receipt["done"]), (202, &json!(false)), "{receipt}");
 }

@@ -12,7 +12,7 @@ use crate::host::{EdgeHost, Skip};
 use crate::multicast::Overlay;
 use crate::position::Progress;
 use crate::start::Start;
-use crate::symptom::Symptom;
+use crate::symptom::{ROUTES_UNRECORDED, Symptom};
 use crate::wire::{
     About, AskBatch, Body, Confirmation, Consignment, GrantBatch, Handout, LeaseAsk, PackedAsks, SignedAsk,
     SignedGrant, Trail, Wants,
@@ -21,7 +21,14 @@ use crate::wire::{
 impl Edge {
     /// Every intake is told them.
     pub fn set_symptoms(&mut self, symptoms: impl IntoIterator<Item = Symptom>) {
-        self.remarks.health = symptoms.into_iter().fold(0, |health, symptom| health | symptom as u16);
+        let rest = self.remarks.health & ROUTES_UNRECORDED;
+        self.remarks.health = symptoms.into_iter().fold(rest, |health, symptom| health | symptom as u16);
+    }
+
+    /// While a later process could go back to former origins, intakes do not count this edge as having left them.
+    pub fn set_routes_unrecorded(&mut self, is_unrecorded: bool) {
+        let bit = if is_unrecorded { ROUTES_UNRECORDED } else { 0 };
+        self.remarks.health = self.remarks.health & !ROUTES_UNRECORDED | bit;
     }
 
     pub(super) fn symptoms(&self) -> Vec<Symptom> {

@@ -1,5 +1,7 @@
 //! Starts confirmations, and turns the progress that comes back into receipts.
 
+use std::time::Duration;
+
 use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 
@@ -48,9 +50,10 @@ impl Intake {
         self.fleet.live(now)
     }
 
-    /// The edges that have said goodbye since the last call, each with the process that did.
-    pub fn take_departures(&mut self) -> Vec<(EdgeId, u64)> {
-        self.fleet.take_departures()
+    /// The edges that have said goodbye since the last call, each with the process that did, and how long ago that
+    /// last asked if this intake had heard it.
+    pub fn take_departures(&mut self, now: Time) -> Vec<(EdgeId, u64, Option<Duration>)> {
+        self.fleet.take_departures(now)
     }
 
     /// Takes what [`Self::holds`] gave, here or at another intake.

@@ -1,5 +1,6 @@
 //! Where `publisher`, `token` and `node revoke` act: on the running network, or on the file alone if there is none.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -108,13 +109,17 @@ impl Network {
         let wait = if made.reroutes { Intakes::await_reroute } else { Intakes::await_version };
         let outcome = wait(&intakes, version, Duration::from_secs(self.timeout_s.into()));
         if !outcome.is_everywhere {
-            let lagging = outcome.status.as_ref().map(|status| lagging(status, version)).unwrap_or_default();
+            let lagging = outcome
+                .status
+                .as_ref()
+                .map(|status| lagging(status, version, made.reroutes))
+                .unwrap_or_default();
             eprintln!("Saved as version {version}, but not yet known to be in force everywhere.{lagging}");
             if made.reroutes {
                 eprintln!(
-                    "Edges that are out of touch may go on asking the old origin, so that publisher's purges are not \
-                     done until they return. Keep it current or shut it. If they are gone for good, run \
-                     `larkspur forget CITY`: `larkspur status` shows which."
+                    "Edges that are out of touch or cannot write their `data` may go on asking the old origin, so that \
+                     publisher's purges are not done until they return. Keep it current or shut it. If they are gone for \
+                     good, run `larkspur forget CITY`: `larkspur status` shows which."
                 );
             }
             return ExitCode::FAILURE;
@@ -287,11 +292,13 @@ fn real_path(path: &Path) -> Option<PathBuf> {
     path.canonicalize().ok().or_else(in_real_folder)
 }
 
-fn lagging(status: &IntakeStatus, version: u64) -> String {
+fn lagging(status: &IntakeStatus, version: u64, reroutes: bool) -> String {
     let cities =
         status.cities.iter().filter(|city| city.servers > city.barred && city.table_version < version);
     let intakes = status.present().filter(|peer| peer.table_version < version);
-    let names: Vec<_> = (cities.map(|city| city.name.escape_debug().to_string()))
+    let misrouting = status.misrouting.iter().filter(|_| reroutes);
+    let cities = BTreeSet::from_iter(cities.map(|city| &city.name).chain(misrouting));
+    let names: Vec<_> = (cities.into_iter().map(|name| name.escape_debug().to_string()))
         .chain(intakes.map(|peer| format!("the intake at {}", peer.address)))
         .collect();
     if names.is_empty() { String::new() } else { format!(" Waiting for {}.", names.join(", ")) }
