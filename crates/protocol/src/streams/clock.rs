@@ -87,6 +87,10 @@ impl StreamClock {
     /// The `guessed` part of the reading was counted by a third clock, so it never moves the estimate ahead.
     pub fn follow(&mut self, asked: Time, now: Time, reading: ClockReading, guessed: Duration) {
         if let Some(offset) = &mut self.offset {
+            // Another epoch begins the estimate again, which a late answer would set back by its delay.
+            if reading.epoch < self.epoch && asked < offset.as_of {
+                return;
+            }
             let drift_us = (now - offset.as_of).as_micros() as i64 / DRIFT_DIVISOR;
             offset.micros = offset.micros.saturating_add(drift_us);
         }

@@ -558,3 +558,17 @@ fn known_issue_a_copy_that_was_fetched_in_a_split_after_its_purge_is_checked_at_
         |(_, told): &(_, Told)| !matches!(told, Told::Apply { dates, .. } if dates.heard_by > fetched);
     assert!(net[south].host.told.iter().all(is_spared), "a copy from after the purge is checked");
 }
+
+#[test]
+fn grants_that_come_again_after_the_intakes_have_restarted_end_no_lease() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let packets = net.record(|net| net.run(ms(300)));
+    for intake in 0..3 {
+        net.restart(intake);
+        net.settle();
+    }
+    net.run(secs(5));
+    packets.iter().filter(|packet| packet.to == edge).for_each(|packet| net.inject(edge, &packet.bytes));
+    net.run_while(secs(2), |net| net.is_serving(edge));
+}
