@@ -76,6 +76,8 @@ pub fn store_key(
     key.make_ascii_lowercase();
     key.extend_from_slice(&[b'\n', u8::from(is_https), u8::from(is_authorised)]);
     key.extend_from_slice(&site.generation.to_le_bytes());
+    // A read that came under a former table may fetch again after the cache has been emptied.
+    key.extend_from_slice(&site.lineage.to_le_bytes());
     key.extend_from_slice(target.as_bytes());
     key
 }

@@ -33,6 +33,8 @@ pub struct Publishers {
     pub(crate) former: Arc<BTreeMap<String, u64>>,
     /// See [`Self::rerouted_at`].
     pub(crate) rerouted: Arc<BTreeMap<String, u64>>,
+    /// See [`Site::lineage`]. It is not stored.
+    pub(crate) lineage: u64,
     pub(crate) history: History,
     /// Built when first needed.
     pub(crate) sources: Arc<OnceLock<Sources>>,
@@ -57,6 +59,8 @@ pub struct Site<'a> {
     /// The version at which the host last got another publisher or origin. A copy from another
     /// generation must not be served: the purges that were meant for it may not have matched it.
     pub generation: u64,
+    /// How often generations have begun again in this process. They compare only while this is the same.
+    pub lineage: u64,
 }
 
 impl Publishers {
@@ -127,7 +131,11 @@ impl Publishers {
     /// Who lists exactly this name or wildcard.
     #[inline]
     pub fn listed(&self, host: &str) -> Option<Site<'_>> {
-        self.hosts.get(host).map(|entry| Site { publisher: &entry.publisher, generation: entry.generation })
+        self.hosts.get(host).map(|entry| Site {
+            publisher: &entry.publisher,
+            generation: entry.generation,
+            lineage: self.lineage,
+        })
     }
 
     /// Only hashes are compared, so the time taken tells nothing about a stored token.
@@ -166,6 +174,11 @@ impl Publishers {
             Some(was) => was.generation > host.generation,
             None => host.generation <= old.version,
         })
+    }
+
+    /// Call it as this table takes the place of `old`.
+    pub fn succeed(&mut self, old: &Self) {
+        self.lineage = old.lineage + u64::from(self.version < old.version || self.rewinds(old));
     }
 
     fn removed_since<'a>(&'a self, old: &'a Self) -> Vec<&'a Entry> {

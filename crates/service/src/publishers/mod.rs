@@ -33,7 +33,8 @@ impl LivePublishers {
         self.table.load()
     }
 
-    pub fn replace(&self, table: Publishers) {
+    pub fn replace(&self, mut table: Publishers) {
+        table.succeed(&self.table.load());
         self.revocations.note(&self.table.load(), &table);
         self.table.store(Arc::new(table));
         self.replaced.send_replace(());
