@@ -136,6 +136,7 @@ fn a_revoked_token_works_nowhere_and_an_old_file_does_not_bring_it_back() {
     assert_eq!(machines.run(0, "token list a").lines().count(), 1);
     machines.put_file(0, &old);
     machines.await_file_error(0, "old");
+    machines.daemons[1] = None;
     fs::remove_dir_all(machines.site.path().join(NODES[1]).join("data")).unwrap();
     machines.restart(&[0, 1, 2]);
     assert_eq!(statuses(&machines), [401; 3]);
