@@ -158,6 +158,17 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     return NGX_OK;
 }
 
+/* The file under a page's main key says by which headers to find the others. Any that it hid may now come back. */
+static void mind_variants(const ngx_http_cache_t *c, const reader_t *reader) {
+    if (c->secondary) {
+        larkspur_fetch_be_variant(reader->fetch->call);
+    } else if (reader->is_refused) {
+        ngx_http_file_cache_header_t *old = (ngx_http_file_cache_header_t *)c->buf->pos;
+        if (!old->vary_len || !is_same_text((ngx_str_t){old->vary_len, old->vary}, c->vary))
+            larkspur_fetch_drop_variants(reader->fetch->call);
+    }
+}
+
 ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
@@ -171,6 +182,8 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     ngx_uint_t status = u->headers_in.status_n;
     if (is_renewal(u))
         return take_renewal(r, reader);
+    if (!is_passing_failure(status))
+        mind_variants(r->cache, reader);
     /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
     if (reader->is_refused && !reader->is_anothers && !is_passing_failure(status))
         ngx_larkspur_delete_copy(r->cache);

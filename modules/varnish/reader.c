@@ -145,6 +145,15 @@ static void note_use(struct reader *reader, struct objcore *object) {
         child && larkspur_child_might_withhold(child, reader->rules, stamp_of(reader->req->wrk, object));
 }
 
+/* A lookup meets only its own reader's variants. The others that a purged object has hidden would come back. */
+static void discard_hidden(struct worker *worker, struct objcore *purged) {
+    larkspur_text vary = text(HTTP_GetHdrPack(worker, purged, H_Vary));
+    for (struct objcore *older = purged; (older = VTAILQ_NEXT(older, hsh_list));)
+        if (!older->boc && !(older->flags & (OC_F_DYING | OC_F_FAILED | OC_F_HFM | OC_F_HFP)) &&
+            !is_same_text(vary, text(HTTP_GetHdrPack(worker, older, H_Vary))))
+            discard(older);
+}
+
 static const struct vcf_return *judge_object(struct reader *reader, struct objcore *object) {
     /* This marker holds no content, and the first reply that may be cached replaces it. */
     if ((object->flags & (OC_F_HFM | OC_F_HFP)) == OC_F_HFM)
@@ -175,6 +184,8 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
         return discard(object);
     if (reader->refused)
         return finding.verdict == LARKSPUR_PURGED ? discard(object) : VCF_CONTINUE;
+    if (finding.verdict != LARKSPUR_UNCONFIRMED)
+        discard_hidden(reader->req->wrk, object);
     /* It stays until it is replaced, since readers that waited for it may still have it. */
     reader->refused = object;
     reader->finding = finding;

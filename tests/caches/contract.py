@@ -72,6 +72,31 @@ class Contract(unittest.TestCase):
         PAGES[path].version += 1
         self.cluster.purge(publisher, urls=[f"{publisher}.example{path}"], **options)
 
+    def test_a_purge_uncovers_no_variant_that_its_copy_had_hidden(self) -> None:
+        translated = {"Vary": "Accept-Language"}
+        page = PAGES["/translated"] = Page(headers=translated)
+        for language in "fr", "de":
+            self.warm("/translated", Accept_Language=language)
+        page.version, page.headers = 2, {"Cache-Tag": "untranslated"}
+        self.warm("/translated")
+        self.assertEqual(self.get("/translated", Accept_Language="de").body, b"2")
+        page.version, page.headers = 3, translated
+        self.cluster.purge(tags=["untranslated"])
+        self.warm("/translated", Accept_Language="fr")
+        self.assertEqual(self.get("/translated", Accept_Language="de").body, b"3")
+
+    def test_a_purge_of_one_variant_spares_the_others(self) -> None:
+        page = PAGES["/variants"]
+        languages = "fr", "de", "it"
+        for language in languages:
+            page.headers = {"Vary": "Accept-Language", "Cache-Tag": f"in-{language}"}
+            self.warm("/variants", Accept_Language=language)
+        for purged in "it", "fr", "fr":
+            page.headers["Cache-Tag"] = f"in-{purged}"
+            self.cluster.purge(tags=[f"in-{purged}"])
+            self.warm("/variants", Accept_Language=purged)
+            self.assertTrue(self.get("/variants", Accept_Language="de").is_hit, purged)
+
     def test_a_reader_gets_no_tag_header(self) -> None:
         names = ["Cache-Tag", "surrogate-key", "X-Magento-Tags", "xkey"]
         PAGES["/tagged"] = Page(headers=dict.fromkeys([*names, "Price-Tag"], "red"))

@@ -275,6 +275,21 @@ class Composing(ConfigTest):
                     page.text, page.headers = WAYS["ssi"].markup, {}
                     self.assertEqual(child.get(path).body, b".", "the child has kept the template")
 
+    def test_a_purge_sends_no_child_back_to_its_shields_older_copy(self) -> None:
+        shield = self.enterContext(self.shield("nginx", HANGS_UP))
+        for cache in "nginx", "varnish":
+            child = self.enterContext(self.child(cache, shield, max_fails=0))
+            child.warm(f"/back/{cache}")
+            for soft in False, True:
+                page = PAGES[path := f"/back/{cache}/{soft}"]
+                shield.warm(path)
+                page.version, page.headers = 2, {"Cache-Tag": "gained"}
+                self.assertEqual(child.get(path, Hang_Up="yes").body, b"2")
+                child.warm(path)
+                page.version = 3
+                self.cluster.purge(tags=["gained"], soft=soft)
+                self.assertEqual(child.get(path).body, b"3", path)
+
     def test_without_its_shield_a_child_keeps_plain_pages_and_what_it_assembles_itself(self) -> None:
         PAGES["/end"].text = "."
         shield = self.enterContext(self.shield("nginx", HANGS_UP))

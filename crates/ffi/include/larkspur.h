@@ -143,6 +143,13 @@ void larkspur_fetch_url(larkspur_fetch *fetch, larkspur_text host, larkspur_text
 /* Names the old copy, if any, before a demand. Up to 16 other publishers whose readers shared that can share the new. */
 void larkspur_fetch_replaces(larkspur_fetch *fetch, larkspur_text stamp);
 
+/*
+ * For a cache that cannot list a page's variants. The first says that another copy can hide the new one, and the second
+ * that the old copy may have hidden some. If that was purged, those which are older read as purged too.
+ */
+void larkspur_fetch_be_variant(larkspur_fetch *fetch);
+void larkspur_fetch_drop_variants(const larkspur_fetch *fetch);
+
 /* Give it every line of the reply's headers. It picks out the tags, and judges the validators. */
 void larkspur_fetch_header(larkspur_fetch *fetch, larkspur_text name, larkspur_text value);
 

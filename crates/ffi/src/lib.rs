@@ -166,6 +166,16 @@ pub unsafe extern "C" fn larkspur_fetch_replaces(fetch: &mut Fetch, stamp: Text)
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_be_variant(fetch: &mut Fetch) {
+    fetch.fetch.be_variant();
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_drop_variants(fetch: &Fetch) {
+    fetch.fetch.drop_variants();
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_fetch_header(fetch: &mut Fetch, name: Text, value: Text) {
     unsafe { fetch.fetch.add_header(HeaderLine { name: name.bytes(), value: value.bytes() }) }
 }

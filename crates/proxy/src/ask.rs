@@ -131,8 +131,12 @@ impl Asker<'_> {
             let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
             let (owners, mut refuses_copies) = ([read.publisher.everything()], false);
             let has_copy = proxy.held(read).is_some_and(|held| !held.is_lost());
+            let purged = proxy.held(read).filter(|held| !held.is_from_shield && !held.stamp.may_store());
+            let most_age = purged.map(|held| fetch.began() - held.at_origin);
             loop {
                 let spellings = || Spellings {
+                    clean_for: most_age.unwrap_or_default(),
+                    goes_by_age: most_age.is_some(),
                     partition: read.partition,
                     refuses_copies,
                     has_copy,

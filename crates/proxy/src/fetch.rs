@@ -182,6 +182,7 @@ impl Job {
         let object = Arc::new(Object {
             stamp,
             at_origin,
+            is_from_shield: reply.label.is_some(),
             trust: trust.min(own_trust),
             freshness: storable.freshness,
             variant,

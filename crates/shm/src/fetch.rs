@@ -1,6 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
@@ -53,6 +53,11 @@ pub struct Fetch {
     pub(crate) refuses_copies: bool,
     /// The copy that it replaces could be revalidated.
     pub(crate) has_copy: bool,
+    /// When the body was fetched of the copy that it replaces, if that has been purged.
+    purged_body: Option<Time>,
+    /// How old that body is, if no shield has vouched for it.
+    pub(crate) most_age: Option<Duration>,
+    is_variant: bool,
     /// If the cache has passed its shield over.
     pub(crate) sample: Option<Sample>,
 }
@@ -138,6 +143,9 @@ impl Fetch {
             may_ask_again: false,
             refuses_copies: false,
             has_copy: false,
+            purged_body: None,
+            most_age: None,
+            is_variant: false,
             sample: None,
         }
     }
@@ -153,12 +161,28 @@ impl Fetch {
     /// to the hosts of several, each one's readers would fetch it again after another's.
     pub fn replaces(&mut self, stamp: &[u8]) {
         let (Some(region), Some(old)) = (&self.region, Stamp::parse(stamp)) else { return };
-        self.has_copy = old.purges(region, boot_time()) != Verdict::Refetch;
+        let verdict = old.purges(region, boot_time());
+        self.has_copy = verdict != Verdict::Refetch;
+        self.purged_body = (verdict != Verdict::Serve && old.epoch == self.epoch).then_some(old.body_began);
+        let age = |began| region.lineage().time(self.began) - began;
+        self.most_age = self.purged_body.filter(|_| !old.is_from_shield).map(age);
         let is_anothers = |&host: &Fingerprint| {
             let owner = region.hosts().find(host).map(|entry| entry.owner().to_bits());
             owner.is_some_and(|owner| self.asked.owners().all(|asked| asked.to_bits() != owner))
         };
         self.inherited = old.hosts.into_iter().filter(is_anothers).take(MAX_INHERITED_HOSTS).collect();
+    }
+
+    /// For a cache that cannot list a page's variants. The new copy is one that another can hide.
+    pub fn be_variant(&mut self) {
+        self.is_variant = true;
+    }
+
+    /// Says that the copy which it replaces may have hidden such variants. If that was purged, the older ones go too.
+    pub fn drop_variants(&self) {
+        if let (Some(region), Some(digests), Some(began)) = (&self.region, self.digests, self.purged_body) {
+            region.index().record(Purge::new(digests.variant_key(), false), began, began);
+        }
     }
 
     /// Takes one line of the reply's headers.
@@ -199,8 +223,8 @@ impl Fetch {
         } else {
             stamp.claims.clear();
         }
-        // Only this cache purges that one, and another shield's 304 could not vouch for it.
-        let is_common = |key: &Fingerprint| Some(*key) != self.digests.map(Digests::key);
+        // Another shield's 304 could not vouch for the rest.
+        let is_common = |key: &Fingerprint| !self.digests.is_some_and(|it| it.own_keys().contains(key));
         let keys = keys.map(|keys| keys.into_iter().filter(is_common).collect());
         match keys.and_then(|keys| keys_for_children(region, keys, renewal)) {
             Some(keys) => listing::prepend(&keys, &stamp.to_text()),
@@ -246,6 +270,7 @@ impl Fetch {
         let keys =
             stamp.owners(region).map(|owner| owner.everything()).chain(self.asked.keys.iter().copied());
         let keys = keys.chain(self.sample.as_ref().and(self.digests).map(Digests::key));
+        let keys = keys.chain(self.digests.filter(|_| self.is_variant).map(Digests::variant_key));
         distinct(keys.chain(self.keys_of_tags(region, stamp)).chain(self.label_keys().iter().copied()))
     }
 
@@ -258,7 +283,7 @@ impl Fetch {
         let carried = old.carried(region);
         // The origin answers for every key. A shield answers for those that it knows, and else only with its copy's age.
         let known = self.label_keys().iter().chain(&self.asked.keys).chain(&old.hosts).copied();
-        let known = known.chain(old.request.map(Digests::key));
+        let known = known.chain(old.request.into_iter().flat_map(Digests::own_keys));
         let is_vouched_for = self.shields_copy.is_none() || carried.lies_within(known);
         let validated = match (renewal.by_etag && old.trust == Trust::Strong, is_vouched_for) {
             (true, true) => stamp.validated,

@@ -58,7 +58,8 @@ impl Gate {
                 let clean_for = if is_confirmed && !fetch.insists { clean_for } else { Duration::ZERO };
                 Spellings {
                     keys,
-                    clean_for,
+                    clean_for: clean_for.min(fetch.most_age.unwrap_or(Duration::MAX)),
+                    goes_by_age: fetch.most_age.is_some(),
                     partition: fetch.partition,
                     refuses_copies: fetch.refuses_copies,
                     rules: fetch.rules,

@@ -76,6 +76,9 @@ pub struct Spellings {
     pub keys: Vec<Fingerprint>,
     /// None of them has been purged within this time. Zero unless the child is confirmed, since it cannot know.
     pub clean_for: Duration,
+    /// No copy that is older than that will do, whatever it carries. The child has had a newer one from the origin,
+    /// which has been purged by a key that the shield's may lack.
+    pub goes_by_age: bool,
     pub partition: Partition,
     /// The shield is to compose the reply of fetches for this reader alone. See [`Demand::may_ask_again`].
     pub refuses_copies: bool,
@@ -178,6 +181,7 @@ const REFUSES_COPIES: u64 = 1 << 8;
 const HAS_RULES: u64 = 1 << 9;
 const NEEDS_LIFETIME: u64 = 1 << 10;
 const TAKES_ESI: u64 = 1 << 11;
+const GOES_BY_AGE: u64 = 1 << 12;
 
 fn flag(bit: u64, is_set: bool) -> u64 {
     if is_set { bit } else { 0 }
@@ -277,6 +281,7 @@ impl Member {
             rules: rules.copied().map_or(Rules::NONE, Rules),
             needs_lifetime: sources & NEEDS_LIFETIME != 0,
             takes_esi: sources & TAKES_ESI != 0,
+            goes_by_age: sources & GOES_BY_AGE != 0,
             has_copy: false,
         };
         Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new(), is_unsettled: false })
@@ -315,6 +320,7 @@ impl Demand {
             | flag(HAS_RULES, rules.is_some())
             | flag(NEEDS_LIFETIME, self.needs_lifetime())
             | flag(TAKES_ESI, self.takes_esi())
+            | flag(GOES_BY_AGE, self.spellings.goes_by_age)
             | flag(REFUSES_COPIES, self.refuses_copies())
             | self.partition().0 << Partition::SHIFT;
         [self.sender, nanos(self.spellings.clean_for), sources]
@@ -370,7 +376,8 @@ impl Demand {
     /// Whether a copy that the shield's own gate allows will do for this child. Its gate has judged only the keys
     /// that the copy carries, so otherwise the copy must be newer than the child's last purge of one.
     pub fn is_answered_by(&self, at_origin: Time, carries: impl Fn(Fingerprint) -> bool) -> bool {
-        self.age_of(at_origin) <= self.spellings.clean_for || self.keys().iter().copied().all(carries)
+        self.age_of(at_origin) <= self.spellings.clean_for
+            || !self.spellings.goes_by_age && self.keys().iter().copied().all(carries)
     }
 
     pub fn is_met_by(&self, holdings: &Holdings) -> bool {

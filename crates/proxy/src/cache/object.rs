@@ -19,6 +19,8 @@ pub struct Object {
     pub stamp: Stamp,
     /// No later than the origin was asked for the body, which a shield may have had for long.
     pub at_origin: Time,
+    /// A shield answered its last fetch.
+    pub is_from_shield: bool,
     pub trust: Trust,
     pub freshness: Freshness,
     pub variant: Variant,

@@ -43,6 +43,16 @@ impl Resource {
         self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
     }
 
+    /// Readers who have had a purged copy must not go back to one that it hid.
+    fn drop_hidden(&mut self) {
+        let mut purged: SmallVec<[Arc<Object>; 1]> = SmallVec::new();
+        self.objects.retain(|object| {
+            let is_hidden = purged.iter().any(|newer| newer.variant.overlaps(&object.variant));
+            purged.extend((!object.stamp.may_store()).then(|| Arc::clone(object)));
+            !is_hidden
+        });
+    }
+
     pub fn objects(&self) -> &[Arc<Object>] {
         &self.objects
     }
@@ -145,6 +155,7 @@ impl Store {
     fn update(&self, key: &Key, change: impl FnOnce(&mut Resource)) {
         self.cache.update(key, |held| {
             let mut resource = held.cloned().unwrap_or_default();
+            resource.drop_hidden();
             change(&mut resource);
             resource.objects.truncate(MAX_VARIANTS);
             let mut bytes = resource.unshared.as_ref().map_or(0, |mark| mark.stamp.bytes());

@@ -70,6 +70,13 @@ impl Variant {
         self.selectors.iter().all(selects) && !(self.is_for_guests && credentials::are_in(request))
     }
 
+    /// Whether some request selects both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.selectors
+            .iter()
+            .all(|(name, value)| other.selectors.iter().all(|it| it.0 != name || it.1 == *value))
+    }
+
     /// Whether this variant depends on all the headers and values that `other` does.
     pub fn lies_within(&self, other: &Self) -> bool {
         other.selectors.iter().all(|selector| self.selectors.contains(selector))

@@ -15,6 +15,22 @@ async fn a_reply_to_credentials_is_shared_only_if_the_origin_says_so() {
 }
 
 #[tokio::test]
+async fn a_purge_uncovers_no_variant_that_its_copy_had_hidden() {
+    let rig = Rig::new().await;
+    let translated = |language| format!("{FRESH}\nVary: Accept-Language\nCache-Tag: {language}");
+    rig.miss_as("Accept-Language: de", "/", &translated("de"), "first").await;
+    rig.miss_as("Accept-Language: fr", "/", &translated("fr"), "first").await;
+    rig.purge(tag("fr"), false);
+    rig.miss_as("Accept-Language: fr", "/", &translated("fr"), "first").await;
+    assert_eq!(rig.hit_as("Accept-Language: de", "/").await.body, "first");
+
+    rig.miss("/", &format!("{FRESH}\nCache-Tag: gained"), "second").await;
+    rig.purge(tag("gained"), false);
+    rig.miss_as("Accept-Language: fr", "/", &translated("fr"), "third").await;
+    rig.miss_as("Accept-Language: de", "/", &translated("de"), "third").await;
+}
+
+#[tokio::test]
 async fn headers_meant_for_a_cdn_outrank_cache_control() {
     let rig = Rig::new().await;
     let cases = [

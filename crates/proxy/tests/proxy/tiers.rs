@@ -429,6 +429,19 @@ async fn an_edge_that_is_its_own_shield_keeps_a_page_with_markup() {
 }
 
 #[tokio::test]
+async fn a_purged_copy_from_the_origin_gives_way_to_no_older_one_of_the_shields() {
+    let (rig, shield) = shielded().await;
+    let (before, reader) = (boot_time(), rig.get("/"));
+    asked_of(&shield).await.reply(503, "Connection: close", "").await;
+    rig.asked().await.reply(200, &format!("{FRESH}\nCache-Tag: gained"), "page").await;
+    reader.await.unwrap();
+    rig.purge(crate::rig::tag("gained"), false);
+    let _reader = rig.get("/");
+    let demand = demand_in(&asked_of(&shield).await);
+    assert!(!demand.is_answered_by(before, |_| true) && demand.is_answered_by(boot_time(), |_| true));
+}
+
+#[tokio::test]
 async fn a_shield_gives_no_copy_to_a_child_that_refuses_them() {
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "page").await;
