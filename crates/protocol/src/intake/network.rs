@@ -37,13 +37,14 @@ impl Intake {
         let (from, theirs) = (message.from, era.network());
         match &message.body {
             Body::Report(report)
-                if self.is_blank() && self.replication.should_join(theirs, report, self.node.cx.config()) =>
+                if self.is_blank() && self.replication.should_join(now, theirs, report, &self.node.cx) =>
             {
                 self.enter_network(now, theirs, false);
                 self.replication.meet_era(era);
                 self.node.meet_era(era);
                 return Some(message);
             }
+            Body::Report(report) => self.replication.hear_outsider(now, from, report, self.node.cx.config()),
             Body::Blank(blank) => self.replication.hear_blank(now, from, *blank),
             Body::Ask(ask) => {
                 let index = ask.profile.as_ref().and_then(Profile::intake);

@@ -1,6 +1,6 @@
 //! How an intake with a blank log comes to be in a network.
 //!
-//! It stays outside, where it neither votes nor holds anything, until it has heard a report. If every voter says that
+//! It stays outside, where it neither votes nor holds anything, until a report has greeted it. If every voter says that
 //! it is outside too, no log is left of any network, and the first of them draws a new identity.
 
 use std::net::SocketAddr;
@@ -14,7 +14,7 @@ use crate::network_id::NetworkId;
 use crate::position::MAX_INTAKES;
 use crate::roster::Voters;
 use crate::timing::{BIRTH_WAIT, INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
-use crate::wire::Blank;
+use crate::wire::{Blank, Nonce};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -35,6 +35,8 @@ pub(super) struct Birth {
     peers: [Option<(Blank, Time)>; MAX_INTAKES],
     /// Since when each has said so without a break.
     blank_since: [Time; MAX_INTAKES],
+    /// The last nonce of each intake that has spoken from outside this one's network, and when that was heard.
+    outsiders: [Option<(Nonce, Time)>; MAX_INTAKES],
     /// The last node that has shown itself to be in some network's overlay, and its era.
     pub go_between: Option<(SocketAddr, Era)>,
     /// See [`crate::Intake::shown_index`].
@@ -53,18 +55,31 @@ impl Birth {
             latest: table.unwrap_or_default(),
             peers: [None; _],
             blank_since: [now; _],
+            outsiders: [None; _],
             go_between: None,
             shown_index: None,
         }
     }
 
-    pub fn blank_for(&self, receiver: u8, voters: Voters) -> Blank {
-        Blank { index: self.own.index, receiver, voters, table: self.table, latest: self.latest }
+    pub fn blank_for(&self, receiver: u8, voters: Voters, nonce: Nonce) -> Blank {
+        Blank { index: self.own.index, receiver, voters, table: self.table, latest: self.latest, nonce }
+    }
+
+    pub fn note_outsider(&mut self, now: Time, index: u8, nonce: Nonce) {
+        self.outsiders[usize::from(index)] = Some((nonce, now));
+    }
+
+    /// For a report to that intake, from within `network`.
+    pub fn greeting(&self, now: Time, index: u8, network: NetworkId) -> Option<Option<Nonce>> {
+        let recent =
+            self.outsiders[usize::from(index)].filter(|&(_, heard)| now - heard < INTAKE_UNHEARD_AFTER);
+        (recent.is_some() || !network.is_named()).then_some(recent.map(|(nonce, _)| nonce))
     }
 
     /// Returns for how long that peer has been outside.
     pub fn hear(&mut self, now: Time, blank: Blank) -> Duration {
         self.hear_of(blank.latest);
+        self.note_outsider(now, blank.index, blank.nonce);
         let index = usize::from(blank.index);
         if self.peers[index].replace((blank, now)).is_none_or(|(_, heard)| now - heard > INTAKE_DOWN_AFTER) {
             self.blank_since[index] = now;

@@ -8,6 +8,7 @@ use super::Replication;
 use super::birth::Stage;
 use super::quorum::Phase;
 use crate::config::Config;
+use crate::context::Context;
 use crate::datagram::Network;
 use crate::era::Era;
 use crate::network_id::NetworkId;
@@ -15,7 +16,7 @@ use crate::position::{MAX_INTAKES, Position};
 use crate::roster::Voters;
 use crate::streams::Streams;
 use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
-use crate::wire::{Blank, Body, MAX_TRANSIT_CITIES, Outbox, Report};
+use crate::wire::{Blank, Body, MAX_TRANSIT_CITIES, Nonce, Outbox, Report};
 
 impl Replication {
     pub fn is_outside(&self) -> bool {
@@ -33,11 +34,25 @@ impl Replication {
     }
 
     /// Whether a blank intake should move to the network of a peer's report. Of two that are both blank so far, the later stays.
-    pub fn should_join(&self, network: NetworkId, report: &Report, config: &Config) -> bool {
+    pub fn should_join(&self, now: Time, network: NetworkId, report: &Report, cx: &Context) -> bool {
         let is_in_use = report.synced.iter().any(|&position| position > Position(0));
-        self.is_meant_for_it(report, config)
+        // A late report may be from a network that is lost, and whose epochs would then be used again.
+        let is_recent = |nonce: Nonce| cx.has_sent(now, nonce) && now - nonce.sent < INTAKE_DOWN_AFTER;
+        report.rider.greeting.map_or(!network.is_named(), |nonce| nonce.is_some_and(is_recent))
+            && self.is_meant_for_it(report, cx.config())
             && self.birth.suits_table(network)
             && (self.is_outside() || is_in_use || network > self.era().network())
+    }
+
+    /// Takes a report from another network, whose sender may want to join this one or be wanted in that.
+    pub fn hear_outsider(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) {
+        if self.is_meant_for_it(report, config) && report.index != self.index {
+            self.birth.note_outsider(now, report.index, report.nonce);
+            // Its config may have another address for the sender, which must hear its nonce.
+            if self.is_outside() {
+                self.reporter.notice_stranger(report.index, from);
+            }
+        }
     }
 
     pub fn enter_network(&mut self, network: NetworkId) {

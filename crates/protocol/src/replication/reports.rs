@@ -84,7 +84,7 @@ impl Replication {
                 continue;
             }
             if self.is_outside() {
-                let blank = self.birth.blank_for(index, self.quorum.voters());
+                let blank = self.birth.blank_for(index, self.quorum.voters(), cx.nonce(now));
                 self.send_blank_round(now, blank, &mut cx.outbox, network);
                 let blank = Body::Blank(blank);
                 self.send(now, overlay, index, &blank, cx, network);
@@ -121,7 +121,11 @@ impl Replication {
                 progress: progress.clone(),
                 settled: settled.clone(),
                 circle,
-                rider: Rider { roster: cx.roster().version, is_stuck: self.quorum.is_stuck },
+                rider: Rider {
+                    roster: cx.roster().version,
+                    is_stuck: self.quorum.is_stuck,
+                    greeting: self.birth.greeting(now, index, self.era().network()),
+                },
             }));
             if self.is_overdue(now, index, overlay) {
                 self.reporter.notice_overdue(now, index);

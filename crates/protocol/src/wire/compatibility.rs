@@ -357,6 +357,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
                 voters: crate::Voters::new(7, 0, 0..2),
                 table: Some(crate::NetworkId(8)),
                 latest: crate::NetworkId(9),
+                nonce: NONCE,
             }),
         ),
         ("former_table", Body::FormerTable(super::FormerTable { version: 5, voucher: crate::Mac([3; _]) })),
@@ -480,7 +481,7 @@ fn an_era_names_its_network_only_if_that_has_an_identity() {
 #[test]
 fn a_report_has_its_rider_appended() {
     let Body::Report(mut report) = report(true, false) else { panic!() };
-    report.rider = super::Rider { roster: 5, is_stuck: true };
-    let bytes = message(Body::Report(report), &[5, 1], &[]);
+    report.rider = super::Rider { roster: 5, is_stuck: true, greeting: Some(None) };
+    let bytes = message(Body::Report(report), &[5, 1, 1, 0], &[]);
     assert_eq!(understood(&bytes), Ok(bytes));
 }

@@ -161,6 +161,9 @@ pub(crate) struct Rider {
     pub roster: u64,
     /// Whether its disk takes no writes, so that it will cast no new vote.
     pub is_stuck: bool,
+    /// The receiver's last nonce, if it has just spoken from outside the sender's network. The outer `None` says as
+    /// much as the inner, except in a network with no identity, where it shows a sender of release 0.3.0.
+    pub greeting: Option<Option<Nonce>>,
 }
 
 /// What decides who may open an epoch in the sender's era.

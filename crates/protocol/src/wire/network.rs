@@ -27,6 +27,8 @@ pub(crate) struct Blank {
     pub table: Option<NetworkId>,
     /// The latest network that it has heard of.
     pub latest: NetworkId,
+    /// For the greeting that lets it in.
+    pub nonce: super::Nonce,
 }
 
 /// From an edge: the version of the table that it had in an earlier network or process, with the proof of that.

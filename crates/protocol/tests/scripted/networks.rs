@@ -320,3 +320,26 @@ fn a_log_that_was_damaged_before_it_was_in_any_network_joins_its_peers() {
         assert_eq!((network_of(&net, 0), net[edge].host.last_resorts()), (network, Vec::new()));
     }
 }
+
+#[test]
+fn late_reports_of_the_lost_network_draw_no_restored_intake_into_it() {
+    for is_after_birth in [false, true] {
+        let mut net = Net::new(3);
+        (0..3).for_each(|intake| _ = net.acknowledged_purge(intake));
+        let (lost, late) = (network_of(&net, 0), net.record(|net| net.run(ms(200))));
+        (0..3).for_each(|intake| net.crash(intake));
+        net.run(ms(100));
+        net.forget_network();
+        for intake in 0..3 {
+            net[intake].host.disk = Disk::empty(3);
+            net.restart(intake);
+        }
+        if is_after_birth {
+            net.run_until(secs(5), |net| network_of(net, 0).is_named());
+        }
+        late.iter().filter(|packet| packet.to == 0).for_each(|packet| net.inject(0, &packet.bytes));
+        assert_ne!(network_of(&net, 0), lost, "after the birth: {is_after_birth}");
+        await_intakes(&mut net, &[0, 1, 2]);
+        assert_ne!(network_of(&net, 0), lost);
+    }
+}
