@@ -15,7 +15,8 @@ They merge it under a question of its own, and a new process trusts it once a ma
 A host brings its former owner's last change with it, and a newly listed host is matched against dropped wildcards.
 
 **Cost.** A new file, `history/servers`, and a question a second for each pair of intakes. A server that was killed and replaced under another name holds a later change of origin until it is forgotten or revoked.
-One that was stopped cleanly no longer does. One that has been silent since before the upgrade is not in the register.
+One that was stopped cleanly no longer does. One that has been silent since before the upgrade is not in the register, and a model tester showed that no change of origin waited for it. So a register that begins beside an older census notes the last change by then.
+A city that has fewer names than its count has had no later one (`so_does_the_census_alone`). There an edge that moves to another city needs `larkspur forget` too.
 The question takes no detour: see [when an intake trusts its register](an-intake-trusted-an-old-register.md).
 
 **Test.** `a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_off`, those in `census/register.rs`, `counts_travel_as_they_do_in_0_3_0`, `a_change_of_origin_follows_its_host_to_another_publisher` and the one after it.

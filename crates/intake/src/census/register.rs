@@ -1,13 +1,15 @@
 //! Each server that may be running, by name, with the changes of origin that it has had. One that is cut off goes on
 //! asking the origins that it knows, and no other server can speak for it.
 //!
-//! Intakes merge their registers. Every field only rises, so the order in which they do makes no difference.
+//! Intakes merge their registers. Every field moves only one way, so the order in which they do makes no difference.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_protocol::{EdgeId, LiveServer, NetworkId};
 use serde::{Deserialize, Serialize};
+
+use super::counts::Counts;
 
 /// A server that was heard this lately is still there after `larkspur forget`.
 const FRESH: Duration = Duration::from_secs(1);
@@ -77,11 +79,16 @@ impl Server {
 
 /// Intakes exchange it in postcard, so a change to its fields needs a new question.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Register(BTreeMap<EdgeId, Server>);
+pub struct Register {
+    servers: BTreeMap<EdgeId, Server>,
+    /// If it was begun after the census, as at an upgrade: the last change of origin by then. A server that it has
+    /// never heard has had no later one.
+    begun_at: Option<Version>,
+}
 
 impl Register {
     pub fn hear(&mut self, heard: LiveServer<'_>, version: Version, revision: u32) {
-        let server = self.0.entry(heard.edge).or_default();
+        let server = self.servers.entry(heard.edge).or_default();
         // A process with no table may yet go by the one that its predecessor had.
         if !heard.may_go_back && (heard.table_version > 0 || !server.may_run()) {
             server.version = server.version.max(version);
@@ -106,7 +113,7 @@ impl Register {
     /// A goodbye may be read late, so it speaks only for its own process. But one that has just asked takes the place
     /// of the others as in [`Self::hear`], which it may have been too brief to meet.
     pub fn leave(&mut self, edge: EdgeId, incarnation: u64, silent_for: Option<Duration>) {
-        let Some(server) = self.0.get_mut(&edge) else { return };
+        let Some(server) = self.servers.get_mut(&edge) else { return };
         if silent_for.is_some_and(|it| it < FRESH) {
             server.end_all(Some(incarnation));
         }
@@ -117,12 +124,17 @@ impl Register {
     }
 
     pub fn revoke(&mut self, edge: EdgeId) {
-        self.0.entry(edge).and_modify(|server| server.end_all(None));
+        self.servers.entry(edge).and_modify(|server| server.end_all(None));
+    }
+
+    pub fn begin_late(&mut self, version: Version) {
+        self.begun_at = Some(self.begun_at.map_or(version, |begun| begun.min(version)));
     }
 
     pub fn merge(&mut self, theirs: Self) {
-        for (edge, their) in theirs.0 {
-            let own = self.0.entry(edge).or_default();
+        theirs.begun_at.into_iter().for_each(|version| self.begin_late(version));
+        for (edge, their) in theirs.servers {
+            let own = self.servers.entry(edge).or_default();
             for (id, their) in their.processes {
                 let process = own.processes.entry(id).or_default();
                 *process = Process { turn: process.turn.max(their.turn), rank: process.rank.max(their.rank) };
@@ -138,11 +150,23 @@ impl Register {
     /// Of each city, the least version among its servers that have neither left nor been forgotten.
     pub fn versions(&self, revision_of: impl Fn(&str) -> u32) -> BTreeMap<String, Version> {
         let mut least = BTreeMap::<&str, Version>::new();
-        for server in self.0.values().filter(|it| it.may_run() && it.revision >= revision_of(&it.city)) {
+        for server in self.servers.values().filter(|it| it.may_run() && it.revision >= revision_of(&it.city))
+        {
             let version = least.entry(&server.city).or_insert(server.version);
             *version = server.version.min(*version);
         }
         least.into_iter().map(|(city, version)| (city.into(), version)).collect()
+    }
+
+    /// The cities in which the census counts more servers than were ever heard, with the version that those have.
+    pub fn unnamed(&self, counts: &Counts) -> Vec<(String, Version)> {
+        let Some(begun_at) = self.begun_at else { return Vec::new() };
+        let mut named = BTreeMap::<&str, u32>::new();
+        for server in self.servers.values().filter(|it| it.revision >= counts.revision(&it.city)) {
+            *named.entry(&server.city).or_default() += 1;
+        }
+        let is_short = |(city, servers): &(String, u32)| *servers > named.get(&**city).copied().unwrap_or(0);
+        counts.clone().servers().filter(is_short).map(|(city, _)| (city, begun_at)).collect()
     }
 }
 
@@ -212,7 +236,7 @@ mod tests {
             hear(&mut away, 1, incarnation, 1);
             leave(&mut away, incarnation, FRESH);
         }
-        assert_eq!((least(&away), away.0[&EdgeId(1)].processes.len()), (None, MAX_ENDED));
+        assert_eq!((least(&away), away.servers[&EdgeId(1)].processes.len()), (None, MAX_ENDED));
         hear(&mut majority, 1, 5, 1);
         majority.merge(away.clone());
         away.merge(majority.clone());

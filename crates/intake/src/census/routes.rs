@@ -70,6 +70,8 @@ pub struct Routes {
     register: Mutex<Register>,
     answers: Mutex<Answers>,
     tally: Mutex<Tally>,
+    /// Whether the disk had a census and no register. `None` until the first count.
+    is_late: Mutex<Option<bool>>,
     /// Told of each change of origin.
     pub rerouted: Notify,
 }
@@ -77,7 +79,14 @@ pub struct Routes {
 impl Routes {
     pub fn new((whole_for, register): Stored, own: u8) -> Self {
         let answers = Answers { whole_for, ..Answers::default() }.into();
-        Self { own, register: register.into(), answers, tally: Mutex::default(), rerouted: Notify::new() }
+        Self {
+            own,
+            register: register.into(),
+            answers,
+            tally: Mutex::default(),
+            is_late: None.into(),
+            rerouted: Notify::new(),
+        }
     }
 
     /// Takes what the protocol has heard. Returns the last change of origin that every server in the register has had.
@@ -92,6 +101,12 @@ impl Routes {
             self.rerouted.notify_waiters();
         }
         let mut register = self.register.lock();
+        let mut is_late = self.is_late.lock();
+        let has_only_census = || *register == Register::default() && *counts != Counts::default();
+        if *is_late.get_or_insert_with(has_only_census) && table.version() > 0 {
+            register.begin_late(latest);
+            *is_late = Some(false);
+        }
         for server in intake.live_servers(now) {
             // A newcomer asks no origin until it is confirmed, and then has what every other has. Only changes of origin
             // are noted, so that the register seldom changes.
@@ -104,7 +119,11 @@ impl Routes {
         table.revoked_edges().ids().into_iter().for_each(|edge| register.revoke(edge));
         let here =
             |(city, version): (String, Version)| (city, if version.0 == network { version.1 } else { 0 });
-        let cities = register.versions(|city| counts.revision(city)).into_iter().map(here).collect();
+        let mut cities =
+            BTreeMap::from_iter(register.versions(|city| counts.revision(city)).into_iter().map(here));
+        for (city, version) in register.unnamed(counts).into_iter().map(here) {
+            cities.entry(city).and_modify(|least| *least = version.min(*least)).or_insert(version);
+        }
         let mut tally = self.tally.lock();
         *tally = Tally { whole_for, cities, by_others: intake.others_routes_done() };
         tally.by_register()

@@ -125,6 +125,12 @@ fn the_guides_restore_keeps_the_wait_for_an_edge_that_is_cut_off() {
     assert!(waits_after_a_restore_with(&["servers", "census.json"]));
 }
 
+/// That is all that release 0.3.0 leaves to an upgrade, too.
+#[test]
+fn so_does_the_census_alone() {
+    assert!(waits_after_a_restore_with(&["census.json"]));
+}
+
 #[test]
 #[should_panic(expected = "a change of origin does not wait for the edge")]
 fn known_issue_a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list() {
