@@ -549,3 +549,19 @@ fn commands_change_a_cluster_from_up_during_a_split_and_a_later_run_keeps_the_ch
         }
     }
 }
+
+#[test]
+fn beside_a_stopped_intake_no_command_passes_the_file_off_as_the_table() {
+    let mut machines = Machines::start();
+    machines.run(1, "publisher set a --purges-per-s 5");
+    machines.daemons[0] = None;
+    let back = machines.on(0, "publisher set a --purges-per-s 0");
+    assert!(machines.site.refused(&back).contains("nothing has changed"));
+    machines.site.ok(&format!("{back} --file-only"));
+    for list in ["token list", "publisher list"] {
+        let said = machines.site.run(&machines.on(0, list));
+        assert!(
+            said.status.success() && String::from_utf8_lossy(&said.stderr).contains("may be out of date")
+        );
+    }
+}

@@ -55,7 +55,10 @@ impl Network {
     pub fn publishers(&self) -> Result<Publishers> {
         match self.intakes()?.read().and_then(|table| self.required(table)) {
             Ok(Some((_, table))) => return Ok(table.publishers),
-            Ok(None) => {}
+            Ok(None) if self.file_only => {}
+            Ok(None) => {
+                eprintln!("warning: no intake is running here, so this is the file, which may be out of date")
+            }
             Err(error) if self.needs_intake() => return Err(error),
             Err(error) => eprintln!("warning: this is the file, which may be out of date: {error:#}"),
         }
@@ -76,10 +79,17 @@ impl Network {
         );
         let Some(saved) = self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
         else {
-            publishers_file::write(
-                &self.file,
-                &file?.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?,
-            )?;
+            let has_run = || intake_configs(&self.file).any(|config| config.role.data.exists());
+            let (file, sets) = (file?, matches!(operation, Operation::Set { .. }) && has_run());
+            let edited = file.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?;
+            // The network may have other values, and takes only what differs in a file.
+            ensure!(
+                !sets || self.file_only || edited.publishers.digest() != file.publishers.digest(),
+                "no intake is running here, and {} has those values already, so nothing has changed. To set them in \
+                 the network, run this beside a running intake or give --admin. If only the file is meant, give --file-only",
+                self.file.display()
+            );
+            publishers_file::write(&self.file, &edited)?;
             return Ok(Made { saved: None, revokes, reroutes: false });
         };
         let Saved { version, reroutes, .. } = saved;
@@ -142,7 +152,10 @@ impl Network {
 
     fn report_file_edit(&self, revokes: bool) -> ExitCode {
         let lead = if self.file_only { "Only" } else { "No intake is running here, so only" };
-        eprintln!("{lead} {} has changed. That takes effect when an intake reads it.", self.file.display());
+        eprintln!(
+            "{lead} {} has changed. What differs in it takes effect when an intake reads it.",
+            self.file.display()
+        );
         if revokes && !self.file_only {
             eprintln!(
                 "Until then, a running network still takes what this revokes. To end that now, run this beside a running \
@@ -268,18 +281,18 @@ pub fn find_intakes(file: &Path, admin: Option<&str>, secrets: Option<&Path>) ->
         let secrets = Secrets::load(secrets.unwrap_or(&folder.join("secrets.toml")))?;
         return Intakes::new(vec![Endpoint { admin: super::status::admin_url(admin), secrets }]);
     }
-    let configs = entries(folder).flat_map(|path| [path.join("config.toml"), path]);
-    let endpoints = configs
+    let endpoints = intake_configs(file).map(|config| {
+        Ok(Endpoint { admin: format!("http://{}", config.admin), secrets: Secrets::load(&config.secrets)? })
+    });
+    Intakes::new(endpoints.collect::<Result<_>>()?)
+}
+
+fn intake_configs(file: &Path) -> impl Iterator<Item = Config<Settings>> {
+    entries(files::folder_of(file))
+        .flat_map(|path| [path.join("config.toml"), path])
         .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
         .filter_map(|path| Config::<Settings>::load(&path).ok())
-        .filter(|config| real_path(&config.publishers) == real_path(file))
-        .map(|config| {
-            Ok(Endpoint {
-                admin: format!("http://{}", config.admin),
-                secrets: Secrets::load(&config.secrets)?,
-            })
-        });
-    Intakes::new(endpoints.collect::<Result<_>>()?)
+        .filter(move |config| real_path(&config.publishers) == real_path(file))
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> {
