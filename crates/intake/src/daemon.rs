@@ -113,7 +113,8 @@ impl Daemon {
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config, seams)?;
-        let (log, stored) = open_log(storage, settings, intake_config, &node)?;
+        let (log, mut stored) = open_log(storage, settings, intake_config, &node)?;
+        let log_opened = node.clock.now();
         owner::check_parts(&settings.data, &stored, &stored_table)?;
         let threads = workers::start(config.http_threads()?)?;
         let listeners = workers::listen(settings.listen, &threads).context("for `listen`")?;
@@ -195,6 +196,8 @@ impl Daemon {
             protocol.clone(),
             Arc::clone(&failure),
         )?;
+        // The streams' clocks go on from the marks, and must not lose the time that this start has taken.
+        stored.marks_age += node.clock.now() - log_opened;
         let mut intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
         let holds = settings.data.join(HISTORY_FOLDER).join(HOLDS_FILE);

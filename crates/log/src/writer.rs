@@ -88,8 +88,6 @@ impl Log {
             ..
         } = recovery::recover(&storage, &options, found.checkpoint())?;
         let checkpoint_file = found.open(&storage)?;
-        stored.marks_age =
-            Duration::from_millis(marks_written_ms.map_or(0, |then| wall_ms(&storage).saturating_sub(then)));
         let newest = &segments[segments.len() - 1];
         let (is_unwritten, segment_began) = (newest.end == 0, newest.began);
         let file = storage.open_to_write(&newest.name.to_string())?;
@@ -130,6 +128,10 @@ impl Log {
         stored.marks.discarded.raise_to(&log.state.marks.discarded);
         stored.held.clone_from(&log.held);
         stored.ends = log.ends();
+        // Last, since the syncs above can be slow.
+        let now_ms = wall_ms(&*log.shared.storage);
+        stored.marks_age =
+            Duration::from_millis(marks_written_ms.map_or(0, |then| now_ms.saturating_sub(then)));
         Ok((log, stored))
     }
 

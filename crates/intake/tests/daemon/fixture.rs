@@ -20,6 +20,7 @@ use crate::wire::{PATIENCE, Reply, Wire, request};
 pub struct Fixture {
     pub address: SocketAddr,
     pub disk: MemoryDisk,
+    table_disk: MemoryDisk,
     pub tokens: Vec<String>,
     pub publishers: Vec<Publisher>,
     pub config: Config<Settings>,
@@ -77,16 +78,16 @@ impl Fixture {
             Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap(),
             MemoryDisk::default(),
         );
+        let table_disk = MemoryDisk::default();
         let daemon = runtime
-            .block_on(async {
-                Daemon::start(&config, seams, disk.clone(), MemoryDisk::default(), trust_disks)
-            })
+            .block_on(async { Daemon::start(&config, seams, disk.clone(), table_disk.clone(), trust_disks) })
             .unwrap();
         let fingerprinter = Fingerprinter::new(secrets.fingerprint_key.0);
         let address = daemon.address;
         Self {
             address,
             disk,
+            table_disk,
             tokens,
             publishers,
             config,
@@ -102,6 +103,16 @@ impl Fixture {
             daemon.shutdown.cancel();
             self.runtime.block_on(daemon.stopped()).unwrap();
         }
+    }
+
+    /// After [`Self::stop`], on new ports.
+    pub fn start_again(&mut self) {
+        self.config.address.set_port(6410);
+        self.config.intakes[0].address = self.config.address;
+        self.config.admin.set_port(6411);
+        let (disk, table_disk) = (self.disk.clone(), self.table_disk.clone());
+        let start = async { Daemon::start(&self.config, Seams::default(), disk, table_disk, false) };
+        self.address = self.daemon.insert(self.runtime.block_on(start).unwrap()).address;
     }
 
     pub fn wire(&self) -> Wire {

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 use clap::{Args, FromArgMatches};
 use larkspur_client::purge;
 use larkspur_intake::{Daemon, Limits, Settings};
-use larkspur_log::MemoryDisk;
+use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_service::{Config, TlsFiles, publishers_file};
+use larkspur_types::Time;
 use serde_json::json;
 
 use crate::fixture::{Fixture, eventually, hard, issue_token, tags};
@@ -29,6 +30,32 @@ fn a_starting_intake_does_not_hold_a_request_that_another_could_take() {
         intake.purge(0, json!({"all": true})).expect(503, "recovering");
         sent.elapsed() < Duration::from_millis(400)
     });
+}
+
+/// If every intake lost that time, earlier purges would seem later by as much, and drop bodies from after them.
+#[test]
+fn a_streams_clock_runs_on_through_a_slow_start() {
+    const DELAY: Duration = Duration::from_secs(3);
+    let mut intake = Fixture::start();
+    let clock = |intake: &Fixture| {
+        Log::open(intake.disk.snapshot(), Options::new(0, 1, 1), Time::ZERO).unwrap().1.marks.clocks[0]
+    };
+    eventually("the clock is on disk", || clock(&intake).epoch == 1);
+    intake.stop();
+    let before = clock(&intake);
+
+    // It reads this file after the log, and a pipe keeps it waiting as a slow disk would.
+    let slow = intake.folder.path().join("history/census.json");
+    _ = std::fs::remove_file(&slow);
+    assert!(std::process::Command::new("mkfifo").arg(&slow).status().unwrap().success());
+    std::thread::spawn(move || {
+        let _pipe = std::fs::File::options().write(true).open(&slow).unwrap();
+        std::thread::sleep(DELAY);
+        std::fs::remove_file(slow).unwrap();
+    });
+    intake.start_again();
+    eventually("it is on disk again", || clock(&intake) != before);
+    assert!(Duration::from_micros(clock(&intake).micros - before.micros) >= DELAY);
 }
 
 #[test]
