@@ -14,7 +14,7 @@ The rest is open. A second look, for each of the thief's three powers:
 |---|---|
 | Purging for a publisher | Not while edges take `PURGE` by address. Let an honest edge get one from a listed address, or a thief make one up. The sender has no secret, so all that the edge passes on follows from the request and the edge's keys, and the thief has both. The intake gets the same bytes, must take the first, and so takes the second. Redirecting the sender to an intake would lose the purges of every client that follows no redirect. |
 | Holding up every receipt | Not while `done` covers unguarded caches. Only an edge's agent can see that its cache skips the gate. The thief runs the same agent beside such a cache, and then the claim is even true. An intake that passed over it would pass over an honest one, and say `done` beside an old page. |
-| Emptying every cache | Yes, but only with a new wire and log format, which was not tried. An edge applies a frame before it is proven, since proof takes a confirmation's round trip and `fast` leaves no time for that. So the frame would have to carry a signature, which [was weighed](true-frames.md) at 64 bytes and 12% of a core. |
+| Emptying every cache | Yes, but only with a new wire and log format, which was not built. An edge applies a frame before it is proven, since proof takes a confirmation's round trip and `fast` leaves no time for that. So the frame would have to carry a signature, which [was weighed](true-frames.md) at 64 bytes and 12% of a core. |
 
 A third look measured that signature, with the project's own Ed25519, as the best of 50 rounds on an AMD EPYC. Nothing more was built.
 
@@ -27,6 +27,16 @@ A third look measured that signature, with the project's own Ed25519, as the bes
 A flood's 7,000 frames a second would take 28% of the protocol thread's core at every edge, where a feeder's takes under 9% in a burst. Each forgery would cost as much to refuse, so 26,000 a second would stop an edge's protocol.
 Signing only anchors does not help, since a frame must be applied before the anchor that follows it. Nor can the signature be an appended field: relays of 0.3.0 drop those, and logs and chunks have no room for one.
 Edges would have to take unsigned frames until the last such node and log had gone, and a thief would send those. So it needs a new version of the wire and the log, and is left open. The harm is needless fetches until the revocation, and never an old page.
+
+**An attempt** within the present wire had each edge keep a frame until it was proven, and only then apply it. Simulated on 120 servers for 5 s, one seed:
+
+| | p95 before, ms | With the wait | Servers that miss `fast` |
+|---|---|---|---|
+| `steady` | 121 | 266 | All, against none |
+| `lossy` | 121 | 291 | All, against none |
+
+So it was not kept. No other way is left within that wire. A frame's tag is under a key that only intakes have, and a thief has all that an edge could check it with. So until an intake's next word comes,
+an edge cannot tell a made-up frame from a true one, and must apply both or neither.
 
 **Test.** `they_do_not_use_up_the_rate_of_the_publishers_own` and `a_revoked_edge_holds_up_no_receipt`. Expected to fail: `known_issue_they_are_taken_until_the_edge_is_revoked`,
 `known_issue_a_stolen_edge_can_hold_up_every_receipt` and `known_issue_a_stolen_edge_can_empty_other_caches_with_false_purges`.
