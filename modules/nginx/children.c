@@ -86,12 +86,20 @@ static ngx_int_t restore_order(ngx_http_request_t *r, const char *name) {
 }
 
 /* nginx hides some of these, and a config may replace others for browsers. A child is to get them as from the origin. */
+static const char *const ORDERS[] = {
+    "Cache-Control", "CDN-Cache-Control", "Surrogate-Control", "X-Accel-Expires", "Expires", "Vary",
+};
+
+bool ngx_larkspur_is_order(ngx_str_t name) {
+    for (size_t index = 0; index < sizeof ORDERS / sizeof *ORDERS; index++)
+        if (has_name(&(ngx_table_elt_t){.key = name}, ORDERS[index]))
+            return true;
+    return false;
+}
+
 static ngx_int_t restore_orders(ngx_http_request_t *r) {
-    static const char *const names[] = {
-        "Cache-Control", "CDN-Cache-Control", "Surrogate-Control", "X-Accel-Expires", "Expires", "Vary",
-    };
-    for (size_t index = 0; index < sizeof names / sizeof *names; index++)
-        if (restore_order(r, names[index]) != NGX_OK)
+    for (size_t index = 0; index < sizeof ORDERS / sizeof *ORDERS; index++)
+        if (restore_order(r, ORDERS[index]) != NGX_OK)
             return NGX_ERROR;
     return NGX_OK;
 }

@@ -13,6 +13,9 @@ larkspur_child *ngx_larkspur_child(ngx_http_request_t *r);
 /* Adds to the cache key what keeps the child's own copies apart. */
 ngx_int_t ngx_larkspur_partition(ngx_http_request_t *r, const larkspur_child *child);
 
+/* Whether a child gets this header as the origin sent it, or stricter. */
+bool ngx_larkspur_is_order(ngx_str_t name);
+
 /* Adds the label, the age and the origin's own orders. `stamp` is empty unless the reply is one copy that may be shared. */
 ngx_int_t ngx_larkspur_label(ngx_http_request_t *r, const larkspur_request *request, larkspur_text stamp);
 

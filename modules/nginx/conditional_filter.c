@@ -1,8 +1,10 @@
 /* Keeps nginx from telling a reader that it has a page which it has not. It runs before nginx's own test for that. */
 
+#include "children.h"
 #include "headers.h"
 #include "hooks.h"
 #include "reader.h"
+#include "tailoring.h"
 
 /* An nginx may be built without these. */
 extern ngx_module_t ngx_http_ssi_filter_module __attribute__((weak));
@@ -20,10 +22,6 @@ typedef struct {
 } addition_conf_t;
 
 static ngx_http_output_header_filter_pt next_header_filter;
-
-static void *settings_of(ngx_http_request_t *r, const ngx_module_t *module) {
-    return module ? r->loc_conf[module->ctx_index] : NULL;
-}
 
 bool ngx_larkspur_has_ssi(ngx_http_request_t *r) {
     ssi_conf_t *ssi = settings_of(r, &ngx_http_ssi_filter_module);
@@ -52,8 +50,8 @@ static bool is_date_misleading(ngx_http_request_t *r) {
 static ngx_int_t filter_header(ngx_http_request_t *r) {
     if (r != r->main)
         return next_header_filter(r);
-    /* A page's validators say nothing of its fragments. */
-    if (ngx_larkspur_has_ssi(r) || has_addition(r)) {
+    /* A page's validators say nothing of its fragments, nor of what is filled in. */
+    if (ngx_larkspur_has_ssi(r) || has_addition(r) || (ngx_larkspur_child(r) && ngx_larkspur_fills_in_body(r))) {
         ngx_http_clear_etag(r);
         ngx_http_clear_last_modified(r);
     } else if (is_date_misleading(r)) {

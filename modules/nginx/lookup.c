@@ -7,6 +7,7 @@
 #include "no_cache.h"
 #include "reader.h"
 #include "shields.h"
+#include "vary.h"
 
 #include <ngx_md5.h>
 
@@ -75,6 +76,8 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     ngx_int_t outcome = call_with_own_parser(r, reader, reader->process_header);
     if (outcome != NGX_OK)
         return outcome;
+    if (ngx_larkspur_take_vary(r, reader) != NGX_OK)
+        return NGX_ERROR;
     if (r->cached)
         return is_renewed ? ngx_larkspur_renew(r, reader) : ngx_larkspur_apply_changes(r, reader);
     outcome = ngx_larkspur_take_reply(r, reader);
@@ -94,7 +97,7 @@ static ngx_int_t reinit_request(ngx_http_request_t *r) {
     return call_with_own_parser(r, reader, reader->reinit_request);
 }
 
-/* An origin may answer it with a template, and no Vary. It joins the key's last part, since their count has a meaning. */
+/* An origin may answer it with a template, and no Vary. */
 static ngx_int_t add_capabilities_to_key(ngx_http_request_t *r) {
     bool has_any = false;
     /* A digest, since the key shares a buffer with the reply's headers. */
@@ -107,14 +110,10 @@ static ngx_int_t add_capabilities_to_key(ngx_http_request_t *r) {
     }
     if (!has_any)
         return NGX_OK;
-    ngx_str_t *part = (ngx_str_t *)r->cache->keys.elts + r->cache->keys.nelts - 1;
-    u_char digest[16], *longer = ngx_pnalloc(r->pool, part->len + 1 + 2 * sizeof digest);
-    if (!longer)
-        return NGX_ERROR;
+    u_char digest[16], digits[2 * sizeof digest];
     ngx_md5_final(digest, &md5);
-    *part = (ngx_str_t){ngx_hex_dump(ngx_sprintf(longer, "%V ", part), digest, sizeof digest) - longer, longer};
-    ngx_http_file_cache_create_key(r);
-    return NGX_OK;
+    ngx_hex_dump(digits, digest, sizeof digest);
+    return extend_key(r, r->cache->keys.nelts - 1, (ngx_str_t){sizeof digits, digits});
 }
 
 ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
@@ -136,8 +135,9 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
     if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_add_bare_urls(r, &reader->request) != NGX_OK ||
         ngx_larkspur_note_slice(r) != NGX_OK)
         return NGX_ERROR;
-    ngx_larkspur_keep_shields_key(r);
-    if (add_capabilities_to_key(r) != NGX_OK || (child && ngx_larkspur_partition(r, child) != NGX_OK))
+    if (ngx_larkspur_mend_key(r) != NGX_OK || add_capabilities_to_key(r) != NGX_OK)
+        return NGX_ERROR;
+    if (child && (ngx_larkspur_keep_variants_for_child(r) != NGX_OK || ngx_larkspur_partition(r, child) != NGX_OK))
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

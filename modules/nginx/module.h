@@ -31,6 +31,10 @@ typedef struct {
 typedef struct {
     ngx_http_complex_value_t *url;
     bool asks_shield;
+    bool adds_headers_on_condition;
+    /* Of its proxy_pass, and whether a variable or an `if` may choose another. */
+    const ngx_http_upstream_srv_conf_t *upstream;
+    bool chooses_upstream;
 } location_conf_t;
 
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */
@@ -82,6 +86,22 @@ static inline bool begins(ngx_str_t name, const char *start) {
 /* That has two parts: the upstream's name, and the URL that it gets. Ask before a shield has added to it. */
 static inline bool is_default_key(const ngx_http_cache_t *c) {
     return c->keys.nelts == 2;
+}
+
+/* Adds a word to one part of the cache key, since the count of parts has a meaning. */
+static inline ngx_int_t extend_key(ngx_http_request_t *r, ngx_uint_t place, ngx_str_t word) {
+    ngx_str_t *part = (ngx_str_t *)r->cache->keys.elts + place;
+    u_char *longer = ngx_pnalloc(r->pool, part->len + 1 + word.len);
+    if (!longer)
+        return NGX_ERROR;
+    *part = (ngx_str_t){ngx_sprintf(longer, "%V %V", part, &word) - longer, longer};
+    ngx_http_file_cache_create_key(r);
+    return NGX_OK;
+}
+
+/* NULL if nginx was built without the module. */
+static inline void *settings_of(ngx_http_request_t *r, const ngx_module_t *module) {
+    return module ? r->loc_conf[module->ctx_index] : NULL;
 }
 
 /* A slice, or a background update: it stands for its parent's URL, in its parent's location. */

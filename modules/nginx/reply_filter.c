@@ -6,6 +6,8 @@
 #include "names.h"
 #include "no_cache.h"
 #include "reader.h"
+#include "tailoring.h"
+#include "vary.h"
 
 static ngx_http_output_header_filter_pt next_header_filter;
 
@@ -53,6 +55,8 @@ static bool is_one_shared_copy(ngx_http_request_t *r, const reader_t *reader) {
     /* SSI and the like set preserve_body, and their page has keys that are not known yet. */
     if (!reader || r->preserve_body || r->err_status || ngx_larkspur_follows_fetch(r) || !r->upstream->headers_in.status_n)
         return false;
+    if (ngx_larkspur_is_tailored(r))
+        return false;
     if (reader->fetch && reader->fetch->renewal)
         return reader->fetch->may_store_renewal;
     return r->cached || (reader->fetch && r->upstream->buffering && ngx_larkspur_would_store(r));
@@ -60,7 +64,7 @@ static bool is_one_shared_copy(ngx_http_request_t *r, const reader_t *reader) {
 
 /* Whether the origin would answer the child with something else. SSI takes up many pages that it leaves as they are. */
 static bool is_composed(ngx_http_request_t *r) {
-    return r->err_status || ngx_larkspur_follows_fetch(r) ||
+    return r->err_status || ngx_larkspur_follows_fetch(r) || ngx_larkspur_is_tailored(r) ||
            (r->preserve_body && (!ngx_larkspur_has_only_ssi(r) || ngx_larkspur_body_may_hold(r->cache, "<!--#")));
 }
 
@@ -87,6 +91,10 @@ static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
     if (!will_show_its_end(r))
         return NGX_OK;
     reader_t *reader = reader_of(r);
+    if (reader && r->cached && !ngx_larkspur_is_right_variant(r)) {
+        ngx_larkspur_delete_copy(r->cache);
+        return NGX_OK;
+    }
     /* After a 304 the body is still an earlier reader's. */
     bool has_fetched = !reader || !r->cached;
     if (!is_one_shared_copy(r, reader)) {

@@ -1,5 +1,6 @@
 #include "shields.h"
 #include "children.h"
+#include "maps.h"
 #include "reader.h"
 
 /* An nginx may be built without it. */
@@ -20,6 +21,15 @@ typedef struct {
     /* Releases differ here, but in all the second is part of the script of a proxy_pass with variables. */
     void *before_script, *script;
 } proxy_conf_t;
+
+/* How they go on from proxy_method. */
+typedef struct {
+    ngx_http_complex_value_t *method;
+    ngx_str_t location, url;
+    ngx_http_complex_value_t cache_key;
+    /* The default key's first part, unless proxy_pass has variables. */
+    ngx_str_t key_start;
+} key_conf_t;
 
 /* What a redirect to the origin's location would lose. */
 typedef struct detour {
@@ -44,6 +54,35 @@ bool ngx_larkspur_asks_shield(ngx_conf_t *cf) {
         if (variables[place] == conf->demand_index)
             return true;
     return false;
+}
+
+void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
+    if (!&ngx_http_proxy_module)
+        return;
+    const proxy_conf_t *proxy = ngx_http_conf_get_module_loc_conf(cf, ngx_http_proxy_module);
+    const ngx_http_core_loc_conf_t *core = ngx_http_conf_get_module_loc_conf(cf, ngx_http_core_module);
+    block->upstream = proxy->upstream.upstream;
+    block->chooses_upstream = proxy->script;
+    if (core->noname && !core->lmt_excpt)
+        parent->chooses_upstream |= block->chooses_upstream || block->upstream != parent->upstream;
+}
+
+static const key_conf_t *key_conf_of(void **settings) {
+    static const ngx_command_t *method;
+    if (!method)
+        for (method = ngx_http_proxy_module.commands; ngx_strcmp(method->name.data, "proxy_method");)
+            method++;
+    return (const key_conf_t *)((const u_char *)settings[ngx_http_proxy_module.ctx_index] + method->offset);
+}
+
+static bool is_upstreams_name(ngx_http_request_t *r, ngx_uint_t variable) {
+    return is_same_text(variable_at(r, variable)->name, (ngx_str_t)ngx_string("proxy_host")) ||
+           is_same_text(variable_at(r, variable)->name, (ngx_str_t)ngx_string("proxy_port"));
+}
+
+static bool key_names_upstream(ngx_http_request_t *r) {
+    const ngx_http_complex_value_t *key = &key_conf_of(r->loc_conf)->cache_key;
+    return !key->value.data || ngx_larkspur_may_read(r, key->flushes, is_upstreams_name);
 }
 
 static bool is_shields_location(void **settings) {
@@ -94,6 +133,20 @@ static bool avoids_cache(ngx_http_request_t *r, const ngx_http_upstream_conf_t *
     return ngx_http_test_predicates(r, &operators) != NGX_OK;
 }
 
+/* Whether copies are kept apart by an upstream that only the origin's location can work out. */
+static bool lacks_key(ngx_http_request_t *r) {
+    static bool has_warned;
+    const ngx_http_core_loc_conf_t *origin = origins_location(r);
+    const location_conf_t *conf = origin ? origin->loc_conf[ngx_http_larkspur_module.ctx_index] : NULL;
+    if (!conf || !conf->chooses_upstream || !key_names_upstream(r))
+        return false;
+    if (!has_warned)
+        ngx_log_error(NGX_LOG_ERR, r->connection->log, 0,
+                      "larkspur: the shield is not used, since %V chooses an upstream for each request and the cache key "
+                      "names that: set a proxy_cache_key without $proxy_host", &origin->name);
+    return has_warned = true;
+}
+
 static ngx_int_t pass_to_origin(ngx_http_request_t *r) {
     ngx_str_t *name = &origins_location(r)->name;
     ngx_larkspur_leave_shield(r);
@@ -107,7 +160,7 @@ ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r) {
     /* A location with no cache may only have inherited the demand, and have a backend of its own. */
     bool may_divert = conf->cache > 0 && (is_safe(r) || !larkspur_is_purge(text(r->method_name)));
     /* There are two tiers at most. */
-    if (may_divert && (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf)) && origins_location(r))
+    if (may_divert && (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf) || lacks_key(r)) && origins_location(r))
         r->content_handler = pass_to_origin;
     return NGX_DECLINED;
 }
@@ -153,11 +206,21 @@ bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r) {
     return detour && detour->destination == r->loc_conf;
 }
 
-void ngx_larkspur_keep_shields_key(ngx_http_request_t *r) {
+static void keep_shields_key(ngx_http_request_t *r) {
     const detour_t *detour = detour_of(r);
     if (!ngx_larkspur_has_passed_shield(r) || !detour->cache || !is_default_key(detour->cache) || !is_default_key(r->cache))
         return;
     ngx_str_t *parts = r->cache->keys.elts;
     parts[0] = *(ngx_str_t *)detour->cache->keys.elts;
     ngx_http_file_cache_create_key(r);
+}
+
+ngx_int_t ngx_larkspur_mend_key(ngx_http_request_t *r) {
+    keep_shields_key(r);
+    if (!is_shields_location(r->loc_conf) || !key_names_upstream(r))
+        return NGX_OK;
+    const ngx_http_core_loc_conf_t *origin = origins_location(r);
+    if (origin && extend_key(r, 0, key_conf_of(origin->loc_conf)->key_start) != NGX_OK)
+        return NGX_ERROR;
+    return extend_key(r, 0, r->headers_in.server);
 }

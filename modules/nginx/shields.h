@@ -7,6 +7,9 @@
 /* Whether the location that is being merged passes requests to a shield. */
 bool ngx_larkspur_asks_shield(ngx_conf_t *cf);
 
+/* For each block that is merged. */
+void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block);
+
 /* A handler for the phase before the content. It sends straight to the origin what no shield should get. */
 ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r);
 
@@ -18,8 +21,11 @@ bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r);
 /* Whether the request has come to the origin's location from a shield's. */
 bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r);
 
-/* Call it before the lookup. The default cache key names the upstream, but both locations are to find one copy. */
-void ngx_larkspur_keep_shields_key(ngx_http_request_t *r);
+/*
+ * Call it before the lookup. A cache key that names the upstream, as the default does, now names the shields of every site
+ * alike. So it gains the origin's upstream and the host. Under the default key both locations then find one copy.
+ */
+ngx_int_t ngx_larkspur_mend_key(ngx_http_request_t *r);
 
 /* Call it when a shield has failed, just before nginx looks for an error_page. */
 void ngx_larkspur_leave_shield(ngx_http_request_t *r);

@@ -1,6 +1,7 @@
 """An nginx with the lines of docs/shields.md, as they stand there. Its shield's failure must do no harm."""
 
 import contextlib
+import itertools
 import os
 import signal
 import socket
@@ -179,6 +180,54 @@ class DeadShield(ChildTest):
                 self.assertEqual(child.get(down).body, b"1")
                 stop(shield)
                 self.assertEqual([child.get(path).body for path in (down, well)], [b"1", b"2"])
+
+
+class Upstreams(ChildTest):
+    """A key that names the upstream kept these apart before they had a shield."""
+
+    def test_two_sites_share_no_copy_whether_their_shield_is_well_or_dead(self) -> None:
+        keys = {"default": "", "spelt": "proxy_cache_key $scheme$proxy_host$request_uri;"}
+        shields = {"well": self.shield("proxy_cache_key $host$uri;").port, "dead": free_port()}
+        for (name, key), (state, shield) in itertools.product(keys.items(), shields.items()):
+            with self.subTest(path := f"/sites/{name}/{state}"):
+                port, lines = free_port(), lines_in_manual("shields.md", "Larkspur-Demand")
+                other = f"""{key} upstream shop {{ server 127.0.0.1:{self.place.origin_port}; }}
+                    server {{ listen 127.0.0.1:{port}; {lines.replace("//origin", "//shop")} }}"""
+                news = self.child(shield, http=other)
+                shop = Site(port, news.folder)
+                for site, host in (news, "p0.example"), (shop, "de.p0.example"):
+                    PAGES[path].text = host
+                    replies = site.get(path, host), site.get(path, host)
+                    self.assertEqual([reply.body.decode() for reply in replies], [host] * 2)
+                self.assertEqual(len(PAGES[path].requests), 2)
+
+    def test_two_upstreams_of_one_host_share_no_copy(self) -> None:
+        port, lines = free_port(), lines_in_manual("shields.md", "Larkspur-Demand")
+        other = f"""upstream staging {{ server 127.0.0.1:{self.place.origin_port}; }}
+            server {{ listen 127.0.0.1:{port}; {lines.replace("//origin", "//staging")} }}"""
+        live = self.child(free_port(), http=other)
+        for name, site in {"draft": Site(port, live.folder), "live": live}.items():
+            PAGES["/ports"].text = name
+            self.assertEqual(site.get("/ports").body.decode(), name)
+
+    def test_upstreams_that_are_chosen_for_each_request_share_no_copy(self) -> None:
+        shield = self.shield()
+        http = f"""upstream beta {{ server 127.0.0.1:{self.place.origin_port}; }}
+            map $http_beta $pool {{ yes beta; default origin; }}"""
+        for name, choice in {
+            "variable": "proxy_pass http://$pool;",
+            "if": "proxy_pass http://origin; if ($http_beta) { proxy_pass http://beta; }",
+        }.items():
+            with self.subTest(path := f"/chosen/{name}"):
+                edit = "proxy_pass http://origin;", choice
+                child = self.child(shield.port, edit=edit, http=http)
+                PAGES[path].text = "beta"
+                child.get(path, Beta="yes")
+                PAGES[path].text = "stable"
+                self.assertEqual(child.get(path).body, b"stable")
+                self.assertIn("the shield is not used", child.log())
+                child = self.child(shield.port, "proxy_cache_key $host$uri$pool;", edit, http)
+                self.assertEqual(child.get(path).headers["Via"], "shield")
 
 
 class Bodies(ChildTest):
