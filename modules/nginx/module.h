@@ -17,6 +17,8 @@ typedef struct {
     ngx_int_t visit_index, etag_index, last_modified_index, demand_index;
     /* In some server, for the sake of purges. */
     bool keeps_odd_headers;
+    /* The upstreams that a location with a cache sends the demand to. It may be NULL. */
+    ngx_array_t *shields;
     /* What each map may read, by the indexes of variables. */
     const ngx_uint_t **map_inputs;
     ngx_uint_t map_count;

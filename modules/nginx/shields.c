@@ -1,6 +1,6 @@
 #include "shields.h"
+#include "cache_rules.h"
 #include "children.h"
-#include "maps.h"
 #include "reader.h"
 
 /* An nginx may be built without it. */
@@ -22,26 +22,6 @@ typedef struct {
     void *before_script, *script;
 } proxy_conf_t;
 
-/* How they go on from proxy_method. */
-typedef struct {
-    ngx_http_complex_value_t *method;
-    ngx_str_t location, url;
-    ngx_http_complex_value_t cache_key;
-    /* The default key's first part, unless proxy_pass has variables. */
-    ngx_str_t key_start;
-} key_conf_t;
-
-/* What a redirect to the origin's location would lose. */
-typedef struct detour {
-    const ngx_http_request_t *request;
-    /* NULL if the shield's location made no lookup. */
-    const ngx_http_cache_t *cache;
-    ngx_uint_t err_status;
-    bool has_had_error_page;
-    /* NULL until it has arrived. */
-    void **destination;
-} detour_t;
-
 /* Which way a request goes ------------------------------------------------ */
 
 bool ngx_larkspur_asks_shield(ngx_conf_t *cf) {
@@ -56,37 +36,33 @@ bool ngx_larkspur_asks_shield(ngx_conf_t *cf) {
     return false;
 }
 
-void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
+static bool is_among(const ngx_array_t *upstreams, const ngx_http_upstream_srv_conf_t *upstream) {
+    for (ngx_uint_t place = 0; upstreams && place < upstreams->nelts; place++)
+        if (((const void **)upstreams->elts)[place] == upstream)
+            return true;
+    return false;
+}
+
+ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
     if (!&ngx_http_proxy_module)
-        return;
+        return NGX_OK;
     const proxy_conf_t *proxy = ngx_http_conf_get_module_loc_conf(cf, ngx_http_proxy_module);
     const ngx_http_core_loc_conf_t *core = ngx_http_conf_get_module_loc_conf(cf, ngx_http_core_module);
     block->upstream = proxy->upstream.upstream;
     block->chooses_upstream = proxy->script;
     if (core->noname && !core->lmt_excpt)
         parent->chooses_upstream |= block->chooses_upstream || block->upstream != parent->upstream;
-}
-
-static const key_conf_t *key_conf_of(void **settings) {
-    static const ngx_command_t *method;
-    if (!method)
-        for (method = ngx_http_proxy_module.commands; ngx_strcmp(method->name.data, "proxy_method");)
-            method++;
-    return (const key_conf_t *)((const u_char *)settings[ngx_http_proxy_module.ctx_index] + method->offset);
-}
-
-static bool is_upstreams_name(ngx_http_request_t *r, ngx_uint_t variable) {
-    return is_same_text(variable_at(r, variable)->name, (ngx_str_t)ngx_string("proxy_host")) ||
-           is_same_text(variable_at(r, variable)->name, (ngx_str_t)ngx_string("proxy_port"));
-}
-
-static bool key_names_upstream(ngx_http_request_t *r) {
-    const ngx_http_complex_value_t *key = &key_conf_of(r->loc_conf)->cache_key;
-    return !key->value.data || ngx_larkspur_may_read(r, key->flushes, is_upstreams_name);
-}
-
-static bool is_shields_location(void **settings) {
-    return ((const location_conf_t *)settings[ngx_http_larkspur_module.ctx_index])->asks_shield;
+    if (!block->asks_shield || !block->upstream || proxy->upstream.cache <= 0)
+        return NGX_OK;
+    ngx_array_t **shields = &((main_conf_t *)ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module))->shields;
+    if (!*shields)
+        *shields = ngx_array_create(cf->pool, 1, sizeof block->upstream);
+    if (*shields && is_among(*shields, block->upstream))
+        return NGX_OK;
+    const void **room = *shields ? ngx_array_push(*shields) : NULL;
+    if (room)
+        *room = block->upstream;
+    return room ? NGX_OK : NGX_ERROR;
 }
 
 /* The named location that takes this status from another and passes the request on, if there is one. */
@@ -102,12 +78,12 @@ static ngx_http_core_loc_conf_t *fallback_of(ngx_http_request_t *r, void **setti
     return NULL;
 }
 
-static ngx_http_core_loc_conf_t *origins_location(ngx_http_request_t *r) {
+ngx_http_core_loc_conf_t *ngx_larkspur_origins_location(ngx_http_request_t *r) {
     return fallback_of(r, r->loc_conf, NGX_HTTP_BAD_GATEWAY);
 }
 
 bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r) {
-    return origins_location(r);
+    return ngx_larkspur_origins_location(r);
 }
 
 /* It has inherited the error_page that leads to it, and so would ask the origin again. */
@@ -122,9 +98,7 @@ static bool is_safe(const ngx_http_request_t *r) {
 
 /* A shield would not keep such a request from its own cache. */
 static bool avoids_cache(ngx_http_request_t *r, const ngx_http_upstream_conf_t *conf) {
-    ngx_str_t zone;
-    if (!conf->cache_zone && (ngx_http_complex_value(r, conf->cache_value, &zone) != NGX_OK || !zone.len ||
-                              is_same_text(zone, (ngx_str_t)ngx_string("off"))))
+    if (ngx_larkspur_stores_nothing(r, conf))
         return true;
     /* The first condition is the guard. */
     ngx_array_t operators = *conf->cache_bypass;
@@ -136,9 +110,9 @@ static bool avoids_cache(ngx_http_request_t *r, const ngx_http_upstream_conf_t *
 /* Whether copies are kept apart by an upstream that only the origin's location can work out. */
 static bool lacks_key(ngx_http_request_t *r) {
     static bool has_warned;
-    const ngx_http_core_loc_conf_t *origin = origins_location(r);
+    const ngx_http_core_loc_conf_t *origin = ngx_larkspur_origins_location(r);
     const location_conf_t *conf = origin ? origin->loc_conf[ngx_http_larkspur_module.ctx_index] : NULL;
-    if (!conf || !conf->chooses_upstream || !key_names_upstream(r))
+    if (!conf || !conf->chooses_upstream || !ngx_larkspur_key_names_upstream(r))
         return false;
     if (!has_warned)
         ngx_log_error(NGX_LOG_ERR, r->connection->log, 0,
@@ -148,7 +122,7 @@ static bool lacks_key(ngx_http_request_t *r) {
 }
 
 static ngx_int_t pass_to_origin(ngx_http_request_t *r) {
-    ngx_str_t *name = &origins_location(r)->name;
+    ngx_str_t *name = &ngx_larkspur_origins_location(r)->name;
     ngx_larkspur_leave_shield(r);
     return ngx_http_named_location(r, name);
 }
@@ -158,28 +132,32 @@ ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r) {
         return NGX_DECLINED;
     const ngx_http_upstream_conf_t *conf = ngx_http_get_module_loc_conf(r, ngx_http_proxy_module);
     /* A location with no cache may only have inherited the demand, and have a backend of its own. */
-    bool may_divert = conf->cache > 0 && (is_safe(r) || !larkspur_is_purge(text(r->method_name)));
+    bool may_divert = conf->cache > 0 ? is_safe(r) || !larkspur_is_purge(text(r->method_name))
+                                      : is_safe(r) && is_among(main_conf_of(r)->shields, conf->upstream);
     /* There are two tiers at most. */
-    if (may_divert && (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf) || lacks_key(r)) && origins_location(r))
+    if (may_divert && ngx_larkspur_origins_location(r) &&
+        (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf) || lacks_key(r)))
         r->content_handler = pass_to_origin;
     return NGX_DECLINED;
 }
 
 void ngx_larkspur_forbid_repeat(ngx_http_request_t *r) {
-    if (!is_safe(r) && origins_location(r))
+    if (!is_safe(r) && ngx_larkspur_origins_location(r))
         r->error_page = 1;
 }
 
 /* Passing a shield over --------------------------------------------------- */
 
 void ngx_larkspur_leave_shield(ngx_http_request_t *r) {
-    const ngx_http_core_loc_conf_t *origin = origins_location(r);
+    const ngx_http_core_loc_conf_t *origin = ngx_larkspur_origins_location(r);
     visit_t *visit = origin ? ngx_larkspur_begin_visit(r) : NULL;
     if (!visit || !(visit->detour = ngx_palloc(r->pool, sizeof(detour_t))))
         return;
     *visit->detour = (detour_t){
         .request = r,
         .cache = reader_of(r) ? r->cache : NULL,
+        .source = r->loc_conf,
+        .avoids_cache = is_shields_location(r->loc_conf) && avoids_cache(r, ngx_http_get_module_loc_conf(r, ngx_http_proxy_module)),
         .err_status = r->err_status,
         .has_had_error_page = r->error_page || is_own_fallback(r, origin),
     };
@@ -206,21 +184,6 @@ bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r) {
     return detour && detour->destination == r->loc_conf;
 }
 
-static void keep_shields_key(ngx_http_request_t *r) {
-    const detour_t *detour = detour_of(r);
-    if (!ngx_larkspur_has_passed_shield(r) || !detour->cache || !is_default_key(detour->cache) || !is_default_key(r->cache))
-        return;
-    ngx_str_t *parts = r->cache->keys.elts;
-    parts[0] = *(ngx_str_t *)detour->cache->keys.elts;
-    ngx_http_file_cache_create_key(r);
-}
-
-ngx_int_t ngx_larkspur_mend_key(ngx_http_request_t *r) {
-    keep_shields_key(r);
-    if (!is_shields_location(r->loc_conf) || !key_names_upstream(r))
-        return NGX_OK;
-    const ngx_http_core_loc_conf_t *origin = origins_location(r);
-    if (origin && extend_key(r, 0, key_conf_of(origin->loc_conf)->key_start) != NGX_OK)
-        return NGX_ERROR;
-    return extend_key(r, 0, r->headers_in.server);
+const detour_t *ngx_larkspur_finished_detour(ngx_http_request_t *r) {
+    return ngx_larkspur_has_passed_shield(r) && is_shields_location(detour_of(r)->source) ? detour_of(r) : NULL;
 }

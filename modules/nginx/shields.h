@@ -4,11 +4,29 @@
 
 #include "module.h"
 
+/* What a redirect to the origin's location would lose. */
+typedef struct detour {
+    const ngx_http_request_t *request;
+    /* NULL if the shield's location made no lookup. */
+    const ngx_http_cache_t *cache;
+    /* The settings of the shield's location. */
+    void **source;
+    bool avoids_cache;
+    ngx_uint_t err_status;
+    bool has_had_error_page;
+    /* NULL until it has arrived. */
+    void **destination;
+} detour_t;
+
+static inline bool is_shields_location(void **settings) {
+    return ((const location_conf_t *)settings[ngx_http_larkspur_module.ctx_index])->asks_shield;
+}
+
 /* Whether the location that is being merged passes requests to a shield. */
 bool ngx_larkspur_asks_shield(ngx_conf_t *cf);
 
 /* For each block that is merged. */
-void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block);
+ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block);
 
 /* A handler for the phase before the content. It sends straight to the origin what no shield should get. */
 ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r);
@@ -16,16 +34,14 @@ ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r);
 /* For a request that goes to a shield after all. If it is unsafe, no error_page will send it a second time. */
 void ngx_larkspur_forbid_repeat(ngx_http_request_t *r);
 
+/* NULL if the request's location has none. */
+ngx_http_core_loc_conf_t *ngx_larkspur_origins_location(ngx_http_request_t *r);
 bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r);
 
 /* Whether the request has come to the origin's location from a shield's. */
 bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r);
-
-/*
- * Call it before the lookup. A cache key that names the upstream, as the default does, now names the shields of every site
- * alike. So it gains the origin's upstream and the host. Under the default key both locations then find one copy.
- */
-ngx_int_t ngx_larkspur_mend_key(ngx_http_request_t *r);
+/* NULL unless it has. */
+const detour_t *ngx_larkspur_finished_detour(ngx_http_request_t *r);
 
 /* Call it when a shield has failed, just before nginx looks for an error_page. */
 void ngx_larkspur_leave_shield(ngx_http_request_t *r);

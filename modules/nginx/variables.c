@@ -19,7 +19,9 @@ static ngx_int_t guard_variable(ngx_http_request_t *r, ngx_http_variable_value_t
         return set(value, BYPASS);
     }
     const larkspur_child *child = ngx_larkspur_child(r);
-    return set(value, child && larkspur_child_refuses_copies(child) ? BYPASS : EMPTY);
+    const detour_t *detour = ngx_larkspur_finished_detour(r);
+    bool bypasses = (child && larkspur_child_refuses_copies(child)) || (detour && detour->avoids_cache);
+    return set(value, bypasses ? BYPASS : EMPTY);
 }
 
 static const char *fate_of_reply(ngx_http_request_t *r, const fetch_t *fetch) {
@@ -27,7 +29,7 @@ static const char *fate_of_reply(ngx_http_request_t *r, const fetch_t *fetch) {
         return "; collapsed";
     if (fetch->renewal)
         return fetch->may_store_renewal ? "; fwd-status=304; stored" : "; fwd-status=304";
-    return !r->cached && ngx_larkspur_would_store(r) ? "; stored" : "";
+    return !r->cached && r->upstream->buffering && ngx_larkspur_would_store(r) ? "; stored" : "";
 }
 
 static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {

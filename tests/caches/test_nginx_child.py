@@ -182,6 +182,48 @@ class DeadShield(ChildTest):
                 self.assertEqual([child.get(path).body for path in (down, well)], [b"1", b"2"])
 
 
+class OwnRules(ChildTest):
+    """One location of several has a rule that its server, and so `@origin`, lacks."""
+
+    def child_with(self, shield_port: int, rule: str, upstream: str = "shields") -> Site:
+        account = f"""proxy_cache_valid 1h; location /account/ {{
+            {rule} proxy_pass http://{upstream}; {HOST}
+            proxy_set_header Larkspur-Demand $larkspur_demand; error_page 502 504 = @origin;
+        }}"""
+        return self.child(shield_port, account, http=f"upstream app {{ server 127.0.0.1:{shield_port}; }}")
+
+    def test_each_reader_gets_their_own_page_whether_the_shield_is_well_or_dead(self) -> None:
+        rules = {
+            "off": "proxy_cache off;",
+            "zone": "set $zone off; proxy_cache $zone;",
+            "unbuffered": "proxy_buffering off;",
+            "bypass": "proxy_cache_bypass $http_x_reader;",
+            "withheld": "proxy_no_cache $http_x_reader;",
+            "key": "proxy_cache_key $host$uri$http_x_reader;",
+            "brief": "proxy_cache_valid 200 0s;",
+        }
+        shields = {"well": self.shield("proxy_cache_valid 1h;").port, "dead": free_port()}
+        for (name, rule), (state, shield) in itertools.product(rules.items(), shields.items()):
+            with self.subTest(path := f"/account/{name}/{state}"):
+                child = self.child_with(shield, rule)
+                PAGES[path] = Page(is_personal=True, headers={"Cache-Control": WITHHELD})
+                got = [child.get(path, X_Reader=reader).body for reader in ("alice", "bob")]
+                self.assertEqual(got, [b"alice", b"bob"])
+                if name in ("off", "zone", "unbuffered"):
+                    self.assertEqual(list((child.folder / "cache").iterdir()), [])
+
+    def test_a_location_with_no_cache_keeps_a_backend_of_its_own(self) -> None:
+        child = self.child_with(self.shield().port, "proxy_cache off;", "app")
+        self.assertEqual(child.get("/account/app").headers["Via"], "shield")
+
+    def test_a_bypass_refreshes_the_copy_under_the_default_key(self) -> None:
+        child = self.child(self.shield().port, "proxy_cache_bypass $http_refresh;")
+        child.warm("/refreshed")
+        PAGES["/refreshed"].version = 2
+        child.get("/refreshed", Refresh="yes")
+        self.assertEqual(child.get("/refreshed").body, b"2")
+
+
 class Upstreams(ChildTest):
     """A key that names the upstream kept these apart before they had a shield."""
 
