@@ -13,6 +13,7 @@ nginx cannot list a page's variants. So each that is not under the main key carr
 Dropping them as soon as they are hidden was weighed. Variants that overlap only in part would then push each other out for ever.
 
 **Cost.** One more key in the gate for each URL that has several variants in nginx. That key goes by the URL as it was asked for, so variants that were fetched under another spelling stay.
+`test_a_purge_uncovers_no_variant_that_was_fetched_under_another_spelling` shows that, and is expected to fail.
 
 **Tests.** `test_a_purge_uncovers_no_variant_that_its_copy_had_hidden`, and the same in `crates/proxy`.
 
@@ -25,5 +26,6 @@ Dropping them as soon as they are hidden was weighed. Variants that overlap only
 **Cost.** The shield may fetch such a page whole once more, even after a soft purge. A shield of 0.3.0 ignores the flag.
 
 **What remains.** Only a purged copy that the child still holds can speak. So a child can go back if it has evicted that copy, or had it from another shield. It does so at an expiry too, since no purge has named the older version.
+`test_a_child_that_has_evicted_its_copy_takes_no_older_one_after_a_purge` and `test_a_purge_of_one_shields_copy_sends_no_child_to_anothers_older_one` show the first two, and are expected to fail.
 
 **Tests.** `test_a_purge_sends_no_child_back_to_its_shields_older_copy` and `a_purged_copy_from_the_origin_gives_way_to_no_older_one_of_the_shields`.

@@ -11,5 +11,6 @@
 **Cost.** Such a child fills its cache anew after the upgrade, and its hosts no longer share a copy. One that chooses its upstream uses no shield until it has a `proxy_cache_key`.
 
 **Not changed.** A shield whose own key lacks the host mixes hosts for its children, as it does for its own readers.
+`test_a_shield_whose_key_lacks_the_host_keeps_its_childrens_hosts_apart` shows it for both kinds of child, and is expected to fail.
 
 **Tests.** The class `Upstreams` in `tests/caches/test_nginx_child.py`.

@@ -14,5 +14,6 @@ Switching those filters off for a child would have kept the hits. But a child wi
 **Cost.** Each read of such a page goes to the shield, though not to the origin. `add_header X-Request-Id $request_id` on a shield is enough for that.
 
 **Not changed.** A header in an `if` is missing from the copy that a child has kept for a reader who did not meet the `if`. Refusing those too would take the cache from every location with an `if` for `OPTIONS`. A header that a module such as Lua sets is not seen.
+`test_a_header_that_an_if_adds_reaches_its_reader_after_another_has_read` shows the first, and is expected to fail. The second has no test.
 
 **Tests.** The class `Tailoring` in `tests/caches/test_nginx_shield.py`. None covers XSLT, which was tried once outside the suite, or `image_filter`, which sets the same flag.

@@ -12,5 +12,6 @@ Under the default key, `proxy_cache_bypass` also no longer refreshed a copy.
 **Cost.** Those reads all reach the origin. Where the two locations have different keys, `@origin` fills its cache anew.
 
 **Not changed.** An uncached location whose upstream is a variable, or is no cached location's shield, cannot be told from one with a backend of its own. It is still a plain reader of that upstream.
+So Bob gets Alice's page if the shield stores it. `test_an_uncached_location_shares_no_page_if_a_variable_names_its_shield` and `test_an_uncached_location_shares_no_page_if_no_cached_one_has_its_shield` are expected to fail.
 
 **Tests.** The class `OwnRules` in `tests/caches/test_nginx_child.py`.

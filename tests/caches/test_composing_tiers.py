@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from unittest import mock
 
 import sites
 from known_issue import known_issue
@@ -289,6 +290,71 @@ class Composing(ConfigTest):
                 page.version = 3
                 self.cluster.purge(tags=["gained"], soft=soft)
                 self.assertEqual(child.get(path).body, b"3", path)
+
+    def read_after_a_purge_of_the_gained_tag(self, child: Site, path: str) -> bytes:
+        PAGES[path].version = 3
+        self.cluster.purge(tags=["gained"])
+        body = child.get(path).body
+        self.assertIn(body, (b"1", b"3"))
+        return body
+
+    def evict(self, cache: str, child: Site) -> None:
+        if cache == "nginx":
+            # As its cache manager does, which a test cannot hurry.
+            for file in (child.folder / "cache").iterdir():
+                file.unlink()
+        else:
+            # More than its storage holds.
+            PAGES["/filler"].text = "x" * 2**20
+            for number in range(24):
+                child.get(f"/filler?{number}")
+
+    @known_issue("the older copy is back")
+    def test_a_child_that_has_evicted_its_copy_takes_no_older_one_after_a_purge(self) -> None:
+        shield, got = self.enterContext(self.shield("nginx", HANGS_UP)), {}
+        for cache in "nginx", "varnish":
+            child = self.enterContext(self.child(cache, shield, max_fails=0))
+            child.warm(f"/evicted/{cache}/first")
+            page = PAGES[path := f"/evicted/{cache}"]
+            shield.warm(path)
+            page.version, page.headers = 2, {"Cache-Tag": "gained"}
+            self.assertEqual(child.get(path, Hang_Up="yes").body, b"2")
+            child.warm(path)
+            self.evict(cache, child)
+            got[cache] = self.read_after_a_purge_of_the_gained_tag(child, path)
+        self.assertEqual(got, dict.fromkeys(got, b"3"), "the older copy is back")
+
+    @known_issue("the older copy is back")
+    def test_a_purge_of_one_shields_copy_sends_no_child_to_anothers_older_one(self) -> None:
+        usual, spare = (self.enterContext(self.shield("nginx", config)) for config in (HANGS_UP, ""))
+        servers = f"server 127.0.0.1:{usual.port} max_fails=0; server 127.0.0.1:{spare.port} backup;"
+        child = self.nginx(
+            lines_in_manual("shields.md", "Larkspur-Demand"), f"upstream shields {{ {servers} }}"
+        )
+        child.warm("/two-shields/first")
+        page = PAGES[path := "/two-shields"]
+        usual.warm(path)
+        page.version, page.headers = 2, {"Cache-Tag": "gained"}
+        spare.warm(path)
+        self.assertEqual((child.get(path, Hang_Up="yes").body, len(page.requests)), (b"2", 2))
+        child.warm(path)
+        self.assertEqual(
+            self.read_after_a_purge_of_the_gained_tag(child, path), b"3", "the older copy is back"
+        )
+
+    @known_issue("the page is not kept")
+    def test_a_cache_that_is_its_own_shield_keeps_a_page_with_markup(self) -> None:
+        is_kept = {}
+        for way in WAYS["ssi"], WAYS["esi"]:
+            site = sites.beside(self.cluster).new_site()
+            with mock.patch.object(sites.Place, "new_site", return_value=site):
+                self.enterContext(self.child(way.cache, site, max_fails=0))
+            site.warm(f"/itself/{way.cache}/plain")
+            page = PAGES[path := f"/itself/{way.cache}"] = Page(text=f"<p>{way.markup}")
+            replies = [site.get(path) for _ in range(3)]
+            self.assertEqual([reply.body.decode() for reply in replies], [page.text] * 3)
+            is_kept[way.cache] = replies[-1].is_hit
+        self.assertEqual(is_kept, dict.fromkeys(is_kept, True), "the page is not kept")
 
     def test_without_its_shield_a_child_keeps_plain_pages_and_what_it_assembles_itself(self) -> None:
         PAGES["/end"].text = "."

@@ -11,6 +11,7 @@ import time
 from http.client import IncompleteRead
 
 import sites
+from known_issue import known_issue
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Origin, OriginServer, Page, free_port, send
 from sites import Site
@@ -211,6 +212,23 @@ class OwnRules(ChildTest):
                 self.assertEqual(got, [b"alice", b"bob"])
                 if name in ("off", "zone", "unbuffered"):
                     self.assertEqual(list((child.folder / "cache").iterdir()), [])
+
+    def assert_uncached_under(self, upstream: str, path: str) -> None:
+        shield = self.shield("proxy_cache_valid 1h;")
+        child = self.child_with(shield.port, "proxy_cache off; set $pool shields;", upstream)
+        PAGES[path] = Page(is_personal=True, headers={"Cache-Control": WITHHELD})
+        self.assertEqual(child.get(path, X_Reader="alice").body, b"alice")
+        second = child.get(path, X_Reader="bob").body
+        self.assertNotEqual(second, b"alice", "bob got alice's page")
+        self.assertEqual(second, b"bob")
+
+    @known_issue("bob got alice's page")
+    def test_an_uncached_location_shares_no_page_if_a_variable_names_its_shield(self) -> None:
+        self.assert_uncached_under("$pool", "/account/variable")
+
+    @known_issue("bob got alice's page")
+    def test_an_uncached_location_shares_no_page_if_no_cached_one_has_its_shield(self) -> None:
+        self.assert_uncached_under("app", "/account/apart")
 
     def test_a_location_with_no_cache_keeps_a_backend_of_its_own(self) -> None:
         child = self.child_with(self.shield().port, "proxy_cache off;", "app")

@@ -4,6 +4,7 @@ import unittest
 from collections.abc import Iterator
 
 import sites
+from known_issue import known_issue
 from nginx_case import PLAIN, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Page
 from sites import Site
@@ -57,6 +58,16 @@ class Tailoring(ShieldTest):
                 self.assertEqual([reply.headers["Key"] for reply in replies], ["secret", None, None])
                 self.assertTrue(replies[-1].is_hit)
 
+    @known_issue("the header is missing")
+    def test_a_header_that_an_if_adds_reaches_its_reader_after_another_has_read(self) -> None:
+        lines = "location /if/ { proxy_pass http://origin; if ($http_staff) { add_header Key secret; } }"
+        shield, got = self.shield(lines), {}
+        for cache, child in self.children(shield):
+            self.assertEqual(child.get(path := f"/if/later/{cache}").body, b"1")
+            self.assertEqual(shield.get(path, Staff="yes").headers["Key"], "secret")
+            got[cache] = child.get(path, Staff="yes").headers["Key"]
+        self.assertEqual(got, dict.fromkeys(got, "secret"), "the header is missing")
+
     def test_a_redirect_that_is_rewritten_for_one_reader_leads_no_other_there(self) -> None:
         for cache, child in self.children(self.shield("proxy_redirect /home /$http_reader;")):
             with self.subTest(path := f"/moved/{cache}"):
@@ -91,6 +102,19 @@ class Tailoring(ShieldTest):
                     reply = child.get(path, Origin=reader)
                     got = reply.body.decode(), reply.headers["Access-Control-Allow-Origin"]
                     self.assertEqual(got, (page.text, reader))
+
+
+class Hosts(ShieldTest):
+    @known_issue("one host got another's page")
+    def test_a_shield_whose_key_lacks_the_host_keeps_its_childrens_hosts_apart(self) -> None:
+        got = {}
+        for cache, child in self.children(self.shield()):
+            page = PAGES[path := f"/hosts/{cache}"] = Page(text="english")
+            self.assertEqual(child.get(path, "p0.example").body, b"english")
+            page.version, page.text = 2, "german"
+            got[cache] = child.get(path, "de.p0.example").body
+        self.assertNotIn(b"english", got.values(), "one host got another's page")
+        self.assertEqual(set(got.values()), {b"german"})
 
 
 class Variants(ShieldTest):
