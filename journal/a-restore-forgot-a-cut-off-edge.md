@@ -10,4 +10,4 @@
 So either no change of origin could finish after a restore until an operator vouched for the fleet, or an edge would have to refuse reads in every long split. Neither was tried.
 A change of origin that was still waiting at the backup is forgotten too, since the publishers file does not mark it. That could be mended, and was not tried.
 
-**Tests.** `the_guides_restore_keeps_the_wait_for_an_edge_that_is_cut_off`, and `known_issue_a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list`.
+**Tests.** `the_guides_restore_keeps_the_wait_for_an_edge_that_is_cut_off`, `known_issue_a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list` and `known_issue_a_restore_forgets_a_change_of_origin_that_was_waiting_at_the_backup`.

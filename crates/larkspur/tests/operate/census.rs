@@ -90,15 +90,20 @@ fn an_intake_without_a_majority_forgets_nobody() {
     assert_eq!(machines.site.status(0)["intake"]["cities"][0]["servers"], 1);
 }
 
+fn waits_after_a_restore_with(files: &[&str]) -> bool {
+    waits_after_a_restore(files, |_| ())
+}
+
 /// Restores the intakes while the edge hears nothing, with these files of the history's folder. Tells whether a change
 /// of origin then waits for it.
-fn waits_after_a_restore_with(files: &[&str]) -> bool {
+fn waits_after_a_restore(files: &[&str], before_the_backup: impl Fn(&Machines)) -> bool {
     let mut machines = Machines::start();
     await_count(&machines, 1);
     machines.run(0, "publisher set b --origin http://127.0.0.1:8");
     eventually("the register is stored", || {
         fs::read(history_file(&machines, 0, "servers")).is_ok_and(|it| it.windows(4).any(|it| it == b"lima"))
     });
+    before_the_backup(&machines);
     machines.run(0, "publisher pull");
     let backup = machines.file(0);
     let saved = Vec::from_iter(files.iter().map(|file| fs::read(history_file(&machines, 0, file)).unwrap()));
@@ -135,4 +140,21 @@ fn so_does_the_census_alone() {
 #[should_panic(expected = "a change of origin does not wait for the edge")]
 fn known_issue_a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list() {
     assert!(waits_after_a_restore_with(&[]), "a change of origin does not wait for the edge");
+}
+
+#[test]
+#[should_panic(expected = "the restore ended the wait for the edge")]
+fn known_issue_a_restore_forgets_a_change_of_origin_that_was_waiting_at_the_backup() {
+    let waits = waits_after_a_restore(&["servers", "census.json"], |machines| {
+        machines.signal(EDGE, Signal::STOP);
+        // Once the edge's lease has run out, only the origin is waited for.
+        machines.run(0, "publisher set b --purges-per-s 5");
+        // The second shows that the command waits though it changes nothing, as it must after the restore.
+        for _ in 0..2 {
+            let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 2"))).stderr;
+            let said = String::from_utf8_lossy(&said);
+            assert!(said.contains("may go on asking the old origin"), "{said}");
+        }
+    });
+    assert!(waits, "the restore ended the wait for the edge");
 }
