@@ -19,6 +19,10 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    pub fn has_rows(&self, stream: u8, lane: Lane) -> bool {
+        self.rows_beyond(&[], stream, lane) > 0
+    }
+
     /// How many rows of this lane it has that none of `others` has.
     pub fn rows_beyond(&self, others: &[&Self], stream: u8, lane: Lane) -> u64 {
         let of_lane =

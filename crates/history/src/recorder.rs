@@ -210,11 +210,13 @@ impl Recorder {
         cursor.has_ended && cursor.source.run().0 == self.shared.run.load(Relaxed)
     }
 
-    /// Call it after [`Self::end`]. Waits until other intakes hold every row of the first `streams`.
+    /// Call it after [`Self::end`]. Waits until other intakes hold every row. Beyond the roster's `streams`, they ask
+    /// only for the lanes in which [`Self::holdings`] shows rows.
     pub async fn copied(&self, streams: usize) {
         let lane = |cursor: &Cursor| (cursor.source.stream(), cursor.source.lane());
         let mut lanes = Vec::from_iter(self.shared.written.borrow().iter().map(lane));
-        lanes.retain(|&(stream, _)| usize::from(stream) < streams);
+        let held = self.holdings();
+        lanes.retain(|&(stream, lane)| usize::from(stream) < streams || held.has_rows(stream, lane));
         _ = self
             .shared
             .copied

@@ -2,12 +2,13 @@
 //! whoever has more, and another stands in for a keeper that is out of reach.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use larkspur_history::{Claim, Holdings, Lane, Recorder};
-use larkspur_protocol::{IntakeState, PeerStatus, Roster, Standing};
+use larkspur_protocol::{IntakeState, MAX_INTAKES, PeerStatus, Roster, Standing};
 use larkspur_service::CancellationToken;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -19,6 +20,10 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than a restart takes, since a stand-in copies the whole stream.
 const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(10);
+/// A copy that is less far behind its source than this has caught up. A survey, a commit and a look take some of it.
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
+/// Not only the roster's: a restored history can hold the streams of a network that had more intakes.
+const STREAMS: Range<u8> = 0..MAX_INTAKES as u8;
 const LANES: [Lane; 2] = [Lane::Quiet, Lane::Bulk];
 
 pub struct Keeping {
@@ -45,8 +50,10 @@ struct Other {
     heard: Instant,
     /// When it last said that it can write.
     worked: Instant,
-    /// What it held when it was first heard with this run of the history and this roster, until that has been copied.
-    backlog: ([u64; 2], Holdings),
+    /// This intake's run of the history and the roster's version. A change of either begins a backlog.
+    duty: [u64; 2],
+    /// What it held, and when, until the copy has caught up.
+    backlog: Option<(Holdings, Instant)>,
     /// The streams that this intake kept when it last heard it.
     kept: Vec<u8>,
 }
@@ -71,8 +78,7 @@ pub fn keepers(roster: &Roster, stream: u8) -> Vec<u8> {
 }
 
 fn kept_by(roster: &Roster, intake: u8) -> Vec<u8> {
-    let streams = roster.with_indexes().map(|(stream, _)| stream);
-    streams.filter(|&stream| keepers(roster, stream).contains(&intake)).collect()
+    STREAMS.filter(|&stream| keepers(roster, stream).contains(&intake)).collect()
 }
 
 impl View {
@@ -110,7 +116,7 @@ impl View {
     fn jobs(&self, own: u8, held: &Holdings) -> HashSet<Job> {
         let others = self.roster.with_indexes().filter(|&(index, _)| index != own && self.roster.has(index));
         let mut jobs: HashSet<_> = others.clone().map(|(index, _)| Job::Survey(index)).collect();
-        for (stream, _) in self.roster.with_indexes() {
+        for stream in STREAMS {
             let keepers = keepers(&self.roster, stream);
             if !keepers.contains(&own) && self.holdings(stream).is_none_or(|it| it.stand_in != Some(own)) {
                 continue;
@@ -119,6 +125,11 @@ impl View {
             for (lane, (holder, member)) in
                 LANES.into_iter().flat_map(|lane| others.clone().map(move |it| (lane, it)))
             {
+                // A stream beyond the roster gets no new rows, so there are none to wait for.
+                let has_rows = self.holdings(holder).is_some_and(|it| it.has_rows(stream, lane));
+                if usize::from(stream) >= self.roster.members.len() && !has_rows {
+                    continue;
+                }
                 let has_more =
                     self.holdings(holder).is_some_and(|it| it.rows_beyond(&at_hand, stream, lane) > 0);
                 if keepers.contains(&holder) || member.standing == Standing::Leaving || has_more {
@@ -127,6 +138,30 @@ impl View {
             }
         }
         jobs
+    }
+
+    /// Counts the rows that are left of the backlogs. What came while a long one was copied is the next.
+    fn refill(&mut self, own: u8, held: &Holdings) -> u64 {
+        let kept = kept_by(&self.roster, own).into_iter();
+        let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
+        for (_, other) in self.others.iter_mut().filter(|(index, _)| self.roster.has(**index)) {
+            while let Some((backlog, taken)) = &other.backlog {
+                let mut is_copied = true;
+                for (stream, lane, most) in &mut lanes {
+                    // It may have lost some since, or they may have expired.
+                    let [then, now] =
+                        [backlog, &other.holdings].map(|it| it.rows_beyond(&[held], *stream, *lane));
+                    is_copied &= then.min(now) == 0;
+                    *most = then.min(now).max(*most);
+                }
+                if !is_copied {
+                    break;
+                }
+                let is_behind = other.heard - *taken >= CAUGHT_UP_WITHIN;
+                other.backlog = is_behind.then(|| (other.holdings.clone(), other.heard));
+            }
+        }
+        lanes.iter().map(|(.., rows)| rows).sum()
     }
 }
 
@@ -155,7 +190,7 @@ impl Keeping {
                 view.note_silence(&status.intakes, status.state == IntakeState::Accepting);
                 self.recorder.name_stand_in(self.stand_in(&view));
                 let held = self.recorder.holdings();
-                self.refill(&mut view, &held);
+                view.refill(self.peers.own, &held);
                 let jobs = view.jobs(self.peers.own, &held);
                 running.retain(|job, _| jobs.contains(job));
                 for job in jobs {
@@ -198,7 +233,7 @@ impl Keeping {
             .find(|&index| index != own && worked(index).elapsed() < OUT_OF_REACH_AFTER)
     }
 
-    /// How many rows this intake has yet to copy of those that others held when it began, or when the roster last changed. `None` until they have said.
+    /// How many rows this intake has yet to copy to catch up, since it began or the roster last changed. `None` until the others have said.
     pub fn rows_to_refill(&self, roster: &Roster) -> Option<u64> {
         let mut view = self.view.lock();
         // The view is up to a second old, and a command may just have changed the roster.
@@ -208,27 +243,7 @@ impl Keeping {
             return None;
         }
         let is_asking = view.is_asking(self.peers.own);
-        (!is_asking).then(|| self.refill(&mut view, &self.recorder.holdings()))
-    }
-
-    /// Forgets each backlog that has been copied, and counts the rows of the rest.
-    fn refill(&self, View { roster, others, .. }: &mut View, held: &Holdings) -> u64 {
-        let kept = kept_by(roster, self.peers.own).into_iter();
-        let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
-        for (_, other) in others.iter_mut().filter(|(index, _)| roster.has(**index)) {
-            let mut is_copied = true;
-            for (stream, lane, most) in &mut lanes {
-                // It may have lost some since, or they may have expired.
-                let [then, now] =
-                    [&other.backlog.1, &other.holdings].map(|it| it.rows_beyond(&[held], *stream, *lane));
-                is_copied &= then.min(now) == 0;
-                *most = then.min(now).max(*most);
-            }
-            if is_copied {
-                other.backlog.1 = Holdings::default();
-            }
-        }
-        lanes.iter().map(|(.., rows)| rows).sum()
+        (!is_asking).then(|| view.refill(self.peers.own, &self.recorder.holdings()))
     }
 
     async fn survey(self: Arc<Self>, index: u8) {
@@ -245,12 +260,13 @@ impl Keeping {
             let duty = [self.recorder.run(), view.roster.version];
             let known = view.others.remove(&index);
             let worked = known.as_ref().map_or(self.started, |known| known.worked);
-            let backlog = known.map(|known| known.backlog).filter(|backlog| backlog.0 == duty);
+            let backlog = known.filter(|known| known.duty == duty).map(|known| known.backlog);
             let other = Other {
                 kept: kept_by(&view.roster, self.peers.own),
                 heard: now,
                 worked: if holdings.is_writable { now } else { worked },
-                backlog: backlog.unwrap_or_else(|| (duty, holdings.clone())),
+                duty,
+                backlog: backlog.unwrap_or_else(|| Some((holdings.clone(), now))),
                 holdings,
             };
             view.others.insert(index, other).map(drop)
@@ -280,7 +296,61 @@ impl Keeping {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_history::{Api, KeyList, Options, Request};
+    use larkspur_protocol::{Position, PurgeId};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_long_refill_goes_on_to_what_came_meanwhile_and_ends_once_it_has_caught_up() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, keeper] = [0, 1].map(|stream| {
+            let (folder, retention) =
+                (folders[usize::from(stream)].path().into(), Duration::from_secs(3_600));
+            let options = Options {
+                folder,
+                stream,
+                city: "lima".into(),
+                random: 0,
+                retention,
+                max_disk_bytes: 1 << 30,
+            };
+            Recorder::start(options).unwrap()
+        });
+        let take = async |position| {
+            let id = PurgeId { stream: 0, position: Position(position), frames: 1, index: 0 };
+            let (from, keys) = ([192, 0, 2, 1].into(), KeyList::default());
+            let request =
+                Request { publisher: "p0".into(), token: None, from, api: Api::Larkspur, soft: false, keys };
+            source.record([(id, &request)]);
+            // That has it written.
+            source.find("p0".into(), id, None).await.unwrap();
+            source.holdings()
+        };
+        let copy = async || {
+            for lane in LANES {
+                while source.holdings().rows_beyond(&[&keeper.holdings()], 0, lane) > 0 {
+                    let wanted = keeper.wanted(0, lane).await.unwrap();
+                    keeper.keep(&wanted, source.rows_for(wanted.clone()).await.unwrap()).await.unwrap();
+                }
+            }
+        };
+        let roster =
+            Roster::founding((0..3).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
+        let (now, holdings) = (Instant::now(), take(1).await);
+        let backlog = Some((holdings.clone(), now));
+        let other = Other { holdings, heard: now, worked: now, duty: [0; 2], backlog, kept: Vec::new() };
+        let mut view = View { roster, others: [(0, other)].into(), ..View::default() };
+        for (position, copy_took_s, is_refilled) in
+            [(2, 60, false), (3, 10, false), (4, 1, true), (5, 60, true)]
+        {
+            copy().await;
+            let other = view.others.get_mut(&0).unwrap();
+            other.holdings = take(position).await;
+            other.heard += Duration::from_secs(copy_took_s);
+            assert_eq!(view.refill(1, &keeper.holdings()) == 0, is_refilled, "at purge {position}");
+        }
+    }
 
     #[test]
     fn an_intake_that_is_given_a_stream_to_keep_waits_for_those_that_it_hears_to_answer_again() {
@@ -288,9 +358,9 @@ mod tests {
             Roster::founding((0..4).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
         let mut view = View { roster, ..View::default() };
         let survey = |view: &mut View, index| {
-            let (now, kept, (holdings, backlog)) =
+            let (now, kept, (holdings, duty, backlog)) =
                 (Instant::now(), kept_by(&view.roster, 0), Default::default());
-            view.others.insert(index, Other { holdings, heard: now, worked: now, backlog, kept });
+            view.others.insert(index, Other { holdings, heard: now, worked: now, duty, backlog, kept });
         };
         (1..4).for_each(|index| survey(&mut view, index));
         assert!(!view.is_asking(0));

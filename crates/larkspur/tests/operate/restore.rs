@@ -5,10 +5,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use larkspur_harness::Signal;
+use serde_json::Value;
 
-use crate::common::eventually;
+use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
-use crate::site::NODES;
+use crate::site::{NODES, Site};
 
 /// The rest then use a packet key that intakes on empty disks lack at first.
 fn revoke_an_edge(machines: &Machines) {
@@ -234,4 +235,47 @@ fn every_command_that_leaves_a_host_with_a_held_origin_waits_for_it() {
     machines.run(0, "publisher set b --purges-per-s 6");
     machines.signal(EDGE, Signal::CONT);
     machines.run(0, "publisher push --force");
+}
+
+#[test]
+fn the_history_of_an_intake_that_the_restored_roster_lacks_outlives_each_disk_and_a_removal() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    let add = format!("intakes add oslo={}:7400", site.ip(4));
+    site.write_oslos_config(&site.ok(&format!("{add} --no-wait")));
+    daemons.push(site.start("intake-oslo"));
+    site.ok(&add);
+    eventually("Oslo takes a purge", || site.purge(4, &token) == 200);
+    let is_listed = |machine| {
+        let url = format!("http://{}:7402/v1/purges?tag=front", site.ip(machine));
+        let page: Value = client().get(url).bearer_auth(&token).send().unwrap().json().unwrap();
+        page["purges"][0].is_object()
+    };
+    eventually("it is written", || is_listed(4));
+    drop(daemons);
+
+    let data = |machine: usize| site.path().join("data").join(NODES[machine]);
+    (0..=EDGE).for_each(|machine| fs::remove_dir_all(data(machine)).unwrap());
+    fs::create_dir_all(data(2).join("history")).unwrap();
+    for file in ["history/history.sqlite", "history/history.sqlite-wal"] {
+        fs::copy(site.path().join("oslo").join(file), data(2).join(file)).unwrap();
+    }
+    let mut daemons = Vec::from_iter(site.start_all().into_iter().map(Some));
+    let await_refills = || {
+        let is_whole = |machine| site.run(&format!("status {}", site.admin(machine))).status.success();
+        eventually("status exits 0", || (0..EDGE).all(is_whole));
+    };
+    await_refills();
+    eventually("it is restored", || is_listed(2));
+    for machine in [2, 0, 1] {
+        daemons[machine] = None;
+        fs::remove_dir_all(data(machine)).unwrap();
+        daemons[machine] = Some(site.start(NODES[machine]));
+        await_refills();
+        assert!(is_listed(machine), "it went with the disk of {}", NODES[machine]);
+    }
+    site.ok(&format!("intakes remove london --admin {}", site.admin(1)));
+    eventually("London has handed over", || daemons[0].as_mut().unwrap().0.try_wait().unwrap().is_some());
+    assert!(is_listed(1));
 }
