@@ -11,3 +11,6 @@
 **Cost.** A child with a shorter ttl than its shield asks it up to ten times a second for a copy that is older than that. A ttl that VCL works out from the stated one loses the age twice, and an `Age` from the origin counts too.
 
 **Test.** `test_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier`.
+
+**What remains.** A model tester of caches found that the grace after such a ttl is still lived once in each tier, since the age comes off the ttl alone.
+`test_a_grace_after_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier` is expected to fail.

@@ -13,7 +13,7 @@ from http.client import IncompleteRead
 import sites
 from known_issue import known_issue
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
-from rig import PAGES, WITHHELD, Origin, OriginServer, Page, free_port, send
+from rig import PAGES, WITHHELD, Origin, OriginServer, Page, eventually, free_port, send
 from sites import Site
 
 setUpModule = start_cluster
@@ -240,6 +240,87 @@ class OwnRules(ChildTest):
         PAGES["/refreshed"].version = 2
         child.get("/refreshed", Refresh="yes")
         self.assertEqual(child.get("/refreshed").body, b"2")
+
+
+class Detours(ChildTest):
+    """A read that is sent on to `@origin` must still get what its config asks for."""
+
+    DEMAND = f"{HOST} proxy_set_header Larkspur-Demand $larkspur_demand; error_page 502 504 = @origin;"
+
+    def location(self, path: str, lines: str, target: str = "") -> str:
+        return f"location {path} {{ {lines} proxy_pass http://shields{target}; {self.DEMAND} }}"
+
+    @known_issue("a guest is let in")
+    def test_an_uncached_location_for_auth_request_asks_for_its_own_path(self) -> None:
+        PAGES["/api/session"].status = 401
+        members = self.location("/members", "auth_request /auth;")
+        auth = self.location("= /auth", "internal; proxy_cache off;", "/api/session")
+        status = self.child(self.shield().port, members + auth).get("/members").status
+        self.assertNotEqual(status, 200, "a guest is let in")
+        self.assertEqual(status, 401)
+
+    @known_issue("the location's lines are lost")
+    def test_an_uncached_location_keeps_its_lines_for_headers(self) -> None:
+        lines = 'proxy_cache off; proxy_set_header X-User ""; add_header X-Frame-Options DENY;'
+        reply = self.child(self.shield().port, self.location("/lines", lines)).get("/lines", X_User="admin")
+        self.assertEqual(reply.status, 200)
+        got = PAGES["/lines"].requests[0]["X-User"], reply.headers["X-Frame-Options"]
+        self.assertEqual(got, (None, "DENY"), "the location's lines are lost")
+
+    @known_issue("the event is held back")
+    def test_an_unbuffered_location_passes_on_an_event_before_its_stream_ends(self) -> None:
+        page = PAGES["/events"] = Page(text="data: first", unfinished_until=(end := threading.Event()))
+        unbuffered = "proxy_buffering off;"
+        child = self.child(self.shield(unbuffered).port, self.location("/events", unbuffered))
+        self.addCleanup(end.set)
+        reader, got = self.enterContext(socket.create_connection(("127.0.0.1", child.port), 3)), b""
+        reader.sendall(b"GET /events HTTP/1.0\r\nHost: p0.example\r\n\r\n")
+        eventually("the stream begins", lambda: page.requests)
+        with contextlib.suppress(TimeoutError):
+            while b"data: first" not in got:
+                got += (part := reader.recv(4096))
+                self.assertTrue(part, got)
+        self.assertIn(b"data: first", got, "the event is held back")
+
+    @needs_slice
+    @known_issue("bob got alice's slices")
+    def test_every_slice_goes_by_its_locations_rules(self) -> None:
+        rules = {
+            "/sliced/off": "proxy_cache off;",
+            "/sliced/rule": "proxy_cache_bypass $http_cookie; proxy_no_cache $http_cookie;",
+        }
+        locations = "".join(self.location(path, rule + RANGE) for path, rule in rules.items())
+        child = self.child(self.shield(SLICES + RANGE).port, SLICES + locations, (HOST, HOST + RANGE))
+        got = {}
+        for path in rules:
+            PAGES[path].text = "a" * 12
+            self.assertEqual(child.get(path, Cookie="alice").body, b"a" * 12)
+            PAGES[path].text = "b" * 12
+            got[path] = child.get(path, Cookie="bob").body
+        self.assertNotIn(b"bbbbaaaaaaaa", got.values(), "bob got alice's slices")
+        self.assertEqual(set(got.values()), {b"b" * 12})
+
+    @known_issue("the update is lost")
+    def test_a_background_update_lands_under_its_locations_key_while_the_shield_is_dead(self) -> None:
+        stale = "proxy_cache_use_stale updating; proxy_cache_background_update on;"
+        child = self.child(free_port(), stale + self.location("/updated", "proxy_cache_key $host$uri;"))
+        page = PAGES["/updated"] = Page(headers={"Cache-Control": "max-age=1"})
+        self.assertEqual(child.get("/updated").body, b"1")
+        page.version = 2
+        eventually(
+            "a second update begins", lambda: child.get("/updated").body == b"2" or len(page.requests) > 2
+        )
+        self.assertEqual(child.get("/updated").body, b"2", "the update is lost")
+
+    @known_issue("the copy outlives its lifetime")
+    def test_the_origin_locations_own_lifetime_holds_over_the_servers(self) -> None:
+        edit = "location @origin {", "location @origin { proxy_cache_valid 200 1s;"
+        child = self.child(free_port(), "proxy_cache_valid 200 1h;", edit)
+        page = PAGES["/fallback"] = Page(headers={"Cache-Control": WITHHELD})
+        self.assertEqual(child.get("/fallback").body, b"1")
+        page.version = 2
+        time.sleep(2.1)
+        self.assertEqual(child.get("/fallback").body, b"2", "the copy outlives its lifetime")
 
 
 class Upstreams(ChildTest):

@@ -258,6 +258,19 @@ class VarnishTiers(unittest.TestCase):
         shield.warm("/young")
         child.warm("/young")
 
+    @known_issue("the child gives it a second grace")
+    def test_a_grace_after_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier(self) -> None:
+        vcl = "sub vcl_backend_response { set beresp.ttl = 1s; set beresp.grace = 599s; }"
+        shield, page = self.varnish(vcl), PAGES["/graced"]
+        child = self.child(shield.port, vcl + "sub vcl_deliver { set resp.http.Left = obj.ttl + obj.grace; }")
+        self.child(shield.port, vcl).get("/graced")
+        page.version = 2
+        time.sleep(3)
+        reply = child.get("/graced")
+        self.assertEqual(reply.body, b"1")
+        # Of its 600 s, three have gone. One is allowed for rounding.
+        self.assertLess(float(reply.headers["Left"]), 598, "the child gives it a second grace")
+
     def test_a_copy_that_has_expired_at_the_shield_sends_no_child_to_the_origin(self) -> None:
         page = PAGES["/brief"] = Page(headers={"Cache-Control": "max-age=1"})
         shield = self.varnish("sub vcl_backend_response { set beresp.ttl = 1h; }")
