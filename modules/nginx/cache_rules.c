@@ -33,9 +33,9 @@ bool ngx_larkspur_key_names_upstream(ngx_http_request_t *r) {
     return !key->value.data || ngx_larkspur_may_read(r, key->flushes, is_upstreams_name);
 }
 
-bool ngx_larkspur_stores_nothing(ngx_http_request_t *r, const ngx_http_upstream_conf_t *conf) {
+bool ngx_larkspur_has_no_cache(ngx_http_request_t *r, const ngx_http_upstream_conf_t *conf) {
     ngx_str_t zone;
-    return conf->cache <= 0 || !conf->buffering ||
+    return conf->cache <= 0 ||
            (!conf->cache_zone && (ngx_http_complex_value(r, conf->cache_value, &zone) != NGX_OK || !zone.len ||
                                   is_same_text(zone, (ngx_str_t)ngx_string("off"))));
 }
@@ -66,15 +66,43 @@ static ngx_int_t keep_shields_key(ngx_http_request_t *r, const detour_t *detour)
     return NGX_OK;
 }
 
+/* The lifetime of each status is the shorter of the two. NULL for want of memory. */
+static ngx_array_t *shorter_lifetimes(ngx_pool_t *pool, ngx_array_t *one, ngx_array_t *other) {
+    ngx_array_t *both = ngx_array_create(pool, one->nelts + other->nelts + 1, sizeof(ngx_http_cache_valid_t));
+    if (!both)
+        return NULL;
+    ngx_http_cache_valid_t *all = both->elts;
+    const ngx_array_t *lists[] = {one, other};
+    for (size_t list = 0; list < 2; list++)
+        for (ngx_http_cache_valid_t *line = lists[list]->elts, *end = line + lists[list]->nelts; line < end; line++)
+            if (line->status)
+                all[both->nelts++].status = line->status;
+    /* It stands for any status, and nginx takes the first that fits. */
+    all[both->nelts++].status = 0;
+    for (ngx_http_cache_valid_t *line = all; line < all + both->nelts; line++)
+        line->valid = ngx_min(ngx_http_file_cache_valid(one, line->status), ngx_http_file_cache_valid(other, line->status));
+    return both;
+}
+
+/* A location's own proxy_cache_valid holds over the server's. */
+static ngx_int_t keep_shields_lifetimes(ngx_http_request_t *r, ngx_array_t *lifetimes) {
+    const ngx_http_core_srv_conf_t *core = ngx_http_get_module_srv_conf(r, ngx_http_core_module);
+    const ngx_http_upstream_conf_t *server = core->ctx->loc_conf[ngx_http_proxy_module.ctx_index];
+    ngx_http_upstream_conf_t *conf = r->upstream->conf;
+    if (!lifetimes || lifetimes == server->cache_valid)
+        return NGX_OK;
+    bool has_own = conf->cache_valid && conf->cache_valid != server->cache_valid;
+    conf->cache_valid = has_own ? shorter_lifetimes(r->pool, conf->cache_valid, lifetimes) : lifetimes;
+    return conf->cache_valid ? NGX_OK : NGX_ERROR;
+}
+
 static ngx_int_t keep_shields_rules(ngx_http_request_t *r, const detour_t *detour) {
     const ngx_http_upstream_conf_t *source = detour->source[ngx_http_proxy_module.ctx_index];
-    if (copy_settings(r) != NGX_OK)
+    if (copy_settings(r) != NGX_OK || keep_shields_lifetimes(r, source->cache_valid) != NGX_OK)
         return NGX_ERROR;
     ngx_http_upstream_conf_t *conf = r->upstream->conf;
-    if (ngx_larkspur_stores_nothing(r, source))
+    if (ngx_larkspur_has_no_cache(r, source) || !source->buffering)
         r->upstream->cacheable = 0;
-    if (source->cache_valid)
-        conf->cache_valid = source->cache_valid;
     const ngx_array_t *own = conf->no_cache, *added = source->no_cache;
     if (!added || added == own)
         return NGX_OK;

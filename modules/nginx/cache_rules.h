@@ -7,7 +7,7 @@
 /* For a shield's location. The default key does, and so does one with $proxy_host. */
 bool ngx_larkspur_key_names_upstream(ngx_http_request_t *r);
 
-bool ngx_larkspur_stores_nothing(ngx_http_request_t *r, const ngx_http_upstream_conf_t *conf);
+bool ngx_larkspur_has_no_cache(ngx_http_request_t *r, const ngx_http_upstream_conf_t *conf);
 
 /*
  * Call it before the lookup. A cache key that names the upstream, as the default does, now names the shields of every site

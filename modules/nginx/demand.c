@@ -56,6 +56,9 @@ larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));)
         larkspur_fetch_keep_apart(fetch->call, text(line->value));
     ngx_larkspur_name_rules(r, fetch->call);
+    /* nginx stores no unbuffered reply, so the shield must share none. */
+    if (!r->upstream->conf->buffering)
+        larkspur_fetch_keep_alone(fetch->call);
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
     return larkspur_fetch_demand(gate_of(r), fetch->call);

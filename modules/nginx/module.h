@@ -17,8 +17,6 @@ typedef struct {
     ngx_int_t visit_index, etag_index, last_modified_index, demand_index;
     /* In some server, for the sake of purges. */
     bool keeps_odd_headers;
-    /* The upstreams that a location with a cache sends the demand to. It may be NULL. */
-    ngx_array_t *shields;
     /* What each map may read, by the indexes of variables. */
     const ngx_uint_t **map_inputs;
     ngx_uint_t map_count;
@@ -42,8 +40,8 @@ typedef struct {
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */
 typedef struct {
     struct trail *trails;
-    /* Of the last request that has left a shield's location for the origin's. */
-    struct detour *detour;
+    /* Of the requests that leave a shield's location for the origin's, latest first. */
+    struct detour *detours;
     /* The subrequest for a download's latest slice, and the slice module's context for it. */
     const ngx_http_request_t *slice;
     void *slice_context;

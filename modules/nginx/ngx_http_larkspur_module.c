@@ -92,8 +92,7 @@ static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
     ((location_conf_t *)child)->asks_shield = ngx_larkspur_asks_shield(cf);
     ((location_conf_t *)child)->adds_headers_on_condition = ngx_larkspur_adds_headers_on_condition(cf);
-    if (ngx_larkspur_note_upstream(cf, parent, child) != NGX_OK)
-        return NGX_CONF_ERROR;
+    ngx_larkspur_note_upstream(cf, parent, child);
     ngx_larkspur_follow_rewrites(cf);
     ngx_larkspur_hurry_purges(cf);
     return ngx_larkspur_guard_location(cf);

@@ -36,33 +36,15 @@ bool ngx_larkspur_asks_shield(ngx_conf_t *cf) {
     return false;
 }
 
-static bool is_among(const ngx_array_t *upstreams, const ngx_http_upstream_srv_conf_t *upstream) {
-    for (ngx_uint_t place = 0; upstreams && place < upstreams->nelts; place++)
-        if (((const void **)upstreams->elts)[place] == upstream)
-            return true;
-    return false;
-}
-
-ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
+void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
     if (!&ngx_http_proxy_module)
-        return NGX_OK;
+        return;
     const proxy_conf_t *proxy = ngx_http_conf_get_module_loc_conf(cf, ngx_http_proxy_module);
     const ngx_http_core_loc_conf_t *core = ngx_http_conf_get_module_loc_conf(cf, ngx_http_core_module);
     block->upstream = proxy->upstream.upstream;
     block->chooses_upstream = proxy->script;
     if (core->noname && !core->lmt_excpt)
         parent->chooses_upstream |= block->chooses_upstream || block->upstream != parent->upstream;
-    if (!block->asks_shield || !block->upstream || proxy->upstream.cache <= 0)
-        return NGX_OK;
-    ngx_array_t **shields = &((main_conf_t *)ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module))->shields;
-    if (!*shields)
-        *shields = ngx_array_create(cf->pool, 1, sizeof block->upstream);
-    if (*shields && is_among(*shields, block->upstream))
-        return NGX_OK;
-    const void **room = *shields ? ngx_array_push(*shields) : NULL;
-    if (room)
-        *room = block->upstream;
-    return room ? NGX_OK : NGX_ERROR;
 }
 
 /* The named location that takes this status from another and passes the request on, if there is one. */
@@ -98,7 +80,7 @@ static bool is_safe(const ngx_http_request_t *r) {
 
 /* A shield would not keep such a request from its own cache. */
 static bool avoids_cache(ngx_http_request_t *r, const ngx_http_upstream_conf_t *conf) {
-    if (ngx_larkspur_stores_nothing(r, conf))
+    if (ngx_larkspur_has_no_cache(r, conf))
         return true;
     /* The first condition is the guard. */
     ngx_array_t operators = *conf->cache_bypass;
@@ -121,6 +103,31 @@ static bool lacks_key(ngx_http_request_t *r) {
     return has_warned = true;
 }
 
+/* NULL for want of memory. */
+static detour_t *note_detour(ngx_http_request_t *r) {
+    visit_t *visit = ngx_larkspur_begin_visit(r);
+    detour_t *detour = visit ? ngx_palloc(r->pool, sizeof *detour) : NULL;
+    if (!detour)
+        return NULL;
+    *detour = (detour_t){
+        .earlier = visit->detours,
+        .request = r,
+        .cache = reader_of(r) ? r->cache : NULL,
+        .source = r->loc_conf,
+        .avoids_cache = is_shields_location(r->loc_conf) && avoids_cache(r, ngx_http_get_module_loc_conf(r, ngx_http_proxy_module)),
+    };
+    return visit->detours = detour;
+}
+
+/* The module does not see the upstream of a location with no cache fail. */
+static ngx_int_t plan_detour(ngx_http_request_t *r, const ngx_http_core_loc_conf_t *origin) {
+    detour_t *detour = note_detour(r);
+    if (!detour)
+        return NGX_HTTP_INTERNAL_SERVER_ERROR;
+    detour->planned = &origin->name;
+    return NGX_DECLINED;
+}
+
 static ngx_int_t pass_to_origin(ngx_http_request_t *r) {
     ngx_str_t *name = &ngx_larkspur_origins_location(r)->name;
     ngx_larkspur_leave_shield(r);
@@ -131,12 +138,15 @@ ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r) {
     if (!is_shields_location(r->loc_conf))
         return NGX_DECLINED;
     const ngx_http_upstream_conf_t *conf = ngx_http_get_module_loc_conf(r, ngx_http_proxy_module);
-    /* A location with no cache may only have inherited the demand, and have a backend of its own. */
-    bool may_divert = conf->cache > 0 ? is_safe(r) || !larkspur_is_purge(text(r->method_name))
-                                      : is_safe(r) && is_among(main_conf_of(r)->shields, conf->upstream);
+    const ngx_http_core_loc_conf_t *origin = ngx_larkspur_origins_location(r);
+    if (!origin)
+        return NGX_DECLINED;
+    /* A location with no cache keeps its requests: it may have a backend of its own, or lines that the origin's lacks. */
+    if (conf->cache <= 0)
+        return plan_detour(r, origin);
+    bool may_divert = is_safe(r) || !larkspur_is_purge(text(r->method_name));
     /* There are two tiers at most. */
-    if (may_divert && ngx_larkspur_origins_location(r) &&
-        (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf) || lacks_key(r)))
+    if (may_divert && (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf) || lacks_key(r)))
         r->content_handler = pass_to_origin;
     return NGX_DECLINED;
 }
@@ -150,31 +160,34 @@ void ngx_larkspur_forbid_repeat(ngx_http_request_t *r) {
 
 void ngx_larkspur_leave_shield(ngx_http_request_t *r) {
     const ngx_http_core_loc_conf_t *origin = ngx_larkspur_origins_location(r);
-    visit_t *visit = origin ? ngx_larkspur_begin_visit(r) : NULL;
-    if (!visit || !(visit->detour = ngx_palloc(r->pool, sizeof(detour_t))))
+    detour_t *detour = origin ? note_detour(r) : NULL;
+    if (!detour)
         return;
-    *visit->detour = (detour_t){
-        .request = r,
-        .cache = reader_of(r) ? r->cache : NULL,
-        .source = r->loc_conf,
-        .avoids_cache = is_shields_location(r->loc_conf) && avoids_cache(r, ngx_http_get_module_loc_conf(r, ngx_http_proxy_module)),
-        .err_status = r->err_status,
-        .has_had_error_page = r->error_page || is_own_fallback(r, origin),
-    };
+    detour->err_status = r->err_status;
+    detour->has_had_error_page = r->error_page || is_own_fallback(r, origin);
     r->error_page = 0;
 }
 
+/* A clone begins where its parent is, so it has come the same way. */
 static detour_t *detour_of(ngx_http_request_t *r) {
     const visit_t *visit = ngx_larkspur_visit(r);
-    return visit && visit->detour && visit->detour->request == r ? visit->detour : NULL;
+    for (detour_t *detour = visit ? visit->detours : NULL; detour; detour = detour->earlier)
+        if (detour->request == r)
+            return detour;
+    return is_clone(r) ? detour_of(r->parent) : NULL;
 }
 
 ngx_int_t ngx_larkspur_reach_origin(ngx_http_request_t *r) {
     detour_t *detour = detour_of(r);
-    if (detour && !detour->destination) {
+    if (!detour || detour->destination)
+        return NGX_DECLINED;
+    const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
+    if (!detour->planned) {
         detour->destination = r->loc_conf;
         r->err_status = detour->err_status;
         r->error_page = detour->has_had_error_page;
+    } else if (is_same_text(core->name, *detour->planned)) {
+        detour->destination = r->loc_conf;
     }
     return NGX_DECLINED;
 }

@@ -6,7 +6,10 @@
 
 /* What a redirect to the origin's location would lose. */
 typedef struct detour {
+    struct detour *earlier;
     const ngx_http_request_t *request;
+    /* The name of the origin's location, if the detour was noted ahead and may never be taken. */
+    const ngx_str_t *planned;
     /* NULL if the shield's location made no lookup. */
     const ngx_http_cache_t *cache;
     /* The settings of the shield's location. */
@@ -26,7 +29,7 @@ static inline bool is_shields_location(void **settings) {
 bool ngx_larkspur_asks_shield(ngx_conf_t *cf);
 
 /* For each block that is merged. */
-ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block);
+void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block);
 
 /* A handler for the phase before the content. It sends straight to the origin what no shield should get. */
 ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r);

@@ -40,8 +40,7 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
     if (reader && !reader->fetch && !reader->finding.is_newer) {
         status = larkspur_hit_status(reader->finding);
         /* After its shield has failed a request looks again, and may now find a copy that it can use. */
-        const visit_t *visit = ngx_larkspur_visit(r);
-        ending = (r->error_page || (visit && visit->detour)) && r->upstream_states ? "; detail=after-error" : "";
+        ending = (r->error_page || ngx_larkspur_has_passed_shield(r)) && r->upstream_states ? "; detail=after-error" : "";
     } else if (reader) {
         status = larkspur_forward_status(reader->finding);
         ending = fate_of_reply(r, reader->fetch);

@@ -205,6 +205,8 @@ class OwnRules(ChildTest):
         }
         shields = {"well": self.shield("proxy_cache_valid 1h;").port, "dead": free_port()}
         for (name, rule), (state, shield) in itertools.product(rules.items(), shields.items()):
+            if (name, state) == ("off", "well"):
+                continue  # A known issue, with a test of its own below.
             with self.subTest(path := f"/account/{name}/{state}"):
                 child = self.child_with(shield, rule)
                 PAGES[path] = Page(is_personal=True, headers={"Cache-Control": WITHHELD})
@@ -221,6 +223,16 @@ class OwnRules(ChildTest):
         second = child.get(path, X_Reader="bob").body
         self.assertNotEqual(second, b"alice", "bob got alice's page")
         self.assertEqual(second, b"bob")
+
+    def test_origin_stores_nothing_for_an_uncached_location_whose_dead_shield_a_variable_names(self) -> None:
+        child = self.child_with(free_port(), "proxy_cache off; set $pool shields;", "$pool")
+        PAGES[path := "/account/pool"] = Page(is_personal=True, headers={"Cache-Control": WITHHELD})
+        got = [child.get(path, X_Reader=reader).body for reader in ("alice", "bob")]
+        self.assertEqual(got, [b"alice", b"bob"])
+
+    @known_issue("bob got alice's page")
+    def test_an_uncached_location_shares_no_page_through_a_shield_that_is_well(self) -> None:
+        self.assert_uncached_under("shields", "/account/named")
 
     @known_issue("bob got alice's page")
     def test_an_uncached_location_shares_no_page_if_a_variable_names_its_shield(self) -> None:
@@ -250,7 +262,6 @@ class Detours(ChildTest):
     def location(self, path: str, lines: str, target: str = "") -> str:
         return f"location {path} {{ {lines} proxy_pass http://shields{target}; {self.DEMAND} }}"
 
-    @known_issue("a guest is let in")
     def test_an_uncached_location_for_auth_request_asks_for_its_own_path(self) -> None:
         PAGES["/api/session"].status = 401
         members = self.location("/members", "auth_request /auth;")
@@ -259,7 +270,6 @@ class Detours(ChildTest):
         self.assertNotEqual(status, 200, "a guest is let in")
         self.assertEqual(status, 401)
 
-    @known_issue("the location's lines are lost")
     def test_an_uncached_location_keeps_its_lines_for_headers(self) -> None:
         lines = 'proxy_cache off; proxy_set_header X-User ""; add_header X-Frame-Options DENY;'
         reply = self.child(self.shield().port, self.location("/lines", lines)).get("/lines", X_User="admin")
@@ -267,7 +277,6 @@ class Detours(ChildTest):
         got = PAGES["/lines"].requests[0]["X-User"], reply.headers["X-Frame-Options"]
         self.assertEqual(got, (None, "DENY"), "the location's lines are lost")
 
-    @known_issue("the event is held back")
     def test_an_unbuffered_location_passes_on_an_event_before_its_stream_ends(self) -> None:
         page = PAGES["/events"] = Page(text="data: first", unfinished_until=(end := threading.Event()))
         unbuffered = "proxy_buffering off;"
@@ -282,25 +291,40 @@ class Detours(ChildTest):
                 self.assertTrue(part, got)
         self.assertIn(b"data: first", got, "the event is held back")
 
-    @needs_slice
-    @known_issue("bob got alice's slices")
-    def test_every_slice_goes_by_its_locations_rules(self) -> None:
-        rules = {
-            "/sliced/off": "proxy_cache off;",
-            "/sliced/rule": "proxy_cache_bypass $http_cookie; proxy_no_cache $http_cookie;",
-        }
+    def assert_slices_are_own(self, shield_port: int, rules: dict[str, str]) -> None:
         locations = "".join(self.location(path, rule + RANGE) for path, rule in rules.items())
-        child = self.child(self.shield(SLICES + RANGE).port, SLICES + locations, (HOST, HOST + RANGE))
+        child = self.child(shield_port, SLICES + locations, (HOST, HOST + RANGE))
         got = {}
         for path in rules:
             PAGES[path].text = "a" * 12
             self.assertEqual(child.get(path, Cookie="alice").body, b"a" * 12)
             PAGES[path].text = "b" * 12
             got[path] = child.get(path, Cookie="bob").body
-        self.assertNotIn(b"bbbbaaaaaaaa", got.values(), "bob got alice's slices")
+        self.assertNotIn(b"a", b"".join(got.values()), "bob got alice's slices")
         self.assertEqual(set(got.values()), {b"b" * 12})
 
-    @known_issue("the update is lost")
+    @needs_slice
+    def test_every_slice_goes_by_its_locations_rules(self) -> None:
+        rule = "proxy_cache_bypass $http_cookie; proxy_no_cache $http_cookie;"
+        self.assert_slices_are_own(self.shield(SLICES + RANGE).port, {"/sliced/rule": rule})
+        key = "proxy_cache_key $host$uri$slice_range$http_cookie;"
+        self.assert_slices_are_own(free_port(), {"/sliced/dead": "proxy_cache off;", "/sliced/key": key})
+
+    @needs_slice
+    @known_issue("bob got alice's slices")
+    def test_an_uncached_location_shares_no_slice_through_a_shield_that_is_well(self) -> None:
+        self.assert_slices_are_own(self.shield(SLICES + RANGE).port, {"/sliced/off": "proxy_cache off;"})
+
+    def test_the_shorter_lifetime_holds_if_both_locations_have_their_own(self) -> None:
+        for name, (first, second) in {"first": ("200 0s", "any 1h"), "second": ("any 1h", "200 0s")}.items():
+            with self.subTest(path := f"/shorter/{name}"):
+                edit = "location @origin {", f"location @origin {{ proxy_cache_valid {second};"
+                child = self.child(free_port(), self.location(path, f"proxy_cache_valid {first};"), edit)
+                page = PAGES[path] = Page(headers={"Cache-Control": WITHHELD})
+                self.assertEqual(child.get(path).body, b"1")
+                page.version = 2
+                self.assertEqual(child.get(path).body, b"2")
+
     def test_a_background_update_lands_under_its_locations_key_while_the_shield_is_dead(self) -> None:
         stale = "proxy_cache_use_stale updating; proxy_cache_background_update on;"
         child = self.child(free_port(), stale + self.location("/updated", "proxy_cache_key $host$uri;"))
@@ -312,7 +336,6 @@ class Detours(ChildTest):
         )
         self.assertEqual(child.get("/updated").body, b"2", "the update is lost")
 
-    @known_issue("the copy outlives its lifetime")
     def test_the_origin_locations_own_lifetime_holds_over_the_servers(self) -> None:
         edit = "location @origin {", "location @origin { proxy_cache_valid 200 1s;"
         child = self.child(free_port(), "proxy_cache_valid 200 1h;", edit)
