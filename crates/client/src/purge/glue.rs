@@ -38,10 +38,10 @@ pub fn add_parts(keys: &mut Vec<Key>, typed: usize) -> Result<()> {
     Ok(())
 }
 
-/// Where a scheme comes, or in a key with none, one of `names` and a slash. After `=` that is a parameter's value.
+/// Where a scheme comes, or if none does, one of `names` and a slash. After `=` that is a parameter's value.
 fn inner_starts(text: &str, names: &HashSet<&str>) -> Vec<usize> {
-    let first = &text[..text.find('/').map_or(text.len(), |slash| slash + 1)];
-    let is_scheme = |at: &usize| SCHEMES.iter().any(|scheme| text[*at..].starts_with(scheme));
+    let path = text.len() - without_scheme(text).len() + authority(text).len();
+    let is_scheme = |at: &usize| *at > path && SCHEMES.iter().any(|scheme| text[*at..].starts_with(scheme));
     let mut starts: Vec<_> = text.match_indices("http").map(|(at, _)| at).filter(is_scheme).collect();
     if starts.is_empty() {
         // The longest, since `www.a.example` ends in `a.example`.
@@ -51,13 +51,17 @@ fn inner_starts(text: &str, names: &HashSet<&str>) -> Vec<usize> {
         };
         starts.extend(text.match_indices('/').filter_map(|(end, _)| name_before(end)));
     }
-    starts.retain(|&at| at >= first.len() && !text[..at].ends_with('='));
+    starts.retain(|&at| at > path && !text[..at].ends_with('='));
     starts
+}
+
+fn without_scheme(text: &str) -> &str {
+    SCHEMES.iter().find_map(|scheme| text.strip_prefix(scheme)).unwrap_or(text)
 }
 
 /// The host and any port, as they were written.
 fn authority(text: &str) -> &str {
-    let rest = SCHEMES.iter().find_map(|scheme| text.strip_prefix(scheme)).unwrap_or(text);
+    let rest = without_scheme(text);
     rest.split_once('/').map_or(rest, |(authority, _)| authority)
 }
 
@@ -83,6 +87,7 @@ mod tests {
             ["https://a.example/caf%C3%A9", "https://a.example/y"],
             ["a.example/x", "a.example/y"],
             ["a.example/x/", "b.example/y"],
+            ["https://a.example/x/", "a.example/y"],
             ["a.example/x/", "www.a.example/y"],
         ] {
             assert_eq!(added(&[&parts.concat(), "b.example/z", "www.a.example/z"]), parts);
@@ -98,6 +103,7 @@ mod tests {
             (Kind::Url, "a.example/sites/a.example/* "),
             (Kind::Url, "a.example/sites/a.example/(.*)"),
             (Kind::Url, "a.example/sites/a.example/.+"),
+            (Kind::Url, "a.example/sites/a.example/(.+)"),
         ] {
             let mut keys = vec![Key::checked(kind, text).unwrap()];
             add_parts(&mut keys, 1).unwrap();

@@ -161,6 +161,7 @@ mod tests {
             assert_eq!(sheet_keys(text, Kind::Tag).unwrap(), ["a"], "{text:?}");
         }
         assert_eq!(sheet_keys("Host\na.example\n", Kind::Host).unwrap(), ["a.example"]);
+        assert_eq!(sheet_keys("rank,prefix\n#1,a.example\n", Kind::Prefix).unwrap(), ["a.example"]);
     }
 
     #[test]
@@ -176,6 +177,8 @@ mod tests {
             ("n,url\n1,a.example/x\n#2,/y\n", Kind::Url, "line 3"),
             ("url\ttitle\na.example/x\t\"cut short\na.example/y\tb\n", Kind::Url, "line 2: a quote"),
             ("title\turl\n\"cut\ta.example/x\nshort\"\ta.example/y\n", Kind::Url, "line 2: a quote"),
+            ("url,note\na.example/x,\"cut short\na.example/y\n", Kind::Url, "line 2: a quote"),
+            ("title,url\n#MeToo, five years on,https://a.example/x\nz,https://a.example/y\n", Kind::Url, ""),
             ("tag\ttitle\na\t\"cut short\nb\tc\n", Kind::Tag, "line 2: a quote"),
         ] {
             let error = format!("{:#}", sheet_keys(text, kind).unwrap_err());

@@ -1,5 +1,7 @@
 //! Finds the keys in a table that a spreadsheet has saved.
 
+use std::io::Read;
+
 use anyhow::{Result, bail};
 use csv::{ReaderBuilder, StringRecord, Trim};
 
@@ -22,7 +24,9 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     let has_addresses = |column: &usize| rows.iter().any(|row| is_address(&row[*column], kind));
     let title_lines = title.lines().count() as u64;
     let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line) + title_lines;
-    if let Some(row) = rows.iter().find(|row| has_swallowed_rows(row, delimiter, kind)) {
+    let unclosed =
+        rows.last().filter(|row| row.as_slice().contains(['\n', '\r']) && ends_in_quote(text, delimiter));
+    if let Some(row) = rows.iter().find(|row| has_swallowed_rows(row, delimiter, kind)).or(unclosed) {
         bail!(
             "line {}: a quote opens a cell and takes in the rows below it: close it or take it out",
             line(row)
@@ -99,10 +103,20 @@ fn split(text: &str, kind: Kind) -> Result<(Vec<StringRecord>, u8)> {
     Ok((rows, b'\t'))
 }
 
-fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
+fn records(text: impl Read, delimiter: u8) -> impl Iterator<Item = csv::Result<StringRecord>> {
     let mut builder = ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-    let mut rows = builder.from_reader(text.as_bytes()).into_records().collect::<Result<Vec<_>, _>>()?;
+    builder.from_reader(text).into_records()
+}
+
+/// The reader closes a quote at the end of the text without a word. A further line shows it, by being taken in too.
+fn ends_in_quote(text: &str, delimiter: u8) -> bool {
+    let last = records(text.as_bytes().chain(&b"\n."[..]), delimiter).flatten().last();
+    last.is_some_and(|row| row.as_slice() != ".")
+}
+
+fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
+    let mut rows = records(text.as_bytes(), delimiter).collect::<Result<Vec<_>, _>>()?;
     rows.retain(|row| !row.as_slice().is_empty());
     // Excel may name its delimiter on a line of its own.
     if rows.first().is_some_and(|row| row[0].starts_with("sep=")) {
@@ -120,8 +134,13 @@ fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
     rows.retain(|row| {
         let fits = width.is_none_or(|width| width == row.len());
         let may_be_key = |(at, cell): (usize, &str)| {
-            let is_possible = kind == Kind::Tag || cell.starts_with('/') || is_name(cell, kind);
-            column.is_none_or(|column| column == at) && (is_address(cell, kind) || fits && is_possible)
+            let is_possible = kind == Kind::Tag
+                || cell.starts_with('/')
+                || is_name(cell, kind)
+                || is_address(cell, Kind::Host);
+            // A delimiter in an unquoted title moves the key along.
+            let is_in_place = column.is_none_or(|column| column == at || column > 0 && !fits);
+            is_in_place && (is_address(cell, kind) || fits && is_possible)
         };
         !is_marked(row) || row.iter().enumerate().skip(1).any(may_be_key)
     });

@@ -86,7 +86,7 @@ fn with_dots(spelling: &str) -> Option<String> {
 /// The prefix, if a URL ends in a wildcard for everything under it.
 pub fn under(url: &[u8]) -> Option<&[u8]> {
     let start = memchr::memrchr(b'/', url)? + 1;
-    let is_wildcard = matches!(&url[start..], b"*" | b"**" | b".*" | b".*$" | b".+" | b"(.*)");
+    let is_wildcard = matches!(&url[start..], b"*" | b"**" | b".*" | b".*$" | b".+" | b"(.*)" | b"(.+)");
     (is_wildcard && memchr::memchr2(b'?', b'#', url).is_none()).then(|| &url[..start])
 }
 
@@ -112,7 +112,7 @@ pub fn sign(url: &[u8]) -> Option<u8> {
     (0..path.len()).find_map(|at| {
         match (open, &path[at..]) {
             (_, [sign @ (b'\\' | b'^' | b'{'), ..]) | (Some(b'('), [sign @ b'|', ..]) => return Some(*sign),
-            (_, [b'/', b'.', b'+', ..]) => return Some(b'+'),
+            (_, [b'/' | b'(', b'.', b'+', ..]) => return Some(b'+'),
             (
                 Some(b'['),
                 [b'0' | b'1', b'-', b'1'..=b'9', ..] | [b'a' | b'A', b'-', b'f' | b'z' | b'F' | b'Z', ..],

@@ -1,0 +1,15 @@
+# Untidy lists still lost keys
+
+**Found** by a model tester of clients. With each of these lists, `larkspur purge --wait` exited 0 and a listed page stayed cached.
+
+| The list had | Cause | Now |
+|---|---|---|
+| `#1,img.example` | Only an address with a slash kept such a row from being a comment | A bare host does too |
+| `#MeToo, five years on,https://…` | The key was sought only in its own column | In a row of another width it is sought in all, so the list is refused |
+| An open quote above rows that lack their empty last cell | Only swallowed rows of full width counted | A quote that runs to the end of the file is refused |
+| `https://a.example/g/a.example/h` | The key's own scheme counted as an inner one, so no bare host was sought | It is purged in its parts too |
+| `/i/(.+)` | It was read as text | It is a prefix, and `(.+` elsewhere gets 400 |
+
+**Cost.** A sheet is read once more if its last row has a line break.
+
+**Tests.** New cases in the two `a_sheet_…` tests of `list.rs`, and in those of `glue.rs`.
