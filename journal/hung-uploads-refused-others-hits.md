@@ -10,3 +10,11 @@ So the server's memory was used up when the publisher had a third of its share.
 **Cost.** Of 1 GiB, one publisher can have about 550 such uploads waiting, each on its own connection. A request on a wide connection costs one more allocation.
 
 **Test.** `uploads_to_a_hung_origin_leave_memory_for_other_publishers_streams` in `crates/proxy`.
+
+## Reads from before the upload
+
+**Found** by a model tester of that fix. 1,400 readers waited for a hung origin, and then each posted 40 KB on the same connection. The read had paid for a narrow connection, and kept a wide one, so other publishers' hits got 503 again.
+
+**Fix.** While memory is short, a wide HTTP/2 connection gives way after 1 s if none of its waiting requests counts the width in a share. **Cost.** Those requests are cut off, whichever publisher they are for.
+
+**Test.** `reads_that_wait_on_connections_which_an_upload_has_widened_give_way`.

@@ -251,3 +251,33 @@ async fn uploads_to_a_hung_origin_leave_memory_for_other_publishers_streams() {
     let large = get("http://p1.example/").header("x", "x".repeat(20_000));
     assert_eq!(send(reader, large).await.unwrap().status(), 200);
 }
+
+#[tokio::test]
+async fn reads_that_wait_on_connections_which_an_upload_has_widened_give_way() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
+    let (mut readers, mut waiting) = (Vec::new(), Vec::new());
+    for _ in 0..85 {
+        let mut reader = plain_http2(&rig).await;
+        waiting.push(reader.send_request(get("http://p0.example/").body(()).unwrap(), true).unwrap());
+        readers.push(reader);
+    }
+    let _hung = rig.asked().await;
+    for reader in &mut readers {
+        let request = Request::post("http://unknown.example/").body(()).unwrap();
+        let Ok((reply, mut body)) = reader.send_request(request, false) else { continue };
+        _ = body.send_data(vec![0; 40_000].into(), true);
+        _ = tokio::time::timeout(Duration::from_millis(100), reply).await;
+    }
+    let is_served = async || {
+        let large = get("http://p1.example/").header("x", "x".repeat(20_000));
+        send(plain_http2(&rig).await, large).await.is_ok_and(|reply| reply.status() == 200)
+    };
+    let served = async {
+        while !is_served().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let served = tokio::time::timeout(Duration::from_secs(10), served).await;
+    served.expect("there is no memory for another publisher's reader");
+}

@@ -56,6 +56,7 @@ fn stream_bytes(version: Version, uri: &Uri, headers: &HeaderMap) -> usize {
 pub(super) struct Exchange {
     activity: Arc<Activity>,
     charged_bytes: usize,
+    is_payer: bool,
     /// Charged until the reply begins. A handler that keeps the body for longer must count it itself.
     upload_bytes: AtomicUsize,
     is_working: AtomicBool,
@@ -74,12 +75,15 @@ impl Exchange {
         }
         let mut state = activity.state.lock();
         (state.requests, state.working, state.head_bytes) = (state.requests + 1, state.working + 1, 0);
-        if let width @ 1.. = activity.part_of_width(&state, unread_bytes) {
+        let width = activity.part_of_width(&state, unread_bytes);
+        if width > 0 {
             request.extensions_mut().insert(Width(width));
+            state.payers += 1;
         }
         Some(Arc::new(Self {
             activity: Arc::clone(activity),
             charged_bytes,
+            is_payer: width > 0,
             upload_bytes: upload_bytes.into(),
             is_working: true.into(),
             unsent_chunks: 0.into(),
@@ -124,6 +128,7 @@ impl Drop for Exchange {
         }
         let mut state = self.activity.state.lock();
         state.working -= usize::from(*self.is_working.get_mut());
+        state.payers -= usize::from(self.is_payer);
         (state.requests, state.has_advanced) = (state.requests - 1, true);
     }
 }
