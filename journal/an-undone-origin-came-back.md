@@ -12,3 +12,6 @@ beside an intake that was stuck at the version in between, and served the abando
 **Cost.** One synced write whenever an edge skips a version, as after a start or when changes come in a bunch.
 
 **Test.** `nor_by_a_version_that_it_skipped_though_the_next_put_the_routes_back`, in `crates/agent/src/registration.rs`.
+
+**A twin.** A model tester of that fix brought it back with a disk that was read-only between the two changes. The first write never landed, so the old record looked sound again. A change of routes now outdates every earlier record, as a skipped version does.
+The test is `nor_by_a_version_that_was_undone_before_it_could_be_written`.

@@ -39,7 +39,7 @@ struct State {
     writing: Option<Record>,
     /// Of the table that is in force, or about to be.
     current: Record,
-    /// The edge has had every version from this one to the current. Any that it skipped may have other routes.
+    /// The edge has had every version from this one to the current, all with the same routes.
     unbroken_from: u64,
     is_confirmed: bool,
     is_leaving: bool,
@@ -118,7 +118,7 @@ impl Registration {
     pub fn prepare(&self, table: &Publishers) {
         let (routes, version) = (routes(table), table.version());
         self.change(|state| {
-            if version != state.current.version + 1 {
+            if version != state.current.version + 1 || routes != state.current.routes {
                 state.unbroken_from = version;
             }
             state.current = Record { routes, version, ..state.current };
@@ -273,6 +273,16 @@ mod tests {
         assert_eq!(least(&folder, 1), 3);
         install(&open(&folder, 1), 5, OLD);
         assert_eq!(least(&folder, 1), 5, "in a later process");
+    }
+
+    #[test]
+    fn nor_by_a_version_that_was_undone_before_it_could_be_written() {
+        let (folder, first) = registered();
+        first.prepare(&table(2, NEW));
+        first.prepare(&table(3, OLD));
+        assert!(first.is_behind());
+        first.flush();
+        assert_eq!(least(&folder, 1), 3);
     }
 
     #[test]
