@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_history::{Claim, Recorder};
 use larkspur_protocol::{
-    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId, Positions,
-    PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, SignedRoster, Standing, TableBatch,
-    TableContent, TableHost, TableRefusal, TableUpdate,
+    Batch, CityStatus, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId,
+    Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, SignedRoster, Standing,
+    TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
@@ -197,6 +197,11 @@ impl IntakeMachine {
 
     pub fn core(&self) -> &Intake {
         &self.intake
+    }
+
+    /// With the servers and cities that should be there too.
+    pub fn cities(&self, now: Time) -> Vec<CityStatus> {
+        self.census.show(self.intake.status(now).cities)
     }
 
     pub fn claim(&self) -> Claim {

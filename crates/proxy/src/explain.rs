@@ -23,13 +23,17 @@ impl Proxy {
             return Holding::UnknownHost;
         };
         let mut copies = Vec::new();
-        for (is_https, is_authorised) in [(true, false), (false, false), (true, true), (false, true)] {
-            let key = store_key(authority.as_bytes(), is_https, is_authorised, site, target);
+        let ways = [(true, false), (false, false), (true, true), (false, true)];
+        for (spelling, (is_https, is_authorised)) in
+            spellings(authority).flat_map(|it| ways.map(|way| (it.clone(), way)))
+        {
+            let key = store_key(spelling.as_bytes(), is_https, is_authorised, site, target);
             let own = self.store.peek(&key).map(|resource| (resource, false));
             let childrens = self.store.peek_partitions(&key).into_iter().map(|resource| (resource, true));
             for (resource, is_childs) in own.into_iter().chain(childrens) {
                 for object in resource.objects() {
                     let mut variant = vec![if is_https { "https" } else { "http" }.to_owned()];
+                    variant.extend((spelling != *authority).then(|| format!("host {spelling}")));
                     variant.extend(is_authorised.then(|| "authorization".into()));
                     variant.extend(is_childs.then(|| "child's key".into()));
                     variant.extend(object.variant.names().map(ToString::to_string));
@@ -39,6 +43,15 @@ impl Proxy {
         }
         Holding::Copies(copies)
     }
+}
+
+/// Copies are stored by `Host` as it was sent, and a question comes without a final dot or a usual port.
+fn spellings(authority: &str) -> impl Iterator<Item = String> {
+    let (host, ports) = match authority.rfind(':') {
+        Some(colon) => (&authority[..colon], vec![&authority[colon..]]),
+        None => (authority, vec!["", ":80", ":443"]),
+    };
+    ports.into_iter().flat_map(move |port| ["", "."].map(|dot| format!("{host}{dot}{port}")))
 }
 
 fn view(object: &Object, variant: Vec<String>, now: Time) -> CopyView {

@@ -26,6 +26,14 @@ impl Publishers {
         later.map(|(id, _)| id).filter(|id| self.by_id(id).is_some())
     }
 
+    /// Whether a remembered change took this host, or a wildcard over it, from that publisher.
+    pub fn has_given_up(&self, id: &str, host: &Host) -> bool {
+        let names = Vec::from_iter(host.wildcards().chain([host.clone()]));
+        let patches = self.history.steps().flat_map(|step| &step.undo).filter(|(former, _)| former == id);
+        let mut routes = patches.flat_map(|(_, patch)| patch).flat_map(|patch| patch.routes());
+        routes.any(|(given_up, _)| names.iter().any(|name| name.as_str() == given_up))
+    }
+
     /// `change` has made this version out of `old`.
     pub(crate) fn note_reroutes(&mut self, old: &Self, change: &Change) {
         let is_routed_anew = |id: &str| self.entry(id).is_none_or(|entry| entry.since == self.version);

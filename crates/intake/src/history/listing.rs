@@ -1,6 +1,6 @@
 //! Turns a search into a query, and its outcome into a page.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use larkspur_history::{BRIEF_KEY_BYTES, Doubt, Found, Outcome, Query, Subject};
@@ -47,10 +47,7 @@ impl History {
         }
         let url = search.url.as_deref().map(parse_url).transpose()?;
         let owner = url.as_ref().and_then(|url| self.owner_of(url));
-        if let Some(url) = &url {
-            let is_owned = owner.is_some() && (query.publisher.is_none() || owner == query.publisher);
-            query.subject = Some(Subject::page(url, is_owned));
-        }
+        query.subject = url.as_ref().map(|url| Subject::page(url, true));
         if let Some(text) = &search.tag {
             let refusal = |cause: &dyn ToString| unreadable("tag", text, cause);
             for (_, tag) in meaning::readings(Kind::Tag, text.as_bytes()).map_err(|cause| refusal(&cause))? {
@@ -59,15 +56,29 @@ impl History {
             }
         }
         let mut outcome = self.search(&query).await?;
-        // Anyone may have had the host before, but only its owner's tags and purges of everything bear on the page.
-        if let (Some(owner), None) = (owner, query.publisher) {
+        // Anyone may have had the host before, but only its owner's tags and purges of everything surely bear on the page.
+        let mut former_owners = BTreeSet::new();
+        if let Some(url) = &url {
+            let is_any_tag_wanted = owner.is_none() || query.publisher.is_some();
             outcome.found.retain_mut(|Found { record, matches, .. }| {
-                matches
-                    .retain(|one| record.request.publisher == owner || !["all", "tag"].contains(&&*one.kind));
+                let publisher = &record.request.publisher;
+                if owner.as_ref() != Some(publisher) {
+                    if matches.iter().any(|one| one.kind == "all") {
+                        former_owners.insert(publisher.clone());
+                    }
+                    matches.retain(|one| one.kind != "all" && (one.kind != "tag" || is_any_tag_wanted));
+                }
                 !matches.is_empty()
             });
+            let table = self.publishers.current();
+            former_owners.retain(|id| table.has_given_up(id, url.host()));
         }
-        self.page(outcome).await
+        let mut listing = self.page(outcome).await?;
+        listing.complete &= former_owners.is_empty();
+        listing.warnings.extend(former_owners.iter().map(|id| {
+            format!("{id} once had this host, and its purges of everything are left out, as the history does not know when")
+        }));
+        Ok(listing)
     }
 
     pub(super) fn owner_of(&self, url: &Url) -> Option<String> {

@@ -90,6 +90,10 @@ fn an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not() {
     let unrelated = site.take(0, &token, json!({"all": true}));
     let (_, text) = site.history("--url news.example/a");
     assert!(text.contains(&id) && !text.contains(&unrelated), "{text}");
+    for arguments in ["--url news.example/a", "--url news.example/a --publisher news"] {
+        let (status, text) = site.history(arguments);
+        assert!(status == Some(1) && text.contains("news once had this host"), "{text}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::common::eventually;
 use crate::site::{Site, page};
 
 #[test]
@@ -98,4 +99,34 @@ fn a_near_miss_explains_a_copy_only_if_it_came_after_the_fetch() {
     let finding = finding();
     assert_eq!((&finding["verdict"], &finding["purge"]), (&json!("not_purged"), &json!(mistyped)));
     assert!(finding["reason"].as_str().unwrap().contains(&cover), "{finding}");
+}
+
+#[test]
+fn a_copy_is_found_however_its_reader_spelt_the_host() {
+    let site = Site::start();
+    let edge = site.manifest.edges().last().unwrap();
+    for (host, path) in [("p0.example:80", "/a"), ("p0.example:443", "/b"), ("p0.example.", "/c")] {
+        assert_eq!(site.get(&edge.http, &page(path).on(host)).status(), 200);
+        let url = format!("http://{host}{path}");
+        let (_, answer) = site.ask(1, 0, "/v1/explain", &[("url", &url), ("edge", &edge.name)]);
+        assert_eq!(answer["edges"][0]["findings"][0]["verdict"], "not_purged", "{answer}");
+    }
+}
+
+#[test]
+fn an_edge_that_is_out_of_touch_is_not_passed_over_in_silence() {
+    let site = Site::with_servers("14");
+    let count = |city: &str| site.manifest.edges().filter(|edge| edge.city == city).count();
+    let edge = site.manifest.edges().max_by_key(|edge| count(&edge.city)).unwrap();
+    assert!(count(&edge.city) > 1);
+    let explain = || site.command(None, &["explain", "p0.example/a", "--city", &edge.city]);
+    eventually("every edge answers", || matches!(explain(), (0, text) if text.contains(&edge.name)));
+    site.testbed
+        .fault(&json!({"fault": "pause", "where": edge.name, "for_ms": 600_000}).to_string())
+        .unwrap();
+    eventually("it is no longer asked", || {
+        let (status, text) = explain();
+        assert_eq!(status, 1, "{text}");
+        text.contains("cannot reach 1 of the")
+    });
 }
