@@ -236,7 +236,11 @@ impl Publishers {
         if let Some(baseline) = own {
             let earlier = baseline.file.mark();
             if earlier.is_of_a_table() && !mark.is_of_a_table() {
-                return self.ancestor_from_elsewhere(&mark, baseline.holder).map(Some);
+                let ancestor = self.ancestor_from_elsewhere(&mark, baseline.holder)?;
+                if file.revision.is_none() {
+                    self.refuse_unmarked_edit(file, &baseline.file.publishers, &ancestor.publishers)?;
+                }
+                return Ok(Some(ancestor));
             }
             let may_follow = mark.may_descend_from(&earlier) || mark.has_later_root_than(&earlier);
             ensure!(file.revision.is_none() || may_follow, OLDER);
@@ -267,6 +271,29 @@ impl Publishers {
             copies.find(|it| is_certain(it) || [holder, 0].contains(&it.holder)).context(UNRELATED)?;
         let publishers = self.content_of(taken).context(TOO_OLD)?;
         Ok(Ancestor { publishers, version: taken.version, is_certain: is_certain(taken), is_in_order: false })
+    }
+
+    /// A file with a token that only a command gave may be the `pulled` one, less its revision. Then the others that
+    /// it lacks were taken out on purpose, and to merge it as a generator's would spare them with no report.
+    fn refuse_unmarked_edit(&self, file: &PublishersFile, pulled: &Self, ancestor: &Self) -> Result<()> {
+        let latest = self.copies_since(&file.mark(), 0).next().and_then(|it| self.content_of(it));
+        let is_from_a_file =
+            |token: &_| latest.iter().chain([ancestor]).any(|it| it.by_token_hash(token).is_some());
+        let tokens = pulled.iter().flat_map(|record| &record.tokens).filter(|it| !is_from_a_file(it));
+        let (kept, lacked): (Vec<_>, Vec<_>) =
+            tokens.partition(|it| file.publishers.by_token_hash(it).is_some());
+        let spared = lacked
+            .into_iter()
+            .filter(|it| self.by_token_hash(it).is_some() && !file.publishers.is_revoked(it));
+        let ids = Vec::from_iter(spared.map(|token| (token.id(), ())));
+        ensure!(
+            kept.is_empty() || ids.is_empty(),
+            "it has no `revision`, and only some of the tokens that commands added. If it was made from the pulled \
+             file, restore that one's `revision`. If not, list the others too, or run `larkspur token revoke`. \
+             They still work: {}",
+            names(&ids)
+        );
+        Ok(())
     }
 
     fn edit(&self, request: u64, file: &PublishersFile, ancestor: &Ancestor) -> Result<Outcome> {

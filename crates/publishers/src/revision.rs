@@ -117,6 +117,6 @@ impl FromStr for Revision {
                 parts.map(|seal| u16::from_str_radix(seal, 16).ok()).collect::<Option<_>>()?;
             (seals.len() <= MAX_SEALS).then_some(Self { version: version.parse().ok()?, table, seals })
         };
-        parse().context("`revision` is not as the commands wrote it: restore it, or leave it out")
+        parse().context("`revision` is not as the commands wrote it: restore it")
     }
 }

@@ -8,6 +8,7 @@ mod restores;
 mod revoked_edges;
 mod tenures;
 mod text;
+mod unmarked;
 mod watcher;
 
 use larkspur_publishers::{Change, Fields, Operation, Publisher, Publishers, TokenHash};
