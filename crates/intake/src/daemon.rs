@@ -113,6 +113,7 @@ impl Daemon {
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config, seams)?;
+        node.stored_table = stored_table.entries();
         let (log, mut stored) = open_log(storage, settings, intake_config, &node)?;
         let log_opened = node.clock.now();
         owner::check_parts(&settings.data, &stored, &stored_table)?;

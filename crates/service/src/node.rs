@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use larkspur_path::Paths;
-use larkspur_protocol::{ChunkWorker, City, FormerTable, NetworkId, Roster, SignedRoster};
+use larkspur_protocol::{ChunkWorker, City, FormerTable, NetworkId, Roster, SignedRoster, TableEntry};
 use larkspur_runtime::{
     BulkThread, Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
 };
@@ -51,6 +51,8 @@ pub struct Node {
     /// The newest that an earlier process knew, for an edge.
     pub remembered_roster: Option<(NetworkId, SignedRoster)>,
     pub remembered_table: Option<FormerTable>,
+    /// The table on an intake's disk, which it sets before it runs.
+    pub stored_table: Vec<TableEntry>,
     pub fingerprint_key: [u8; 32],
     /// Empty until the role's [`crate::Installer`] puts the network's table in force.
     pub publishers: LivePublishers,
@@ -146,6 +148,7 @@ impl Node {
             protocol,
             remembered_roster,
             remembered_table,
+            stored_table: Vec::new(),
             fingerprint_key: secrets.fingerprint_key.0,
             publishers,
             verifier,
@@ -190,8 +193,9 @@ impl Node {
         };
         tokio::spawn(port.serve(listener));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(reloader.run(protocol.clone())));
+        let stored_table = std::mem::take(&mut self.stored_table);
         let rekeyer = Rekeyer::new(rekeying, protocol.clone());
-        tokio::spawn(protocol.stopped().run_until_cancelled_owned(rekeyer.run()));
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(rekeyer.run(stored_table)));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(log_readiness(protocol.clone())));
         if let Some(observer) = self.observer.clone() {
             tokio::spawn(protocol.stopped().run_until_cancelled_owned(keep_flushing(observer)));

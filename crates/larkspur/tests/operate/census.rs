@@ -34,6 +34,38 @@ fn leave_a_bare_majority(machines: &mut Machines) {
     }
 }
 
+/// The intakes wait to hear the fleet, which they cannot until they have given it the key.
+#[test]
+fn a_starting_bare_majority_gives_the_packet_key_to_a_forgetful_edge_and_not_to_a_revoked_one() {
+    for (name, is_revoked) in [("retired --unlisted", false), ("lima-1", true)] {
+        let mut machines = Machines::start();
+        await_count(&machines, 1);
+        let root = machines.site.path().to_owned();
+        let data = |machine: usize| root.join(NODES[machine]).join("data");
+        let first_keys = machines.site.status(0)["packet_keys"].take();
+        machines.site.ok(&format!("node revoke {name} --admin {}", machines.site.admin(0)));
+        for (intake, node) in NODES[..2].iter().enumerate() {
+            let memory = data(intake).join(node).join("intake-memory.json");
+            eventually("the new key is remembered", || {
+                let text = fs::read_to_string(&memory).unwrap_or_default();
+                serde_json::from_str::<Value>(&text).is_ok_and(|it| it["version"].as_u64() > Some(0))
+            });
+        }
+        machines.daemons.fill_with(|| None);
+        fs::remove_dir_all(data(EDGE)).unwrap();
+        for machine in [0, 1, EDGE] {
+            machines.daemons[machine] = Some(machines.site.start(&format!("{0}/{0}", NODES[machine])));
+        }
+        if is_revoked {
+            machines.site.await_status(EDGE, |status| status.to_string().contains("has been revoked"));
+            assert_eq!(machines.site.status(EDGE)["packet_keys"], first_keys);
+        } else {
+            machines.site.await_status(EDGE, |status| status["ready"] == true);
+            eventually("a purge is saved", || machines.site.purge(0, &machines.tokens[0]) == 200);
+        }
+    }
+}
+
 fn refusal(machines: &Machines) -> String {
     let request = client().post(format!("http://{}:7402/v1/purges", machines.site.ip(0)));
     let reply = request.bearer_auth(&machines.tokens[0]).body(r#"{"all": true}"#).send().unwrap();

@@ -93,6 +93,11 @@ impl StoredTable {
         self.history.roster().map(AsRef::as_ref)
     }
 
+    /// The chosen table: a snapshot and the changes since.
+    pub fn entries(&self) -> Vec<TableEntry> {
+        self.history.whole().cloned().collect()
+    }
+
     /// The newest version that it holds as chosen.
     pub fn version(&self) -> u64 {
         self.registers.committed.version

@@ -38,7 +38,7 @@ impl Installer {
                     is_foreign = true;
                     continue;
                 };
-                let new = match apply(table.clone(), &update) {
+                let new = match apply(table.clone(), &update.entries) {
                     Ok(new) => new,
                     Err(error) => {
                         let error = format!("{error:#}");
@@ -77,8 +77,8 @@ impl Installer {
     }
 }
 
-fn apply(mut table: Publishers, update: &TableUpdate) -> Result<Publishers> {
-    for entry in &update.entries {
+pub(crate) fn apply(mut table: Publishers, entries: &[TableEntry]) -> Result<Publishers> {
+    for entry in entries {
         let TableContent { public, secret } = &entry.content;
         if entry.is_snapshot() {
             table = Publishers::from_snapshot(entry.version(), public, secret)?;

@@ -11,6 +11,7 @@ use arc_swap::{ArcSwap, Guard};
 use larkspur_publishers::{Publishers, TokenHash};
 use tokio::sync::watch;
 
+pub(crate) use install::apply;
 pub use install::{Installer, table_content};
 use revocations::Revocations;
 pub use revocations::RevokedTokens;

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_credentials::{Credentials, EdgeId, IntakeKeys, Mac, MacKey, Secret};
-use larkspur_protocol::{Network, NetworkId, NodeStatus, SignedRoster};
+use larkspur_protocol::{Network, NetworkId, NodeStatus, SignedRoster, TableEntry};
 use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_runtime::{Keyring, Machine, Protocol, Unsealed};
 use tokio::sync::{mpsc, watch};
@@ -80,7 +80,9 @@ pub(crate) struct Rekeyer<M: Machine> {
     version: u64,
     /// As of this node's own table.
     revoked: RevokedEdges,
-    /// The version at which that list was last seen to change. It asks until its keys are as new.
+    /// As of the table on an intake's disk at its start, which is not in force until it has recovered.
+    stored_revoked: Option<RevokedEdges>,
+    /// The version at which its own list was last seen to change. It asks until its keys are as new.
     wanted_version: u64,
     is_starved: bool,
     contacts: Contacts,
@@ -102,6 +104,7 @@ impl<M: Machine> Rekeyer<M> {
             protocol,
             schedule,
             revoked: RevokedEdges::default(),
+            stored_revoked: None,
             wanted_version: 0,
             is_starved: true,
             nonce: random_u64(),
@@ -109,7 +112,8 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
-    pub async fn run(mut self) {
+    pub async fn run(mut self, stored_table: Vec<TableEntry>) {
+        self.read_stored(stored_table).await;
         let mut tables = self.parts.publishers.changes();
         let mut next_review = Instant::now();
         loop {
@@ -127,6 +131,24 @@ impl<M: Machine> Rekeyer<M> {
                 next_review = Instant::now() + self.review().await;
             }
         }
+    }
+
+    /// The installer reports a table that cannot be read.
+    async fn read_stored(&mut self, entries: Vec<TableEntry>) {
+        if self.version > 0 && !entries.is_empty() {
+            let read = move || {
+                let table = crate::publishers::apply(Publishers::default(), &entries).ok()?;
+                Some(table.revoked_edges().clone())
+            };
+            self.stored_revoked = tokio::task::spawn_blocking(read).await.ok().flatten();
+        }
+    }
+
+    /// The list of a starting intake, whose recovery may wait for edges that it cannot hear without the key. It counts
+    /// only if the newest key follows from it. An old disk then gives out an old key, and never one that bars the asker.
+    fn stored_barred(&self) -> Option<&RevokedEdges> {
+        let Credentials::Intake(keys) = self.credentials() else { return None };
+        self.stored_revoked.as_ref().filter(|it| keys.packet_key(&it.ids()) == self.schedule.newest())
     }
 
     fn credentials(&self) -> Credentials {
@@ -289,9 +311,14 @@ impl<M: Machine> Rekeyer<M> {
         // Another intake may have told it of a key whose table it lacks, and so it would not know who is barred from it.
         let table = self.table();
         let knows_revoked = self.version > 0 && (ask.edge.is_none() || table.version() >= self.version);
-        match self.credentials() {
-            Credentials::Intake(keys) if knows_revoked => {
-                if let Some(grant) = self.grant(ask, mac, &keys, &table) {
+        let revoked = match knows_revoked {
+            true => Some(table.revoked_edges()),
+            false if table.version() == 0 => self.stored_barred(),
+            false => None,
+        };
+        match (self.credentials(), revoked) {
+            (Credentials::Intake(keys), Some(revoked)) => {
+                if let Some(grant) = self.grant(ask, mac, &keys, revoked) {
                     self.pass_back(ask.from, grant, trail).await;
                 }
             }
@@ -311,9 +338,9 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
-    fn grant(&self, ask: Ask, mac: Mac, keys: &IntakeKeys, table: &Publishers) -> Option<Vec<u8>> {
+    fn grant(&self, ask: Ask, mac: Mac, keys: &IntakeKeys, revoked: &RevokedEdges) -> Option<Vec<u8>> {
         let key = ask.edge.map_or_else(|| keys.shared().clone(), |edge| keys.enrol(edge).key);
-        let is_revoked = ask.edge.is_some_and(|edge| table.revoked_edges().contains(edge));
+        let is_revoked = ask.edge.is_some_and(|edge| revoked.contains(edge));
         let notices = if is_revoked { Vec::new() } else { self.schedule.notices(Instant::now()) };
         let grant = Grant { nonce: ask.nonce, version: self.version, is_current: !self.is_starved, notices };
         ask.is_proven(&mac, &key).then(|| grant.seal(&key))
