@@ -210,6 +210,18 @@ mod tests {
         assert!(old.versions(|_| 1).is_empty());
     }
 
+    /// The census of 0.3.0 counted one server, which has been silent since. The count is a maximum, so it stays.
+    #[test]
+    #[should_panic(expected = "a newcomer stands in for a silent server")]
+    fn known_issue_a_newcomer_stands_in_for_a_server_that_only_the_census_knows_of() {
+        let counts = serde_json::from_str(r#"{"paris": {"revision": 0, "servers": 1}}"#).unwrap();
+        let mut register = Register::default();
+        register.begin_late((NETWORK, 1));
+        assert_eq!(register.unnamed(&counts).len(), 1);
+        hear(&mut register, 2, 0, 2);
+        assert_eq!(register.unnamed(&counts).len(), 1, "a newcomer stands in for a silent server");
+    }
+
     #[test]
     fn a_restarted_server_is_not_credited_with_a_table_that_it_has_yet_to_get() {
         let mut register = Register::default();
