@@ -66,6 +66,21 @@ fn a_starting_bare_majority_gives_the_packet_key_to_a_forgetful_edge_and_not_to_
     }
 }
 
+/// The edge has the present key, and the intakes are back at the first one until they have recovered.
+#[test]
+#[should_panic(expected = "never happened: the intakes hear the edge and go on")]
+fn known_issue_a_bare_majority_that_has_lost_its_memory_of_the_packet_key_hears_no_edge() {
+    let mut machines = Machines::start();
+    await_count(&machines, 1);
+    machines.site.ok(&format!("node revoke retired --unlisted --admin {}", machines.site.admin(0)));
+    machines.daemons[..EDGE].fill_with(|| None);
+    for (daemon, name) in machines.daemons.iter_mut().zip(&NODES[..2]) {
+        fs::remove_file(machines.site.path().join(format!("{name}/data/{name}/intake-memory.json"))).unwrap();
+        *daemon = Some(machines.site.start(&format!("{name}/{name}")));
+    }
+    eventually("the intakes hear the edge and go on", || machines.site.status(0)["ready"] == true);
+}
+
 fn refusal(machines: &Machines) -> String {
     let request = client().post(format!("http://{}:7402/v1/purges", machines.site.ip(0)));
     let reply = request.bearer_auth(&machines.tokens[0]).body(r#"{"all": true}"#).send().unwrap();
