@@ -10,4 +10,4 @@
 
 **Cost.** Under load `status` exits 1 for longer, and for as long as records outrun their copy. Up to about the last 3 s may still lack a copy when it exits 0.
 
-**Test.** `a_long_refill_goes_on_to_what_came_meanwhile_and_ends_once_it_has_caught_up`. The tester's script was not run again.
+**Test.** `a_long_refill_goes_on_to_what_came_meanwhile_and_ends_once_it_has_caught_up`. The tester's script was run once more, with a debug build on a loaded machine. The keeper's `status` exited 0 after 285 s under that load. The run was cut off by a time limit before it counted the losses.
