@@ -12,5 +12,7 @@
 
 **Test.** `test_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier`.
 
-**What remains.** A model tester of caches found that the grace after such a ttl is still lived once in each tier, since the age comes off the ttl alone.
-`test_a_grace_after_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier` is expected to fail.
+**The grace too.** A model tester of caches found that the grace after such a ttl was still lived once in each tier, since the age came off the ttl alone. With a ttl of 1 s and a grace of 4 s, a page was 8 s old.
+What the ttl cannot give up now comes off the grace. So if a copy is older than the child's ttl and grace together, its readers wait for the shield.
+The test is `test_a_grace_after_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier`.
+Its first form read the lifetime on the fetch's own reply, which may come before the fetch ends, and so failed with the fix too. It now reads a later one.

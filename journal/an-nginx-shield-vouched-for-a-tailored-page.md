@@ -17,3 +17,6 @@ Switching those filters off for a child would have kept the hits. But a child wi
 `test_a_header_that_an_if_adds_reaches_its_reader_after_another_has_read` shows the first, and is expected to fail. The second has no test.
 
 **Tests.** The class `Tailoring` in `tests/caches/test_nginx_shield.py`. None covers XSLT, which was tried once outside the suite, or `image_filter`, which sets the same flag.
+
+**Open, for want of time.** A model tester of caches declared a variable with `map` and overrode it with `set`. `may_be_readers` goes by the map alone, so a child keeps one reader's header for all.
+`test_a_header_from_a_set_that_overrides_a_map_reaches_no_other_reader` is expected to fail.

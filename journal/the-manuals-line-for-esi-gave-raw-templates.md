@@ -11,3 +11,6 @@
 **Cost.** A Varnish child of 0.3.0 gets the assembled page, and does not keep it.
 
 **Test.** `test_a_shield_leaves_esi_only_to_a_child_that_assembles_it`.
+
+**Open, for want of time.** A model tester of caches found that a child still serves the template if its VCL has `else { set beresp.do_esi = false; }`. The module sets `do_esi` before that VCL runs, and does not look again.
+`test_a_child_whose_vcl_switches_esi_off_for_other_pages_assembles_a_template` is expected to fail.

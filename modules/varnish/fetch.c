@@ -59,7 +59,10 @@ static void take_off_age(const struct fetch *state) {
     struct objcore *object = state->bo->fetch_objcore;
     if (!state->age || !object || object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP) || object->ttl == state->stated_ttl)
         return;
-    object->ttl = fmin(object->ttl, fmax(object->ttl - state->age, state->age + LEAST_TTL_S));
+    float due_ttl = object->ttl - state->age;
+    object->ttl = fmin(object->ttl, fmax(due_ttl, state->age + LEAST_TTL_S));
+    /* What the ttl could not give up comes off the grace. */
+    object->grace = fmax(0, object->grace - (object->ttl - due_ttl));
 }
 
 static void end_fetch(VRT_CTX, void *state) {

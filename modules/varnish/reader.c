@@ -287,6 +287,8 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     reader->finding = (larkspur_finding){.verdict = LARKSPUR_SERVE};
     reader->filter = (struct vcf){.magic = VCF_MAGIC, .func = filter, .priv = reader};
     ctx->req->vcf = &reader->filter;
+    /* A forced miss never calls the filter. */
+    reader->urls[AS_REWRITTEN] = url_of(ctx->req->http);
     /* So a lookup that skips this call cannot find a stamped object. */
     VRT_hashdata(ctx, TOSTRAND(HASH_SALT));
     hash_capabilities(ctx);

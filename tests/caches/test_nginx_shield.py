@@ -50,6 +50,19 @@ class Tailoring(ShieldTest):
                 got = [reply.headers["Access-Control-Allow-Origin"] for reply in replies]
                 self.assertEqual((*got, len(PAGES[path].requests)), (None, *READERS, 1))
 
+    @known_issue("bob got alice's header")
+    def test_a_header_from_a_set_that_overrides_a_map_reaches_no_other_reader(self) -> None:
+        lines = "set $token $http_reader; add_header Token $token;"
+        shield, got = self.shield(lines, 'map "" $token { default ""; }'), {}
+        for cache, child in self.children(shield):
+            self.assertEqual(
+                child.get(path := f"/overridden/{cache}", Reader="alice").headers["Token"], "alice"
+            )
+            self.assertEqual(shield.get(path, Reader="bob").headers["Token"], "bob")
+            got[cache] = child.get(path, Reader="bob").headers["Token"]
+        self.assertNotIn("alice", got.values(), "bob got alice's header")
+        self.assertEqual(got, dict.fromkeys(got, "bob"))
+
     def test_a_header_that_an_if_adds_reaches_no_other_reader(self) -> None:
         lines = "location /if/ { proxy_pass http://origin; if ($http_staff) { add_header Key secret; } }"
         for cache, child in self.children(self.shield(lines)):

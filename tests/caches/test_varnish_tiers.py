@@ -10,7 +10,7 @@ from typing import ClassVar
 import sites
 from contract import LONG_AGO, RESTORES_QUERY
 from known_issue import known_issue
-from rig import PAGES, Cluster, Page, free_port, read_together
+from rig import PAGES, Cluster, Page, eventually, free_port, read_together
 from sites import Site
 
 ASKS_SHIELD = """
@@ -74,6 +74,16 @@ class VarnishTiers(unittest.TestCase):
         self.assert_own_pages(child, "/hidden-vary")
         self.assertEqual(len(PAGES["/hidden-vary"].requests), len(READERS), "the shield keeps them")
         self.assertEqual([child.get("/token", Account=it).headers["Token"] for it in READERS], READERS)
+
+    @known_issue("bob got alice's header")
+    def test_a_child_keeps_no_header_that_its_shield_adds_by_a_note_from_vcl_recv(self) -> None:
+        shield = self.varnish("""
+            sub vcl_recv { unset req.http.Role; if (req.http.User == "alice") { set req.http.Role = "admin"; } }
+            sub vcl_deliver { if (req.http.Role == "admin") { set resp.http.Token = "alice"; } }""")
+        child = self.child(shield.port)
+        self.assertEqual(child.get("/role", User="alice").headers["Token"], "alice")
+        self.assertIsNone(shield.get("/role", User="bob").headers["Token"])
+        self.assertIsNone(child.get("/role", User="bob").headers["Token"], "bob got alice's header")
 
     def test_a_child_keeps_a_reply_if_those_lines_are_for_browsers_only(self) -> None:
         shield = self.varnish("""sub vcl_miss { set req.http.Note = "miss"; }
@@ -194,6 +204,16 @@ class VarnishTiers(unittest.TestCase):
             self.cluster.purge(urls=[f"p0.example{path}"])
             self.assertEqual(child.get(f"{path}?utm=1").body, b"2", name)
 
+    def test_a_purge_of_the_url_of_a_childs_forced_miss_reaches_its_shield(self) -> None:
+        shield, forced = self.varnish(), "import std; sub vcl_recv { set req.hash_always_miss = true; }"
+        for name, restore in RESTORES_QUERY.items():
+            child, path = self.child(shield.port, forced + restore), f"/forced/{name}"
+            self.assertEqual(child.get(f"{path}?utm=1").body, b"1")
+            PAGES[path].version = 2
+            self.assertEqual(child.get(f"{path}?utm=1").body, b"1", "the shield has a copy")
+            self.cluster.purge(urls=[f"p0.example{path}"])
+            self.assertEqual(child.get(f"{path}?utm=1").body, b"2", name)
+
     def test_a_request_is_rewritten_once_when_the_shield_fails(self) -> None:
         PAGES["/site/page"].text = "found"
         rewrite = 'set bereq.url = "/site" + bereq.url;'
@@ -258,18 +278,25 @@ class VarnishTiers(unittest.TestCase):
         shield.warm("/young")
         child.warm("/young")
 
-    @known_issue("the child gives it a second grace")
     def test_a_grace_after_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier(self) -> None:
         vcl = "sub vcl_backend_response { set beresp.ttl = 1s; set beresp.grace = 599s; }"
         shield, page = self.varnish(vcl), PAGES["/graced"]
-        child = self.child(shield.port, vcl + "sub vcl_deliver { set resp.http.Left = obj.ttl + obj.grace; }")
+        tells = "sub vcl_deliver { set resp.http.Life = obj.age + obj.ttl + obj.grace; }"
+        child = self.child(shield.port, vcl + tells)
         self.child(shield.port, vcl).get("/graced")
         page.version = 2
         time.sleep(3)
         reply = child.get("/graced")
         self.assertEqual(reply.body, b"1")
-        # Of its 600 s, three have gone. One is allowed for rounding.
-        self.assertLess(float(reply.headers["Left"]), 598, "the child gives it a second grace")
+        self.assertGreaterEqual(int(reply.headers["Age"]), 3)
+
+        # The age comes off when the fetch ends, which may be after its reply. A second is allowed for rounding.
+        def lives_once() -> bool:
+            later = child.get("/graced")
+            self.assertEqual(later.body, b"1", "the child gave it a second grace until it was replaced")
+            return float(later.headers["Life"]) < 601
+
+        eventually("the copy has 600 s in all", lives_once)
 
     def test_a_copy_that_has_expired_at_the_shield_sends_no_child_to_the_origin(self) -> None:
         page = PAGES["/brief"] = Page(headers={"Cache-Control": "max-age=1"})
