@@ -43,3 +43,6 @@ The publisher has had a 503 or no reply, and sending the purge again ends it.
 
 **Tests.** `refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal` in `crates/protocol`, and `an_intake_acknowledges_in_time_after_a_split_that_outlasts_the_history` in `lab/sim`.
 For what remains, `known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand`.
+
+**A further cost.** A model tester of that fix cut an intake off for 10 s at 40,000 keys a second, 120 ms away and under 10% loss. After the heal 16 to 52 requests got 503, in four runs of four, and 85 after a split of 65 s.
+A build from before it refused none. New requests wait while a majority copies the refused frames, for up to 2.8 s. The fix stays, since an old page is worse. No test shows this yet.

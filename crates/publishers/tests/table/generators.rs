@@ -62,6 +62,18 @@ fn a_file_that_is_cut_short_after_a_pull_drops_nobody() {
 
 #[test]
 #[should_panic(expected = "a token that was taken out still works")]
+fn known_issue_a_pulled_file_that_loses_its_revision_cannot_take_out_a_commands_token() {
+    let (mut network, mut london, _) = start(&["a"]);
+    let pulled = by_command(&mut network, add_token("a", "leaked"));
+    london.sees(&mut network, &pulled).unwrap();
+    let edited =
+        PublishersFile::new(by_hand(&pulled, &[revoke("leaked"), set_bound("a", 3)]).publishers, None);
+    london.sees(&mut network, &edited).unwrap();
+    assert!(network.intake.by_token(b"leaked").is_none(), "a token that was taken out still works");
+}
+
+#[test]
+#[should_panic(expected = "a token that was taken out still works")]
 fn known_issue_after_a_pull_and_a_new_disk_a_generator_cannot_take_out_its_own_token() {
     let (mut network, mut chicago, file) = start(&["a"]);
     chicago.sees(&mut network, &by_hand(&file, &[add_token("a", "leaked")])).unwrap();
