@@ -311,6 +311,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
 - [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
 - [An empty intake never recovered on a detour](empty-intake-on-a-detour.md)
+- [An era and the packet key waited for each other](an-era-and-the-packet-key-waited-for-each-other.md)
 - [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)

@@ -17,7 +17,7 @@ The record has no order of lines, so just after a `pull` a file with no `revisio
 Such a file is now refused if it keeps another token that only a command gave, and the report names those that still work. The parser no longer gives that advice.
 To revoke them would be a guess, since a generator may have been told of one token and not of another. That generator's file is now refused after a `pull` too. The tests are in `unmarked.rs`.
 
-**What remains.** The same tester showed the last two. Each has a `known_issue_` test.
+**What remains.** The same tester showed the last two. Each of the three has a `known_issue_` test.
 
 - A file that keeps none of the commands' tokens looks like a generator's, and spares them with no report.
 - After a `pull` and a new disk, an intake cannot tell which recorded files were its own. A token that its generator takes out is spared, and the report blames another copy.
