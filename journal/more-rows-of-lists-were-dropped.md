@@ -7,6 +7,8 @@
 | `#1,img.example` | Only an address with a slash kept such a row from being a comment | A bare host does too |
 | `#MeToo, five years on,https://…` | The key was sought only in its own column | In a row of another width it is sought in all, so the list is refused |
 | An open quote above rows that lack their empty last cell | Only swallowed rows of full width counted | A quote that runs to the end of the file is refused |
+| `#MeToo, x,img.example`, found by reading | In a row of another width only an address with a slash counted | Whatever counts in a row that fits counts there. The error names the line |
+| An open quote in a comment, found by reading | Comments went before quotes were checked | A row with a key on a later line is no comment |
 | `https://a.example/g/a.example/h` | The key's own scheme counted as an inner one, so no bare host was sought | It is purged in its parts too |
 | `/i/(.+)` | It was read as text | It is a prefix, and `(.+` elsewhere gets 400 |
 

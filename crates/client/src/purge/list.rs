@@ -148,6 +148,8 @@ mod tests {
             "url,image\na.example/x,\n#a.example/z,a.example/z.jpg\na.example/y,\n",
             "title,url\na,a.example/x\nNot out yet,\nb,a.example/y\n",
             "#1,a.example/x\n#2,a.example/y\n",
+            "n,url\n1,a.example/x\n# these, too, went\n2,a.example/y\n",
+            "url,note\na.example/x,\n#a.example/z,\"not\nyet\"\na.example/y,\n",
             "url,type\na.example/x,text/html\n#a.example/z,text/html\na.example/y,text/html\n",
             "# why, and when\n1, a.example/x ,text/html\n2,a.example/y,text/html\n",
         ] {
@@ -178,7 +180,20 @@ mod tests {
             ("url\ttitle\na.example/x\t\"cut short\na.example/y\tb\n", Kind::Url, "line 2: a quote"),
             ("title\turl\n\"cut\ta.example/x\nshort\"\ta.example/y\n", Kind::Url, "line 2: a quote"),
             ("url,note\na.example/x,\"cut short\na.example/y\n", Kind::Url, "line 2: a quote"),
-            ("title,url\n#MeToo, five years on,https://a.example/x\nz,https://a.example/y\n", Kind::Url, ""),
+            (
+                "title,url\n#MeToo, five years on,https://a.example/x\nz,https://a.example/y\n",
+                Kind::Url,
+                "line 2: it has 3",
+            ),
+            ("title,host\n#MeToo, x,img.example\nz,b.example\n", Kind::Host, "line 2: it has 3"),
+            ("title,prefix\n#MeToo, x,img.example\nz,b.example\n", Kind::Prefix, "line 2: it has 3"),
+            ("title,tag\n# 1, x,a\nz,b\n", Kind::Tag, "line 2: it has 3"),
+            (
+                "url,note\n#a.example/z,\"cut\na.example/x,\"b\"\na.example/y,c\n",
+                Kind::Url,
+                "line 2: a quote",
+            ),
+            ("url\tnote\na.example/y\tc\n# why\t\"cut\na.example/x\tb\n", Kind::Url, "line 3: a quote"),
             ("tag\ttitle\na\t\"cut short\nb\tc\n", Kind::Tag, "line 2: a quote"),
         ] {
             let error = format!("{:#}", sheet_keys(text, kind).unwrap_err());

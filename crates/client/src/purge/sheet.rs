@@ -21,7 +21,6 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     let (title, text) = text.split_at(title_bytes(text, kind));
     let (rows, delimiter) = split(text, kind)?;
     let Some(first) = rows.first() else { return Ok(Vec::new()) };
-    let has_addresses = |column: &usize| rows.iter().any(|row| is_address(&row[*column], kind));
     let title_lines = title.lines().count() as u64;
     let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line) + title_lines;
     let unclosed =
@@ -32,6 +31,16 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
             line(row)
         );
     }
+    if let Some(row) = rows.iter().find(|row| row.len() != first.len()) {
+        bail!(
+            "line {}: it has {} columns, and the first row {}: fill it up, or put quotes around a cell that holds {:?}",
+            line(row),
+            row.len(),
+            first.len(),
+            char::from(delimiter)
+        );
+    }
+    let has_addresses = |column: &usize| rows.iter().any(|row| is_address(&row[*column], kind));
     let candidates: Vec<_> = match first.iter().any(is_name) {
         true => (0..first.len()).filter(|&column| is_name(&first[column])).collect(),
         false => (0..first.len()).filter(|column| first.len() == 1 || has_addresses(column)).collect(),
@@ -89,18 +98,19 @@ fn title_bytes(text: &str, kind: Kind) -> usize {
 }
 
 /// The rows, by the first delimiter that gives all of them the same several columns, or else as one column.
+/// That will not do if the headings put the keys in a later column, so such rows stay uneven.
 fn split(text: &str, kind: Kind) -> Result<(Vec<StringRecord>, u8)> {
+    let mut uneven = None;
     for delimiter in DELIMITERS {
         let rows = rows(text, delimiter, kind)?;
         if !rows.is_empty() && rows.iter().all(|row| row.len() > 1 && row.len() == rows[0].len()) {
             return Ok((rows, delimiter));
         }
+        if rows.first().is_some_and(|first| first.iter().skip(1).any(|cell| is_name(cell, kind))) {
+            uneven.get_or_insert((rows, delimiter));
+        }
     }
-    let rows = rows(text, b'\t', kind)?;
-    if rows.iter().any(|row| row.len() > 1) {
-        bail!("its rows have different numbers of columns");
-    }
-    Ok((rows, b'\t'))
+    uneven.map_or_else(|| Ok((rows(text, b'\t', kind)?, b'\t')), Ok)
 }
 
 fn records(text: impl Read, delimiter: u8) -> impl Iterator<Item = csv::Result<StringRecord>> {
@@ -130,21 +140,30 @@ fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
     if let Some(headings) = first.filter(|_| column.is_some()) {
         rows.drain(..headings);
     }
-    // A title or a number may begin with `#` too, so such a row is a comment only if it has no key beside that.
-    rows.retain(|row| {
-        let fits = width.is_none_or(|width| width == row.len());
-        let may_be_key = |(at, cell): (usize, &str)| {
-            let is_possible = kind == Kind::Tag
-                || cell.starts_with('/')
-                || is_name(cell, kind)
-                || is_address(cell, Kind::Host);
-            // A delimiter in an unquoted title moves the key along.
-            let is_in_place = column.is_none_or(|column| column == at || column > 0 && !fits);
-            is_in_place && (is_address(cell, kind) || fits && is_possible)
-        };
-        !is_marked(row) || row.iter().enumerate().skip(1).any(may_be_key)
-    });
+    rows.retain(|row| !is_marked(row) || has_hidden_key(row, delimiter, width, column, kind));
     Ok(rows)
+}
+
+/// A title or a number may begin with `#` too, so such a row is a comment only if no key may stand beside or below that.
+fn has_hidden_key(
+    row: &StringRecord,
+    delimiter: u8,
+    width: Option<usize>,
+    column: Option<usize>,
+    kind: Kind,
+) -> bool {
+    let may_be_key = |cell: &str| {
+        let is_address = is_address(cell, kind) || is_address(cell, Kind::Host);
+        kind == Kind::Tag || cell.starts_with('/') || is_name(cell, kind) || is_address
+    };
+    let is_beside = match column {
+        Some(0) => false,
+        Some(column) if width == Some(row.len()) => may_be_key(&row[column]),
+        // A delimiter in an unquoted title moves the key along.
+        _ => row.iter().skip(1).any(may_be_key),
+    };
+    let later_lines = row.iter().flat_map(|cell| cell.split(['\n', '\r']).skip(1));
+    is_beside || later_lines.flat_map(|line| line.split(char::from(delimiter))).map(str::trim).any(may_be_key)
 }
 
 /// Programs that never quote can leave a quote open. The cell then has the rest of its own row or all of a later
