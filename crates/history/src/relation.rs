@@ -51,9 +51,8 @@ impl Relation {
 }
 
 impl Subject {
-    /// The text of the keys that `PublisherKeys::implicit` gives as fingerprints. A publisher's purge of everything
-    /// covers only a page that it owns.
-    pub fn page(url: &Url, is_owned: bool) -> Self {
+    /// The text of the keys that `PublisherKeys::implicit` gives as fingerprints.
+    pub fn page(url: &Url) -> Self {
         let mut keys = KeyList::default();
         keys.push_url(url);
         if url.has_query() {
@@ -62,9 +61,7 @@ impl Subject {
         for depth in 0..=url.segments().count().min(MAX_PREFIX_DEPTH) {
             keys.push_path(url.host(), url.segments().take(depth));
         }
-        if is_owned {
-            keys.push_everything();
-        }
+        keys.push_everything();
         Self { keys, wants_near_misses: false }
     }
 

@@ -342,7 +342,7 @@ async fn a_url_finds_exactly_the_purges_whose_fingerprints_its_copy_carries() {
         let carried: Vec<_> = keys.implicit(&url).collect();
         let wanted: Vec<_> =
             (1..).zip(&purged).filter(|(_, key)| carried.contains(key)).map(|(at, _)| at).collect();
-        let query = Query { subject: Some(Subject::page(&url, true)), ..query(Some("p0")) };
+        let query = Query { subject: Some(Subject::page(&url)), ..query(Some("p0")) };
         assert_eq!(positions(&[&recorder], query).await, wanted, "{url:?}");
     }
 }

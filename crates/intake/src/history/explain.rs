@@ -64,7 +64,7 @@ impl History {
         }
 
         let tags = carried_tags(views.iter().map(|(.., view)| view));
-        let subject = tags.iter().fold(Subject::page(&url, true).with_near_misses(), Subject::with_tag);
+        let subject = tags.iter().fold(Subject::page(&url).with_near_misses(), Subject::with_tag);
         let query = Query {
             publisher: Some(publisher.clone()),
             subject: Some(subject),

@@ -46,8 +46,7 @@ impl History {
             return self.list_one(query.publisher, tenure, text).await;
         }
         let url = search.url.as_deref().map(parse_url).transpose()?;
-        let owner = url.as_ref().and_then(|url| self.owner_of(url));
-        query.subject = url.as_ref().map(|url| Subject::page(url, true));
+        query.subject = url.as_ref().map(Subject::page);
         if let Some(text) = &search.tag {
             let refusal = |cause: &dyn ToString| unreadable("tag", text, cause);
             for (_, tag) in meaning::readings(Kind::Tag, text.as_bytes()).map_err(|cause| refusal(&cause))? {
@@ -56,29 +55,34 @@ impl History {
             }
         }
         let mut outcome = self.search(&query).await?;
-        // Anyone may have had the host before, but only its owner's tags and purges of everything surely bear on the page.
-        let mut former_owners = BTreeSet::new();
-        if let Some(url) = &url {
-            let is_any_tag_wanted = owner.is_none() || query.publisher.is_some();
-            outcome.found.retain_mut(|Found { record, matches, .. }| {
-                let publisher = &record.request.publisher;
-                if owner.as_ref() != Some(publisher) {
-                    if matches.iter().any(|one| one.kind == "all") {
-                        former_owners.insert(publisher.clone());
-                    }
-                    matches.retain(|one| one.kind != "all" && (one.kind != "tag" || is_any_tag_wanted));
-                }
-                !matches.is_empty()
-            });
-            let table = self.publishers.current();
-            former_owners.retain(|id| table.has_given_up(id, url.host()));
-        }
+        let former_owners = url.map_or_else(BTreeSet::new, |url| self.sift(&mut outcome.found, &url, &query));
         let mut listing = self.page(outcome).await?;
         listing.complete &= former_owners.is_empty();
         listing.warnings.extend(former_owners.iter().map(|id| {
             format!("{id} once had this host, and its purges of everything are left out, as the history does not know when")
         }));
         Ok(listing)
+    }
+
+    /// Anyone may have had the host before, but only its owner's tags and purges of everything surely bear on the page.
+    /// Returns the former owners whose purges of everything were taken out.
+    fn sift(&self, found: &mut Vec<Found>, url: &Url, query: &Query) -> BTreeSet<String> {
+        let owner = self.owner_of(url);
+        let is_any_tag_wanted = owner.is_none() || query.publisher.is_some();
+        let mut others = BTreeSet::new();
+        found.retain_mut(|Found { record, matches, .. }| {
+            let publisher = &record.request.publisher;
+            if owner.as_ref() != Some(publisher) {
+                if matches.iter().any(|one| one.kind == "all") {
+                    others.insert(publisher.clone());
+                }
+                matches.retain(|one| one.kind != "all" && (one.kind != "tag" || is_any_tag_wanted));
+            }
+            !matches.is_empty()
+        });
+        let table = self.publishers.current();
+        others.retain(|id| table.has_given_up(id, url.host()));
+        others
     }
 
     pub(super) fn owner_of(&self, url: &Url) -> Option<String> {

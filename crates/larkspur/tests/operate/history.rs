@@ -97,6 +97,22 @@ fn an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not() {
 }
 
 #[test]
+#[should_panic(expected = "complete without the purge")]
+fn known_issue_a_host_taken_from_under_a_wildcard_loses_its_former_owners_purge_of_everything() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let _daemons = site.start_all();
+    site.ok("publisher set news --host news.example --host *.news.example --wait");
+    let id = site.take(0, &token, json!({"all": true}));
+    let search = || site.history("--url shop.news.example/a");
+    assert!(search().1.contains(&id));
+
+    site.ok("publisher add shop --host shop.news.example --origin http://127.0.0.1:9 --wait");
+    let (status, text) = search();
+    assert!(status == Some(1) || text.contains(&id), "complete without the purge: {text}");
+}
+
+#[test]
 fn intakes_that_are_replaced_as_soon_as_status_exits_0_lose_no_history() {
     let site = Site::init();
     let token = site.add_publisher();
