@@ -14,11 +14,22 @@ The record has no order of lines, so just after a `pull` a file with no `revisio
 **Tests.** Those in `crates/publishers/tests/table/generators.rs`.
 
 **Second fix.** A model tester of upgrades took a command's token out of a pulled file and left `revision` out, as the parser's error advised. The token went on working, with no report.
-Such a file is now refused if it keeps another token that only a command gave, and the report names those that still work. The parser no longer gives that advice.
-To revoke them would be a guess, since a generator may have been told of one token and not of another. That generator's file is now refused after a `pull` too. The tests are in `unmarked.rs`.
+Such a file was then refused if it kept another token that only a command gave, and the parser no longer gives that advice.
 
-**What remains.** The same tester showed the last two. Each of the three has a `known_issue_` test.
+**Third fix.** That left a file silent which kept none of the commands' tokens, and held up the revocations of a generator that knew of only some.
+One rule replaces the refusal. A file with no `revision` that follows a pulled one has its own edits made, and what it lacks of the pulled one is reported, with the tokens' IDs.
+The report outlasts restarts and later files, until the file has a `revision`, lacks nothing, or a command writes over it. A refusal of such a file names the tokens too.
+`pull` now has the intake look at the file before it returns, since a script could replace it within the watcher's 200 ms.
 
-- A file that keeps none of the commands' tokens looks like a generator's, and spares them with no report.
-- After a `pull` and a new disk, an intake cannot tell which recorded files were its own. A token that its generator takes out is spared, and the report blames another copy.
-- 0.3.0 recorded no files. After a `pull` and the upgrade, a generator's file is refused until `publisher push --force`, which undoes the commands' changes.
+The same tester showed that an intake with a new disk could not find its own files in the table. Half of the number that marks them now follows from its city.
+The other half stays random: a new disk must not take an earlier one's last file for a proposal of its own that timed out.
+
+**Its cost.** A generator that writes no `revision` gets that report beside commands, until it writes `0@0`. `pull` reads the table twice.
+
+**Tests.** `unmarked.rs`, `after_a_pull_and_a_new_disk_a_generator_takes_out_its_own_token`, and `a_file_that_loses_its_revision_and_a_token_just_after_a_pull_is_reported_through_a_restart`.
+
+**What remains.** The intake sees only the file's bytes and the table's record. In both cases below these are the same for a generator that never knew of a command's token,
+which must go on working, and for a program that took it out. So no rule can revoke it. Each has a `known_issue_` test.
+
+- A pulled file that loses its `revision` cannot take out what a command added. That is reported. If it was pulled on another machine, the intake has no sign of a `pull`, and only logs a warning.
+- 0.3.0 did not record whether a change came from a file. After a `pull` under it, a generator's file is refused, with the tokens named, until `publisher push --force`, which undoes the commands' changes.

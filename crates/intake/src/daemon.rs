@@ -316,8 +316,13 @@ fn take_changes(
         offered: Default::default(),
     });
     let baseline = config.role.data.join(TABLE_FOLDER).join(BASELINE_FILE);
-    let watcher =
-        Arc::new(Watcher::new(Arc::clone(&editor), intake_config.index, &config.publishers, baseline));
+    let watcher = Arc::new(Watcher::new(
+        Arc::clone(&editor),
+        intake_config.index,
+        &config.city,
+        &config.publishers,
+        baseline,
+    ));
     tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(Arc::clone(&watcher).run()));
     let salvage = salvage_revocations(Arc::clone(&editor), node.questions.clone());
     tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(salvage));

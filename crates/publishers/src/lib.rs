@@ -19,6 +19,7 @@
 //! ```
 
 mod accidents;
+mod baseline;
 mod change;
 mod encoding;
 mod file;
@@ -39,10 +40,11 @@ mod table;
 mod tenures;
 mod three_way;
 
+pub use baseline::Baseline;
 pub use change::{Change, Fields, Operation, Update};
 pub use encoding::{Encoded, MAX_TABLE_BYTES};
 pub use file::PublishersFile;
-pub use merge::{Baseline, Merge};
+pub use merge::Merge;
 pub use publisher::{Publisher, TokenHash};
 pub use revision::Revision;
 pub use revoked_edges::{RevokedEdges, check_edge_name};

@@ -7,56 +7,19 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 
 use crate::accidents::{Edit, End};
+use crate::baseline::is_same_intake;
 use crate::history::TakenFile;
 use crate::three_way::{differences, has_only_lost_tokens, names};
-use crate::{Change, Publisher, Publishers, PublishersFile, Revision, Update};
+use crate::{Baseline, Change, Publisher, Publishers, PublishersFile, Revision, Update};
 
 const TOO_OLD: &str = "the table has changed too much since it was written to tell what was edited";
 const FOREIGN: &str = "it was written from another network's table";
 const UNRELATED: &str = "the file that it replaced was written from the table, and its `revision` shows neither that \
     nor another file that it was made from. So it may undo changes, as an old copy would";
 const OLDER: &str = "it is an older copy than the file that it replaced, or was edited apart from it";
-
-/// The last file that an intake took up.
-#[derive(Clone)]
-pub struct Baseline {
-    pub file: PublishersFile,
-    /// The table's version once it had every edit of that file.
-    pub version: u64,
-    /// A random number that stays with the intake's disk. By it the intake finds its own files in the table.
-    pub holder: u64,
-}
-
-impl Baseline {
-    /// For a file whose edits `table` now has.
-    pub fn new(file: PublishersFile, table: &Publishers, previous: Option<&Self>, random: u64) -> Self {
-        let unchanged = previous.filter(|previous| previous.file.is_same(&file));
-        let version = (table.digest == file.publishers.digest).then_some(table.version);
-        let version = version
-            .or(unchanged.map(|previous| previous.version))
-            .or_else(|| table.taken(&file.mark(), file.publishers.digest).map(|taken| taken.version))
-            .or_else(|| table.version_having(&file))
-            .or_else(|| table.version_with(file.publishers.digest));
-        Self {
-            version: version.unwrap_or(table.version),
-            file,
-            holder: previous.map_or(random, |it| it.holder),
-        }
-    }
-
-    /// The file of the same intake that the table took up after `version`, if any. An intake that was cut off or
-    /// killed never hears that its proposal was chosen.
-    pub fn successor(&self, table: &Publishers, version: u64) -> Option<Self> {
-        let mut later =
-            table.history.files().rev().take_while(|taken| taken.version > version.max(self.version));
-        let taken = later.find(|taken| taken.holder == self.holder).filter(|taken| !taken.is_partial)?;
-        let file = PublishersFile::new(table.content_of(taken)?, Some(taken.revision.clone()));
-        Some(Self { file, version: taken.version, holder: self.holder })
-    }
-}
 
 pub struct Merge {
     pub change: Change,
@@ -89,7 +52,13 @@ impl Publishers {
     ) -> Result<Merge> {
         file.require_whole()?;
         let successor = baseline.and_then(|baseline| baseline.successor(self, 0));
-        let merge = self.merge_publishers(request, file, successor.as_ref().or(baseline), is_rewritten)?;
+        let pulled = baseline.and_then(|baseline| baseline.pulled_before(file));
+        let merge = self.merge_publishers(request, file, successor.as_ref().or(baseline), is_rewritten);
+        let merge =
+            merge.map_err(|error| match pulled.and_then(|_| self.spared_tokens(&file.publishers, self)) {
+                Some(tokens) => anyhow!("{error:#}{tokens}"),
+                None => error,
+            })?;
         let mut change = match merge.is_taken || self.is_later_backup(file) {
             true => self.also_revoking_as(merge.change, &file.publishers)?,
             false => self.also_revoking_tokens_as(merge.change, file)?,
@@ -98,7 +67,27 @@ impl Publishers {
             let taken = TakenFile { holder: baseline.map_or(0, |it| it.holder), ..taken };
             change = self.also_recording(change, taken, &content)?;
         }
-        Ok(Merge { change, is_taken: merge.is_taken, dispute: merge.dispute })
+        let doubt = match pulled {
+            Some(pulled) => self.after(self.version + 1, &change)?.unsettled(file, pulled),
+            None => None,
+        };
+        let dispute =
+            merge.dispute.into_iter().chain(doubt).reduce(|one, other| format!("{one}. And {other}"));
+        Ok(Merge { change, is_taken: merge.is_taken, dispute })
+    }
+
+    /// Reports what a file with no revision lacks of the `pulled` version, and is in force. A generator never had that,
+    /// but a program that edited the pulled file took it out, and the two can write the same bytes.
+    pub(crate) fn unsettled(&self, file: &PublishersFile, pulled: u64) -> Option<String> {
+        let past = self.as_of(pulled);
+        let pulled = past.as_ref().unwrap_or(self);
+        let names = self.lacked(&file.publishers, pulled)?;
+        let tokens = self.spared_tokens(&file.publishers, pulled).unwrap_or_default();
+        Some(format!(
+            "it has no `revision`, and lacks changes to {names} that were in the file which a command wrote here. They \
+             stay in force beside its own edits. If it was made from that file, restore that one's `revision`. If it \
+             is generated, put \"revision\": \"0@0\" on its last line{tokens}"
+        ))
     }
 
     /// Replaces the table with a file. The command then writes over it, so one from elsewhere is recorded for its next edit.
@@ -195,7 +184,7 @@ impl Publishers {
     }
 
     /// The version by which the table had every edit of the file, if it is on record.
-    fn version_having(&self, file: &PublishersFile) -> Option<u64> {
+    pub(crate) fn version_having(&self, file: &PublishersFile) -> Option<u64> {
         let (mark, digest, pulled) = (file.mark(), file.publishers.digest, file.version_in(self));
         if let Some(taken) = self.taken(&mark, digest) {
             return (!self.is_disputed(file)).then_some(taken.version);
@@ -236,11 +225,7 @@ impl Publishers {
         if let Some(baseline) = own {
             let earlier = baseline.file.mark();
             if earlier.is_of_a_table() && !mark.is_of_a_table() {
-                let ancestor = self.ancestor_from_elsewhere(&mark, baseline.holder)?;
-                if file.revision.is_none() {
-                    self.refuse_unmarked_edit(file, &baseline.file.publishers, &ancestor.publishers)?;
-                }
-                return Ok(Some(ancestor));
+                return self.ancestor_from_elsewhere(&mark, baseline.holder).map(Some);
             }
             let may_follow = mark.may_descend_from(&earlier) || mark.has_later_root_than(&earlier);
             ensure!(file.revision.is_none() || may_follow, OLDER);
@@ -267,33 +252,10 @@ impl Publishers {
     fn ancestor_from_elsewhere(&self, mark: &Revision, holder: u64) -> Result<Ancestor> {
         let is_certain = |taken: &TakenFile| mark.descends_from(&taken.revision, taken.digest);
         let mut copies = self.copies_since(mark, 0).filter(|it| !it.is_partial && it.digest != 0);
-        let taken =
-            copies.find(|it| is_certain(it) || [holder, 0].contains(&it.holder)).context(UNRELATED)?;
+        let is_own = |taken: &TakenFile| taken.holder == 0 || is_same_intake(taken.holder, holder);
+        let taken = copies.find(|it| is_certain(it) || is_own(it)).context(UNRELATED)?;
         let publishers = self.content_of(taken).context(TOO_OLD)?;
         Ok(Ancestor { publishers, version: taken.version, is_certain: is_certain(taken), is_in_order: false })
-    }
-
-    /// A file with a token that only a command gave may be the `pulled` one, less its revision. Then the others that
-    /// it lacks were taken out on purpose, and to merge it as a generator's would spare them with no report.
-    fn refuse_unmarked_edit(&self, file: &PublishersFile, pulled: &Self, ancestor: &Self) -> Result<()> {
-        let latest = self.copies_since(&file.mark(), 0).next().and_then(|it| self.content_of(it));
-        let is_from_a_file =
-            |token: &_| latest.iter().chain([ancestor]).any(|it| it.by_token_hash(token).is_some());
-        let tokens = pulled.iter().flat_map(|record| &record.tokens).filter(|it| !is_from_a_file(it));
-        let (kept, lacked): (Vec<_>, Vec<_>) =
-            tokens.partition(|it| file.publishers.by_token_hash(it).is_some());
-        let spared = lacked
-            .into_iter()
-            .filter(|it| self.by_token_hash(it).is_some() && !file.publishers.is_revoked(it));
-        let ids = Vec::from_iter(spared.map(|token| (token.id(), ())));
-        ensure!(
-            kept.is_empty() || ids.is_empty(),
-            "it has no `revision`, and only some of the tokens that commands added. If it was made from the pulled \
-             file, restore that one's `revision`. If not, list the others too, or run `larkspur token revoke`. \
-             They still work: {}",
-            names(&ids)
-        );
-        Ok(())
     }
 
     fn edit(&self, request: u64, file: &PublishersFile, ancestor: &Ancestor) -> Result<Outcome> {
@@ -374,14 +336,22 @@ impl Publishers {
 
     /// Names the tokens that `copy` added and `file` lacks. If they were taken out on purpose, they may have leaked.
     fn spared_tokens(&self, file: &Self, copy: &Self) -> Option<String> {
+        let ids = self.working_tokens(file, copy)?;
+        Some(format!(". These tokens that it lacks still work, until `larkspur token revoke`: {ids}"))
+    }
+
+    /// The IDs of the first few.
+    pub fn tokens_lacked_by(&self, file: &Self) -> Option<String> {
+        self.working_tokens(file, self)
+    }
+
+    fn working_tokens(&self, file: &Self, copy: &Self) -> Option<String> {
         let lacked = copy.updates_since(file).into_iter().flat_map(|(_, record)| record);
         let tokens = lacked.flat_map(|record| record.tokens.clone());
         let spared = tokens.filter(|it| file.by_token_hash(it).is_none() && !file.is_revoked(it));
         let spared = spared.filter(|token| self.by_token_hash(token).is_some());
         let ids = Vec::from_iter(spared.map(|token| (token.id(), ())));
-        (!ids.is_empty()).then(|| {
-            format!(". These tokens that it lacks still work, until `larkspur token revoke`: {}", names(&ids))
-        })
+        (!ids.is_empty()).then(|| names(&ids))
     }
 
     /// For a file of which nothing is known. The first with any publishers becomes the table. Until that

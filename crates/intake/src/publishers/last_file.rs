@@ -28,18 +28,24 @@ pub struct Refusal {
 pub struct LastFile {
     path: PathBuf,
     refusal_path: PathBuf,
+    city: String,
 }
 
 impl LastFile {
-    pub fn new(path: PathBuf) -> Self {
-        Self { refusal_path: path.with_extension("refused"), path }
+    pub fn new(path: PathBuf, city: &str) -> Self {
+        Self { refusal_path: path.with_extension("refused"), path, city: city.into() }
+    }
+
+    pub fn new_holder(&self) -> u64 {
+        Baseline::holder_in(&self.city, random_u64())
     }
 
     pub fn taken(&self, table_id: u64) -> Option<Taken> {
         let (numbers, text) = read(&self.path, table_id)?;
         let (file, holder) = (PublishersFile::parse(text.as_bytes()).ok()?, numbers.get(2).copied());
+        let (version, doubted) = (*numbers.first()?, numbers.get(3).copied().filter(|&version| version > 0));
         let baseline =
-            Baseline { version: *numbers.first()?, file, holder: holder.unwrap_or_else(random_u64) };
+            Baseline { version, file, holder: holder.unwrap_or_else(|| self.new_holder()), doubted };
         Some(Taken { baseline, stamp: numbers.get(1).copied() })
     }
 
@@ -49,8 +55,9 @@ impl LastFile {
     }
 
     pub fn note_taken(&self, table_id: u64, baseline: &Baseline, stamp: Stamp) {
-        let heading = format!("{table_id} {} {stamp} {}\n", baseline.version, baseline.holder);
-        let text = [heading.as_bytes(), &baseline.file.to_text()].concat();
+        let Baseline { file, version, holder, doubted } = baseline;
+        let heading = format!("{table_id} {version} {stamp} {holder} {}\n", doubted.unwrap_or(0));
+        let text = [heading.as_bytes(), &file.to_text()].concat();
         warn_of(files::replace(&self.path, &text, files::PRIVATE));
     }
 
@@ -87,7 +94,7 @@ mod tests {
     #[test]
     fn the_notes_of_earlier_releases_are_read_and_another_tables_are_not() {
         let folder = tempfile::tempdir().unwrap();
-        let last = LastFile::new(folder.path().join("last-file"));
+        let last = LastFile::new(folder.path().join("last-file"), "oslo");
         let line = r#"{"id": "a", "hosts": ["a.example"], "origin": "http://127.0.0.1:1"}"#;
         for heading in ["7 12", "7 000000000000000000000000000000000000012"] {
             fs::write(&last.path, format!("{heading}\n{line}\n")).unwrap();

@@ -78,9 +78,9 @@ impl Notes {
 }
 
 impl Watcher {
-    pub fn new(editor: Arc<Editor>, seat: u8, path: &Path, baseline_path: PathBuf) -> Self {
+    pub fn new(editor: Arc<Editor>, seat: u8, city: &str, path: &Path, baseline_path: PathBuf) -> Self {
         let state = State { watch: Watch::new(path), task: Task::Read, notes: None };
-        let last_file = Arc::new(LastFile::new(baseline_path));
+        let last_file = Arc::new(LastFile::new(baseline_path, city));
         Self { editor, seat, last_file, state: Mutex::new(state), error: Default::default() }
     }
 
@@ -262,6 +262,15 @@ impl Watcher {
         let table = self.editor.commit(request, plan).await?;
         if let Some(version) = table.version_made_by(request) {
             tracing::info!(version, "saved an edit of the publishers file");
+            // It may have been made from a file that was pulled on another machine.
+            if found.file.revision.is_none()
+                && let Some(tokens) = table.tokens_lacked_by(&found.file.publishers)
+            {
+                tracing::warn!(
+                    tokens,
+                    "the publishers file has no `revision`, and lacks tokens that still work"
+                );
+            }
         }
         let (is_taken, dispute) = std::mem::take(&mut *verdict.lock());
         Ok((table, is_taken, dispute))
@@ -292,11 +301,14 @@ impl Watcher {
 
     async fn note_taken(&self, notes: &mut Notes, found: &Found, table: Arc<Publishers>) {
         let Found { file, stamp } = found;
-        let baseline = Arc::new(Baseline::new(file.clone(), &table, notes.baseline.as_deref(), random_u64()));
+        let holder = self.last_file.new_holder();
+        let baseline = Arc::new(Baseline::new(file.clone(), &table, notes.baseline.as_deref(), holder));
         let new = Notes { baseline: Some(Arc::clone(&baseline)), stamp: Some(*stamp), refusal: None };
         let (old, last_file, stamp) = (std::mem::replace(notes, new), Arc::clone(&self.last_file), *stamp);
         let write = move || {
-            if old.stamp != Some(stamp) || old.baseline.is_none_or(|old| !old.file.is_same(&baseline.file)) {
+            let is_noted =
+                |old: Arc<Baseline>| old.file.is_same(&baseline.file) && old.doubted == baseline.doubted;
+            if old.stamp != Some(stamp) || !old.baseline.is_some_and(is_noted) {
                 last_file.note_taken(table.id(), &baseline, stamp);
             }
             last_file.clear_refusal();

@@ -305,6 +305,28 @@ fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
 }
 
 #[test]
+fn a_file_that_loses_its_revision_and_a_token_just_after_a_pull_is_reported_through_a_restart() {
+    let mut machines = Machines::start();
+    let before = machines.file(0);
+    let token = machines.run(1, "token add a");
+    let id = larkspur_publishers::TokenHash::of(token.as_bytes()).id();
+    let mut file = larkspur_publishers::PublishersFile::parse(before.as_bytes()).unwrap();
+    file.revision = None;
+    let text = String::from_utf8(file.to_text()).unwrap().replace("p1.example", "edited.example");
+    // The intake has had a file of that kind, so this one is not refused.
+    machines.put_file(0, &text.replace("edited.example", "earlier.example"));
+    eventually("the first edit is in force", || machines.read("earlier.example").is_ok());
+    machines.run(0, "publisher pull");
+    machines.put_file(0, &text);
+    machines.await_file_error(0, &id);
+    eventually("its own edit is in force", || machines.read("edited.example").is_ok());
+    machines.restart(&[0]);
+    machines.await_file_error(0, &id);
+    machines.run(1, &format!("token revoke {id}"));
+    machines.site.await_status(0, |status| !status["reload_errors"].to_string().contains("publishers.jsonl"));
+}
+
+#[test]
 fn a_refused_file_stays_refused_through_a_restart_even_once_its_cause_has_passed() {
     let mut machines = Machines::start();
     machines.run(0, "token add a");

@@ -70,7 +70,7 @@ fn an_old_file_undoes_nothing_however_the_newer_change_was_made() {
         let outcome = watcher.sees(&mut network, &by_hand(&old, &[Operation::Add(publisher("z"))]));
         // A generator never sees a command's change, so its file is no older for lacking that.
         if way == 2 && !is_stamped {
-            assert_eq!(outcome, Ok(1));
+            assert_refused(outcome, "stay in force beside its own edits");
             network.run(&[remove("z")]).unwrap();
         } else {
             assert_refused(outcome, "old");

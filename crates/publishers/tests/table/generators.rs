@@ -15,6 +15,18 @@ fn sources() -> [(PublishersFile, Edit); 3] {
     [(plain, edit), (marked, edit), (master, by_offline_command)]
 }
 
+/// The file makes one edit beside the commands'. Without a revision it may have meant to undo those.
+#[track_caller]
+fn assert_merged(london: &mut Watcher, network: &mut Network, file: &PublishersFile) {
+    let before = network.intake.clone();
+    let outcome = london.sees(network, file);
+    assert_eq!(network.intake.updates_since(&before).len(), 1);
+    match file.revision {
+        Some(_) => assert_eq!(outcome, Ok(1)),
+        None => assert_refused(outcome, "it has no `revision`"),
+    }
+}
+
 #[test]
 fn after_each_pull_the_next_file_makes_its_own_edit_and_undoes_no_command() {
     for (mut file, edit) in sources() {
@@ -26,7 +38,7 @@ fn after_each_pull_the_next_file_makes_its_own_edit_and_undoes_no_command() {
             london.sees(&mut network, &pulled).unwrap();
             network.reload();
             file = edit(&file, change);
-            assert_eq!(london.sees(&mut network, &file), Ok(1));
+            assert_merged(&mut london, &mut network, &file);
         }
         let table = &network.intake;
         assert!(table.by_token(b"by a command").is_some() && table.by_host("moved.example").is_some());
@@ -46,7 +58,7 @@ fn a_file_of_unknown_descent_is_refused_and_those_after_its_push_are_taken() {
         network.commit(&network.intake.plan_push(1, &file).unwrap());
         let pulled = by_command(&mut network, add_token("a", "later"));
         london.sees(&mut network, &pulled).unwrap();
-        assert_eq!(london.sees(&mut network, &edit(&file, set_bound("a", 3))), Ok(1));
+        assert_merged(&mut london, &mut network, &edit(&file, set_bound("a", 3)));
         assert!(network.intake.by_token(b"later").is_some());
     }
 }
@@ -61,27 +73,22 @@ fn a_file_that_is_cut_short_after_a_pull_drops_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "a token that was taken out still works")]
-fn known_issue_a_pulled_file_that_loses_its_revision_cannot_take_out_a_commands_token() {
-    let (mut network, mut london, _) = start(&["a"]);
-    let pulled = by_command(&mut network, add_token("a", "leaked"));
-    london.sees(&mut network, &pulled).unwrap();
-    let edited =
-        PublishersFile::new(by_hand(&pulled, &[revoke("leaked"), set_bound("a", 3)]).publishers, None);
-    london.sees(&mut network, &edited).unwrap();
-    assert!(network.intake.by_token(b"leaked").is_none(), "a token that was taken out still works");
+fn after_a_pull_and_a_new_disk_a_generator_takes_out_its_own_token() {
+    let (mut network, mut chicago, file) = start(&["a"]);
+    chicago.sees(&mut network, &by_hand(&file, &[add_token("a", "leaked")])).unwrap();
+    let pulled = PublishersFile::of(&network.intake);
+    chicago.replace_disk();
+    chicago.sees(&mut network, &pulled).unwrap();
+    assert_eq!(chicago.sees(&mut network, &by_hand(&file, &[add_token("a", "new")])), Ok(1));
+    assert!(network.intake.by_token(b"leaked").is_none() && network.intake.by_token(b"new").is_some());
 }
 
 #[test]
-#[should_panic(expected = "a token that was taken out still works")]
-fn known_issue_after_a_pull_and_a_new_disk_a_generator_cannot_take_out_its_own_token() {
+fn after_a_pull_a_file_does_not_take_out_what_another_intakes_copy_added() {
     let (mut network, mut chicago, file) = start(&["a"]);
-    chicago.sees(&mut network, &by_hand(&file, &[add_token("a", "leaked")])).unwrap();
-    let (pulled, mut replaced) = (PublishersFile::of(&network.intake), Watcher::default());
-    replaced.sees(&mut network, &pulled).unwrap();
-    assert_refused(
-        replaced.sees(&mut network, &by_hand(&file, &[add_token("a", "new")])),
-        "lacks edits of a",
-    );
-    assert!(network.intake.by_token(b"leaked").is_none(), "a token that was taken out still works");
+    chicago.clone().sees(&mut network, &by_hand(&file, &[add_token("a", "other")])).unwrap();
+    let pulled = PublishersFile::of(&network.intake);
+    chicago.sees(&mut network, &pulled).unwrap();
+    assert_refused(chicago.sees(&mut network, &by_hand(&file, &[add_token("a", "new")])), "lacks edits of a");
+    assert!(network.intake.by_token(b"other").is_some());
 }

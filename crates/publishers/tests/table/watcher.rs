@@ -8,20 +8,38 @@ use crate::{Network, publisher};
 
 static HOLDERS: AtomicU64 = AtomicU64::new(1);
 
-#[derive(Default)]
-pub struct Watcher(Option<Baseline>);
+pub struct Watcher {
+    baseline: Option<Baseline>,
+    city: String,
+}
+
+fn unique() -> u64 {
+    HOLDERS.fetch_add(1, Ordering::Relaxed)
+}
+
+impl Default for Watcher {
+    fn default() -> Self {
+        Self { baseline: None, city: unique().to_string() }
+    }
+}
 
 /// A clone is another intake that has had the same file.
 impl Clone for Watcher {
     fn clone(&self) -> Self {
-        Self(self.0.clone().map(|it| Baseline { holder: HOLDERS.fetch_add(1, Ordering::Relaxed), ..it }))
+        let other = Self::default();
+        let holder = Baseline::holder_in(&other.city, unique());
+        Self { baseline: self.baseline.clone().map(|it| Baseline { holder, ..it }), ..other }
     }
 }
 
 impl Watcher {
+    pub fn replace_disk(&mut self) {
+        self.baseline = None;
+    }
+
     /// The file's edit is saved, but this intake never hears of that.
     pub fn loses_touch_over(&self, network: &mut Network, file: &PublishersFile) {
-        Self(self.0.clone()).sees(network, file).unwrap();
+        Self { baseline: self.baseline.clone(), city: self.city.clone() }.sees(network, file).unwrap();
     }
 
     /// Gives the number of publishers changed.
@@ -31,18 +49,14 @@ impl Watcher {
     }
 
     pub fn sees_exactly(&mut self, network: &mut Network, file: PublishersFile) -> Result<usize, String> {
-        let merge = network.intake.merge(network.request(), &file, self.0.as_ref(), true);
+        let merge = network.intake.merge(network.request(), &file, self.baseline.as_ref(), true);
         let merge = merge.map_err(|error| format!("{error:#}"))?;
         if !merge.change.is_empty() || network.intake.version() == 0 {
             network.commit(&merge.change);
         }
         if merge.is_taken {
-            self.0 = Some(Baseline::new(
-                file,
-                &network.intake,
-                self.0.as_ref(),
-                HOLDERS.fetch_add(1, Ordering::Relaxed),
-            ));
+            let holder = Baseline::holder_in(&self.city, unique());
+            self.baseline = Some(Baseline::new(file, &network.intake, self.baseline.as_ref(), holder));
         }
         merge.dispute.map_or(Ok(merge.change.updates().len()), Err)
     }

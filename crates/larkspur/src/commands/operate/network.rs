@@ -169,7 +169,8 @@ impl Network {
     /// Replaces the file with the table.
     pub fn pull(&self) -> Result<()> {
         let _lock = self.lock()?;
-        let (version, table) = self.intakes()?.read()?.with_context(|| self.no_intake())?;
+        let intakes = self.intakes()?;
+        let (version, table) = intakes.read()?.with_context(|| self.no_intake())?;
         let is_new = !self.file.exists();
         publishers_file::write(&self.file, &table)?;
         // An intake must be able to read it, as it can its secrets, also when root has run this.
@@ -182,6 +183,8 @@ impl Network {
                     format!("cannot give {} the owner and mode of secrets.toml", self.file.display())
                 })?;
         }
+        // That makes the intake look at the file, before a script that edits it can drop its revision.
+        _ = intakes.read();
         eprintln!(
             "{} now has version {version}, with {} publishers.",
             self.file.display(),
