@@ -21,5 +21,4 @@ The question takes no detour: see [when an intake trusts its register](an-intake
 
 **Test.** `a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_off`, those in `census/register.rs`, `counts_travel_as_they_do_in_0_3_0`, `a_change_of_origin_follows_its_host_to_another_publisher` and the one after it.
 
-**What remains.** A model tester of upgrades cut off an edge across the upgrade from 0.3.0 and added another to its city. The count is a maximum, so the newcomer's name filled it, and a change of origin was `done` while the first served the former origin's page.
-Conversely, an edge that was stopped cleanly under 0.3.0 is still counted, and holds receipts from the first change of origin until `larkspur forget`. The old census has no names, so it tells neither case from its opposite. No fix has been tried.
+A newcomer could still [stand in for a server that only the census knew of](a-newcomer-stood-in-after-an-upgrade.md).

@@ -319,6 +319,9 @@ impl Machine for IntakeMachine {
             Command::TableInstalled { snapshot } => {
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.handle_table_installed(now, snapshot);
+                if self.routes.awaits_table() {
+                    self.next_state_check = now;
+                }
             }
         }
     }

@@ -75,6 +75,11 @@ impl Memory {
         Self { path, is_needed: stored.is_some(), is_failing: false, contents: stored.unwrap_or(blank) }
     }
 
+    /// Whether no process has kept anything here.
+    pub fn is_blank(&self) -> bool {
+        !self.is_needed
+    }
+
     pub fn network(&self) -> NetworkId {
         NetworkId(self.contents.network_id)
     }

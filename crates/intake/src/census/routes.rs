@@ -102,8 +102,11 @@ impl Routes {
         }
         let mut register = self.register.lock();
         let mut is_late = self.is_late.lock();
-        let has_only_census = || *register == Register::default() && *counts != Counts::default();
-        if *is_late.get_or_insert_with(has_only_census) && table.version() > 0 {
+        if is_late.is_none() && *register == Register::default() && *counts != Counts::default() {
+            register.begin_with(counts.with_revisions());
+            *is_late = Some(true);
+        }
+        if *is_late.get_or_insert(false) && table.version() > 0 {
             register.begin_late(latest);
             *is_late = Some(false);
         }
@@ -127,6 +130,11 @@ impl Routes {
         let mut tally = self.tally.lock();
         *tally = Tally { whole_for, cities, by_others: intake.others_routes_done() };
         tally.by_register()
+    }
+
+    /// Whether it wants a count as soon as there is a table, since a change of origin could come before the next.
+    pub fn awaits_table(&self) -> bool {
+        *self.is_late.lock() == Some(true)
     }
 
     /// Every server that may be running has had the changes of origin up to this version.

@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
+use crate::reroutes::{assert_reroute_waits_for_the_edge, stop_edge};
 use crate::revocation::add_edge;
 use crate::site::NODES;
 
@@ -181,6 +182,38 @@ fn the_guides_restore_keeps_the_wait_for_an_edge_that_is_cut_off() {
 #[test]
 fn so_does_the_census_alone() {
     assert!(waits_after_a_restore_with(&["census.json"]));
+}
+
+/// Leaves the intakes as an upgrade from 0.3.0 does, with a census and no register.
+fn stop_with_the_census_alone(machines: &mut Machines) {
+    await_count(machines, 1);
+    machines.daemons[..EDGE].fill_with(|| None);
+    (0..EDGE).for_each(|intake| _ = fs::remove_file(history_file(machines, intake, "servers")));
+}
+
+#[test]
+fn after_an_upgrade_a_newcomer_does_not_stand_in_for_an_edge_that_is_cut_off() {
+    let mut machines = Machines::start();
+    stop_with_the_census_alone(&mut machines);
+    machines.signal(EDGE, Signal::STOP);
+    machines.restart(&[0, 1, 2]);
+    let _newcomer = add_edge(&machines, "lima-2");
+    assert_reroute_waits_for_the_edge(&machines);
+    machines.signal(EDGE, Signal::CONT);
+    machines.run(0, &format!("{REROUTE} --timeout-s 60"));
+}
+
+/// The census of 0.3.0 does not tell it from one that is cut off.
+#[test]
+fn an_edge_that_was_retired_before_an_upgrade_is_waited_for_until_it_is_forgotten() {
+    let mut machines = Machines::start();
+    await_count(&machines, 1);
+    stop_edge(&mut machines, Signal::TERM);
+    stop_with_the_census_alone(&mut machines);
+    machines.restart(&[0, 1, 2]);
+    assert_reroute_waits_for_the_edge(&machines);
+    machines.site.ok(&format!("forget lima --admin {}", machines.site.admin(0)));
+    machines.run(0, &format!("{REROUTE} --timeout-s 60"));
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn await_record(machines: &Machines) -> PathBuf {
 
 /// Changes an origin, and finds that the edge alone holds that up.
 #[track_caller]
-fn assert_reroute_waits_for_the_edge(machines: &Machines) {
+pub fn assert_reroute_waits_for_the_edge(machines: &Machines) {
     machines.run(0, &format!("{REROUTE} --no-wait"));
     machines.site.await_status(0, |status| {
         let intake = &status["intake"];
