@@ -11,10 +11,15 @@ Under the default key, `proxy_cache_bypass` also no longer refreshed a copy.
 
 **Cost.** Unbuffered reads all reach the origin, and a shield that buffers may store a copy of each that nobody reads. Where the two locations have different keys, `@origin` fills its cache anew.
 
-**Open.** A `proxy_cache off` location is still a plain reader of a shield that is well. So Bob gets Alice's page if the shield stores it. The four tests `test_an_uncached_location_shares_no_…` are expected to fail.
-A demand would cure it, but this was not built. A refusal differs from the origin's own 403 or 503 only by its lack of a label, and a shield labels a reply of unstated length only in HTTP/1.1. The module sets the version and reads the label in callbacks that it installs at the cache's lookup, which such a location never makes.
+**The rest of the fix.** A read with no cache stays in its location, and sends a demand of its own kind (`modules/nginx/uncached.c`). That names no purge, so every shield meets it at once, even one that is behind.
+It has a random partition, so the shield finds no copy, and a flag, so it stores none. That also keeps a member's 200 from a guest's `auth_request`. A `proxy_cache` variable that is off now goes this way too, and keeps its path.
+The module wraps the reply's parser when nginx asks for the demand, since such a location makes no lookup. A reply needs no label, as the upstream may be no shield, and HTTP/1.0 hides where a body ends.
+So a refusal is known by its status, with a stated end and no label. The read then goes to `@origin`. An `auth_request` fails with 500 instead, since `@origin` would ask for another path.
 
-**Tests.** The class `OwnRules` in `tests/caches/test_nginx_child.py`.
+**Its cost.** Every such read reaches the origin. It is refused while the agent of either tier has never run since the boot. A shield of 0.3.0 still stores the page for its own readers, but the child takes no copy from it.
+A backend that is no shield gets the demand if its location's own lines send it, or a variable names the upstream. Its 503 is then taken for a refusal.
+
+**Tests.** The class `OwnRules` in `tests/caches/test_nginx_child.py`, all of `test_nginx_uncached.py`, and `a_shield_uses_and_stores_no_copy_for_a_read_that_its_child_does_not_cache`.
 
 ## What the first fix broke or missed
 
@@ -29,6 +34,6 @@ It sent every read of an uncached or unbuffered location straight to `@origin`. 
 | With the shield dead, a background update never replaces a copy under the location's own key | The same, so it is stored under another key | `test_a_background_update_lands_under_its_locations_key_while_the_shield_is_dead` |
 | `@origin`'s own `proxy_cache_valid` loses to the server's | The first location's replaces it, even if that was only inherited | `test_the_origin_locations_own_lifetime_holds_over_the_servers` |
 
-**Fix.** For the first three, those reads stay in their location again, which reopened the bug above for `proxy_cache off`. For the next two, a slice or a background update takes its parent's detour, and each request keeps its own. For the last, an inherited lifetime is not carried along, and of two locations' own the shorter holds.
+**Fix.** For the first three, those reads stay in their location again, which reopened the bug above for `proxy_cache off` until it had a demand. For the next two, a slice or a background update takes its parent's detour, and each request keeps its own. For the last, an inherited lifetime is not carried along, and of two locations' own the shorter holds.
 
 **Not changed.** A read that does go to `@origin`, for a bypass or a failed shield, still loses the first location's other lines.

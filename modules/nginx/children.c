@@ -127,8 +127,10 @@ static ngx_int_t tell_age(ngx_http_request_t *r) {
 ngx_int_t ngx_larkspur_label(ngx_http_request_t *r, const larkspur_request *request, larkspur_text stamp) {
 #if (NGX_HTTP_GZIP)
     /* Unless `gzip_vary` is on, the child would give the compressed page to every reader. */
-    r->gzip_tested = 1;
-    r->gzip_ok = 0;
+    if (!larkspur_child_is_uncached(request->child)) {
+        r->gzip_tested = 1;
+        r->gzip_ok = 0;
+    }
 #endif
     if (!add_reply_line(r, "Larkspur-Label", larkspur_child_label(gate_of(r), request, stamp)))
         return NGX_ERROR;

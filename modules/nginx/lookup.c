@@ -48,18 +48,6 @@ static ngx_int_t refuse_copy(ngx_http_request_t *r, reader_t *reader) {
     return waits ? NGX_DONE : NGX_HTTP_UPSTREAM_INVALID_HEADER;
 }
 
-static ngx_int_t process_header(ngx_http_request_t *r);
-
-/* The upstream module may replace its parser in any of its callbacks. */
-static ngx_int_t call_with_own_parser(ngx_http_request_t *r, reader_t *reader, ngx_http_handler_pt callback) {
-    ngx_http_upstream_t *u = reader->upstream;
-    u->process_header = reader->process_header;
-    ngx_int_t outcome = callback(r);
-    reader->process_header = u->process_header;
-    u->process_header = process_header;
-    return outcome;
-}
-
 /* Every use of a copy parses its headers first: a hit, a stale fallback and a 304 alike. So does a new reply. */
 static ngx_int_t process_header(ngx_http_request_t *r) {
     reader_t *reader = reader_of(r);
@@ -74,7 +62,7 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
         if (reader->finding.verdict != LARKSPUR_SERVE && !reader->finding.is_newer)
             return refuse_copy(r, reader);
     }
-    ngx_int_t outcome = call_with_own_parser(r, reader, reader->process_header);
+    ngx_int_t outcome = call_with_own_parser(r, &reader->process_header, reader->process_header);
     if (outcome != NGX_OK)
         return outcome;
     if (ngx_larkspur_take_vary(r, reader) != NGX_OK)
@@ -95,7 +83,7 @@ static ngx_int_t reinit_request(ngx_http_request_t *r) {
     if (!reader)
         return NGX_ERROR;
     ngx_larkspur_forget_reply(reader);
-    return call_with_own_parser(r, reader, reader->reinit_request);
+    return call_with_own_parser(r, &reader->process_header, reader->reinit_request);
 }
 
 /* An origin may answer it with a template, and no Vary. */

@@ -17,6 +17,8 @@ typedef struct {
     ngx_int_t visit_index, etag_index, last_modified_index, demand_index;
     /* In some server, for the sake of purges. */
     bool keeps_odd_headers;
+    /* The upstreams that are known to be shields. NULL among them stands for those that a variable names. */
+    ngx_array_t shields;
     /* What each map may read, by the indexes of variables. */
     const ngx_uint_t **map_inputs;
     ngx_uint_t map_count;
@@ -31,6 +33,8 @@ typedef struct {
 typedef struct {
     ngx_http_complex_value_t *url;
     bool asks_shield;
+    /* Its proxy_set_header lines, which may be its parent's. */
+    const ngx_array_t *sent_lines;
     bool adds_headers_on_condition;
     /* Of its proxy_pass, and whether a variable or an `if` may choose another. */
     const ngx_http_upstream_srv_conf_t *upstream;
@@ -42,6 +46,8 @@ typedef struct {
     struct trail *trails;
     /* Of the requests that leave a shield's location for the origin's, latest first. */
     struct detour *detours;
+    /* Of the requests to a shield that no cache is used for, latest first. */
+    struct uncached *uncached;
     /* The subrequest for a download's latest slice, and the slice module's context for it. */
     const ngx_http_request_t *slice;
     void *slice_context;
@@ -115,6 +121,17 @@ static inline const ngx_http_err_page_t *error_page_for(const ngx_http_core_loc_
         if (((ngx_http_err_page_t *)pages->elts)[place].status == status)
             return (ngx_http_err_page_t *)pages->elts + place;
     return NULL;
+}
+
+/* The upstream module may replace its `parser` in any of its callbacks. The one that wraps it stays in place. */
+static inline ngx_int_t call_with_own_parser(ngx_http_request_t *r, ngx_http_handler_pt *parser, ngx_http_handler_pt callback) {
+    ngx_http_upstream_t *u = r->upstream;
+    ngx_http_handler_pt wrapper = u->process_header;
+    u->process_header = *parser;
+    ngx_int_t outcome = callback(r);
+    *parser = u->process_header;
+    u->process_header = wrapper;
+    return outcome;
 }
 
 /* For working a value out ahead of its time, since nginx keeps each once it has it. NULL for want of memory. */

@@ -3,8 +3,8 @@
  *
  * caches.c has each cached request call lookup.c, which wraps the callbacks of its upstream. names.c gives the
  * request's URLs, and cache_file.c the copy's stamp. A reader whose copy is refused waits for another's fetch in lock.c,
- * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shields.c, cache_rules.c and demand.c
- * have what is special to a child, and children.c and tailoring.c to a shield.
+ * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shields.c, cache_rules.c, demand.c
+ * and uncached.c have what is special to a child, and children.c and tailoring.c to a shield.
  */
 
 #include "children.h"
@@ -92,7 +92,8 @@ static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
     ((location_conf_t *)child)->asks_shield = ngx_larkspur_asks_shield(cf);
     ((location_conf_t *)child)->adds_headers_on_condition = ngx_larkspur_adds_headers_on_condition(cf);
-    ngx_larkspur_note_upstream(cf, parent, child);
+    if (ngx_larkspur_note_upstream(cf, parent, child) != NGX_OK)
+        return NGX_CONF_ERROR;
     ngx_larkspur_follow_rewrites(cf);
     ngx_larkspur_hurry_purges(cf);
     return ngx_larkspur_guard_location(cf);

@@ -7,6 +7,7 @@
 #include "no_cache.h"
 #include "reader.h"
 #include "tailoring.h"
+#include "uncached.h"
 #include "vary.h"
 
 static ngx_http_output_header_filter_pt next_header_filter;
@@ -28,9 +29,9 @@ static bool is_origins(ngx_http_request_t *r, const ngx_table_elt_t *line) {
     return false;
 }
 
-/* Where it has no cache, this nginx may be the origin of one that needs them. */
+/* Where it has no cache, this nginx may be the origin of one that needs them. A shield, though, has left that to it. */
 static ngx_int_t hide_tags(ngx_http_request_t *r) {
-    if (!r->upstream || !r->upstream->conf || r->upstream->conf->cache <= 0)
+    if (!r->upstream || !r->upstream->conf || (r->upstream->conf->cache <= 0 && !ngx_larkspur_is_from_shield(r)))
         return NGX_OK;
     bool has_hidden = false;
     ngx_list_part_t rest = r->headers_out.headers.part;

@@ -36,15 +36,42 @@ bool ngx_larkspur_asks_shield(ngx_conf_t *cf) {
     return false;
 }
 
-void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
+static bool is_among(const ngx_array_t *upstreams, const ngx_http_upstream_srv_conf_t *upstream) {
+    for (ngx_uint_t place = 0; place < upstreams->nelts; place++)
+        if (((const void **)upstreams->elts)[place] == upstream)
+            return true;
+    return false;
+}
+
+static ngx_int_t note_shields(ngx_conf_t *cf, const ngx_http_upstream_srv_conf_t *upstream) {
+    ngx_array_t *shields = &((main_conf_t *)ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module))->shields;
+    if (is_among(shields, upstream))
+        return NGX_OK;
+    const void **room = shields->elts || ngx_array_init(shields, cf->pool, 1, sizeof upstream) == NGX_OK ? ngx_array_push(shields) : NULL;
+    if (room)
+        *room = upstream;
+    return room ? NGX_OK : NGX_ERROR;
+}
+
+bool ngx_larkspur_may_reach_shield(ngx_http_request_t *r) {
+    const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
+    const ngx_array_t *shields = &main_conf_of(r)->shields;
+    return location->asks_shield &&
+           (!location->upstream || !shields->nelts || is_among(shields, location->upstream) || is_among(shields, NULL));
+}
+
+ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
     if (!&ngx_http_proxy_module)
-        return;
+        return NGX_OK;
     const proxy_conf_t *proxy = ngx_http_conf_get_module_loc_conf(cf, ngx_http_proxy_module);
     const ngx_http_core_loc_conf_t *core = ngx_http_conf_get_module_loc_conf(cf, ngx_http_core_module);
     block->upstream = proxy->upstream.upstream;
     block->chooses_upstream = proxy->script;
     if (core->noname && !core->lmt_excpt)
         parent->chooses_upstream |= block->chooses_upstream || block->upstream != parent->upstream;
+    block->sent_lines = proxy->headers_source;
+    bool is_meant = proxy->upstream.cache > 0 || block->sent_lines != parent->sent_lines;
+    return block->asks_shield && is_meant ? note_shields(cf, block->upstream) : NGX_OK;
 }
 
 /* The named location that takes this status from another and passes the request on, if there is one. */
@@ -72,10 +99,6 @@ bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r) {
 static bool is_own_fallback(ngx_http_request_t *r, const ngx_http_core_loc_conf_t *origin) {
     return fallback_of(r, origin->loc_conf, NGX_HTTP_BAD_GATEWAY) == origin ||
            fallback_of(r, origin->loc_conf, NGX_HTTP_GATEWAY_TIME_OUT) == origin;
-}
-
-static bool is_safe(const ngx_http_request_t *r) {
-    return r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD);
 }
 
 /* A shield would not keep such a request from its own cache. */
@@ -142,7 +165,7 @@ ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r) {
     if (!origin)
         return NGX_DECLINED;
     /* A location with no cache keeps its requests: it may have a backend of its own, or lines that the origin's lacks. */
-    if (conf->cache <= 0)
+    if (conf->cache <= 0 || (is_safe(r) && !ngx_larkspur_child(r) && ngx_larkspur_has_no_cache(r, conf)))
         return plan_detour(r, origin);
     bool may_divert = is_safe(r) || !larkspur_is_purge(text(r->method_name));
     /* There are two tiers at most. */

@@ -4,6 +4,9 @@
 
 #include "module.h"
 
+/* A cache refuses its own demand with this. */
+#define LOOP_DETECTED 508
+
 /* What a redirect to the origin's location would lose. */
 typedef struct detour {
     struct detour *earlier;
@@ -25,11 +28,18 @@ static inline bool is_shields_location(void **settings) {
     return ((const location_conf_t *)settings[ngx_http_larkspur_module.ctx_index])->asks_shield;
 }
 
+static inline bool is_safe(const ngx_http_request_t *r) {
+    return r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD);
+}
+
 /* Whether the location that is being merged passes requests to a shield. */
 bool ngx_larkspur_asks_shield(ngx_conf_t *cf);
 
 /* For each block that is merged. */
-void ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block);
+ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block);
+
+/* False too if the location has no cache, has only inherited the demand, and has a backend of its own. */
+bool ngx_larkspur_may_reach_shield(ngx_http_request_t *r);
 
 /* A handler for the phase before the content. It sends straight to the origin what no shield should get. */
 ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r);

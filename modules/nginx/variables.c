@@ -2,6 +2,7 @@
 #include "demand.h"
 #include "hooks.h"
 #include "shields.h"
+#include "uncached.h"
 
 static ngx_int_t set(ngx_http_variable_value_t *value, larkspur_text to) {
     *value = (ngx_http_variable_value_t){.valid = 1, .data = (u_char *)to.data, .len = to.length};
@@ -19,6 +20,11 @@ static ngx_int_t guard_variable(ngx_http_request_t *r, ngx_http_variable_value_t
         return set(value, BYPASS);
     }
     const larkspur_child *child = ngx_larkspur_child(r);
+    if (child && larkspur_child_is_uncached(child)) {
+        /* nginx then passes on the reader's range and validators too. */
+        r->upstream->cacheable = 0;
+        return set(value, BYPASS);
+    }
     const detour_t *detour = ngx_larkspur_finished_detour(r);
     bool bypasses = (child && larkspur_child_refuses_copies(child)) || (detour && detour->avoids_cache);
     return set(value, bypasses ? BYPASS : EMPTY);
@@ -53,11 +59,13 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
     return set(value, (larkspur_text){whole, length});
 }
 
-/* A request that is not cached has none. If it has no other way to the origin, the shield takes it for a reader's. */
+/* An unsafe request has none. If it has no other way to the origin, the shield takes it for a reader's. */
 static ngx_int_t demand_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
     const reader_t *reader = reader_of(r);
     ngx_larkspur_forbid_repeat(r);
-    return set(value, reader && reader->fetch ? ngx_larkspur_demand(r, reader->fetch) : EMPTY);
+    if (!reader)
+        return set(value, ngx_larkspur_demand_uncached(r));
+    return set(value, reader->fetch ? ngx_larkspur_demand(r, reader->fetch) : EMPTY);
 }
 
 static ngx_int_t sender_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {

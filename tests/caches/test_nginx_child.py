@@ -11,7 +11,6 @@ import time
 from http.client import IncompleteRead
 
 import sites
-from known_issue import known_issue
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Origin, OriginServer, Page, eventually, free_port, send
 from sites import Site
@@ -39,6 +38,10 @@ class Shop(Origin):
             self.close_connection = True
         elif self.path.startswith("/broken/") and not PAGES[self.path].requests:
             self.break_off()
+        elif "Chunked" in PAGES[self.path].headers:
+            PAGES[self.path].requests.append(self.headers)
+            head = f"HTTP/1.1 {PAGES[self.path].status} Chunked\r\nTransfer-Encoding: chunked\r\n\r\n"
+            self.wfile.write(f"{head}1\r\n1\r\n0\r\n\r\n".encode())
         elif self.headers["Upgrade"]:
             PAGES[self.path].requests.append(self.headers)
             self.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n")
@@ -205,8 +208,6 @@ class OwnRules(ChildTest):
         }
         shields = {"well": self.shield("proxy_cache_valid 1h;").port, "dead": free_port()}
         for (name, rule), (state, shield) in itertools.product(rules.items(), shields.items()):
-            if (name, state) == ("off", "well"):
-                continue  # A known issue, with a test of its own below.
             with self.subTest(path := f"/account/{name}/{state}"):
                 child = self.child_with(shield, rule)
                 PAGES[path] = Page(is_personal=True, headers={"Cache-Control": WITHHELD})
@@ -220,9 +221,7 @@ class OwnRules(ChildTest):
         child = self.child_with(shield.port, "proxy_cache off; set $pool shields;", upstream)
         PAGES[path] = Page(is_personal=True, headers={"Cache-Control": WITHHELD})
         self.assertEqual(child.get(path, X_Reader="alice").body, b"alice")
-        second = child.get(path, X_Reader="bob").body
-        self.assertNotEqual(second, b"alice", "bob got alice's page")
-        self.assertEqual(second, b"bob")
+        self.assertEqual(child.get(path, X_Reader="bob").body, b"bob")
 
     def test_origin_stores_nothing_for_an_uncached_location_whose_dead_shield_a_variable_names(self) -> None:
         child = self.child_with(free_port(), "proxy_cache off; set $pool shields;", "$pool")
@@ -230,15 +229,12 @@ class OwnRules(ChildTest):
         got = [child.get(path, X_Reader=reader).body for reader in ("alice", "bob")]
         self.assertEqual(got, [b"alice", b"bob"])
 
-    @known_issue("bob got alice's page")
     def test_an_uncached_location_shares_no_page_through_a_shield_that_is_well(self) -> None:
         self.assert_uncached_under("shields", "/account/named")
 
-    @known_issue("bob got alice's page")
     def test_an_uncached_location_shares_no_page_if_a_variable_names_its_shield(self) -> None:
         self.assert_uncached_under("$pool", "/account/variable")
 
-    @known_issue("bob got alice's page")
     def test_an_uncached_location_shares_no_page_if_no_cached_one_has_its_shield(self) -> None:
         self.assert_uncached_under("app", "/account/apart")
 
@@ -300,8 +296,7 @@ class Detours(ChildTest):
             self.assertEqual(child.get(path, Cookie="alice").body, b"a" * 12)
             PAGES[path].text = "b" * 12
             got[path] = child.get(path, Cookie="bob").body
-        self.assertNotIn(b"a", b"".join(got.values()), "bob got alice's slices")
-        self.assertEqual(set(got.values()), {b"b" * 12})
+        self.assertEqual(got, dict.fromkeys(rules, b"b" * 12))
 
     @needs_slice
     def test_every_slice_goes_by_its_locations_rules(self) -> None:
@@ -311,7 +306,6 @@ class Detours(ChildTest):
         self.assert_slices_are_own(free_port(), {"/sliced/dead": "proxy_cache off;", "/sliced/key": key})
 
     @needs_slice
-    @known_issue("bob got alice's slices")
     def test_an_uncached_location_shares_no_slice_through_a_shield_that_is_well(self) -> None:
         self.assert_slices_are_own(self.shield(SLICES + RANGE).port, {"/sliced/off": "proxy_cache off;"})
 

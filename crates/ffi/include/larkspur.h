@@ -216,6 +216,9 @@ void larkspur_fetch_insist(larkspur_fetch *fetch);
 /* For the header Larkspur-Demand, which only a shield may get. It is valid until `fetch` is freed or given a URL. */
 larkspur_text larkspur_fetch_demand(const larkspur_gate *gate, larkspur_fetch *fetch);
 
+/* The same, once, for a request that this cache neither looks up nor stores. The shield then does neither. */
+larkspur_text larkspur_fetch_demand_uncached(const larkspur_gate *gate, larkspur_fetch *fetch);
+
 /* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
 bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
 
@@ -258,6 +261,9 @@ bool larkspur_is_own_capability(larkspur_text value);
 
 /* If so, every copy reads as purged for this child. Do not let it wait for another reader's fetch. */
 bool larkspur_child_refuses_copies(const larkspur_child *child);
+
+/* If so, no copy has this child's partition, and no fetch for it may be stored. */
+bool larkspur_child_is_uncached(const larkspur_child *child);
 
 /* Only then may ESI be left to the child. */
 bool larkspur_child_takes_esi(const larkspur_child *child);

@@ -87,6 +87,12 @@ pub extern "C" fn larkspur_fetch_demand(gate: &Gate, fetch: &mut Fetch) -> Text 
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_demand_uncached(gate: &Gate, fetch: &mut Fetch) -> Text {
+    let demand = gate.demand_uncached(&mut fetch.fetch);
+    Text::of(&fetch.demand.insert((demand.to_text(), demand)).0)
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_fetch_label(fetch: &mut Fetch, label: Text) -> bool {
     let Fetch { fetch, demand, .. } = fetch;
     demand.as_ref().is_some_and(|(_, demand)| fetch.accept_label(demand, unsafe { label.bytes() }))
@@ -162,6 +168,11 @@ pub unsafe extern "C" fn larkspur_is_own_capability(value: Text) -> bool {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_child_refuses_copies(child: &Child) -> bool {
     child.child.refuses_copies()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_is_uncached(child: &Child) -> bool {
+    child.child.is_uncached()
 }
 
 #[unsafe(no_mangle)]

@@ -39,6 +39,11 @@ impl Child {
         self.demand().is_some_and(Demand::refuses_copies)
     }
 
+    /// If so, nothing is to be stored for it.
+    pub fn is_uncached(&self) -> bool {
+        self.demand().is_some_and(Demand::is_uncached)
+    }
+
     pub fn takes_esi(&self) -> bool {
         self.demand().is_some_and(Demand::takes_esi)
     }

@@ -11,6 +11,7 @@ use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance, Rules, Sharing};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
+use crate::child::Child;
 use crate::index::Claim;
 use crate::listing;
 use crate::region::Region;
@@ -40,6 +41,7 @@ pub struct Fetch {
     /// What a shield has said of its copy.
     pub(crate) shields_copy: Option<Provenance>,
     /// The reply came through another cache, which has not said that it may be shared, or named all that purges it.
+    /// Or it is for a child that does not cache it.
     pub(crate) is_for_one_reader: bool,
     pub(crate) partition: Partition,
     pub(crate) rules: Rules,
@@ -131,7 +133,7 @@ impl Fetch {
             validators: ValidatorLines::default(),
             sharing: Sharing::Unstated,
             shields_copy: None,
-            is_for_one_reader: false,
+            is_for_one_reader: request.child.is_some_and(Child::is_uncached),
             partition: Partition::NONE,
             rules: Rules::NONE,
             needs_lifetime: false,

@@ -79,6 +79,13 @@ impl Gate {
             .unwrap_or_else(Demand::unmeetable)
     }
 
+    /// The same, for a request that this cache neither looks up nor stores. Nor will the shield.
+    pub fn demand_uncached(&self, fetch: &mut Fetch) -> Demand {
+        fetch.keep_alone();
+        let member = fetch.region.as_deref().and_then(|region| self.member(region));
+        member.map_or_else(Demand::unmeetable, |member| member.demand_uncached(fetch.partition))
+    }
+
     /// Takes the demand in a request. Look nothing up until [`Self::standing`] says that it is met.
     pub fn admit(&self, demand: &[u8]) -> Child {
         let arrived = boot_time();

@@ -67,6 +67,8 @@ pub struct Demand {
     owners: Vec<Fingerprint>,
     /// It names no purges, so only a fetch for this very request will do. The shield has no use for this.
     is_unsettled: bool,
+    /// See [`Member::demand_uncached`].
+    is_uncached: bool,
 }
 
 /// The keys of the URLs that a child's reader asked for. The child may send the shield another URL, so the shield's
@@ -182,6 +184,7 @@ const HAS_RULES: u64 = 1 << 9;
 const NEEDS_LIFETIME: u64 = 1 << 10;
 const TAKES_ESI: u64 = 1 << 11;
 const GOES_BY_AGE: u64 = 1 << 12;
+const IS_UNCACHED: u64 = 1 << 13;
 
 fn flag(bit: u64, is_set: bool) -> u64 {
     if is_set { bit } else { 0 }
@@ -240,15 +243,22 @@ impl Member {
             spellings.clean_for = Duration::ZERO;
         }
         spellings.keys.retain(|key| !owners.contains(key));
-        let mut demand = Demand {
-            signature: 0,
-            sender: self.id,
-            wanted,
-            spellings,
-            arrived: Time::ZERO,
-            owners: owners.to_vec(),
-            is_unsettled,
-        };
+        self.sign(Demand { wanted, spellings, owners: owners.to_vec(), is_unsettled, ..Demand::unmeetable() })
+    }
+
+    /// For a request that the child does not cache. The shield stores nothing for it, and finds no copy if the
+    /// `partition` is new. So it need have no purge, and meets this at once.
+    pub fn demand_uncached(self, partition: Partition) -> Demand {
+        self.sign(Demand {
+            wanted: vec![Vec::new()],
+            spellings: Spellings { partition, ..Spellings::default() },
+            is_uncached: true,
+            ..Demand::unmeetable()
+        })
+    }
+
+    fn sign(self, mut demand: Demand) -> Demand {
+        demand.sender = self.id;
         demand.signature = self.keys.sign(&demand.signed_words());
         demand
     }
@@ -284,7 +294,8 @@ impl Member {
             goes_by_age: sources & GOES_BY_AGE != 0,
             has_copy: false,
         };
-        Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new(), is_unsettled: false })
+        let is_uncached = sources & IS_UNCACHED != 0;
+        Ok(Demand { signature, sender, wanted, spellings, arrived, is_uncached, ..Demand::unmeetable() })
     }
 }
 
@@ -307,6 +318,7 @@ impl Demand {
             arrived: Time::ZERO,
             owners: Vec::new(),
             is_unsettled: false,
+            is_uncached: false,
         }
     }
 
@@ -321,6 +333,7 @@ impl Demand {
             | flag(NEEDS_LIFETIME, self.needs_lifetime())
             | flag(TAKES_ESI, self.takes_esi())
             | flag(GOES_BY_AGE, self.spellings.goes_by_age)
+            | flag(IS_UNCACHED, self.is_uncached)
             | flag(REFUSES_COPIES, self.refuses_copies())
             | self.partition().0 << Partition::SHIFT;
         [self.sender, nanos(self.spellings.clean_for), sources]
@@ -346,6 +359,10 @@ impl Demand {
 
     pub fn refuses_copies(&self) -> bool {
         self.spellings.refuses_copies
+    }
+
+    pub fn is_uncached(&self) -> bool {
+        self.is_uncached
     }
 
     pub fn rules(&self) -> Rules {
@@ -381,7 +398,7 @@ impl Demand {
     }
 
     pub fn is_met_by(&self, holdings: &Holdings) -> bool {
-        holdings.covers(&self.wanted)
+        self.is_uncached || holdings.covers(&self.wanted)
     }
 
     /// A shield that is unconfirmed and behind is cut off or catching up, so waiting would not help.

@@ -138,6 +138,18 @@ async fn a_copy_that_lacks_a_childs_spelling_must_be_newer_than_the_last_purge_o
 }
 
 #[tokio::test]
+async fn a_shield_uses_and_stores_no_copy_for_a_read_that_its_child_does_not_cache() {
+    let rig = Rig::new().await;
+    let demand = Member { keys: TierKeys::new([7]), id: 1 }.demand_uncached(Partition::by_digest(1 << 20));
+    let demand = format!("Larkspur-Demand: {}", demand.to_text());
+    rig.miss_as("", "/", FRESH, "guest").await;
+    for reader in ["alice", "bob"] {
+        assert_eq!(rig.miss_as(&demand, "/", FRESH, reader).await.body, reader);
+    }
+    assert_eq!(rig.send("GET", "/", "").await.unwrap().body, "guest");
+}
+
+#[tokio::test]
 async fn explain_shows_the_copies_that_a_shield_keeps_apart_for_its_children() {
     let rig = Rig::new().await;
     for (digest, target) in [(1 << 20, "/a"), (2 << 20, "/a"), (1 << 20, "/ab")] {
