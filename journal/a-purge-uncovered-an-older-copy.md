@@ -12,10 +12,11 @@ An edit that was not purged gave a page a new tag. The page was then corrected, 
 nginx cannot list a page's variants. So each that is not under the main key carries a key of the cache's own, which it purges when the purged copy had no `Vary`, or another than the new reply.
 Dropping them as soon as they are hidden was weighed. Variants that overlap only in part would then push each other out for ever.
 
-**Cost.** One more key in the gate for each URL that has several variants in nginx. That key goes by the URL as it was asked for, so variants that were fetched under another spelling stay.
-`test_a_purge_uncovers_no_variant_that_was_fetched_under_another_spelling` shows that, and is expected to fail.
+**Cost.** One more key in the gate for each page that has several variants in nginx.
 
-**Tests.** `test_a_purge_uncovers_no_variant_that_its_copy_had_hidden`, and the same in `crates/proxy`.
+**A miss.** At first that key went by the URL as it was asked for, so variants that were fetched under another spelling stayed. It now goes by nginx's main cache key, which is what the variants share.
+
+**Tests.** `test_a_purge_uncovers_no_variant_that_its_copy_had_hidden`, the same in `crates/proxy`, and `test_a_purge_uncovers_no_variant_that_was_fetched_under_another_spelling`.
 
 ## The shield's copy
 

@@ -82,6 +82,7 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
         return NGX_ERROR;
     reader->fetch = fetch;
     fetch->call = larkspur_fetch_begin(gate_of(r), &reader->request);
+    larkspur_fetch_name_page(fetch->call, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
     fetch->began = larkspur_now();
     fetch->is_for_cache = r->upstream->cacheable;
     fetch->has_passed_shield = ngx_larkspur_has_passed_shield(r);

@@ -19,6 +19,7 @@ from typing import ClassVar
 from urllib.parse import urlsplit
 
 from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, free_port, is_listening, running, send
+from sites import Site
 
 # VCL that looks a page up without its query, and then puts that back for the origin.
 RESTORES_QUERY = {
@@ -27,6 +28,21 @@ RESTORES_QUERY = {
     for name, line in {"set": "set req.url = req.http.Sent;", "rollback": "std.rollback(req);"}.items()
 }
 LONG_AGO = "Mon, 01 Jan 2024 00:00:00 GMT"
+
+
+def read_after_uncovering(site: Site, cluster: Cluster, query: str = "") -> list[bytes]:
+    """What a variant's reader gets while version 2 hides it, and once that is purged. It was fetched with `query`."""
+    translated = {"Vary": "Accept-Language"}
+    page = PAGES["/translated"] = Page(headers=translated)
+    site.warm("/translated", Accept_Language="fr")
+    site.warm(f"/translated{query}", Accept_Language="de")
+    page.version, page.headers = 2, {"Cache-Tag": "untranslated"}
+    site.warm("/translated")
+    while_hidden = site.get("/translated", Accept_Language="de").body
+    page.version, page.headers = 3, translated
+    cluster.purge(tags=["untranslated"])
+    site.warm("/translated", Accept_Language="fr")
+    return [while_hidden, site.get("/translated", Accept_Language="de").body]
 
 
 class Contract(unittest.TestCase):
@@ -73,17 +89,7 @@ class Contract(unittest.TestCase):
         self.cluster.purge(publisher, urls=[f"{publisher}.example{path}"], **options)
 
     def test_a_purge_uncovers_no_variant_that_its_copy_had_hidden(self) -> None:
-        translated = {"Vary": "Accept-Language"}
-        page = PAGES["/translated"] = Page(headers=translated)
-        for language in "fr", "de":
-            self.warm("/translated", Accept_Language=language)
-        page.version, page.headers = 2, {"Cache-Tag": "untranslated"}
-        self.warm("/translated")
-        self.assertEqual(self.get("/translated", Accept_Language="de").body, b"2")
-        page.version, page.headers = 3, translated
-        self.cluster.purge(tags=["untranslated"])
-        self.warm("/translated", Accept_Language="fr")
-        self.assertEqual(self.get("/translated", Accept_Language="de").body, b"3")
+        self.assertEqual(read_after_uncovering(Site(self.port, self.folder), self.cluster), [b"2", b"3"])
 
     def test_a_purge_of_one_variant_spares_the_others(self) -> None:
         page = PAGES["/variants"]

@@ -4,7 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import sites
-from known_issue import known_issue
+from contract import read_after_uncovering
 from nginx_case import PLAIN, SLICED, ConfigTest, etag_of_a_new_file, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Page, eventually
 from sites import Site
@@ -34,22 +34,9 @@ class Keys(ConfigTest):
                     self.change(path)
                     self.assertEqual(site.get(path + reader).body, b"2")
 
-    @known_issue("the hidden variant is back")
     def test_a_purge_uncovers_no_variant_that_was_fetched_under_another_spelling(self) -> None:
         site = self.nginx(f"proxy_cache_key $host$uri; {PLAIN}")
-        translated = {"Vary": "Accept-Language"}
-        page = PAGES["/translated"] = Page(headers=translated)
-        site.warm("/translated", Accept_Language="fr")
-        site.warm("/translated?utm=mail", Accept_Language="de")
-        page.version, page.headers = 2, {"Cache-Tag": "untranslated"}
-        site.warm("/translated")
-        self.assertEqual(site.get("/translated", Accept_Language="de").body, b"2")
-        page.version, page.headers = 3, translated
-        self.cluster.purge(tags=["untranslated"])
-        site.warm("/translated", Accept_Language="fr")
-        body = site.get("/translated", Accept_Language="de").body
-        self.assertNotEqual(body, b"1", "the hidden variant is back")
-        self.assertEqual(body, b"3")
+        self.assertEqual(read_after_uncovering(site, self.cluster, "?utm=mail"), [b"2", b"3"])
 
     def test_a_purge_of_the_path_spares_queries_that_the_key_keeps(self) -> None:
         settings = {

@@ -144,9 +144,11 @@ void larkspur_fetch_url(larkspur_fetch *fetch, larkspur_text host, larkspur_text
 void larkspur_fetch_replaces(larkspur_fetch *fetch, larkspur_text stamp);
 
 /*
- * For a cache that cannot list a page's variants. The first says that another copy can hide the new one, and the second
- * that the old copy may have hidden some. If that was purged, those which are older read as purged too.
+ * For a cache that cannot list a page's variants. Call the first for every fetch, with the key that they share. The second
+ * says that another copy can hide the new one, and the third that the old copy may have hidden some. If that was purged,
+ * those which are older read as purged too.
  */
+void larkspur_fetch_name_page(larkspur_fetch *fetch, larkspur_text cache_key);
 void larkspur_fetch_be_variant(larkspur_fetch *fetch);
 void larkspur_fetch_drop_variants(const larkspur_fetch *fetch);
 

@@ -166,6 +166,11 @@ pub unsafe extern "C" fn larkspur_fetch_replaces(fetch: &mut Fetch, stamp: Text)
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_fetch_name_page(fetch: &mut Fetch, cache_key: Text) {
+    fetch.fetch.name_page(unsafe { cache_key.bytes() });
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_be_variant(fetch: &mut Fetch) {
     fetch.fetch.be_variant();
 }

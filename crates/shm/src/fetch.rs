@@ -59,6 +59,8 @@ pub struct Fetch {
     purged_body: Option<Time>,
     /// How old that body is, if no shield has vouched for it.
     pub(crate) most_age: Option<Duration>,
+    /// Each variant that another copy can hide carries this, so that its own cache can purge it.
+    variant_key: Option<Fingerprint>,
     is_variant: bool,
     /// If the cache has passed its shield over.
     pub(crate) sample: Option<Sample>,
@@ -147,6 +149,7 @@ impl Fetch {
             has_copy: false,
             purged_body: None,
             most_age: None,
+            variant_key: None,
             is_variant: false,
             sample: None,
         }
@@ -175,15 +178,29 @@ impl Fetch {
         self.inherited = old.hosts.into_iter().filter(is_anothers).take(MAX_INHERITED_HOSTS).collect();
     }
 
-    /// For a cache that cannot list a page's variants. The new copy is one that another can hide.
+    /// For a cache that cannot list a page's variants. `cache_key` is what they share, whichever URL each was fetched by.
+    pub fn name_page(&mut self, cache_key: &[u8]) {
+        self.variant_key = self.region.as_ref().map(|region| {
+            let mut digest = region.nobody().digest();
+            digest.add(cache_key);
+            Fingerprint::from_hash(digest.finish())
+        });
+    }
+
+    /// No publisher can purge these keys of a copy that was fetched for this `request`.
+    fn own_keys(&self, request: Option<Digests>) -> impl Iterator<Item = Fingerprint> {
+        request.map(Digests::key).into_iter().chain(self.variant_key)
+    }
+
+    /// The new copy is a variant that another can hide.
     pub fn be_variant(&mut self) {
         self.is_variant = true;
     }
 
     /// Says that the copy which it replaces may have hidden such variants. If that was purged, the older ones go too.
     pub fn drop_variants(&self) {
-        if let (Some(region), Some(digests), Some(began)) = (&self.region, self.digests, self.purged_body) {
-            region.index().record(Purge::new(digests.variant_key(), false), began, began);
+        if let (Some(region), Some(key), Some(began)) = (&self.region, self.variant_key, self.purged_body) {
+            region.index().record(Purge::new(key, false), began, began);
         }
     }
 
@@ -226,7 +243,7 @@ impl Fetch {
             stamp.claims.clear();
         }
         // Another shield's 304 could not vouch for the rest.
-        let is_common = |key: &Fingerprint| !self.digests.is_some_and(|it| it.own_keys().contains(key));
+        let is_common = |key: &Fingerprint| self.own_keys(self.digests).all(|own| own != *key);
         let keys = keys.map(|keys| keys.into_iter().filter(is_common).collect());
         match keys.and_then(|keys| keys_for_children(region, keys, renewal)) {
             Some(keys) => listing::prepend(&keys, &stamp.to_text()),
@@ -272,7 +289,7 @@ impl Fetch {
         let keys =
             stamp.owners(region).map(|owner| owner.everything()).chain(self.asked.keys.iter().copied());
         let keys = keys.chain(self.sample.as_ref().and(self.digests).map(Digests::key));
-        let keys = keys.chain(self.digests.filter(|_| self.is_variant).map(Digests::variant_key));
+        let keys = keys.chain(self.variant_key.filter(|_| self.is_variant));
         distinct(keys.chain(self.keys_of_tags(region, stamp)).chain(self.label_keys().iter().copied()))
     }
 
@@ -285,7 +302,7 @@ impl Fetch {
         let carried = old.carried(region);
         // The origin answers for every key. A shield answers for those that it knows, and else only with its copy's age.
         let known = self.label_keys().iter().chain(&self.asked.keys).chain(&old.hosts).copied();
-        let known = known.chain(old.request.into_iter().flat_map(Digests::own_keys));
+        let known = known.chain(self.own_keys(old.request));
         let is_vouched_for = self.shields_copy.is_none() || carried.lies_within(known);
         let validated = match (renewal.by_etag && old.trust == Trust::Strong, is_vouched_for) {
             (true, true) => stamp.validated,

@@ -44,16 +44,6 @@ impl Digests {
     pub fn key(self) -> Fingerprint {
         Fingerprint::from_hash(self.stem ^ self.queries.unwrap_or(0))
     }
-
-    /// So does a variant that another copy can hide.
-    pub fn variant_key(self) -> Fingerprint {
-        Fingerprint::from_hash(!(self.stem ^ self.queries.unwrap_or(0)))
-    }
-
-    /// No publisher can purge these.
-    pub fn own_keys(self) -> [Fingerprint; 2] {
-        [self.key(), self.variant_key()]
-    }
 }
 
 pub struct Stamp {
