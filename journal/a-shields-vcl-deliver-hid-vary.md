@@ -20,6 +20,3 @@
 `test_a_child_learns_the_age_that_its_shield_hides_from_browsers` is expected to fail.
 
 **Tests.** `test_a_child_keeps_no_reply_that_its_shields_vcl_deliver_fits_to_one_reader` and the next.
-
-**Also open, for want of time.** A model tester of caches had `vcl_recv` set a request header to a literal for some readers, and `vcl_deliver` add a header by it. A child keeps that for all, since `Delivery::constants` takes any literal to say nothing of a reader.
-`test_a_child_keeps_no_header_that_its_shield_adds_by_a_note_from_vcl_recv` is expected to fail.

@@ -75,15 +75,25 @@ class VarnishTiers(unittest.TestCase):
         self.assertEqual(len(PAGES["/hidden-vary"].requests), len(READERS), "the shield keeps them")
         self.assertEqual([child.get("/token", Account=it).headers["Token"] for it in READERS], READERS)
 
-    @known_issue("bob got alice's header")
     def test_a_child_keeps_no_header_that_its_shield_adds_by_a_note_from_vcl_recv(self) -> None:
-        shield = self.varnish("""
-            sub vcl_recv { unset req.http.Role; if (req.http.User == "alice") { set req.http.Role = "admin"; } }
-            sub vcl_deliver { if (req.http.Role == "admin") { set resp.http.Token = "alice"; } }""")
-        child = self.child(shield.port)
-        self.assertEqual(child.get("/role", User="alice").headers["Token"], "alice")
-        self.assertIsNone(shield.get("/role", User="bob").headers["Token"])
-        self.assertIsNone(child.get("/role", User="bob").headers["Token"], "bob got alice's header")
+        for number, (note, is_admin) in enumerate(
+            [
+                (
+                    'if (req.http.User == "alice") { set req.http.Role = "admin"; }',
+                    'req.http.Role == "admin"',
+                ),
+                (
+                    'if (req.http.User == "alice") { return (hash); } set req.http.Role = "guest";',
+                    "!req.http.Role",
+                ),
+            ]
+        ):
+            shield = self.varnish(f"""sub vcl_recv {{ unset req.http.Role; {note} }}
+                sub vcl_deliver {{ if ({is_admin}) {{ set resp.http.Token = "alice"; }} }}""")
+            child, path = self.child(shield.port), f"/role/{number}"
+            tokens = [child.get(path, User=user).headers["Token"] for user in ["alice", "bob"] * 2]
+            self.assertEqual(tokens, ["alice", None] * 2, note)
+            self.assertEqual(len(PAGES[path].requests), 1, "the shield keeps it")
 
     def test_a_child_keeps_a_reply_if_those_lines_are_for_browsers_only(self) -> None:
         shield = self.varnish("""sub vcl_miss { set req.http.Note = "miss"; }

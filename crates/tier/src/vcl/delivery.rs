@@ -3,16 +3,16 @@
 
 use std::collections::HashSet;
 
+use super::notes::Notes;
 use super::source::{Subroutines, header_in, reached, read_in, recalls};
 
 pub struct Delivery {
     changes_vary: bool,
-    /// It may read what a module has kept of the request.
+    /// It may read what a module has kept of the request, or a note that differs between readers.
     recalls_request: bool,
     /// Those of the request that it reads, in lower case.
     headers: HashSet<Vec<u8>>,
-    /// The names and values of those that the VCL sets to a plain text, as to note a hit. They say nothing of a reader.
-    constants: HashSet<(Vec<u8>, Vec<u8>)>,
+    notes: Notes,
 }
 
 impl Delivery {
@@ -25,16 +25,10 @@ impl Delivery {
         let changes_vary = code.windows(3).any(|code| {
             matches!(code, [b"set" | b"unset", b"resp.http.vary", _] | [b"(", b"resp.http.vary", b","])
         });
-        let constant = |code: &[&[u8]]| match code {
-            [b"set", name, b"=", [b'"', text @ .., b'"'], b";"] => {
-                Some((header_in(name, b"req.http.")?, text.to_vec()))
-            }
-            _ => None,
-        };
-        let constants =
-            subroutines.values().flat_map(|it| it.tokens.windows(5)).filter_map(constant).collect();
-        let recalls_request = recalls(&code, &reached(subroutines, b"vcl_recv"));
-        Self { changes_vary, recalls_request, headers, constants }
+        let notes = Notes::of(subroutines);
+        let recalls_request = recalls(&code, &reached(subroutines, b"vcl_recv"))
+            || headers.iter().any(|name| notes.tells_readers_apart(name));
+        Self { changes_vary, recalls_request, headers, notes }
     }
 
     /// Whether it may do so whatever the request's headers are.
@@ -45,7 +39,7 @@ impl Delivery {
     /// Whether it may do so because of this line of the request.
     pub fn tailors_to(&self, name: &[u8], value: &[u8]) -> bool {
         let name = self.headers.iter().find(|known| known.eq_ignore_ascii_case(name));
-        name.is_some_and(|name| !self.constants.contains(&(name.clone(), value.trim_ascii().to_vec())))
+        name.is_some_and(|name| !self.notes.is_constant(name, value.trim_ascii()))
     }
 }
 
@@ -77,5 +71,46 @@ mod tests {
         assert!(!delivery.tailors_to(b"Note", b" hit") && !delivery.tailors_to(b"Host", b"a"));
         let kept = r#"sub vcl_recv { cookie.parse(req.http.Cookie); } sub vcl_deliver { set resp.http.A = cookie.get("a"); }"#;
         assert!(read(kept).tailors(false) && !delivery.tailors(true));
+    }
+
+    fn tailors_by_note(vcl: &str) -> bool {
+        let included = r#"set req.http.Note = "included";"#;
+        let vcl = format!("{vcl} sub vcl_deliver {{ set resp.http.A = req.http.Note; }}");
+        Reading::of(&[vcl.as_bytes(), included.as_bytes(), b""]).delivery.tailors(false)
+    }
+
+    #[test]
+    fn a_note_that_only_some_readers_get_counts_for_all() {
+        let subroutines = r#"sub note { set req.http.Note = "a"; }
+            sub leave { if (client.ip ~ staff) { return (hash); } }"#;
+        for code in [
+            r#"if (req.http.User == "a") { if (req.url) { set req.http.Note = "a"; } }"#,
+            r#"if (req.http.User) {} elsif (req.url) {} else { call note; }"#,
+            r#"call note; if (cookie.isset("a")) { unset req.http.Note; }"#,
+            "call leave; call note;",
+            "if (req.http.Origin) { set req.http.Note = req.http.Origin; }",
+            r#"if (req.http.User) { include "note.vcl"; }"#,
+        ] {
+            assert!(tailors_by_note(&format!("{subroutines} sub vcl_recv {{ {code} }}")), "{code}");
+        }
+    }
+
+    #[test]
+    fn a_note_of_the_url_or_the_copy_does_not_count() {
+        for vcl in [
+            r#"sub vcl_hit { if (obj.ttl > 0s) { return (deliver); } set req.http.Note = "grace"; }"#,
+            r#"sub vcl_recv { if (req.http.Cookie) { return (pass); } set req.http.Note = "none"; }"#,
+            r#"sub vcl_recv { if (req.http.A) {} if (req.url ~ "a" || req.http.Host) { set req.http.Note = "a"; } }"#,
+            r#"sub vcl_recv { if (client.ip !~ staff) { unset req.http.Note; } }"#,
+            r#"sub vcl_recv { if (req.http.Note) { set req.http.Note = std.tolower(req.http.Note); } }"#,
+        ] {
+            assert!(!tailors_by_note(vcl), "{vcl}");
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_included_in_the_subroutine_counts() {
+        let files = [r#"sub vcl_deliver { include "a.vcl"; }"#, "set resp.http.A = req.http.A;", ""];
+        assert!(Reading::of(&files.map(str::as_bytes)).delivery.tailors_to(b"A", b"alice"));
     }
 }

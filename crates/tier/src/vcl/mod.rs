@@ -2,19 +2,19 @@
 //! beforehand. VCL cannot be run ahead of the reply, but it can be read.
 
 mod delivery;
+mod notes;
 mod source;
 
 use std::collections::HashSet;
 
 use self::delivery::Delivery;
-use self::source::{RESPONSE, header_in, reached, read_in, recalls, subroutines, tokens};
+use self::source::{header_in, is_of_connection, reached, read_in, recalls, subroutines, tokens};
 use crate::rules::Rules;
 
+const RESPONSE: &[u8] = b"vcl_backend_response";
 const FETCH: &[u8] = b"vcl_backend_fetch";
 /// A module can read these without naming them.
 const CREDENTIALS: [&[u8]; 2] = [b"cookie", b"authorization"];
-/// No header shows what these read.
-const OF_CONNECTION: [&[u8]; 5] = [b"client.", b"remote.", b"local.", b"server.ip", b"proxy."];
 /// The built-in VCL goes by these.
 const MARKS: [&[u8]; 4] = [b"cache-control", b"surrogate-control", b"set-cookie", b"vary"];
 
@@ -39,8 +39,7 @@ impl Reading {
         headers.extend(CREDENTIALS.map(Vec::from));
         // Every shield goes by it.
         headers.remove(&b"host"[..]);
-        let goes_by_reader = recalls(&response, &fetch)
-            || read_in(&response).any(|token| OF_CONNECTION.iter().any(|start| token.starts_with(start)));
+        let goes_by_reader = recalls(&response, &fetch) || read_in(&response).any(is_of_connection);
         // Which tier assembles or compresses a body makes no difference to who may have it.
         let is_rule =
             |code: &&[&[u8]]| !matches!(code, [b"set", name, ..] if name.starts_with(b"beresp.do_"));
@@ -96,7 +95,7 @@ mod tests {
                 if (bereq.HTTP.X-Preview) { call Helper; }
             }
             sub unreached { if (bereq.http.Unreached) {} }"##;
-        let helper = "sub helper { call helper; std.log(bereq.http.Role); }";
+        let helper = r#"sub helper { call helper; std.log(bereq.http.Role); include "part.vcl"; }"#;
         let files = [main, helper, "if (bereq.http.Included) {}", BUILT_IN];
         let mut names = Vec::from_iter(Reading::of(&files.map(str::as_bytes)).headers);
         names.sort();

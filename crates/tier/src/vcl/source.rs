@@ -2,10 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-pub const RESPONSE: &[u8] = b"vcl_backend_response";
+/// Stands for all code that is in no subroutine of its own file.
+pub const INCLUDED: &[u8] = b"include";
 const DECLARATIONS: [&[u8]; 7] = [b"sub", b"vcl", b"import", b"include", b"backend", b"probe", b"acl"];
 /// These carry nothing but headers from one subroutine to another.
 const STATELESS: [&[u8]; 8] = [b"req", b"resp", b"obj", b"bereq", b"server", b"storage", b"std", b"larkspur"];
+/// No header shows what these read.
+const OF_CONNECTION: [&[u8]; 5] = [b"client.", b"remote.", b"local.", b"server.ip", b"proxy."];
 /// No child's request runs the block that begins so.
 const NOT_FOR_CHILDREN: [&[u8]; 8] = [b"if", b"(", b"!", b"larkspur.is_child", b"(", b")", b")", b"{"];
 
@@ -13,7 +16,7 @@ const NOT_FOR_CHILDREN: [&[u8]; 8] = [b"if", b"(", b"!", b"larkspur.is_child", b
 pub struct Subroutine<'a> {
     pub tokens: Vec<&'a [u8]>,
     /// These count only for what they call.
-    built_in: Vec<&'a [u8]>,
+    pub built_in: Vec<&'a [u8]>,
 }
 
 pub type Subroutines<'a> = HashMap<&'a [u8], Subroutine<'a>>;
@@ -35,8 +38,12 @@ pub fn header_in(token: &[u8], message: &[u8]) -> Option<Vec<u8>> {
     Some(name.strip_prefix(b"\"").unwrap_or(name).to_vec())
 }
 
+pub fn is_of_connection(token: &[u8]) -> bool {
+    OF_CONNECTION.iter().any(|start| token.starts_with(start))
+}
+
 /// The module or object of a call that may keep or recall something. A director only picks a backend.
-fn module_in(token: &[u8]) -> Option<&[u8]> {
+pub fn module_in(token: &[u8]) -> Option<&[u8]> {
     let module = &token[..memchr::memchr(b'.', token)?];
     let is_name = module.first().is_some_and(u8::is_ascii_alphabetic);
     (is_name && !STATELESS.contains(&module) && !token.ends_with(b".backend")).then_some(module)
@@ -52,7 +59,7 @@ pub fn subroutines(files: &[Vec<Vec<u8>>]) -> Subroutines<'_> {
                 [b"sub", name, b"{", code @ .., b"}"] => (*name, code),
                 [first, ..] if DECLARATIONS.contains(first) => continue,
                 // A file may be included in the middle of any subroutine.
-                code => (RESPONSE, code),
+                code => (INCLUDED, code),
             };
             let subroutine = subroutines.entry(name).or_default();
             let is_built_in = place + 1 == files.len();
@@ -76,7 +83,7 @@ fn for_children<'a>(mut code: &[&'a [u8]]) -> Vec<&'a [u8]> {
 }
 
 /// Up to the semicolon or brace that ends it.
-fn take_statement<'a, 'b>(rest: &mut &'b [&'a [u8]]) -> &'b [&'a [u8]] {
+pub fn take_statement<'a, 'b>(rest: &mut &'b [&'a [u8]]) -> &'b [&'a [u8]] {
     let mut depth = 0;
     let is_last = |&token: &&[u8]| {
         depth += i32::from(token == b"{") - i32::from(token == b"}");
