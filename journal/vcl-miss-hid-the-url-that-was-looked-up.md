@@ -12,5 +12,6 @@
 
 **Tests.** `test_a_url_that_vcl_miss_puts_back_revives_no_purged_body` and `test_a_purge_of_the_url_that_a_child_looked_up_reaches_its_shield`.
 
-**A forced miss.** A model tester of caches found that a child still got its shield's purged copy under `req.hash_always_miss`. Only the lookup's filter noted the URL, and Varnish does not call it then. `guard_lookup` now notes it too.
-The test is `test_a_purge_of_the_url_of_a_childs_forced_miss_reaches_its_shield`. By the code, a forced miss still does not see a URL that is set in `vcl_hash` and taken back in `vcl_miss`. That was not tried.
+**A forced miss.** A model tester of caches found that a child still got its shield's purged copy under `req.hash_always_miss`. The lookup's filter noted the URL in a step that Varnish then skips.
+A first fix noted it in `guard_lookup`, which missed a URL that is set in `vcl_hash`. The filter now notes it in its last step, which every lookup has.
+The test is `test_a_purge_of_the_url_of_a_childs_forced_miss_reaches_its_shield`.

@@ -205,10 +205,11 @@ static const struct vcf_return *filter(struct req *req, struct objcore **object,
     }
     if (step == EACH_OBJECT)
         return judge_object(reader, *object);
-    if (step == AFTER_OBJECTS) {
+    /* A forced miss has only the last step. */
+    if (step == AFTER_LOOKUP)
         reader->urls[AS_REWRITTEN] = url_of(req->http);
+    if (step == AFTER_OBJECTS)
         reader->has_fresh_object = *object;
-    }
     if (step == AFTER_OBJECTS && reader->refused && !*object && !*stale) {
         /* The fetch revalidates or replaces the stale object. To a request from the far future it has no grace. */
         *stale = reader->refused;
@@ -287,8 +288,6 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     reader->finding = (larkspur_finding){.verdict = LARKSPUR_SERVE};
     reader->filter = (struct vcf){.magic = VCF_MAGIC, .func = filter, .priv = reader};
     ctx->req->vcf = &reader->filter;
-    /* A forced miss never calls the filter. */
-    reader->urls[AS_REWRITTEN] = url_of(ctx->req->http);
     /* So a lookup that skips this call cannot find a stamped object. */
     VRT_hashdata(ctx, TOSTRAND(HASH_SALT));
     hash_capabilities(ctx);

@@ -216,7 +216,8 @@ class VarnishTiers(unittest.TestCase):
 
     def test_a_purge_of_the_url_of_a_childs_forced_miss_reaches_its_shield(self) -> None:
         shield, forced = self.varnish(), "import std; sub vcl_recv { set req.hash_always_miss = true; }"
-        for name, restore in RESTORES_QUERY.items():
+        in_hash = {"hashed": RESTORES_QUERY["set"].replace("vcl_recv", "vcl_hash")}
+        for name, restore in (RESTORES_QUERY | in_hash).items():
             child, path = self.child(shield.port, forced + restore), f"/forced/{name}"
             self.assertEqual(child.get(f"{path}?utm=1").body, b"1")
             PAGES[path].version = 2
