@@ -10,6 +10,8 @@
 
 #define H_VARNISH NAME("\012X-Varnish:")
 #define HIT_FOR_MISS_S 120
+/* A cache refuses its own demand with this. */
+#define LOOP_DETECTED 508
 /* For the readers who wait for a reply that has expired at the shield. */
 #define LEAST_TTL_S 0.1
 
@@ -26,7 +28,7 @@ struct fetch {
     /* The old object is asked about only because the gate is unconfirmed, and an error has been kept from replacing it. */
     bool is_in_doubt, has_spared_copy;
     enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_FAILED, SHIELD_PASSED_OVER } route;
-    /* VCL has named one, even if it could not be asked. */
+    /* VCL has named one, even if it could not be asked, and it is not known to be this very cache. */
     bool has_shield;
     /* The shield's reply was of no use, but the next try goes there too. */
     bool asks_again;
@@ -232,7 +234,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     /* VCL may cache a POST, which a retry would send to the origin twice. */
     if (strcmp(field(ctx->http_bereq, HTTP_HDR_METHOD).data, "GET"))
         return;
-    state->has_shield = true;
+    state->has_shield = !(state->request.child && config_of(priv)->is_own_shield);
     if (state->request.child || !shield || !VRT_Healthy(ctx, shield, NULL))
         return;
     larkspur_fetch_take_esi(state->fetch);
@@ -274,13 +276,17 @@ static bool is_personal_304(const struct busyobj *bo) {
                            http_GetHdrField(bo->beresp, H_Cache_Control, "no-store", NULL));
 }
 
-VCL_BOOL vmod_shield_failed(VRT_CTX) {
+VCL_BOOL vmod_shield_failed(VRT_CTX, struct vmod_priv *priv) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "shield_failed");
     if (!state || state->route != AT_SHIELD || state->has_spared_copy)
         return false;
     state->vary = header(ctx->http_beresp, H_Vary);
     if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)))) {
         state->route = SHIELD_FAILED;
+        if (ctx->method == VCL_MET_BACKEND_RESPONSE && http_IsStatus(ctx->http_beresp, LOOP_DETECTED)) {
+            ((struct config *)priv->priv)->is_own_shield = true;
+            state->has_shield = false;
+        }
     } else if (larkspur_fetch_may_be_anothers(state->fetch, is_personal_304(ctx->bo))) {
         state->route = SHIELD_FAILED;
         state->asks_again = larkspur_fetch_ask_again(state->fetch);

@@ -39,6 +39,8 @@ struct config {
     larkspur_vcl *reading;
     VCL_BACKEND *intakes;
     unsigned intake_count;
+    /* A fetch through a shield has come back to this very VCL. */
+    _Atomic bool is_own_shield;
     VTAILQ_ENTRY(config) warm;
 };
 

@@ -6,6 +6,7 @@ import threading
 import time
 import unittest
 from typing import ClassVar
+from unittest import mock
 
 import sites
 from contract import LONG_AGO, RESTORES_QUERY
@@ -103,6 +104,17 @@ class VarnishTiers(unittest.TestCase):
             }""")
         child, PAGES["/shown-vary"] = self.child(shield.port), Page(headers={"Vary": "Account"})
         self.assertEqual([child.get("/shown-vary", Account="a").is_hit for _ in range(2)], [False, True])
+
+    def test_a_shield_with_its_childrens_vcl_keeps_markup_that_no_tier_assembles(self) -> None:
+        shield = sites.beside(self.cluster).new_site()
+        with mock.patch.object(sites.Place, "new_site", return_value=shield):
+            self.child(shield.port)
+        child = self.child(shield.port)
+        child.warm("/markup/none")
+        for name, first in ("reader", shield), ("child", child):
+            page = PAGES[path := f"/markup/{name}"] = Page(text='<p><esi:include src="/end"/>')
+            bodies = [site.get(path).body.decode() for site in (first, shield, child)]
+            self.assertEqual((bodies, len(page.requests)), ([page.text] * 3, 1), name)
 
     def test_no_vcl_can_restart_a_refusal(self) -> None:
         shield = self.varnish("sub vcl_synth { if (req.restarts == 0) { return (restart); } }")
