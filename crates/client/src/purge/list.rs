@@ -187,6 +187,9 @@ mod tests {
             ),
             ("title,host\n#MeToo, x,img.example\nz,b.example\n", Kind::Host, "line 2: it has 3"),
             ("title,prefix\n#MeToo, x,img.example\nz,b.example\n", Kind::Prefix, "line 2: it has 3"),
+            ("url,why\na.example/x,\"\na.example/y,\"\na.example/z,c\n", Kind::Url, "line 2: a quote"),
+            ("url,why\na.example/x,\"\na.example/y,c\n", Kind::Url, "line 2: a quote"),
+            ("n,url,why\n#1,a.example/x,b\n#2,a.example/y\n", Kind::Url, "line 3: it has 2"),
             ("title,tag\n# 1, x,a\nz,b\n", Kind::Tag, "line 2: it has 3"),
             (
                 "url,note\n#a.example/z,\"cut\na.example/x,\"b\"\na.example/y,c\n",

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use anyhow::{Result, bail};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord};
 
 use super::key::{Kind, is_skipped};
 
@@ -23,12 +23,10 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     let Some(first) = rows.first() else { return Ok(Vec::new()) };
     let title_lines = title.lines().count() as u64;
     let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line) + title_lines;
-    let unclosed =
-        rows.last().filter(|row| row.as_slice().contains(['\n', '\r']) && ends_in_quote(text, delimiter));
-    if let Some(row) = rows.iter().find(|row| has_swallowed_rows(row, delimiter, kind)).or(unclosed) {
+    if let Some(row) = row_with_open_quote(text, delimiter, first.len(), kind) {
         bail!(
             "line {}: a quote opens a cell and takes in the rows below it: close it or take it out",
-            line(row)
+            line(&row)
         );
     }
     if let Some(row) = rows.iter().find(|row| row.len() != first.len()) {
@@ -115,7 +113,7 @@ fn split(text: &str, kind: Kind) -> Result<(Vec<StringRecord>, u8)> {
 
 fn records(text: impl Read, delimiter: u8) -> impl Iterator<Item = csv::Result<StringRecord>> {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
     builder.from_reader(text).into_records()
 }
 
@@ -127,6 +125,7 @@ fn ends_in_quote(text: &str, delimiter: u8) -> bool {
 
 fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
     let mut rows = records(text.as_bytes(), delimiter).collect::<Result<Vec<_>, _>>()?;
+    rows.iter_mut().for_each(StringRecord::trim);
     rows.retain(|row| !row.as_slice().is_empty());
     // Excel may name its delimiter on a line of its own.
     if rows.first().is_some_and(|row| row[0].starts_with("sep=")) {
@@ -140,44 +139,46 @@ fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
     if let Some(headings) = first.filter(|_| column.is_some()) {
         rows.drain(..headings);
     }
-    rows.retain(|row| !is_marked(row) || has_hidden_key(row, delimiter, width, column, kind));
-    Ok(rows)
-}
-
-/// A title or a number may begin with `#` too, so such a row is a comment only if no key may stand beside or below that.
-fn has_hidden_key(
-    row: &StringRecord,
-    delimiter: u8,
-    width: Option<usize>,
-    column: Option<usize>,
-    kind: Kind,
-) -> bool {
     let may_be_key = |cell: &str| {
         let is_address = is_address(cell, kind) || is_address(cell, Kind::Host);
         kind == Kind::Tag || cell.starts_with('/') || is_name(cell, kind) || is_address
     };
-    let is_beside = match column {
+    let has_key = |row: &StringRecord| match column {
         Some(0) => false,
         Some(column) if width == Some(row.len()) => may_be_key(&row[column]),
         // A delimiter in an unquoted title moves the key along.
         _ => row.iter().skip(1).any(may_be_key),
     };
-    let later_lines = row.iter().flat_map(|cell| cell.split(['\n', '\r']).skip(1));
-    is_beside || later_lines.flat_map(|line| line.split(char::from(delimiter))).map(str::trim).any(may_be_key)
+    // A title or a number may begin with `#` too, so such a row is a comment only if it has no key beside that.
+    rows.retain(|row| !is_marked(row) || has_key(row));
+    Ok(rows)
+}
+
+/// Comments count too, and cells are not trimmed, since a ditto mark's cell begins with its line break.
+fn row_with_open_quote(text: &str, delimiter: u8, width: usize, kind: Kind) -> Option<StringRecord> {
+    let mut rows = records(text.as_bytes(), delimiter).flatten().peekable();
+    while let Some(row) = rows.next() {
+        let may_run_to_the_end = rows.peek().is_none() && row.as_slice().trim_end().contains(['\n', '\r']);
+        if has_swallowed_rows(&row, delimiter, width, kind)
+            || may_run_to_the_end && ends_in_quote(text, delimiter)
+        {
+            return Some(row);
+        }
+    }
+    None
 }
 
 /// Programs that never quote can leave a quote open. The cell then has the rest of its own row or all of a later
 /// one, and a key.
-fn has_swallowed_rows(row: &StringRecord, delimiter: u8, kind: Kind) -> bool {
+fn has_swallowed_rows(row: &StringRecord, delimiter: u8, width: usize, kind: Kind) -> bool {
     let delimiter = char::from(delimiter);
     let cells = |line: &str| line.split(delimiter).count();
     let is_key =
-        |part: &str| kind == Kind::Tag && row.len() > 1 || is_address(part.trim().trim_matches('"'), kind);
+        |part: &str| kind == Kind::Tag && width > 1 || is_address(part.trim().trim_matches('"'), kind);
     row.iter().enumerate().any(|(column, cell)| {
         let Some((own, later)) = cell.split_once(['\n', '\r']) else { return false };
-        let has_own_rest =
-            column + 1 < row.len() && column + cells(own) >= row.len() && cells(cell) >= row.len();
-        let has_later_row = later.split(['\n', '\r']).any(|line| cells(line) >= row.len());
+        let has_own_rest = column + 1 < width && column + cells(own) >= width && cells(cell) >= width;
+        let has_later_row = later.split(['\n', '\r']).any(|line| cells(line) >= width);
         (has_own_rest || has_later_row) && cell.split([delimiter, '\n', '\r']).any(is_key)
     })
 }
