@@ -18,3 +18,11 @@ So the server's memory was used up when the publisher had a third of its share.
 **Fix.** While memory is short, a wide HTTP/2 connection gives way after 1 s if none of its waiting requests counts the width in a share. **Cost.** Those requests are cut off, whichever publisher they are for.
 
 **Test.** `reads_that_wait_on_connections_which_an_upload_has_widened_give_way`.
+
+## Reads beside other requests
+
+**Found** by a model tester of the second fix, in two ways. A hit each second kept such a connection from being timed out. And a read that came with 20 hits paid a twenty-first of the width, and kept all of it.
+
+**Fix.** The connection sums what its waiting requests pay, and tells a new one at least the rest. While memory is short, it gives way after 1 s of being underpaid, however busy it is.
+
+**Test.** `such_a_connection_gives_way_though_other_requests_keep_it_busy`.

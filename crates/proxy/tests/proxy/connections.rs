@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
-use h2::client::SendRequest;
+use futures_util::future::{select_all, try_join_all};
+use h2::client::{ResponseFuture, SendRequest};
 use http::{Request, Response};
 use larkspur_proxy::Settings;
 use larkspur_service::{TlsFiles, tls};
@@ -224,7 +224,7 @@ async fn streams_with_long_heads_are_refused_before_they_fill_the_memory() {
     let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
     let (sender, padding) = (plain_http2(&rig).await, "x".repeat(100_000));
     let read = |_| Box::pin(send(sender.clone(), get("http://p0.example/").header("x", &padding)));
-    let (first, ..) = futures_util::future::select_all((0..100).map(read)).await;
+    let (first, ..) = select_all((0..100).map(read)).await;
     assert_eq!(first.unwrap().status(), 503);
 }
 
@@ -252,16 +252,24 @@ async fn uploads_to_a_hung_origin_leave_memory_for_other_publishers_streams() {
     assert_eq!(send(reader, large).await.unwrap().status(), 200);
 }
 
+/// Each has asked for p0's page on a connection of its own.
+async fn waiting_readers(rig: &Rig, count: usize) -> (Vec<SendRequest<Bytes>>, Vec<ResponseFuture>) {
+    let (mut readers, mut waiting) = (Vec::new(), Vec::new());
+    for _ in 0..count {
+        let mut reader = plain_http2(rig).await;
+        waiting.push(reader.send_request(get("http://p0.example/").body(()).unwrap(), true).unwrap().0);
+        // Its answer shows that the read before it has begun.
+        send(reader.clone(), get("http://unknown.example/")).await.unwrap();
+        readers.push(reader);
+    }
+    (readers, waiting)
+}
+
 #[tokio::test]
 async fn reads_that_wait_on_connections_which_an_upload_has_widened_give_way() {
     let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
     rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
-    let (mut readers, mut waiting) = (Vec::new(), Vec::new());
-    for _ in 0..85 {
-        let mut reader = plain_http2(&rig).await;
-        waiting.push(reader.send_request(get("http://p0.example/").body(()).unwrap(), true).unwrap());
-        readers.push(reader);
-    }
+    let (mut readers, _waiting) = waiting_readers(&rig, 85).await;
     let _hung = rig.asked().await;
     for reader in &mut readers {
         let request = Request::post("http://unknown.example/").body(()).unwrap();
@@ -280,4 +288,25 @@ async fn reads_that_wait_on_connections_which_an_upload_has_widened_give_way() {
     };
     let served = tokio::time::timeout(Duration::from_secs(10), served).await;
     served.expect("there is no memory for another publisher's reader");
+}
+
+#[tokio::test]
+async fn such_a_connection_gives_way_though_other_requests_keep_it_busy() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    // Enough to make memory short, and too few to use it up, which would refuse the other requests.
+    let (readers, waiting) = waiting_readers(&rig, 62).await;
+    let _hung = rig.asked().await;
+    for mut reader in readers {
+        let request = Request::post("http://unknown.example/").body(()).unwrap();
+        let (reply, mut body) = reader.send_request(request, false).unwrap();
+        body.send_data(vec![0; 40_000].into(), true).unwrap();
+        tokio::spawn(async move {
+            let _upload = (reply, body);
+            while send(reader.clone(), get("http://unknown.example/")).await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    let first = tokio::time::timeout(Duration::from_secs(10), select_all(waiting)).await;
+    assert!(first.expect("every read keeps its wide connection").0.is_err());
 }

@@ -65,8 +65,8 @@ pub(super) struct State {
     pub is_leaving: bool,
     is_http2: bool,
     is_wide: bool,
-    /// Requests that have been told their part of the width, so that their handlers can count it in a share.
-    pub payers: usize,
+    /// The parts of the width that the `working` requests have been told to count in a share.
+    pub paid_bytes: usize,
     /// The part of `charged_bytes` that is for the longest head of a reply.
     reply_head_bytes: usize,
     charged_bytes: usize,
@@ -109,7 +109,8 @@ impl Activity {
     pub fn part_of_width(&self, state: &State, unread_bytes: usize) -> usize {
         // Frames and records add to the body, and what comes with it counts too.
         let is_wide = state.is_wide || unread_bytes > NARROW_HEAD_BYTES / 4 * 3;
-        if is_wide { self.wide_bytes() / (state.payers + 1) } else { 0 }
+        let unpaid = self.wide_bytes().saturating_sub(state.paid_bytes);
+        if is_wide { unpaid.max(self.wide_bytes() / state.requests) } else { 0 }
     }
 
     /// The longest head, or one window of HTTP/2, with their copies.
@@ -159,7 +160,7 @@ impl Activity {
 
     /// Returns once the client has kept the connection waiting for too long.
     pub async fn overstayed(&self) {
-        let (mut quiet, mut in_head) = (Duration::ZERO, Duration::ZERO);
+        let [mut quiet, mut in_head, mut unpaid] = [Duration::ZERO; 3];
         let first = (Instant::now() + CHECK_INTERVAL - self.capacity.created)
             .as_millis()
             .next_multiple_of(CHECK_GRID_MS);
@@ -169,18 +170,20 @@ impl Activity {
         loop {
             checks.tick().await;
             let mut state = self.state.lock();
-            // Requests from before it widened would keep that memory, outside any share, for as long as they wait.
-            let is_unpaid = state.is_http2 && state.is_wide && state.payers == 0;
-            let is_at_work = state.working > 0 && !(is_unpaid && self.capacity.is_short_of_memory());
-            if std::mem::take(&mut state.has_advanced) || is_at_work {
+            // Requests from before it widened, or whose fellow payers have left, would keep that memory outside any share.
+            let is_unpaid = state.is_http2 && state.is_wide && state.paid_bytes < self.wide_bytes();
+            let is_in_the_way = is_unpaid && state.working > 0 && self.capacity.is_short_of_memory();
+            unpaid = if is_in_the_way { unpaid + CHECK_INTERVAL } else { Duration::ZERO };
+            if unpaid > CROWDED_TIMEOUT {
+                return;
+            }
+            if std::mem::take(&mut state.has_advanced) || state.working > 0 {
                 (quiet, in_head) = (Duration::ZERO, Duration::ZERO);
                 continue;
             }
             quiet += CHECK_INTERVAL;
             let is_pressed = state.is_leaving || self.capacity.is_crowded();
-            let is_over = if state.working > 0 {
-                quiet > CROWDED_TIMEOUT
-            } else if state.is_blocked || state.requests > 0 {
+            let is_over = if state.is_blocked || state.requests > 0 {
                 is_pressed && quiet > CROWDED_STALL_TIMEOUT
                     || !state.is_blocked && quiet > self.limits.stall_timeout
             } else if is_pressed {

@@ -56,7 +56,7 @@ fn stream_bytes(version: Version, uri: &Uri, headers: &HeaderMap) -> usize {
 pub(super) struct Exchange {
     activity: Arc<Activity>,
     charged_bytes: usize,
-    is_payer: bool,
+    width: usize,
     /// Charged until the reply begins. A handler that keeps the body for longer must count it itself.
     upload_bytes: AtomicUsize,
     is_working: AtomicBool,
@@ -78,12 +78,12 @@ impl Exchange {
         let width = activity.part_of_width(&state, unread_bytes);
         if width > 0 {
             request.extensions_mut().insert(Width(width));
-            state.payers += 1;
+            state.paid_bytes += width;
         }
         Some(Arc::new(Self {
             activity: Arc::clone(activity),
             charged_bytes,
-            is_payer: width > 0,
+            width,
             upload_bytes: upload_bytes.into(),
             is_working: true.into(),
             unsent_chunks: 0.into(),
@@ -116,7 +116,10 @@ impl Exchange {
     fn set_working(&self, is_working: bool) {
         if self.is_working.swap(is_working, AcqRel) != is_working {
             let mut state = self.activity.state.lock();
-            state.working = if is_working { state.working + 1 } else { state.working - 1 };
+            (state.working, state.paid_bytes) = match is_working {
+                true => (state.working + 1, state.paid_bytes + self.width),
+                false => (state.working - 1, state.paid_bytes - self.width),
+            };
         }
     }
 }
@@ -126,9 +129,8 @@ impl Drop for Exchange {
         if self.charged_bytes > 0 {
             self.activity.capacity.release(self.charged_bytes + *self.upload_bytes.get_mut());
         }
+        self.set_working(false);
         let mut state = self.activity.state.lock();
-        state.working -= usize::from(*self.is_working.get_mut());
-        state.payers -= usize::from(self.is_payer);
         (state.requests, state.has_advanced) = (state.requests - 1, true);
     }
 }
