@@ -6,8 +6,12 @@
 
 **Fix.** In part. The answer is no longer called complete, and names the publisher. Listing those purges would be as wrong for the ones after the move.
 
-**What remains.** The table forgets a move after 4,096 changes, or at a restore, and does not see a host that is taken from under another's wildcard. The new owner's purges of everything from before the move are listed.
+A model tester of that fix found the same for its tags, with `--url` and `--tag`. They now count too, and so does a publisher that has a wildcard over the host.
+
+**Cost.** Under another's wildcard, an operator's search exits 1 if that publisher purged everything in its time.
+
+**What remains.** The table forgets a move after 4,096 changes, or at a restore. The new owner's purges of everything from before the move are listed.
 
 **Weighed for the rest, and not built.** Doubting every other publisher's purge of everything would make nearly all searches incomplete. A record could carry its publisher's hosts, but not what others hold under its wildcards. It could carry the table's version, but the table cannot be rebuilt beyond 4,096 changes. A whole fix keeps each host's owners for as long as the history does, which is a new stored format.
 
-**Tests.** `an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not`, and `known_issue_a_host_taken_from_under_a_wildcard_…`, which is expected to fail.
+**Tests.** `an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not`, `a_search_owns_up_to_the_tags_…`, and `known_issue_a_restore_forgets_a_hosts_former_owner_…`, which is expected to fail.

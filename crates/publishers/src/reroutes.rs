@@ -26,12 +26,15 @@ impl Publishers {
         later.map(|(id, _)| id).filter(|id| self.by_id(id).is_some())
     }
 
-    /// Whether a remembered change took this host, or a wildcard over it, from that publisher.
-    pub fn has_given_up(&self, id: &str, host: &Host) -> bool {
+    /// Whether a remembered change took this host, or a wildcard over it, from that publisher. One that still has the
+    /// wildcard had the host until another listed it.
+    pub fn may_have_had(&self, id: &str, host: &Host) -> bool {
         let names = Vec::from_iter(host.wildcards().chain([host.clone()]));
         let patches = self.history.steps().flat_map(|step| &step.undo).filter(|(former, _)| former == id);
-        let mut routes = patches.flat_map(|(_, patch)| patch).flat_map(|patch| patch.routes());
-        routes.any(|(given_up, _)| names.iter().any(|name| name.as_str() == given_up))
+        let routes = patches.flat_map(|(_, patch)| patch).flat_map(|patch| patch.routes());
+        let present = self.by_id(id).into_iter().flat_map(|record| &record.hosts);
+        let mut held = routes.map(|(name, _)| name).chain(present);
+        held.any(|held| names.iter().any(|name| name.as_str() == held))
     }
 
     /// `change` has made this version out of `old`.

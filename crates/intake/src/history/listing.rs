@@ -59,13 +59,13 @@ impl History {
         let mut listing = self.page(outcome).await?;
         listing.complete &= former_owners.is_empty();
         listing.warnings.extend(former_owners.iter().map(|id| {
-            format!("{id} once had this host, and its purges of everything are left out, as the history does not know when")
+            format!("{id} may have had this host, and its purges of tags or of everything are left out, as the history does not know when")
         }));
         Ok(listing)
     }
 
     /// Anyone may have had the host before, but only its owner's tags and purges of everything surely bear on the page.
-    /// Returns the former owners whose purges of everything were taken out.
+    /// Returns the former owners whose purges were taken out.
     fn sift(&self, found: &mut Vec<Found>, url: &Url, query: &Query) -> BTreeSet<String> {
         let owner = self.owner_of(url);
         let is_any_tag_wanted = owner.is_none() || query.publisher.is_some();
@@ -73,15 +73,15 @@ impl History {
         found.retain_mut(|Found { record, matches, .. }| {
             let publisher = &record.request.publisher;
             if owner.as_ref() != Some(publisher) {
-                if matches.iter().any(|one| one.kind == "all") {
+                matches.retain(|one| one.kind != "all" && (one.kind != "tag" || is_any_tag_wanted));
+                if matches.is_empty() {
                     others.insert(publisher.clone());
                 }
-                matches.retain(|one| one.kind != "all" && (one.kind != "tag" || is_any_tag_wanted));
             }
             !matches.is_empty()
         });
         let table = self.publishers.current();
-        others.retain(|id| table.has_given_up(id, url.host()));
+        others.retain(|id| table.may_have_had(id, url.host()));
         others
     }
 

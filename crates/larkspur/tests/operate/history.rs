@@ -36,6 +36,18 @@ impl Site {
         eventually("London has a copy", || String::from_utf8_lossy(&fs::read(&copy).unwrap()).contains(key));
     }
 
+    /// Starts on empty disks but for London's history. The daemons must have stopped.
+    fn restore_with_history(&self) -> Vec<Daemon> {
+        let (history, backup) = (self.path().join("data/intake-london/history"), self.path().join("backup"));
+        fs::rename(&history, &backup).unwrap();
+        (0..3).for_each(|machine| self.wipe(machine));
+        fs::create_dir_all(&history).unwrap();
+        fs::rename(&backup, &history).unwrap();
+        let daemons = self.start_all();
+        (0..3).for_each(|machine| self.await_refill(machine));
+        daemons
+    }
+
     fn wipe(&self, machine: usize) {
         fs::remove_dir_all(self.path().join("data").join(NODES[machine])).unwrap();
     }
@@ -92,24 +104,48 @@ fn an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not() {
     assert!(text.contains(&id) && !text.contains(&unrelated), "{text}");
     for arguments in ["--url news.example/a", "--url news.example/a --publisher news"] {
         let (status, text) = site.history(arguments);
-        assert!(status == Some(1) && text.contains("news once had this host"), "{text}");
+        assert!(status == Some(1) && text.contains("news may have had this host"), "{text}");
     }
 }
 
 #[test]
-#[should_panic(expected = "complete without the purge")]
-fn known_issue_a_host_taken_from_under_a_wildcard_loses_its_former_owners_purge_of_everything() {
+fn a_search_owns_up_to_the_tags_and_purges_of_everything_of_a_hosts_former_owner() {
     let site = Site::init();
     let token = site.add_publisher();
     let _daemons = site.start_all();
-    site.ok("publisher set news --host news.example --host *.news.example --wait");
-    let id = site.take(0, &token, json!({"all": true}));
-    let search = || site.history("--url shop.news.example/a");
-    assert!(search().1.contains(&id));
+    site.ok("publisher set news --host news.example --host *.news.example --host a.example --wait");
+    let search = |arguments, purge| {
+        site.take(0, &token, purge);
+        let (status, text) = site.history(arguments);
+        assert!(status == Some(1) && text.contains("news may have had this host"), "{text}");
+    };
+    site.ok("publisher set news --host news.example --host *.news.example");
+    site.ok(
+        "publisher add shop --host shop.news.example --host a.example --origin http://127.0.0.1:9 --wait",
+    );
+    search("--url a.example/a --tag sale", json!({"tags": ["sale"]}));
+    search("--url shop.news.example/a", json!({"all": true}));
+}
 
-    site.ok("publisher add shop --host shop.news.example --origin http://127.0.0.1:9 --wait");
-    let (status, text) = search();
-    assert!(status == Some(1) || text.contains(&id), "complete without the purge: {text}");
+#[test]
+#[should_panic(expected = "the purge is left out unsaid")]
+fn known_issue_a_restore_forgets_a_hosts_former_owner_and_so_its_purge_of_everything() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let daemons = site.start_all();
+    let id = site.take(0, &token, json!({"all": true}));
+    assert!(site.history("--url news.example/a").1.contains(&id));
+    site.ok("publisher set news --host other.example");
+    site.ok("publisher add shop --host news.example --origin http://127.0.0.1:9 --wait");
+    drop(daemons);
+
+    let _daemons = site.restore_with_history();
+    assert!(site.history("--since 1h").1.contains(&id));
+    let (_, text) = site.history("--url news.example/a");
+    assert!(
+        text.contains(&id) || text.contains("may have had this host"),
+        "the purge is left out unsaid: {text}"
+    );
 }
 
 #[test]
@@ -163,13 +199,7 @@ fn ids_from_before_and_after_a_restore_with_the_history_are_both_found() {
     // A search has them written.
     assert!(site.history("--since 1h").1.contains(&old[9]));
     drop(daemons);
-    let (history, backup) = (site.path().join("data/intake-london/history"), site.path().join("backup"));
-    fs::rename(&history, &backup).unwrap();
-    (0..3).for_each(|machine| site.wipe(machine));
-    fs::create_dir_all(&history).unwrap();
-    fs::rename(&backup, &history).unwrap();
-    let _daemons = site.start_all();
-    (0..3).for_each(|machine| site.await_refill(machine));
+    let _daemons = site.restore_with_history();
     let new = take();
     // All but the last ten digits are the purge's place.
     assert!(old.iter().any(|old| new.iter().any(|new| old[..22] == new[..22])), "{old:?} {new:?}");
