@@ -27,6 +27,8 @@ struct Process {
     turn: u32,
     /// Above those of the processes that were known to have ended before it.
     rank: u32,
+    /// Another has been heard in its place, perhaps after its goodbye.
+    has_successor: bool,
 }
 
 impl Process {
@@ -62,10 +64,19 @@ impl Server {
         self.processes.values().map(|it| it.rank.saturating_add(1)).max().unwrap_or(0)
     }
 
+    /// Has a process that was just heard take the place of the others. One that has had a successor does not,
+    /// since a paused courier may have kept its words for any length of time.
+    fn succeed(&mut self, incarnation: u64) {
+        if self.processes.get(&incarnation).is_none_or(|process| !process.has_successor) {
+            self.processes.iter_mut().for_each(|(&id, process)| process.has_successor = id != incarnation);
+            self.end_all(Some(incarnation));
+        }
+    }
+
     fn end_all(&mut self, but: Option<u64>) {
         let rank = self.next_rank();
         for (_, process) in self.processes.iter_mut().filter(|(id, it)| it.may_run() && Some(**id) != but) {
-            *process = Process { turn: process.turn + 1, rank };
+            *process = Process { turn: process.turn + 1, rank, ..*process };
         }
         self.trim();
     }
@@ -113,7 +124,7 @@ impl Register {
         }
         server.revision = server.revision.max(revision);
         if heard.silent_for < FRESH {
-            server.end_all(Some(heard.incarnation));
+            server.succeed(heard.incarnation);
         }
     }
 
@@ -122,10 +133,12 @@ impl Register {
     pub fn leave(&mut self, edge: EdgeId, incarnation: u64, silent_for: Option<Duration>) {
         let Some(server) = self.servers.get_mut(&edge) else { return };
         if silent_for.is_some_and(|it| it < FRESH) {
-            server.end_all(Some(incarnation));
+            server.succeed(incarnation);
         }
-        if server.processes.get(&incarnation).is_none_or(|process| process.turn != Process::LEFT) {
-            server.processes.insert(incarnation, Process { turn: Process::LEFT, rank: server.next_rank() });
+        let rank = server.next_rank();
+        let process = server.processes.entry(incarnation).or_default();
+        if process.turn != Process::LEFT {
+            (process.turn, process.rank) = (Process::LEFT, rank);
             server.trim();
         }
     }
@@ -159,7 +172,8 @@ impl Register {
             let own = self.servers.entry(edge).or_default();
             for (id, their) in their.processes {
                 let process = own.processes.entry(id).or_default();
-                *process = Process { turn: process.turn.max(their.turn), rank: process.rank.max(their.rank) };
+                (process.turn, process.rank) = (process.turn.max(their.turn), process.rank.max(their.rank));
+                process.has_successor |= their.has_successor;
             }
             own.trim();
             own.version = own.version.max(their.version);
@@ -308,6 +322,34 @@ mod tests {
         leave(&mut majority, 5, FRESH);
         away.merge(majority);
         assert_eq!(least(&away), None);
+    }
+
+    #[test]
+    fn nor_does_one_that_comes_with_its_last_asks_and_so_looks_fresh() {
+        for (had_its_goodbye, counts_its_asks) in [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let mut register = Register::default();
+            hear(&mut register, 1, 10, 1);
+            if had_its_goodbye {
+                leave(&mut register, 10, Duration::ZERO);
+            }
+            hear(&mut register, 1, 11, 1);
+            if counts_its_asks {
+                hear(&mut register, 1, 10, 1);
+            }
+            leave(&mut register, 10, Duration::ZERO);
+            assert_eq!(least(&register), Some(1), "{had_its_goodbye}, {counts_its_asks}");
+        }
+    }
+
+    #[test]
+    fn a_repeated_goodbye_changes_nothing() {
+        let mut register = Register::default();
+        hear(&mut register, 1, 10, 1);
+        leave(&mut register, 10, FRESH);
+        let once = register.clone();
+        leave(&mut register, 10, FRESH);
+        assert_eq!(register, once);
     }
 
     #[test]
