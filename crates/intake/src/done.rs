@@ -15,8 +15,9 @@ use crate::census::routes::Routes;
 pub struct Done {
     publishers: LivePublishers,
     routes: Arc<Routes>,
-    /// With the versions of the table that it was worked out for: this intake's, and the one that every server has had.
-    misrouted: ([u64; 2], Exceptions),
+    /// With the versions of the table that it was worked out for: this intake's, the one that every server has had,
+    /// and the last change of origin.
+    misrouted: ([u64; 3], Exceptions),
 }
 
 impl Done {
@@ -34,7 +35,7 @@ impl Done {
     pub fn receipt(&self, intake: &Intake, now: Time, publisher: &str, id: PurgeId) -> Receipt {
         let mut receipt = intake.receipt(now, id, self.terms(publisher));
         if self.is_misrouted(publisher) {
-            let misrouting = self.routes.lacking(self.publishers.current().rerouted_at(publisher));
+            let misrouting = self.routes.lacking(self.rerouted_at(publisher));
             (receipt.pending, receipt.barred) = (receipt.pending + receipt.barred, 0);
             receipt.lagging.retain(|city| !misrouting.contains(city));
             receipt.lagging.extend(misrouting);
@@ -44,25 +45,35 @@ impl Done {
 
     /// Whether an edge may still ask a former origin for the publisher's pages.
     pub fn is_misrouted(&self, publisher: &str) -> bool {
-        let version = self.publishers.current().rerouted_at(publisher);
+        let version = self.rerouted_at(publisher);
         version > 0 && version > self.routes.everywhere()
+    }
+
+    fn rerouted_at(&self, publisher: &str) -> u64 {
+        self.routes.rerouted_at(&self.publishers.current(), publisher)
+    }
+
+    /// The cities that are known to have an edge which may ask a former origin.
+    pub fn misrouting(&self) -> Vec<String> {
+        self.routes.lacking(self.routes.last_rerouted_at(&self.publishers.current()))
     }
 
     /// No edge asks an origin that this version of the table, or an earlier one, has replaced.
     pub fn routes_done(&self) -> u64 {
         let (table, everywhere) = (self.publishers.current(), self.routes.everywhere());
-        if everywhere < table.last_rerouted_at() { everywhere } else { table.version() }
+        if everywhere < self.routes.last_rerouted_at(&table) { everywhere } else { table.version() }
     }
 
     /// Every publisher that [`Self::is_misrouted`].
     pub fn misrouted(&mut self) -> &Exceptions {
         let table = self.publishers.current();
         let everywhere = self.routes.everywhere().min(table.version());
-        if self.misrouted.0 != [table.version(), everywhere] {
-            let is_misrouted = |id: &&String| table.rerouted_at(id) > everywhere;
-            let all = (table.last_rerouted_at() > everywhere).then(|| table.iter().map(|it| &it.id));
+        let versions @ [.., last] = [table.version(), everywhere, self.routes.last_rerouted_at(&table)];
+        if self.misrouted.0 != versions {
+            let is_misrouted = |id: &&String| self.routes.rerouted_at(&table, id) > everywhere;
+            let all = (last > everywhere).then(|| table.iter().map(|it| &it.id));
             let misrouted = all.into_iter().flatten().filter(is_misrouted).cloned().collect();
-            self.misrouted = ([table.version(), everywhere], misrouted);
+            self.misrouted = (versions, misrouted);
         }
         &self.misrouted.1
     }

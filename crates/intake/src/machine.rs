@@ -382,7 +382,7 @@ impl Machine for IntakeMachine {
         status.cities = self.census.show(status.cities);
         self.health.add_to(&mut status);
         status.routes_done = self.done.routes_done();
-        status.misrouting = self.routes.lacking(self.table.publishers.current().last_rerouted_at());
+        status.misrouting = self.done.misrouting();
         status.is_timing_out = match self.last_save {
             LastSave::Fine => false,
             LastSave::JustRefused => true,

@@ -10,3 +10,4 @@ pub mod keeper;
 mod register;
 pub mod registrar;
 pub mod routes;
+mod waits;

@@ -10,6 +10,7 @@ use larkspur_protocol::{EdgeId, LiveServer, NetworkId};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
+use super::waits::Waits;
 
 /// A server that was heard this lately is still there after `larkspur forget`.
 const FRESH: Duration = Duration::from_secs(1);
@@ -99,6 +100,7 @@ pub struct Register {
     begun_at: Option<Version>,
     /// The revision and count of each city by then. A count is a maximum, so a later one may not show a newcomer.
     begun_with: BTreeMap<String, (u32, u32)>,
+    pub waits: Waits,
 }
 
 impl Register {
@@ -167,6 +169,7 @@ impl Register {
 
     pub fn merge(&mut self, theirs: Self) {
         self.begin_with(theirs.begun_with);
+        self.waits.merge(theirs.waits);
         theirs.begun_at.into_iter().for_each(|version| self.begin_late(version));
         for (edge, their) in theirs.servers {
             let own = self.servers.entry(edge).or_default();

@@ -1,6 +1,6 @@
 //! Tells from the register who may still ask a former origin.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use larkspur_protocol::Intake;
@@ -49,6 +49,10 @@ struct Tally {
     cities: BTreeMap<String, u64>,
     /// What the others' registers show. No server goes back to a former origin, so that stays true.
     by_others: u64,
+    /// The origins whose changes were waiting before a restore. They count as changed by the first version.
+    inherited: BTreeSet<String>,
+    /// The version of the table that the register's waits were last taken from.
+    followed: Version,
 }
 
 impl Tally {
@@ -91,7 +95,10 @@ impl Routes {
 
     /// Takes what the protocol has heard. Returns the last change of origin that every server in the register has had.
     pub fn count(&self, intake: &mut Intake, now: Time, table: &Publishers, counts: &Counts) -> u64 {
-        let latest @ (network, rerouted) = (intake.network(), table.last_rerouted_at());
+        let (network, followed) = (intake.network(), (intake.network(), table.version()));
+        let inherited = self.register.lock().waits.inherited_by(network);
+        let rerouted = table.last_rerouted_at().max((!inherited.is_empty()).into());
+        let latest = (network, rerouted);
         let is_new = self.latest() != latest;
         // Held to the end, so that what is stored has this count's servers too.
         let mut answers = self.answers.lock();
@@ -107,7 +114,7 @@ impl Routes {
             *is_late = Some(true);
         }
         if *is_late.get_or_insert(false) && table.version() > 0 {
-            register.begin_late(latest);
+            register.begin_late((network, table.last_rerouted_at()));
             *is_late = Some(false);
         }
         for server in intake.live_servers(now) {
@@ -128,13 +135,32 @@ impl Routes {
             cities.entry(city).and_modify(|least| *least = version.min(*least)).or_insert(version);
         }
         let mut tally = self.tally.lock();
-        *tally = Tally { whole_for, cities, by_others: intake.others_routes_done() };
+        if tally.followed != followed {
+            register.waits.follow(network, table);
+        }
+        *tally = Tally { whole_for, cities, by_others: intake.others_routes_done(), inherited, followed };
+        if tally.everywhere() > 0 {
+            register.waits.settle((network, tally.everywhere()));
+        }
         tally.by_register()
     }
 
     /// Whether it wants a count as soon as there is a table, since a change of origin could come before the next.
     pub fn awaits_table(&self) -> bool {
         *self.is_late.lock() == Some(true)
+    }
+
+    /// As [`Publishers::rerouted_at`], with what a restore has taken from the table.
+    pub fn rerouted_at(&self, table: &Publishers, publisher: &str) -> u64 {
+        let inherited = &self.tally.lock().inherited;
+        let is_inherited = !inherited.is_empty()
+            && table.by_id(publisher).is_some_and(|it| inherited.contains(it.origin.as_str()));
+        table.rerouted_at(publisher).max(is_inherited.into())
+    }
+
+    /// The newest of those, of any publisher.
+    pub fn last_rerouted_at(&self, table: &Publishers) -> u64 {
+        table.last_rerouted_at().max((!self.tally.lock().inherited.is_empty()).into())
     }
 
     /// Every server that may be running has had the changes of origin up to this version.
@@ -230,8 +256,8 @@ mod tests {
 
     #[test]
     fn the_others_word_counts_only_where_the_register_does_not() {
-        let everywhere =
-            |whole_for| Tally { whole_for, cities: [("lima".into(), 1)].into(), by_others: 5 }.everywhere();
+        let lagging = || Tally { cities: [("lima".into(), 1)].into(), by_others: 5, ..Tally::default() };
+        let everywhere = |whole_for| Tally { whole_for, ..lagging() }.everywhere();
         assert_eq!([0, 3, 5].map(everywhere), [5, 5, 1]);
     }
 }

@@ -84,7 +84,7 @@ impl Port {
             // a host, and with it a wait.
             let named: Vec<_> = match named {
                 Some(named) => table.rerouted_since(&before).cloned().chain(named).collect(),
-                None => table.rerouted_since(&Publishers::default()).cloned().collect(),
+                None => table.iter().map(|publisher| publisher.id.clone()).collect(),
             };
             let is_waiting =
                 move |machine: &mut IntakeMachine, _| named.iter().any(|id| machine.is_misrouted(id));

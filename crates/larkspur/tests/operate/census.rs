@@ -223,8 +223,7 @@ fn known_issue_a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list() 
 }
 
 #[test]
-#[should_panic(expected = "the restore ended the wait for the edge")]
-fn known_issue_a_restore_forgets_a_change_of_origin_that_was_waiting_at_the_backup() {
+fn the_guides_restore_keeps_the_wait_of_a_change_of_origin_that_was_waiting_at_the_backup() {
     let waits = waits_after_a_restore(&["servers", "census.json"], |machines| {
         machines.signal(EDGE, Signal::STOP);
         // Once the edge's lease has run out, only the origin is waited for.
