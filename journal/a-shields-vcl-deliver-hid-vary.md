@@ -16,7 +16,4 @@
 
 **Cost.** Children keep none of those replies until the lines are put under `if (!larkspur.is_child())`. The shield still serves them from its copy.
 
-**Still open.** A `vcl_deliver` that removes `Age` or lengthens `Cache-Control` makes a child keep the page for longer. Purges still reach it. Refusing those too would stop most children caching, since many VCLs remove `Age`.
-`test_a_child_learns_the_age_that_its_shield_hides_from_browsers` is expected to fail.
-
 **Tests.** `test_a_child_keeps_no_reply_that_its_shields_vcl_deliver_fits_to_one_reader` and the next.

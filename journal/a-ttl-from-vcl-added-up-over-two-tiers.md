@@ -8,7 +8,7 @@
 
 **Fix.** When a fetch ends, a child takes the age of a shared reply off a ttl that VCL has changed, as nginx does for `proxy_cache_valid`. No filter runs after a 304, so no earlier moment covers both kinds of reply. It leaves 0.1 s, so that readers who waited need not queue.
 
-**Cost.** A child with a shorter ttl than its shield asks it up to ten times a second for a copy that is older than that. A ttl that VCL works out from the stated one loses the age twice, and an `Age` from the origin counts too.
+**Cost.** A child with a shorter ttl than its shield asks it up to ten times a second for a copy that is older than that. An `Age` from the origin counts too.
 
 **Test.** `test_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier`.
 
@@ -16,3 +16,7 @@
 What the ttl cannot give up now comes off the grace. So if a copy is older than the child's ttl and grace together, its readers wait for the shield.
 The test is `test_a_grace_after_a_ttl_that_vcl_sets_is_not_lived_once_in_each_tier`.
 Its first form read the lifetime on the fetch's own reply, which may come before the fetch ends, and so failed with the fix too. It now reads a later one.
+
+**A derived ttl.** A model reader of that change saw that a ttl made of `beresp.ttl`, which has the age off already, lost it again, and now lost grace too. That cost only fetches from the shield.
+The child reads its VCL, and takes nothing off if each ttl that it sets adds to `beresp.ttl` or takes off `beresp.age`. At run time the two kinds look the same, so a VCL that has both still loses the age twice.
+The test is `test_a_ttl_that_vcl_makes_of_the_stated_one_loses_the_age_only_once`.

@@ -135,6 +135,13 @@ static time_t age_at_shield(ngx_http_request_t *r, const fetch_t *fetch) {
     return ngx_min(fetch->age, r->cache->valid_sec - 1);
 }
 
+static void note_life(ngx_http_request_t *r, fetch_t *fetch) {
+    const ngx_table_elt_t *age = fetch->asks_shield ? first_line(&r->upstream->headers_in.headers, "Age") : NULL;
+    larkspur_life life = fetch->asks_shield ? larkspur_fetch_life(fetch->call) : (larkspur_life){0};
+    fetch->age = ngx_max(age ? ngx_atotm(age->value.data, age->value.len) : 0, (time_t)life.age_s);
+    fetch->shields_expiry = life.lifetime_s ? ngx_time() + life.lifetime_s - life.age_s : 0;
+}
+
 /* nginx is about to forget these headers, and parse the stored ones. */
 static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
@@ -178,8 +185,7 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     if (fetch->has_passed_shield)
         larkspur_fetch_pass_over(fetch->call);
     u->cacheable &= fetch->is_for_cache;
-    const ngx_table_elt_t *age = fetch->asks_shield ? first_line(&u->headers_in.headers, "Age") : NULL;
-    fetch->age = age ? ngx_max(ngx_atotm(age->value.data, age->value.len), 0) : 0;
+    note_life(r, fetch);
     ngx_uint_t status = u->headers_in.status_n;
     if (is_renewal(u))
         return take_renewal(r, reader);
@@ -243,7 +249,8 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
         return reader->input_filter_init(r);
     }
     c->body_start = head->last - head->pos;
-    ((ngx_http_file_cache_header_t *)head->pos)->valid_sec = c->valid_sec -= age_at_shield(r, reader->fetch);
+    c->valid_sec = within_shields_life(reader->fetch, c->valid_sec - age_at_shield(r, reader->fetch));
+    ((ngx_http_file_cache_header_t *)head->pos)->valid_sec = c->valid_sec;
     u->pipe->buf_to_file = head;
     /* nginx would put the file in place over any newer copy. It does nothing while this is set. */
     c->updated = reader->fetch->is_storing = true;

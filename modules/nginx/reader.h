@@ -63,7 +63,13 @@ typedef struct fetch {
     lifetime_t renewed_lifetime;
     /* Of the reply, if it is a shield's. */
     time_t age;
+    /* When the shield's copy expires, if its label says that. Otherwise 0. */
+    time_t shields_expiry;
 } fetch_t;
+
+static inline time_t within_shields_life(const fetch_t *fetch, time_t expiry) {
+    return fetch->shields_expiry ? ngx_min(expiry, fetch->shields_expiry) : expiry;
+}
 
 /* NULL unless the request's present upstream has a cache. */
 static inline reader_t *reader_of(ngx_http_request_t *r) {

@@ -142,6 +142,7 @@ static void extend_life(ngx_http_request_t *r, const fetch_t *fetch) {
     /* The 304's own has been shortened already. */
     if (!is_from_304)
         c->valid_sec -= ngx_min(fetch->age, c->valid_sec - 1);
+    c->valid_sec = within_shields_life(fetch, c->valid_sec);
     c->updating_sec = lifetime.updating_sec;
     c->error_sec = lifetime.error_sec;
     c->date = ngx_time();

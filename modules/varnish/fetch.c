@@ -38,8 +38,10 @@ struct fetch {
     const char *vary;
     /* For a reply that has expired at the shield: its ttl, and the one that VCL is shown. Otherwise 0. */
     float true_ttl, shown_ttl;
-    /* Of a reply that the shield has shared, before VCL runs. Otherwise 0. */
+    /* Of the shield's reply, before VCL runs. */
     float age, stated_ttl;
+    /* What is to come off a ttl that VCL sets, and the shield's own ttl if it has told that. Otherwise 0. */
+    float lived, shields_ttl;
 };
 
 /* std.rollback(bereq) ends a task's state. A fetch keeps to one thread, so its state waits here for the next call. */
@@ -56,12 +58,14 @@ __attribute__((constructor)) static void make_key(void) {
     AZ(pthread_key_create(&rolled_back, free_fetch));
 }
 
-/* A ttl that VCL sets counts from now, so the page would live it once in each tier. After a 304 nothing runs sooner. */
-static void take_off_age(const struct fetch *state) {
+/* Has the page live once over both tiers. After a 304 nothing runs sooner. */
+static void shorten_life(const struct fetch *state) {
     struct objcore *object = state->bo->fetch_objcore;
-    if (!state->age || !object || object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP) || object->ttl == state->stated_ttl)
+    if (!(state->lived || state->shields_ttl) || !object || object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP))
         return;
-    float due_ttl = object->ttl - state->age;
+    float due_ttl = object->ttl - (object->ttl == state->stated_ttl ? 0 : state->lived);
+    if (state->shields_ttl)
+        due_ttl = fmin(due_ttl, state->shields_ttl);
     object->ttl = fmin(object->ttl, fmax(due_ttl, state->age + LEAST_TTL_S));
     /* What the ttl could not give up comes off the grace. */
     object->grace = fmax(0, object->grace - (object->ttl - due_ttl));
@@ -72,7 +76,7 @@ static void end_fetch(VRT_CTX, void *state) {
         AZ(pthread_setspecific(rolled_back, state));
         return;
     }
-    take_off_age(state);
+    shorten_life(state);
     free_fetch(state);
 }
 
@@ -175,7 +179,7 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
         VRT_l_bereq_backend(ctx, state->origin);
     }
     state->has_spared_copy = state->asks_again = false;
-    state->shown_ttl = state->age = 0;
+    state->shown_ttl = state->lived = state->shields_ttl = 0;
     withhold(bo, H_ASKED);
     withhold(bo, H_FRONT);
     withhold(bo, H_DEMAND);
@@ -257,6 +261,19 @@ static void show_as_fresh(VRT_CTX, struct fetch *state) {
     state->shown_ttl = object->ttl = nextafterf(age + LEAST_TTL_S, INFINITY);
 }
 
+static void note_life(VRT_CTX, const larkspur_vcl *reading, struct fetch *state) {
+    struct objcore *object = ctx->bo->fetch_objcore;
+    larkspur_life life = larkspur_fetch_life(state->fetch);
+    object->t_origin = fmin(object->t_origin, ctx->now - life.age_s);
+    state->age = ctx->now - object->t_origin;
+    state->stated_ttl = object->ttl;
+    state->shields_ttl = life.lifetime_s;
+    show_as_fresh(ctx, state);
+    /* A ttl that VCL sets counts from now, unless it is made of the one that is left. */
+    if (larkspur_fetch_is_shared(state->fetch) && (state->shown_ttl || !larkspur_vcl_counts_age(reading)))
+        state->lived = state->age;
+}
+
 static void restore_ttl(VRT_CTX, const struct fetch *state) {
     struct objcore *object = ctx->bo->fetch_objcore;
     if (!state->shown_ttl || object->ttl != state->shown_ttl || ctx->bo->uncacheable)
@@ -291,9 +308,7 @@ VCL_BOOL vmod_shield_failed(VRT_CTX, struct vmod_priv *priv) {
         state->route = SHIELD_FAILED;
         state->asks_again = larkspur_fetch_ask_again(state->fetch);
     } else {
-        state->age = larkspur_fetch_is_shared(state->fetch) ? ctx->now - ctx->bo->fetch_objcore->t_origin : 0;
-        state->stated_ttl = ctx->bo->fetch_objcore->ttl;
-        show_as_fresh(ctx, state);
+        note_life(ctx, config_of(priv)->reading, state);
         ctx->bo->do_esi |= !ctx->bo->was_304 && larkspur_fetch_is_template(state->fetch);
     }
     return state->route == SHIELD_FAILED;

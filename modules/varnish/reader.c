@@ -354,12 +354,18 @@ static bool awaits_end(struct worker *worker, struct objcore *object) {
     return true;
 }
 
-/* Varnish rounds down, so the page would live up to a second too long over both tiers. */
-static void round_age_up(VRT_CTX, const struct objcore *object) {
-    char age[32];
-    bprintf(age, "%.0f", ceil(fmax(VTIM_real() - object->t_origin, 0)));
-    http_Unset(ctx->http_resp, H_Age);
-    add_header(ctx->http_resp, H_Age, text(age));
+/* Varnish rounds a copy's age down, so the page would live up to a second too long over both tiers. */
+static void tell_life(VRT_CTX, const larkspur_vcl *reading, struct reader *reader) {
+    const struct objcore *object = ctx->req->objcore;
+    double age = fmin(fmax(VTIM_real() - object->t_origin, 0), UINT32_MAX);
+    if (ctx->req->is_hit && !reader->finding.is_newer) {
+        char digits[32];
+        bprintf(digits, "%.0f", age = ceil(age));
+        http_Unset(ctx->http_resp, H_Age);
+        add_header(ctx->http_resp, H_Age, text(digits));
+    }
+    if (larkspur_vcl_hides_life(reading))
+        reader->request.life = (larkspur_life){age, fmin(fmax(round(object->ttl), 1), UINT32_MAX)};
 }
 
 static bool may_be_personal(const struct reader *reader) {
@@ -398,8 +404,8 @@ static void label_object(VRT_CTX, const struct config *config, struct reader *re
             return;
         may_keep &= has_ended;
     }
-    if (may_keep && req->is_hit && !reader->finding.is_newer)
-        round_age_up(ctx, object);
+    if (may_keep)
+        tell_life(ctx, config->reading, reader);
     label(ctx, config->gate, reader, may_keep ? stamp_of(req->wrk, object) : text(NULL), is_own);
 }
 

@@ -293,6 +293,27 @@ class Composing(ConfigTest):
                     page.text, page.headers = WAYS["ssi"].markup, {}
                     self.assertEqual(child.get(path).body, b".", "the child has kept the template")
 
+    def test_a_page_expires_at_a_child_as_at_its_shield_whatever_browsers_are_told(self) -> None:
+        vcl = """sub vcl_backend_response {
+                if (beresp.http.Ttl) { set beresp.ttl = 2s; unset beresp.http.Ttl; }
+                if (bereq.url ~ "stored") { set beresp.http.Cache-Control = "max-age=86400"; }
+                set beresp.grace = 0s; set beresp.keep = 1h; }
+            sub vcl_deliver { unset resp.http.Age; set resp.http.Cache-Control = "max-age=86400"; }"""
+        shield, brief = self.enterContext(self.shield("varnish", vcl)), {"Cache-Control": "max-age=2"}
+        configs = {"nginx": "proxy_cache_revalidate on;", "varnish": vcl}
+        children = {it: self.enterContext(self.child(it, shield, configs[it])) for it in configs}
+        routes = {}
+        for (cache, child), name in itertools.product(children.items(), ["delivered", "stored", "ttl"]):
+            routes[path := f"/browsers/{cache}/{name}"] = child
+            PAGES[path].headers = {"Ttl": "2"} if name == "ttl" else brief
+            child.warm(path)
+            self.assertEqual(child.get(path).headers["Cache-Control"], "max-age=86400")
+        for path, child in routes.items():
+            eventually(f"{path} is renewed", lambda it, path: not it.get(path).is_hit, child, path)
+            PAGES[path].version = 2
+        for path, child in routes.items():
+            eventually(f"{path} expires again", lambda it, path: it.get(path).body == b"2", child, path)
+
     def test_a_purge_sends_no_child_back_to_its_shields_older_copy(self) -> None:
         shield = self.enterContext(self.shield("nginx", HANGS_UP))
         for cache in "nginx", "varnish":

@@ -10,7 +10,6 @@ from unittest import mock
 
 import sites
 from contract import LONG_AGO, RESTORES_QUERY
-from known_issue import known_issue
 from rig import PAGES, Cluster, Page, eventually, free_port, read_together
 from sites import Site
 
@@ -277,7 +276,6 @@ class VarnishTiers(unittest.TestCase):
         shield.warm("/aged")
         self.assertGreaterEqual(int(child.get("/aged").headers["Age"]), 1)
 
-    @known_issue("the child takes the copy for new")
     def test_a_child_learns_the_age_that_its_shield_hides_from_browsers(self) -> None:
         shield = self.varnish("sub vcl_deliver { unset resp.http.Age; }")
         PAGES["/ageless"].headers["Age"] = "1000"
@@ -320,6 +318,18 @@ class VarnishTiers(unittest.TestCase):
             return float(later.headers["Life"]) < 601
 
         eventually("the copy has 600 s in all", lives_once)
+
+    def test_a_ttl_that_vcl_makes_of_the_stated_one_loses_the_age_only_once(self) -> None:
+        vcl = "sub vcl_backend_response { set beresp.ttl += 10m; set beresp.grace = 1h; }"
+        tells = "sub vcl_deliver { set resp.http.Life = obj.age + obj.ttl + obj.grace; }"
+        shield, PAGES["/derived"] = self.varnish(vcl), Page(headers={"Age": "3000"})
+        child = self.child(shield.port, vcl + tells)
+        child.warm("/derived/first")
+        shield.warm("/derived")
+        child.warm("/derived")
+        # The age would come off when the fetch ends, which may be after its reply.
+        time.sleep(0.5)
+        self.assertAlmostEqual(float(child.get("/derived").headers["Life"]), 3600 + 600 + 3600, delta=2)
 
     def test_a_copy_that_has_expired_at_the_shield_sends_no_child_to_the_origin(self) -> None:
         page = PAGES["/brief"] = Page(headers={"Cache-Control": "max-age=1"})

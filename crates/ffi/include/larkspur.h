@@ -30,6 +30,11 @@ typedef struct {
     larkspur_text name, value;
 } larkspur_header;
 
+/* How old a shield's copy is, and at what age it expires. Zeros leave that to the reply's headers. */
+typedef struct {
+    uint32_t age_s, lifetime_s;
+} larkspur_life;
+
 /* One reader's request. Zero what does not apply. No call keeps a pointer into it. */
 typedef struct {
     /* From larkspur_now(). A child counts as having arrived no sooner than its demand was met. */
@@ -56,6 +61,8 @@ typedef struct {
     bool hides_copy;
     /* For a label: the reply has ESI that is left to the child. */
     bool is_template;
+    /* For a label, if the config may have made the reply's headers say otherwise. */
+    larkspur_life life;
 } larkspur_request;
 
 typedef enum {
@@ -203,6 +210,9 @@ larkspur_vcl *larkspur_vcl_read(const char *const *sources, size_t count);
 bool larkspur_vcl_goes_by(const larkspur_vcl *vcl, larkspur_text name);
 bool larkspur_vcl_goes_by_reader(const larkspur_vcl *vcl);
 larkspur_rules larkspur_vcl_rules(const larkspur_vcl *vcl);
+/* Whether a reply's headers may not show an object's life, and whether each ttl that the VCL sets allows for its age. */
+bool larkspur_vcl_hides_life(const larkspur_vcl *vcl);
+bool larkspur_vcl_counts_age(const larkspur_vcl *vcl);
 /* Whether vcl_deliver may make a reply unfit for a child to keep: for any request, and for one with this line. */
 bool larkspur_vcl_tailors(const larkspur_vcl *vcl, bool has_vary);
 bool larkspur_vcl_tailors_to(const larkspur_vcl *vcl, larkspur_text name, larkspur_text value);
@@ -223,6 +233,9 @@ larkspur_text larkspur_fetch_demand_uncached(const larkspur_gate *gate, larkspur
 
 /* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
 bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
+
+/* What the label says. The child's copy is to be no younger, and to expire no later. */
+larkspur_life larkspur_fetch_life(const larkspur_fetch *fetch);
 
 /* Whether the shield may have fetched its reply for another reader. */
 bool larkspur_fetch_is_shared(const larkspur_fetch *fetch);

@@ -1,7 +1,7 @@
 //! What C holds.
 
 use larkspur_shm::{HeaderLine, Spelling};
-use larkspur_tier::Demand;
+use larkspur_tier::{Demand, Life};
 use smallvec::SmallVec;
 
 #[derive(Clone, Copy)]
@@ -53,6 +53,7 @@ pub struct Request {
     pub(crate) is_composed: bool,
     pub(crate) hides_copy: bool,
     pub(crate) is_template: bool,
+    pub(crate) life: Life,
 }
 
 impl Request {

@@ -5,7 +5,7 @@ use std::ffi::{CStr, c_char};
 use larkspur_shm::{Gate, Making};
 use larkspur_tier::template::Markup;
 use larkspur_tier::vcl::Reading;
-use larkspur_tier::{OWN_CAPABILITY, POLL_INTERVAL, Rules, Sharing, Standing};
+use larkspur_tier::{Life, OWN_CAPABILITY, POLL_INTERVAL, Rules, Sharing, Standing};
 
 use crate::handles::{Child, Fetch, Request, Text, slice};
 
@@ -52,6 +52,16 @@ pub extern "C" fn larkspur_vcl_goes_by_reader(vcl: &Reading) -> bool {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_vcl_rules(vcl: &Reading) -> Rules {
     vcl.rules
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_hides_life(vcl: &Reading) -> bool {
+    vcl.lifetimes.are_hidden
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_counts_age(vcl: &Reading) -> bool {
+    vcl.lifetimes.count_age
 }
 
 #[unsafe(no_mangle)]
@@ -111,6 +121,11 @@ pub extern "C" fn larkspur_fetch_take_esi(fetch: &mut Fetch) {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_is_template(fetch: &Fetch) -> bool {
     fetch.fetch.is_template()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_life(fetch: &Fetch) -> Life {
+    fetch.fetch.life()
 }
 
 #[unsafe(no_mangle)]
@@ -201,6 +216,7 @@ pub unsafe extern "C" fn larkspur_child_label(gate: &Gate, request: &Request, st
         is_composed: request.is_composed,
         hides_copy: request.hides_copy,
         is_template: request.is_template,
+        life: request.life,
     };
     let label = unsafe { request.lend(|lent| gate.label(lent, stamp.bytes(), making)) };
     let Some(child) = (unsafe { request.child.as_mut() }) else { return Text::of("") };

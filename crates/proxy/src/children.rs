@@ -7,7 +7,7 @@ use http::header::{AGE, CACHE_STATUS, CONTENT_LENGTH};
 use http::{HeaderValue, StatusCode};
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{
-    self as tier, Assembly, Demand, LABEL_HEADER, Label, POLL_INTERVAL, Provenance, Standing,
+    self as tier, Assembly, Demand, LABEL_HEADER, Label, Life, POLL_INTERVAL, Provenance, Standing,
 };
 use larkspur_types::{Fingerprint, Time};
 use tokio::time::{sleep, timeout};
@@ -75,6 +75,7 @@ pub fn straight_from_origin(keys: Vec<Fingerprint>, trust: Trust, mut response: 
         trust,
         is_own: true,
         is_template: false,
+        life: Life::default(),
     }));
     response
 }
@@ -107,5 +108,12 @@ async fn label_of(child: &Demand, object: &Object, is_own: bool) -> Label {
     if may_have_trailer && !matches!(timeout(TRAILER_PATIENCE, object.whole()).await, Ok(Some(_))) {
         return Label::Assembled(Assembly { owners: keys, is_own, ..Assembly::default() });
     }
-    Label::Known(Provenance { keys, age, trust: object.trust, is_own, is_template: false })
+    Label::Known(Provenance {
+        keys,
+        age,
+        trust: object.trust,
+        is_own,
+        is_template: false,
+        life: Life::default(),
+    })
 }

@@ -139,8 +139,11 @@ impl Job {
             storable.filter(|_| !self.read.child.as_ref().is_some_and(|child| child.is_uncached()));
         let leads_on = self.has_passed_shield(reply) && reply.headers.contains_key(REDIRECT_HEADER);
         let storable = storable.filter(|_| !leads_on || self.read.child.is_some());
-        let (storable, variant) =
+        let (mut storable, variant) =
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
+        if let Some(Label::Known(copy)) = &reply.label {
+            storable.freshness.keep_within(copy.life);
+        }
         // Another edge has taken the tags off its reply.
         let lacks_tags = reply.has_late_headers.load(Ordering::Relaxed)
             || fields::names_larkspur(&reply.headers, &CACHE_STATUS)

@@ -10,7 +10,8 @@ use larkspur_gate::{GATHER, rule};
 use larkspur_keys::{Host, SenderKey};
 use larkspur_tier::template::Markup;
 use larkspur_tier::{
-    Assembly, Demand, Label, Member, Partition, Provenance, Refusal, Rules, Spellings, Standing, TierKeys,
+    Assembly, Demand, Label, Life, Member, Partition, Provenance, Refusal, Rules, Spellings, Standing,
+    TierKeys,
 };
 use larkspur_types::{Fingerprint, Purge};
 use memchr::memmem;
@@ -36,6 +37,7 @@ pub struct Making {
     pub hides_copy: bool,
     /// See [`Provenance::is_template`].
     pub is_template: bool,
+    pub life: Life,
 }
 
 impl Gate {
@@ -133,7 +135,7 @@ impl Gate {
     /// For a child's reply that is the copy with this stamp and nothing else. Any other reply has no stamp, nor has one
     /// that this cache would not store. `None` unless the demand was met.
     pub fn label(&self, request: &Request<'_>, stamp: &[u8], making: Making) -> Option<String> {
-        let Making { is_own, is_composed, hides_copy, is_template } = making;
+        let Making { is_own, is_composed, hides_copy, is_template, life } = making;
         let is_composed = is_composed || hides_copy;
         let demand = request.child.filter(|child| child.met.get().is_some())?.demand()?;
         let provenance = |region: &Region| {
@@ -141,7 +143,7 @@ impl Gate {
             // The child must see the purges of the URL as this cache has rewritten it, too.
             keys.extend(request.keys(region).keys);
             let age = demand.age_of(at_origin(region, &stamp));
-            Some(Provenance { keys: distinct(keys), age, trust: stamp.trust, is_own, is_template })
+            Some(Provenance { keys: distinct(keys), age, trust: stamp.trust, is_own, is_template, life })
         };
         let region = self.region(boot_time());
         let region = region.as_deref()?;
@@ -213,6 +215,10 @@ impl Fetch {
 
     pub fn is_template(&self) -> bool {
         self.is_template
+    }
+
+    pub fn life(&self) -> Life {
+        self.shields_copy.as_ref().map(|copy| copy.life).unwrap_or_default()
     }
 
     /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.

@@ -177,6 +177,9 @@ const IS_COMPOSED: u64 = 1 << 9;
 const HIDES_COPY: u64 = 1 << 10;
 /// Beside [`IS_OWN`], in both kinds of label.
 const IS_TEMPLATE: u64 = 1 << 11;
+/// A [`Life`] takes the rest of the word that has a label's trust, in two fields of this many bits.
+const LIFE_BITS: u32 = 26;
+const LIFE_SHIFT: u32 = u64::BITS - 2 * LIFE_BITS;
 /// Beside a demand's count of sources.
 const REFUSES_COPIES: u64 = 1 << 8;
 /// The demand's last word is the child's rules. A shield of release 0.3.0 takes it for a key, which nobody purges.
@@ -204,6 +207,32 @@ pub struct Provenance {
     pub is_own: bool,
     /// The shield has left its ESI to the child. It may have removed the header by which the child would know that.
     pub is_template: bool,
+    pub life: Life,
+}
+
+/// How old a shield's copy is, and at what age it expires. A shield says so if its config may have made the reply's
+/// headers say otherwise. If not, both are zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Life {
+    pub age_s: u32,
+    pub lifetime_s: u32,
+}
+
+impl Life {
+    const MOST_S: u32 = (1 << LIFE_BITS) - 1;
+
+    fn to_bits(self) -> u64 {
+        // What is left of the life matters most, so the same comes off both.
+        let excess = self.age_s.saturating_sub(Self::MOST_S / 2);
+        let lifetime_s = self.lifetime_s.saturating_sub(excess).max(self.lifetime_s.min(1));
+        (u64::from(self.age_s - excess) << LIFE_BITS | u64::from(lifetime_s.min(Self::MOST_S))) << LIFE_SHIFT
+    }
+
+    fn from_bits(word: u64) -> Self {
+        let field = |shift: u32| (word >> shift) as u32 & Self::MOST_S;
+        Self { age_s: field(LIFE_SHIFT + LIFE_BITS), lifetime_s: field(LIFE_SHIFT) }
+    }
 }
 
 impl Provenance {
@@ -415,8 +444,9 @@ impl Demand {
     /// It repeats the signature, so a label that some cache in between has stored answers no other demand.
     pub fn label_text(&self, label: &Label) -> String {
         let (keys, age_ns, trust) = match label {
-            Label::Known(Provenance { keys, age, trust, is_own, is_template }) => {
-                (keys, nanos(*age), *trust as u64 | flag(IS_OWN, *is_own) | flag(IS_TEMPLATE, *is_template))
+            Label::Known(Provenance { keys, age, trust, is_own, is_template, life }) => {
+                let making = flag(IS_OWN, *is_own) | flag(IS_TEMPLATE, *is_template);
+                (keys, nanos(*age), *trust as u64 | making | life.to_bits())
             }
             // It has no age, so that word is free.
             Label::Assembled(Assembly { owners, is_own, is_composed, hides_copy, is_template }) => {
@@ -454,9 +484,10 @@ impl Demand {
                     _ => Label::Known(Provenance {
                         keys,
                         age,
-                        trust: Trust::from_number(trust & !(IS_OWN | IS_TEMPLATE)),
+                        trust: Trust::from_number(trust % IS_OWN),
                         is_own: trust & IS_OWN != 0,
                         is_template: trust & IS_TEMPLATE != 0,
+                        life: Life::from_bits(trust),
                     }),
                 })
             }

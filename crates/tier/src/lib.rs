@@ -32,7 +32,7 @@ pub mod vcl;
 mod words;
 
 pub use demand::{
-    Assembly, DEMAND_HEADER, Demand, LABEL_HEADER, Label, Member, POLL_INTERVAL, Provenance, Refusal,
+    Assembly, DEMAND_HEADER, Demand, LABEL_HEADER, Label, Life, Member, POLL_INTERVAL, Provenance, Refusal,
     Spellings, Standing, TierKeys, names_larkspur,
 };
 pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};

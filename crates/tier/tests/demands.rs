@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{
-    Assembly, Demand, Holdings, Label, Member, Partition, Provenance, Refusal, Rules, Run, Source, Spellings,
-    Standing, TierKeys,
+    Assembly, Demand, Holdings, Label, Life, Member, Partition, Provenance, Refusal, Rules, Run, Source,
+    Spellings, Standing, TierKeys,
 };
 use larkspur_types::{Fingerprint, Time};
 
@@ -114,7 +114,14 @@ fn no_copy_of_a_shields_serves_a_child_that_cannot_name_its_purges() {
     assert_eq!([assembled(true), assembled(false), Label::Unknown].map(is_taken), [true, false, false]);
     let known = |is_own| {
         let (age, trust) = (Duration::ZERO, Trust::Strong);
-        Label::Known(Provenance { keys: Vec::new(), age, trust, is_own, is_template: false })
+        Label::Known(Provenance {
+            keys: Vec::new(),
+            age,
+            trust,
+            is_own,
+            is_template: false,
+            life: Life::default(),
+        })
     };
     assert_eq!([known(true), known(false)].map(is_taken), [true, false]);
 }
@@ -198,4 +205,20 @@ fn a_shield_meets_no_demand_from_another_network() {
     shield.enter(9);
     shield.hold_through(Source::Table, 1);
     assert!(!demand(&child).is_met_by(&shield), "it has kept its positions");
+}
+
+#[test]
+fn a_label_keeps_what_is_left_of_a_copys_life() {
+    let demand = demand(&holding(5, &[]));
+    let sent = |(age_s, lifetime_s)| {
+        let (age, trust, life) = (Duration::ZERO, Trust::Strong, Life { age_s, lifetime_s });
+        let copy = Provenance { keys: Vec::new(), age, trust, is_own: true, is_template: true, life };
+        let label = demand.read_label(demand.label_text(&Label::Known(copy.clone())).as_bytes());
+        let Some(Label::Known(read)) = label else { panic!("{label:?}") };
+        assert_eq!(Provenance { life, ..read.clone() }, copy);
+        (read.life.age_s, read.life.lifetime_s)
+    };
+    assert_eq!([(0, 0), (7, 2), (1, 31_536_000)].map(sent), [(0, 0), (7, 2), (1, 31_536_000)]);
+    let (age_s, lifetime_s) = sent((u32::MAX - 9, u32::MAX));
+    assert_eq!((lifetime_s - age_s, sent((u32::MAX, 60)).1), (9, 1));
 }

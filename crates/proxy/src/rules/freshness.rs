@@ -5,6 +5,7 @@ use std::time::Duration;
 use http::header::{AGE, AUTHORIZATION, DATE, EXPIRES, LAST_MODIFIED, PRAGMA, SET_COOKIE};
 use http::{HeaderMap, HeaderName, StatusCode};
 use larkspur_gate::validators::Trust;
+use larkspur_tier::Life;
 
 use super::directives::Directives;
 use super::vary::{self, Variant};
@@ -46,6 +47,14 @@ impl Freshness {
 
     pub fn serves_on_error(&self, elapsed: Duration) -> bool {
         self.age(elapsed) < self.lifetime.saturating_add(self.stale_if_error)
+    }
+
+    /// For a reply whose headers a shield may have changed for browsers.
+    pub fn keep_within(&mut self, life: Life) {
+        if life.lifetime_s > 0 {
+            self.initial_age = self.initial_age.max(life.age_s.into());
+            self.lifetime = self.lifetime.min(life.lifetime_s.into());
+        }
     }
 
     /// Whether the origin wants to be asked for every reader.

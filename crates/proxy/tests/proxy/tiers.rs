@@ -8,7 +8,9 @@ use larkspur_gate::validators::Trust;
 use larkspur_proxy::Settings;
 use larkspur_runtime::boot_time;
 use larkspur_service::inquiry::{Holding, Page};
-use larkspur_tier::{Assembly, Demand, Holdings, Label, Member, Partition, Provenance, Spellings, TierKeys};
+use larkspur_tier::{
+    Assembly, Demand, Holdings, Label, Life, Member, Partition, Provenance, Spellings, TierKeys,
+};
 use larkspur_types::Fingerprint;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -41,13 +43,21 @@ fn demand_in(asked: &Asked<TcpStream>) -> Demand {
 
 /// A shield's word that its copy has these keys, besides the publisher's.
 fn label_for(asked: &Asked<TcpStream>, trust: Trust, more_keys: &[Fingerprint]) -> String {
-    let copy = Provenance {
+    label_of(asked, Provenance { trust, ..copy_with(more_keys) })
+}
+
+fn copy_with(more_keys: &[Fingerprint]) -> Provenance {
+    Provenance {
         keys: [&[keys().everything()], more_keys].concat(),
         age: Duration::ZERO,
-        trust,
+        trust: Trust::Strong,
         is_own: false,
         is_template: false,
-    };
+        life: Life::default(),
+    }
+}
+
+fn label_of(asked: &Asked<TcpStream>, copy: Provenance) -> String {
     format!("Larkspur-Label: {}", demand_in(asked).label_text(&Label::Known(copy)))
 }
 
@@ -459,4 +469,17 @@ async fn a_shield_gives_no_copy_to_a_child_that_refuses_them() {
     rig.miss("/", FRESH, "page").await;
     let demand = demand_for(Spellings { refuses_copies: true, ..Spellings::default() });
     assert_eq!(rig.send("GET", "/", &demand).await.unwrap().status, 503);
+}
+
+#[tokio::test]
+async fn a_copy_expires_when_its_shield_says_whatever_its_headers_do() {
+    let (rig, shield) = shielded().await;
+    for (age_s, body) in [(600, "expired"), (5, "fresh")] {
+        let reader = rig.get("/");
+        let asked = tokio::time::timeout(Duration::from_secs(60), asked_of(&shield)).await.expect("a miss");
+        let label = label_of(&asked, Provenance { life: Life { age_s, lifetime_s: 600 }, ..copy_with(&[]) });
+        asked.reply(200, &format!("Cache-Control: max-age=86400\nConnection: close\n{label}"), body).await;
+        assert_eq!(reader.await.unwrap().body, body);
+    }
+    assert!(rig.get("/").await.unwrap().header("age").parse::<u32>().unwrap() >= 5);
 }

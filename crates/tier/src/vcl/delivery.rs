@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use super::notes::Notes;
-use super::source::{Subroutines, header_in, reached, read_in, recalls};
+use super::source::{Subroutines, header_in, reached, read_in, recalls, written_in};
 
 pub struct Delivery {
     changes_vary: bool,
@@ -22,9 +22,7 @@ impl Delivery {
             read_in(&code).filter_map(|token| header_in(token, b"req.http.")).collect();
         // Every child goes by it.
         headers.remove(&b"host"[..]);
-        let changes_vary = code.windows(3).any(|code| {
-            matches!(code, [b"set" | b"unset", b"resp.http.vary", _] | [b"(", b"resp.http.vary", b","])
-        });
+        let changes_vary = written_in(&code).any(|name| name == b"resp.http.vary");
         let notes = Notes::of(subroutines);
         let recalls_request = recalls(&code, &reached(subroutines, b"vcl_recv"))
             || headers.iter().any(|name| notes.tells_readers_apart(name));

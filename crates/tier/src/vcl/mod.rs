@@ -2,12 +2,14 @@
 //! beforehand. VCL cannot be run ahead of the reply, but it can be read.
 
 mod delivery;
+mod lifetimes;
 mod notes;
 mod source;
 
 use std::collections::HashSet;
 
 use self::delivery::Delivery;
+use self::lifetimes::Lifetimes;
 use self::source::{header_in, is_of_connection, reached, read_in, recalls, subroutines, tokens};
 use crate::rules::Rules;
 
@@ -26,6 +28,7 @@ pub struct Reading {
     pub goes_by_reader: bool,
     pub rules: Rules,
     pub delivery: Delivery,
+    pub lifetimes: Lifetimes,
 }
 
 impl Reading {
@@ -47,7 +50,8 @@ impl Reading {
             response.split_inclusive(|&token| matches!(token, b";" | b"{" | b"}")).filter(is_rule);
         let rules =
             statements.fold(Rules::NONE, |rules, code| rules.and(&code.join(&b' '), may_withhold(code)));
-        Self { headers, goes_by_reader, rules, delivery: Delivery::of(&subroutines) }
+        let lifetimes = Lifetimes::of(&response, &reached(&subroutines, b"vcl_deliver"));
+        Self { headers, goes_by_reader, rules, delivery: Delivery::of(&subroutines), lifetimes }
     }
 
     pub fn goes_by_header(&self, name: &[u8]) -> bool {

@@ -27,6 +27,14 @@ pub fn read_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
     before.zip(code).filter(|(before, _)| !matches!(*before, b"set" | b"unset")).map(|it| *it.1)
 }
 
+/// The names that some code writes to, or gives first to a module, which may change them.
+pub fn written_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
+    code.windows(3).filter_map(|code| match code {
+        [b"set" | b"unset", name, _] | [b"(", name, b","] => Some(*name),
+        _ => None,
+    })
+}
+
 /// Whether `code` calls a module that the `earlier` code may have given something to keep.
 pub fn recalls(code: &[&[u8]], earlier: &[&[u8]]) -> bool {
     let filled: HashSet<_> = earlier.iter().copied().filter_map(module_in).collect();

@@ -1,0 +1,19 @@
+# Children kept a page past its lifetime at their Varnish shield
+
+**Found by** two model testers of clients and caches.
+
+**Seen.** A shield's `vcl_deliver` removed `Age`, or gave browsers a longer `Cache-Control`. Or its `vcl_backend_response` did the latter, or took the ttl from a header that it then removed. A child kept a page of 2 s for a day.
+
+**Cause.** Children knew a copy's age and lifetime only from headers, which VCL rewrites for browsers.
+
+**Fix.** If the VCL sets a ttl or changes such a header, the label has the object's age and ttl. Each kind of child then makes its copy no younger, and has it expire no later.
+
+| Weighed, and not built | Why not |
+|---|---|
+| Have children keep no such reply | Most VCLs remove `Age` or set a ttl |
+| Put the headers back after `vcl_deliver` | No part of a module runs then, and it would miss `vcl_backend_response` |
+| Shorten `Cache-Control` for children | Browsers would get that too |
+
+**Cost.** A child's longer ttl or `proxy_cache_valid` gives way to such a shield's. The numbers use spare bits of the label. A child of 0.3.0 ignores them and then trusts no validator, so it fetches such a page whole from the shield where a 304 would do.
+
+**Tests.** `test_a_page_expires_at_a_child_as_at_its_shield_whatever_browsers_are_told`, `test_a_child_learns_the_age_that_its_shield_hides_from_browsers`, and `a_copy_expires_when_its_shield_says_whatever_its_headers_do` in `crates/proxy`.
