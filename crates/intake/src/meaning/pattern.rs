@@ -96,6 +96,16 @@ pub fn any_query(url: &[u8]) -> Option<&[u8]> {
     matches!(query, b"?*" | b"?.*").then_some(page)
 }
 
+/// The page, if its query has a `.+` that may be a wildcard. It may as well be a full stop and a space.
+pub fn open_query(url: &[u8]) -> Option<&[u8]> {
+    let url = &url[..memchr::memchr(b'#', url).unwrap_or(url.len())];
+    let (page, query) = url.split_at(memchr::memchr(b'?', url)?);
+    let is_wildcard = |at: usize| {
+        b"?=(&".contains(&query[at - 1]) || query.get(at + 2).is_none_or(|next| b"&$)".contains(next))
+    };
+    memchr::memmem::find_iter(query, b".+").any(is_wildcard).then_some(page)
+}
+
 /// A character that makes a URL look like a pattern. Real URLs are full of brackets, bars, dollars and
 /// plus signs, so those count only in the company that they keep in patterns.
 pub fn sign(url: &[u8]) -> Option<u8> {
@@ -112,7 +122,9 @@ pub fn sign(url: &[u8]) -> Option<u8> {
     (0..path.len()).find_map(|at| {
         match (open, &path[at..]) {
             (_, [sign @ (b'\\' | b'^' | b'{'), ..]) | (Some(b'('), [sign @ b'|', ..]) => return Some(*sign),
-            (_, [b'/' | b'(', b'.', b'+', ..]) => return Some(b'+'),
+            // In a real path, as in `/Dr.+Dre`, a word ends before it and another follows.
+            (_, [b'/' | b'(' | b'-' | b'_', b'.', b'+', ..] | [b'.', b'+'])
+            | (_, [b'.', b'+', b'/' | b'.' | b'$' | b')', ..]) => return Some(b'+'),
             (
                 Some(b'['),
                 [b'0' | b'1', b'-', b'1'..=b'9', ..] | [b'a' | b'A', b'-', b'f' | b'z' | b'F' | b'Z', ..],
@@ -246,12 +258,26 @@ mod tests {
     use super::*;
 
     /// A lone dot is left out, since it is meant to be read as a dot.
-    const PARTS: [&str; 27] = [
+    const PARTS: [&str; 28] = [
         "/", "/", "/", "a", "b", "1", "(a)", "(a|b)", "(/a)?", "[ab]", "[1-2]", "[ ,]", "|/", "$", "^",
-        r"\b", "a+", "a?", "../", "./", ".$", r"\.", r"\?", r"\d", "(/|$)", "(?:b/)", "a{1,2}",
+        r"\b", "a+", "a?", "../", "./", ".$", r"\.", r"\?", r"\d", "(/|$)", "(?:b/)", "a{1,2}", ".+",
     ];
-    const ENDINGS: [&str; 10] =
-        ["", "$", "/", "/.*", "/.+", "/(.*)", r"(\?.*)?$", "(/.*)?$", "/?.*", "(/b)?.*"];
+    const ENDINGS: [&str; 14] = [
+        "",
+        "$",
+        "/",
+        "/.*",
+        "/.+",
+        "/(.*)",
+        r"(\?.*)?$",
+        "(/.*)?$",
+        "/?.*",
+        "(/b)?.*",
+        "/(.+)",
+        r"\?.+",
+        "?.+",
+        ".+$",
+    ];
 
     fn is_reached(path: &str, (kind, key): &(Kind, Vec<u8>)) -> bool {
         let (key, page) = (str::from_utf8(key).unwrap(), path.split('?').next().unwrap());

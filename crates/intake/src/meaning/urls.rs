@@ -55,7 +55,7 @@ pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
 
 /// The keys of one reading, by the wildcard that it ends in.
 fn keys(kind: Kind, reading: &[u8]) -> Vec<Key<'static>> {
-    let page = pattern::any_query(reading);
+    let page = pattern::any_query(reading).or(pattern::open_query(reading).filter(|_| kind == Kind::Url));
     let text = page.unwrap_or(reading);
     let key = |kind, text: &[u8]| (kind, text.to_vec().into());
     match pattern::under(text) {

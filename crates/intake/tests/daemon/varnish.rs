@@ -95,6 +95,8 @@ fn any_other_pattern_or_header_is_refused() {
     for (head, words) in [
         ("PURGE /w/*.jpg", "%2A"),
         ("PURGE /([a-z0-9_\\-]*?)sitemap([a-z0-9_\\-]*)?\\.xml", "pattern"),
+        ("PURGE /news.+", "%2B"),
+        ("PURGE /news.+\nX-Purge-Method: regex", "whole segments"),
         ("PURGE /news.*\nX-Purge-Method: regex", "whole segments"),
         ("PURGE /a?b=1$\nX-Purge-Method: regex", "whole segments"),
         ("PURGE /\nX-Purge-Regex: .*\\.css$", "whole segments"),
