@@ -204,6 +204,21 @@ impl IntakeMachine {
         self.census.show(self.intake.status(now).cities)
     }
 
+    /// Each city, with the servers that it hears, and how many more may be running.
+    pub fn edges(&self, now: Time) -> Vec<(String, Vec<SocketAddr>, u32)> {
+        let mut unheard = self.routes.unheard(&self.intake, now, &self.census.counts());
+        self.cities(now).into_iter().for_each(|city| _ = unheard.entry(city.name).or_default());
+        let with_heard = |(city, unheard): (String, u32)| {
+            let heard = self.intake.edges_in(now, &city);
+            (city, heard, unheard)
+        };
+        unheard
+            .into_iter()
+            .map(with_heard)
+            .filter(|(_, heard, unheard)| *unheard > 0 || !heard.is_empty())
+            .collect()
+    }
+
     pub fn claim(&self) -> Claim {
         Claim { epoch: self.intake.epoch(), floor: self.intake.era().floor_epoch() }
     }

@@ -198,6 +198,22 @@ impl Register {
         least.into_iter().map(|(city, version)| (city.into(), version)).collect()
     }
 
+    /// How many servers of each city may be running, besides the `live` ones.
+    pub fn unheard(&self, counts: &Counts, live: &BTreeSet<EdgeId>) -> BTreeMap<String, u32> {
+        let known = || self.servers.iter().filter(|(_, it)| it.revision >= counts.revision(&it.city));
+        let mut unheard = BTreeMap::from_iter(counts.clone().servers());
+        for (_, server) in known() {
+            unheard.entry(server.city.clone()).and_modify(|unnamed| *unnamed = unnamed.saturating_sub(1));
+        }
+        for (city, _) in self.unnamed(counts) {
+            unheard.entry(city).and_modify(|unnamed| *unnamed = 1.max(*unnamed));
+        }
+        for (_, server) in known().filter(|(edge, it)| it.may_run() && !live.contains(edge)) {
+            *unheard.entry(server.city.clone()).or_default() += 1;
+        }
+        unheard
+    }
+
     /// The cities in which the census counts more servers than were ever heard, with the version that those have.
     pub fn unnamed(&self, counts: &Counts) -> Vec<(String, Version)> {
         let Some(begun_at) = self.begun_at else { return Vec::new() };

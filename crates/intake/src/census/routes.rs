@@ -176,6 +176,11 @@ impl Routes {
         tally.cities.iter().filter(|(_, had)| is_lacking(**had)).map(|(city, _)| city.clone()).collect()
     }
 
+    /// How many servers of each city may be running out of this intake's hearing.
+    pub fn unheard(&self, intake: &Intake, now: Time, counts: &Counts) -> BTreeMap<String, u32> {
+        self.register.lock().unheard(counts, &intake.live_servers(now).map(|server| server.edge).collect())
+    }
+
     /// For an intake whose own has this digest.
     pub fn register_unless(&self, theirs: u64) -> Option<Register> {
         Some(self.register()).filter(|register| digest(register) != theirs)

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, Subject};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
-use larkspur_protocol::CityStatus;
 use larkspur_service::city_in_name;
 use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
@@ -100,20 +99,17 @@ impl History {
         ticket: &Ticket,
         warnings: &mut Vec<String>,
     ) -> Result<Vec<(String, SocketAddr)>, Failure> {
-        let rosters = self.peers.protocol.call(|machine, now| {
-            let cities = machine.cities(now).into_iter();
-            cities.map(|city| (machine.core().edges_in(now, &city.name), city)).collect::<Vec<_>>()
-        });
+        let rosters = self.peers.protocol.call(|machine, now| machine.edges(now));
         let mut rosters = rosters.await.ok_or(Failure::BUSY)?;
         if let Some(wanted) = &ticket.city {
-            rosters.retain(|(_, city)| city.name.to_lowercase() == wanted.to_lowercase());
+            rosters.retain(|(city, ..)| city.to_lowercase() == wanted.to_lowercase());
             if rosters.is_empty() {
                 return Err(Failure::NotFound("this intake knows of no edges in that city"));
             }
         } else if let Some(name) = &ticket.edge {
             let name = name.to_ascii_lowercase();
-            rosters.retain(|(_, city)| {
-                name.starts_with(&format!("{}-", city_in_name(&city.name).to_ascii_lowercase()))
+            rosters.retain(|(city, ..)| {
+                name.starts_with(&format!("{}-", city_in_name(city).to_ascii_lowercase()))
             });
             if rosters.is_empty() {
                 return Err(Failure::NotFound(
@@ -123,8 +119,8 @@ impl History {
         }
         let quota = if ticket.edge.is_some() { usize::MAX } else { MAX_EDGES.div_ceil(rosters.len().max(1)) };
         let (mut edges, mut unasked) = (Vec::new(), 0);
-        for (roster, CityStatus { name: city, servers, .. }) in rosters {
-            let absent = (servers as usize).saturating_sub(roster.len());
+        for (city, roster, absent) in rosters {
+            let servers = roster.len() + absent as usize;
             if roster.is_empty() {
                 warnings.push(format!("this intake cannot reach the edges in {city}"));
             } else if absent > 0 && ticket.edge.is_none() {

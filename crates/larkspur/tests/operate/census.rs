@@ -17,7 +17,7 @@ fn history_file(machines: &Machines, intake: usize, file: &str) -> std::path::Pa
     machines.site.path().join(format!("{0}/data/{0}/history/{file}", NODES[intake]))
 }
 
-fn await_count(machines: &Machines, servers: u32) {
+pub fn await_count(machines: &Machines, servers: u32) {
     for intake in 0..EDGE {
         eventually("the edges are counted", || {
             let text = fs::read_to_string(history_file(machines, intake, "census.json"));

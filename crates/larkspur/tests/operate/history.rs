@@ -2,9 +2,14 @@
 
 use std::fs;
 
+use larkspur_harness::Signal;
 use serde_json::{Value, json};
 
+use crate::census::await_count;
 use crate::common::{client, eventually};
+use crate::machines::Machines;
+use crate::reroutes::stop_edge;
+use crate::revocation::add_edge;
 use crate::site::{Daemon, NODES, Site};
 
 impl Site {
@@ -260,4 +265,35 @@ fn known_issue_a_restore_from_a_file_that_was_never_pulled_passes_for_a_new_netw
     let _daemons = restore_without_the_history(&site, || ());
     let (status, text) = site.history("--since 1h");
     assert!(status != Some(0), "a search that lacks a purge is called complete: {text}");
+}
+
+/// The exit status of `larkspur explain`, and all that it printed.
+fn explain(machines: &Machines) -> (Option<i32>, String) {
+    let output = machines.site.run(&format!("explain a.example/ --json --admin {}", machines.site.admin(0)));
+    (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn explain_owns_up_to_a_silent_edge_though_another_has_joined_its_city() {
+    let mut machines = Machines::start();
+    stop_edge(&mut machines, Signal::KILL);
+    eventually("it is missed", || explain(&machines).1.contains("cannot reach the edges in lima"));
+    let (_daemon, newcomer) = (add_edge(&machines, "lima-2"), machines.site.ip(4));
+    eventually("the newcomer answers", || explain(&machines).1.contains(&newcomer));
+    let (status, text) = explain(&machines);
+    assert!(status == Some(1) && text.contains("cannot reach 1 of the 2 edges"), "{text}");
+    machines.site.ok(&format!("forget lima --admin {}", machines.site.admin(0)));
+    eventually("the answer is whole", || explain(&machines).0 == Some(0));
+}
+
+#[test]
+fn explain_does_not_miss_an_edge_that_has_said_goodbye() {
+    let mut machines = Machines::start();
+    let (_daemon, second) = (add_edge(&machines, "lima-2"), machines.site.ip(4));
+    await_count(&machines, 2);
+    stop_edge(&mut machines, Signal::TERM);
+    eventually(
+        "the answer is whole",
+        || matches!(explain(&machines), (Some(0), text) if text.contains(&second)),
+    );
 }
