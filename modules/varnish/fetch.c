@@ -408,6 +408,16 @@ static enum vfp_status look_for_markup(struct vfp_ctx *filters, struct vfp_entry
 
 static const struct vfp STAMPER = {.name = "larkspur", .init = stamp_last, .pull = look_for_markup};
 
+/* A 304 may come before the origin's code that adds to Vary has run. Varnish would give the old body to more readers. */
+static void keep_vary(struct busyobj *bo) {
+    const char *old = HTTP_GetHdrPack(bo->wrk, bo->stale_oc, H_Vary), *new = header(bo->beresp, H_Vary);
+    if (!names_more(old, new))
+        return;
+    const char *both = names_more(new, old) ? WS_Printf(bo->ws, "%s, %s", old, new) : old;
+    http_Unset(bo->beresp, H_Vary);
+    bo->uncacheable |= !both || !add_header(bo->beresp, H_Vary, text(both));
+}
+
 VCL_VOID vmod_stamp(VRT_CTX) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "stamp");
     if (!state)
@@ -427,6 +437,7 @@ VCL_VOID vmod_stamp(VRT_CTX) {
     else if (bo->was_304 && state->refuses_304)
         VRT_fail(ctx, "larkspur: the backend said 304 to a request with no validator");
     else if (bo->was_304) {
+        keep_vary(bo);
         larkspur_text old = stamp_of(bo->wrk, bo->stale_oc);
         write_stamp(bo, state->fetch, &old);
     } else if (VTAILQ_EMPTY(&bo->vfc->vfp) || VTAILQ_FIRST(&bo->vfc->vfp)->vfp != &STAMPER) {

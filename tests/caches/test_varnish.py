@@ -367,6 +367,19 @@ class Varnish(contract.Contract):
         eventually("it is fetched again", lambda: len(PAGES["/expiring"].requests) == 2)
         self.assert_guarded()
 
+    def test_a_304_with_a_shorter_vary_gives_no_reader_anothers_variant(self) -> None:
+        self.use()
+        for later in "Accept-Encoding", "Origin":
+            page = PAGES[path := f"/narrowed/{later}"]
+            page.text, page.headers = "de", {"Vary": "Accept-Language, Accept-Encoding"}
+            self.get(path, Accept_Language="de")
+            self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+            page.text, page.headers = "en", {"Vary": later}
+            self.assertEqual(self.get(path, Accept_Language="de").body, b"de", "it is renewed")
+            eventually("it is kept", lambda path: self.get(path, Accept_Language="de").is_hit, path)
+            self.assertEqual(self.get(path, Accept_Language="en").body, b"en", later)
+        self.assertFalse(self.get(path, Accept_Language="de", Origin="a").is_hit, "the new name counts too")
+
     def test_a_purge_uncovers_no_object_that_a_forced_miss_has_replaced(self) -> None:
         self.use("sub vcl_recv { if (req.http.Refresh) { set req.hash_always_miss = true; } }")
         self.warm("/refreshed")
