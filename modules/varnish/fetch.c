@@ -27,6 +27,8 @@ struct fetch {
     bool refuses_304;
     /* The old object is asked about only because the gate is unconfirmed, and an error has been kept from replacing it. */
     bool is_in_doubt, has_spared_copy;
+    /* The gate allows the old object, so it may have a grace. */
+    bool has_stale_copy;
     enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_FAILED, SHIELD_PASSED_OVER } route;
     /* VCL has named one, even if it could not be asked, and it is not known to be this very cache. */
     bool has_shield;
@@ -157,6 +159,7 @@ static void limit_validators(struct busyobj *bo, const larkspur_gate *gate, stru
     larkspur_finding finding = larkspur_check(gate, &state->request, stamp_of(bo->wrk, bo->stale_oc));
     larkspur_validators usable = finding.validators;
     state->is_in_doubt = finding.verdict == LARKSPUR_UNCONFIRMED;
+    state->has_stale_copy = finding.verdict == LARKSPUR_SERVE && !(bo->stale_oc->flags & (OC_F_HFM | OC_F_HFP));
     state->refuses_304 |= usable == LARKSPUR_NO_VALIDATOR;
     if (usable != LARKSPUR_ANY_VALIDATOR)
         withhold(bo, H_If_Modified_Since);
@@ -293,12 +296,17 @@ static bool is_personal_304(const struct busyobj *bo) {
                            http_GetHdrField(bo->beresp, H_Cache_Control, "no-store", NULL));
 }
 
+/* A shield turns a dead origin into a reply, which would replace the old object. An error of Varnish's own does not. */
+static bool may_be_outage(const struct http *beresp, const struct fetch *state) {
+    return state->has_stale_copy && http_GetStatus(beresp) >= 502 && http_GetStatus(beresp) <= 504;
+}
+
 VCL_BOOL vmod_shield_failed(VRT_CTX, struct vmod_priv *priv) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "shield_failed");
     if (!state || state->route != AT_SHIELD || state->has_spared_copy)
         return false;
     state->vary = header(ctx->http_beresp, H_Vary);
-    if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)))) {
+    if (may_be_outage(ctx->http_beresp, state) || !larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)))) {
         state->route = SHIELD_FAILED;
         if (ctx->method == VCL_MET_BACKEND_RESPONSE && http_IsStatus(ctx->http_beresp, LOOP_DETECTED)) {
             ((struct config *)priv->priv)->is_own_shield = true;

@@ -331,6 +331,17 @@ class VarnishTiers(unittest.TestCase):
         time.sleep(0.5)
         self.assertAlmostEqual(float(child.get("/derived").headers["Life"]), 3600 + 600 + 3600, delta=2)
 
+    def test_a_child_keeps_its_grace_when_its_shield_cannot_reach_the_origin(self) -> None:
+        dead = f"""backend dead {{ .host = "127.0.0.1:{free_port()}"; }}
+            sub vcl_backend_fetch {{ if (bereq.http.Outage) {{ set bereq.backend = dead; }} }}"""
+        shield = self.varnish(dead + "sub vcl_recv { if (req.http.Outage) { return (pass); } }")
+        graced = "sub vcl_backend_response { set beresp.ttl = 1ms; set beresp.grace = 1h; }"
+        child = self.varnish(dead + ASKS_SHIELD.format(port=shield.port, before="", after="") + graced)
+        child.warm("/outage")
+        for _ in range(20):
+            self.assertEqual(child.get("/outage", Outage="1").status, 200)
+            time.sleep(0.05)
+
     def test_a_copy_that_has_expired_at_the_shield_sends_no_child_to_the_origin(self) -> None:
         page = PAGES["/brief"] = Page(headers={"Cache-Control": "max-age=1"})
         shield = self.varnish("sub vcl_backend_response { set beresp.ttl = 1h; }")
