@@ -12,5 +12,6 @@
 
 **Test.** `test_a_shield_leaves_esi_only_to_a_child_that_assembles_it`.
 
-**Open, for want of time.** A model tester of caches found that a child still serves the template if its VCL has `else { set beresp.do_esi = false; }`. The module sets `do_esi` before that VCL runs, and does not look again.
-`test_a_child_whose_vcl_switches_esi_off_for_other_pages_assembles_a_template` is expected to fail.
+**A VCL that switches ESI off.** A model tester of caches found that a child still served the template if its VCL had `else { set beresp.do_esi = false; }`, since the module set `do_esi` only before that ran.
+It now looks again as the filters open. If none parses ESI, it puts Varnish's own list for ESI in their place, so a `beresp.filters` without `esi` does not hold for such a template.
+The test is `test_a_child_whose_vcl_switches_esi_off_for_other_pages_assembles_a_template`.

@@ -384,6 +384,20 @@ static enum vfp_status spare_copy(struct busyobj *bo, struct fetch *state) {
     return VFP_Error(bo->vfc, "larkspur: keeping the unconfirmed object in spite of status %u", bo->err_code);
 }
 
+static const struct vfp STAMPER;
+
+/* The shield has left it to this cache, whose VCL may have switched ESI off. The later filters are not open yet. */
+static bool assemble_template(struct busyobj *bo) {
+    if (strstr(bo->vfp_filter_list, "esi"))
+        return true;
+    for (struct vfp_entry *later; (later = VTAILQ_FIRST(&bo->vfc->vfp))->vfp != &STAMPER;)
+        VTAILQ_REMOVE(&bo->vfc->vfp, later, list);
+    bo->vfc->vfp_nxt = VTAILQ_FIRST(&bo->vfc->vfp);
+    bo->do_esi = 1;
+    bo->do_stream = 0;
+    return !VCL_StackVFP(bo->vfc, bo->vcl, VBF_Get_Filter_List(bo));
+}
+
 /* Varnish opens the filters after all of vcl_backend_response, which may have added tags, and before it stores. */
 static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_entry *entry) {
     struct fetch *state = entry->priv1;
@@ -394,6 +408,8 @@ static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_e
         state->asks_again = larkspur_fetch_ask_again(state->fetch);
         return VFP_Error(filters, "larkspur: the shield's copy may be another reader's page");
     }
+    if (state->route == AT_SHIELD && larkspur_fetch_is_template(state->fetch) && !assemble_template(ctx->bo))
+        return VFP_ERROR;
     restore_ttl(ctx, state);
     bool has_passed_shield = state->has_shield && state->route != AT_SHIELD;
     if (has_passed_shield)

@@ -251,7 +251,6 @@ class Composing(ConfigTest):
             self.assertEqual(replies[1].is_hit, cache == "varnish")
         self.assertEqual(shield.get("/left").body, b"<p>.")
 
-    @known_issue("the template is raw")
     def test_a_child_whose_vcl_switches_esi_off_for_other_pages_assembles_a_template(self) -> None:
         vcl = """sub vcl_backend_response { if (beresp.http.Surrogate-Control ~ "ESI/1.0") {
             unset beresp.http.Surrogate-Control; set beresp.do_esi = true;
@@ -260,13 +259,12 @@ class Composing(ConfigTest):
         shield = self.enterContext(self.shield("varnish", vcl + leaves))
         child = self.enterContext(self.child("varnish", shield, vcl))
         PAGES["/end"].text = "."
-        PAGES["/else"] = Page(
-            text=f"<p>{WAYS['esi'].markup}", headers={"Surrogate-Control": 'content="ESI/1.0"'}
-        )
-        body = child.get("/else").body
-        self.assertEqual(shield.get("/else").body, b"<p>.")
-        self.assertNotIn(b"<esi:", body, "the template is raw")
-        self.assertEqual(body, b"<p>.")
+        for encoding in WITHHELD, "gzip":
+            headers = {"Surrogate-Control": 'content="ESI/1.0"', "Content-Encoding": encoding}
+            PAGES[path := f"/else/{encoding}"] = Page(text=f"<p>{WAYS['esi'].markup}", headers=headers)
+            self.assertEqual(child.get(path).body, b"<p>.", "the template is raw")
+            child.warm(path)
+            self.assertEqual([site.get(path).body for site in (child, shield)], [b"<p>."] * 2)
 
     def test_a_template_for_a_child_that_assembles_it_reaches_no_other_reader(self) -> None:
         capable = 'sub vcl_recv { set req.http.Surrogate-Capability = "abc=ESI/1.0"; }'
