@@ -26,7 +26,29 @@ Dropping them as soon as they are hidden was weighed. Variants that overlap only
 
 **Cost.** The shield may fetch such a page whole once more, even after a soft purge. A shield of 0.3.0 ignores the flag.
 
-**What remains.** Only a purged copy that the child still holds can speak. So a child can go back if it has evicted that copy, or had it from another shield. It does so at an expiry too, since no purge has named the older version.
-`test_a_child_that_has_evicted_its_copy_takes_no_older_one_after_a_purge` and `test_a_purge_of_one_shields_copy_sends_no_child_to_anothers_older_one` show the first two, and are expected to fail.
-
 **Tests.** `test_a_purge_sends_no_child_back_to_its_shields_older_copy` and `a_purged_copy_from_the_origin_gives_way_to_no_older_one_of_the_shields`.
+
+## Another shield's copy
+
+**Cause.** The child had the newer version from one shield, and refilled from another. Going by age there too would end every 304 at a shield after a soft purge.
+
+**Fix.** The child judges the label. If that lacks a key which has purged its copy, and does not show a younger body, the child asks the origin.
+
+**Cost.** One fetch from the origin for a page that has lost the purged tag, if the shield's new copy is so old that slewed clocks could hide the order. A reply that the child may not keep names no keys, and is passed on as before.
+
+**Tests.** `test_a_purge_of_one_shields_copy_sends_no_child_to_anothers_older_one` and `a_purged_copy_from_one_shield_gives_way_to_no_older_one_that_lacks_the_tag`.
+
+## A child that has forgotten its copy
+
+This remains, and `test_a_child_that_has_evicted_its_copy_takes_no_older_one_after_a_purge` is expected to fail. No rule ends it, given these:
+
+1. A purge leaves copies alone that it does not match (`no-over-purge`), so the shield keeps the old version, and serves it to its own readers.
+2. The child could not reach the shield when it fetched the new version, so the shield need never hear of that.
+3. A child's memory is bounded, and does not last a restart. It may fetch any number of pages past its shield.
+4. A child takes its shield's copy of a page of which it has no record. That is what a shield is for.
+
+Take two runs with the same purge and the same old copy at the shield. In one the child has fetched the new version, and in the other not. By 2 the shield's state is the same in both.
+By 3 the child's can be too, after enough other pages or a restart. It must refuse the copy in the first run, and by 1 and 4 take it in the second.
+
+Giving up 4 was weighed. One date for all pages would void the shield's whole cache at each child's hiccup. A table of dates by URL does the same once it is full, and is lost at a restart.
+Neither would help readers of the shield, or of a child that never had the new version: the edit was never purged. A purge of the URL reaches them all.

@@ -360,23 +360,27 @@ class Composing(ConfigTest):
             got[cache] = self.read_after_a_purge_of_the_gained_tag(child, path)
         self.assertEqual(got, dict.fromkeys(got, b"3"), "the older copy is back")
 
-    @known_issue("the older copy is back")
     def test_a_purge_of_one_shields_copy_sends_no_child_to_anothers_older_one(self) -> None:
         usual, spare = (self.enterContext(self.shield("nginx", config)) for config in (HANGS_UP, ""))
         servers = f"server 127.0.0.1:{usual.port} max_fails=0; server 127.0.0.1:{spare.port} backup;"
-        child = self.nginx(
+        nginx = self.nginx(
             lines_in_manual("shields.md", "Larkspur-Demand"), f"upstream shields {{ {servers} }}"
         )
-        child.warm("/two-shields/first")
-        page = PAGES[path := "/two-shields"]
-        usual.warm(path)
-        page.version, page.headers = 2, {"Cache-Tag": "gained"}
-        spare.warm(path)
-        self.assertEqual((child.get(path, Hang_Up="yes").body, len(page.requests)), (b"2", 2))
-        child.warm(path)
-        self.assertEqual(
-            self.read_after_a_purge_of_the_gained_tag(child, path), b"3", "the older copy is back"
-        )
+        falls_back = f"""backend spare {{ .host = "127.0.0.1:{spare.port}"; }}
+            backend usual {{ .host = "127.0.0.1:{usual.port}"; }}
+            sub vcl_backend_fetch {{
+                if (bereq.http.Hang-Up) {{ larkspur.try_shield(spare); }} else {{ larkspur.try_shield(usual); }} }}"""
+        varnish = self.enterContext(sites.varnish(sites.beside(self.cluster), falls_back))
+        for cache, child in ("nginx", nginx), ("varnish", varnish):
+            child.warm(f"/two-shields/{cache}/first")
+            page = PAGES[path := f"/two-shields/{cache}"]
+            usual.warm(path)
+            page.version, page.headers = 2, {"Cache-Tag": "gained"}
+            spare.warm(path)
+            self.assertEqual((child.get(path, Hang_Up="yes").body, len(page.requests)), (b"2", 2))
+            child.warm(path)
+            self.assertEqual(self.read_after_a_purge_of_the_gained_tag(child, path), b"3", cache)
+            child.warm(path)
 
     @known_issue("the page is not kept")
     def test_a_cache_that_is_its_own_shield_keeps_a_page_with_markup(self) -> None:

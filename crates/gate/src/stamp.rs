@@ -60,6 +60,11 @@ impl Stamp {
         self.marks.iter().map(|mark| mark.key)
     }
 
+    /// Those of its keys whose purges have matched it.
+    pub fn purged_keys(&self) -> impl Iterator<Item = Fingerprint> {
+        self.marks.iter().filter(|mark| self.judge([&mark.purged]) != Verdict::Serve).map(|mark| mark.key)
+    }
+
     pub fn carries(&self, key: Fingerprint) -> bool {
         self.marks.binary_search_by_key(&key, |mark| mark.key).is_ok()
     }
@@ -82,8 +87,13 @@ impl Stamp {
         if self.void || self.gate.is_invalidated(self.fetch_number) {
             return Verdict::Refetch;
         }
+        self.judge(self.marks.iter().map(|mark| &mark.purged))
+    }
+
+    #[inline]
+    fn judge<'a>(&self, keys: impl IntoIterator<Item = &'a rule::Purged>) -> Verdict {
         let validated = if self.is_weakly_validated { self.body_began } else { self.began };
-        rule::judge(self.body_began, validated, self.marks.iter().map(|mark| &mark.purged))
+        rule::judge(self.body_began, validated, keys)
     }
 }
 

@@ -121,6 +121,19 @@ impl Asker<'_> {
         }
     }
 
+    /// Another shield's copy may be older than the one held, and have escaped its purge for lack of a tag.
+    fn may_go_back(self, reply: &Reply) -> bool {
+        let (Some(Label::Known(copy)), Some(held)) = (&reply.label, self.proxy.held(self.read)) else {
+            return false;
+        };
+        let is_known = |key| {
+            copy.keys.contains(&key) || self.read.publisher.implicit(&self.read.url).any(|it| it == key)
+        };
+        held.is_from_shield
+            && copy.may_predate(held.stamp.began(), self.fetch.began())
+            && !held.stamp.purged_keys().all(is_known)
+    }
+
     /// `None` if the origin must be asked instead.
     async fn ask_shield(self, headers: &HeaderMap) -> Option<Result<Reply, Failure>> {
         let Self { proxy, read, fetch } = self;
@@ -145,6 +158,10 @@ impl Asker<'_> {
                 let demand = proxy.member().demand(&proxy.holdings, fetch.began(), &owners, spellings);
                 proxy.metrics.shield_requests.inc();
                 match shield.get(read, &demand, headers.clone()).await {
+                    Ok(Ok(reply)) if self.may_go_back(&reply) => {
+                        reply.discard();
+                        return Err(PassedOver::Refused);
+                    }
                     Ok(outcome) => return Ok(outcome),
                     Err(Unusable::PassedOver(cause)) => return Err(cause),
                     Err(Unusable::ComposedOfCopies) => refuses_copies = true,

@@ -3,8 +3,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use larkspur_clock::boot_time;
-use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
+use larkspur_gate::{Verdict, rule};
 use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_tier::template::REDIRECT_HEADER;
 use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance, Rules, Sharing};
@@ -12,7 +12,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
 use crate::child::Child;
-use crate::index::Claim;
+use crate::index::{Carried, Claim};
 use crate::listing;
 use crate::region::Region;
 use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
@@ -50,7 +50,8 @@ pub struct Fetch {
     pub(crate) is_template: bool,
     pub(crate) insists: bool,
     pub(crate) is_shared: bool,
-    pub(crate) hides_copy: bool,
+    /// Whatever its headers say, the shield's reply must not be used.
+    pub(crate) is_unfit: bool,
     pub(crate) may_ask_again: bool,
     pub(crate) refuses_copies: bool,
     /// The copy that it replaces could be revalidated.
@@ -59,6 +60,8 @@ pub struct Fetch {
     purged_body: Option<Time>,
     /// How old that body is, if no shield has vouched for it.
     pub(crate) most_age: Option<Duration>,
+    /// The keys that have purged it, if one has.
+    purged_keys: Option<Carried>,
     /// Each variant that another copy can hide carries this, so that its own cache can purge it.
     variant_key: Option<Fingerprint>,
     is_variant: bool,
@@ -143,12 +146,13 @@ impl Fetch {
             is_template: false,
             insists: false,
             is_shared: false,
-            hides_copy: false,
+            is_unfit: false,
             may_ask_again: false,
             refuses_copies: false,
             has_copy: false,
             purged_body: None,
             most_age: None,
+            purged_keys: None,
             variant_key: None,
             is_variant: false,
             sample: None,
@@ -171,11 +175,29 @@ impl Fetch {
         self.purged_body = (verdict != Verdict::Serve && old.epoch == self.epoch).then_some(old.body_began);
         let age = |began| region.lineage().time(self.began) - began;
         self.most_age = self.purged_body.filter(|_| !old.is_from_shield).map(age);
+        self.purged_keys = self.purged_body.filter(|_| old.is_from_shield).map(|_| {
+            let has_matched = |&claim: &Claim| {
+                let purged = region.index().slot(claim).map(|slot| &slot.purged);
+                rule::judge(old.body_began, old.validated, purged) != Verdict::Serve
+            };
+            region.index().carried(&Vec::from_iter(old.claims.iter().copied().filter(has_matched)))
+        });
         let is_anothers = |&host: &Fingerprint| {
             let owner = region.hosts().find(host).map(|entry| entry.owner().to_bits());
             owner.is_some_and(|owner| self.asked.owners().all(|asked| asked.to_bits() != owner))
         };
         self.inherited = old.hosts.into_iter().filter(is_anothers).take(MAX_INHERITED_HOSTS).collect();
+    }
+
+    /// Another shield's copy may be older than the one that it replaces, and have escaped its purge for lack of a tag.
+    pub(crate) fn may_go_back(&self, copy: &Provenance) -> bool {
+        let (Some(region), Some(earlier), Some(purged)) = (&self.region, self.purged_body, &self.purged_keys)
+        else {
+            return false;
+        };
+        let known = copy.keys.iter().chain(&self.asked.keys).copied().chain(self.asked.tenures());
+        copy.may_predate(earlier, region.lineage().time(self.began))
+            && !purged.lies_within(known.chain(self.own_keys(self.digests)))
     }
 
     /// For a cache that cannot list a page's variants. `cache_key` is what they share, whichever URL each was fetched by.

@@ -233,7 +233,7 @@ impl Fetch {
 
     /// Whether the shield's reply must not be used. `is_withheld` if this cache's rules forbid storing it.
     pub fn may_be_anothers(&self, is_withheld: bool) -> bool {
-        self.hides_copy || self.is_shared && is_withheld
+        self.is_unfit || self.is_shared && is_withheld
     }
 
     /// For such a reply. If true, make a new demand for the shield. If not, ask the origin.
@@ -268,10 +268,11 @@ impl Fetch {
     #[must_use]
     pub fn accept_label(&mut self, demand: &Demand, label: &[u8]) -> bool {
         let Some(label) = demand.read_label(label) else { return false };
-        (self.is_shared, self.hides_copy) = (label.is_shared(), label.hides_copy());
+        (self.is_shared, self.is_unfit) = (label.is_shared(), label.hides_copy());
         self.is_template = label.is_template();
         self.may_ask_again = demand.may_ask_again(&label);
         match label {
+            Label::Known(copy) if self.may_go_back(&copy) => self.is_unfit = true,
             Label::Known(copy) => self.shields_copy = Some(copy),
             Label::Unknown | Label::Assembled(_) => self.is_for_one_reader = true,
         }

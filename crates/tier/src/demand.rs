@@ -240,6 +240,11 @@ impl Provenance {
     pub fn at_origin(&self, began: Time) -> Time {
         began - self.age
     }
+
+    /// Whether its body may be older than one that the child asked for at `earlier`. The child's fetch `began` then.
+    pub fn may_predate(&self, earlier: Time, began: Time) -> bool {
+        !self.is_own && self.at_origin(began) < earlier
+    }
 }
 
 /// Whether a Larkspur cache is in a line of `Cache-Status` or `CDN-Loop`. A reply that came through one without

@@ -483,3 +483,32 @@ async fn a_copy_expires_when_its_shield_says_whatever_its_headers_do() {
     }
     assert!(rig.get("/").await.unwrap().header("age").parse::<u32>().unwrap() >= 5);
 }
+
+#[tokio::test]
+async fn a_purged_copy_from_one_shield_gives_way_to_no_older_one_that_lacks_the_tag() {
+    let (rig, shield) = shielded().await;
+    let shields_reply = async |tags: &[Fingerprint], age_s, body| {
+        let asked = asked_of(&shield).await;
+        let label = label_of(&asked, Provenance { age: Duration::from_secs(age_s), ..copy_with(tags) });
+        asked.reply(200, &format!("Cache-Control: max-age=600\nConnection: close\n{label}"), body).await;
+    };
+    let gained = [tag("gained")];
+    for (tags, age_s, body) in [(&gained[..], 0, "first"), (&gained, 60, "tagged"), (&[], 0, "newer")] {
+        rig.purge(tag("gained"), false);
+        let reader = rig.get("/");
+        shields_reply(tags, age_s, body).await;
+        assert_eq!(reader.await.unwrap().body, body);
+    }
+    let reader = rig.get("/other");
+    shields_reply(&gained, 0, "tagged").await;
+    reader.await.unwrap();
+    rig.purge(tag("gained"), false);
+    let reader = rig.get("/other");
+    shields_reply(&[], 60, "older").await;
+    let origin = async {
+        rig.asked().await.reply(200, FRESH, "current").await;
+        std::future::pending().await
+    };
+    let got = tokio::select! { got = reader => got.unwrap(), got = origin => got };
+    assert_eq!(got.body, "current");
+}
