@@ -234,6 +234,11 @@ static void name_rules(const struct http *bereq, const larkspur_vcl *reading, la
             larkspur_fetch_keep_apart(fetch, field(bereq, line));
 }
 
+/* Only a fragment has a list of hosts that may stand in for its own. */
+static bool is_fragment(const larkspur_request *request) {
+    return request->front_host.length && memchr(request->front_host.data, ',', request->front_host.length);
+}
+
 VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_FETCH, "try_shield");
     if (!state || !state->fetch || state->route != NO_SHIELD_YET)
@@ -244,7 +249,10 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     state->has_shield = !(state->request.child && config_of(priv)->is_own_shield);
     if (state->request.child || !shield || !VRT_Healthy(ctx, shield, NULL))
         return;
-    larkspur_fetch_take_esi(state->fetch);
+    larkspur_assembler assembler = larkspur_vcl_assembler(config_of(priv)->reading);
+    if (assembler == LARKSPUR_THE_CHILD_ALONE && is_fragment(&state->request))
+        return;
+    larkspur_fetch_take_esi(state->fetch, assembler != LARKSPUR_EITHER_TIER);
     name_cache_key(ctx->bo, state->fetch);
     name_rules(ctx->http_bereq, config_of(priv)->reading, state->fetch);
     if (!write_demand(ctx, config_of(priv)->gate, state))

@@ -45,6 +45,26 @@ class VarnishTiers(unittest.TestCase):
         pages = read_together(child.port, "/template", READERS)
         self.assertEqual(pages, [f"<p>{reader}" for reader in READERS])
 
+    def test_a_fragment_gets_the_cookie_that_the_child_takes_off_its_page(self) -> None:
+        for name, lines in {
+            "url": 'if (req.url !~ "/account$") { unset req.http.Cookie; }',
+            "level": """if (req.esi_level == 0) {
+                unset req.http.Cookie; if (req.url ~ "/menu$") { return (synth(403)); } }""",
+        }.items():
+            vcl = f"""sub vcl_recv {{ {lines} }} sub vcl_backend_response {{
+                if (beresp.http.Has-Esi) {{ unset beresp.http.Has-Esi; set beresp.do_esi = true; }} }}"""
+            markup = f'<p><esi:include src="/{name}/menu"/><esi:include src="/{name}/account"/>'
+            page = PAGES[f"/{name}/holed"] = Page(text=markup, headers={"Has-Esi": "1"})
+            account = PAGES[f"/{name}/account"] = Page(headers={"Cache-Control": "private"})
+            shield = self.varnish(vcl)
+            for reader in READERS[:2]:
+                child = self.child(shield.port, vcl)
+                for cookie in reader, f"{reader}-again":
+                    self.assertEqual(child.get(f"/{name}/holed", Cookie=cookie).body, b"<p>11", name)
+                    self.assertEqual(account.requests[-1]["Cookie"], cookie, name)
+            self.assertEqual(len(page.requests), 1, "the children share the template")
+        self.assertEqual(len(PAGES["/url/menu"].requests), 1, "and a fragment that is like any page")
+
     def test_a_shield_mixes_nothing_that_the_childs_vcl_keeps_apart(self) -> None:
         shield = self.varnish()
         for name, vcl in {

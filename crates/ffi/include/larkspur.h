@@ -216,10 +216,13 @@ bool larkspur_vcl_counts_age(const larkspur_vcl *vcl);
 /* Whether vcl_deliver may make a reply unfit for a child to keep: for any request, and for one with this line. */
 bool larkspur_vcl_tailors(const larkspur_vcl *vcl, bool has_vary);
 bool larkspur_vcl_tailors_to(const larkspur_vcl *vcl, larkspur_text name, larkspur_text value);
+/* Which tier is to assemble a child's ESI. Under the last, the child fetches fragments from the origin. */
+typedef enum { LARKSPUR_EITHER_TIER, LARKSPUR_THE_CHILD, LARKSPUR_THE_CHILD_ALONE } larkspur_assembler;
+larkspur_assembler larkspur_vcl_assembler(const larkspur_vcl *vcl);
 void larkspur_vcl_free(larkspur_vcl *vcl);
 
 /* Before the demand is made, it promises to assemble the shield's reply if the second is true once the label has come. */
-void larkspur_fetch_take_esi(larkspur_fetch *fetch);
+void larkspur_fetch_take_esi(larkspur_fetch *fetch, bool is_wanted);
 bool larkspur_fetch_is_template(const larkspur_fetch *fetch);
 
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
@@ -280,8 +283,9 @@ bool larkspur_child_refuses_copies(const larkspur_child *child);
 /* If so, no copy has this child's partition, and no fetch for it may be stored. */
 bool larkspur_child_is_uncached(const larkspur_child *child);
 
-/* Only then may ESI be left to the child. */
+/* ESI may be left to the child only if the first is true, and must be if the second is. */
 bool larkspur_child_takes_esi(const larkspur_child *child);
+bool larkspur_child_wants_esi(const larkspur_child *child);
 
 /* Seconds for which to hold a child back next, so that children share revalidations while the gate is unconfirmed. */
 double larkspur_gather_s(const larkspur_gate *gate, larkspur_text host);

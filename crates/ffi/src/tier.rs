@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_char};
 
 use larkspur_shm::{Gate, Making};
 use larkspur_tier::template::Markup;
-use larkspur_tier::vcl::Reading;
+use larkspur_tier::vcl::{Assembler, Reading};
 use larkspur_tier::{Life, OWN_CAPABILITY, POLL_INTERVAL, Rules, Sharing, Standing};
 
 use crate::handles::{Child, Fetch, Request, Text, slice};
@@ -52,6 +52,11 @@ pub extern "C" fn larkspur_vcl_goes_by_reader(vcl: &Reading) -> bool {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_vcl_rules(vcl: &Reading) -> Rules {
     vcl.rules
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_assembler(vcl: &Reading) -> Assembler {
+    vcl.assembler
 }
 
 #[unsafe(no_mangle)]
@@ -114,8 +119,8 @@ pub extern "C" fn larkspur_fetch_insist(fetch: &mut Fetch) {
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_fetch_take_esi(fetch: &mut Fetch) {
-    fetch.fetch.take_esi();
+pub extern "C" fn larkspur_fetch_take_esi(fetch: &mut Fetch, is_wanted: bool) {
+    fetch.fetch.take_esi(is_wanted);
 }
 
 #[unsafe(no_mangle)]
@@ -188,6 +193,11 @@ pub extern "C" fn larkspur_child_refuses_copies(child: &Child) -> bool {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_child_is_uncached(child: &Child) -> bool {
     child.child.is_uncached()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_wants_esi(child: &Child) -> bool {
+    child.child.wants_esi()
 }
 
 #[unsafe(no_mangle)]

@@ -48,6 +48,10 @@ impl Child {
         self.demand().is_some_and(Demand::takes_esi)
     }
 
+    pub fn wants_esi(&self) -> bool {
+        self.demand().is_some_and(Demand::wants_esi)
+    }
+
     /// Whether the child may withhold a reply that a shield with these rules has stored, though the origin allows that.
     pub fn is_stricter(&self, own: Rules) -> bool {
         self.demand().is_some_and(|demand| demand.rules().may_exceed(own))

@@ -67,6 +67,7 @@ impl Gate {
                     rules: fetch.rules,
                     needs_lifetime: fetch.needs_lifetime,
                     takes_esi: fetch.takes_esi,
+                    wants_esi: fetch.wants_esi,
                     has_copy: fetch.has_copy,
                 }
             };
@@ -209,8 +210,9 @@ impl Fetch {
     }
 
     /// Promises a shield to assemble the reply if [`Self::is_template`].
-    pub fn take_esi(&mut self) {
-        self.takes_esi = true;
+    /// If it `is_wanted`, the shield assembles no ESI itself.
+    pub fn take_esi(&mut self, is_wanted: bool) {
+        (self.takes_esi, self.wants_esi) = (true, is_wanted);
     }
 
     pub fn is_template(&self) -> bool {

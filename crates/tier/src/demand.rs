@@ -89,6 +89,8 @@ pub struct Spellings {
     pub needs_lifetime: bool,
     /// The child assembles a reply that its label calls a template.
     pub takes_esi: bool,
+    /// The shield is to leave ESI to the child, whose request may lack credentials that the fragments need.
+    pub wants_esi: bool,
     /// The child has a copy to revalidate, so the page is none that its shield composes. This is not sent.
     pub has_copy: bool,
 }
@@ -188,6 +190,7 @@ const NEEDS_LIFETIME: u64 = 1 << 10;
 const TAKES_ESI: u64 = 1 << 11;
 const GOES_BY_AGE: u64 = 1 << 12;
 const IS_UNCACHED: u64 = 1 << 13;
+const WANTS_ESI: u64 = 1 << 14;
 
 fn flag(bit: u64, is_set: bool) -> u64 {
     if is_set { bit } else { 0 }
@@ -325,6 +328,7 @@ impl Member {
             rules: rules.copied().map_or(Rules::NONE, Rules),
             needs_lifetime: sources & NEEDS_LIFETIME != 0,
             takes_esi: sources & TAKES_ESI != 0,
+            wants_esi: sources & WANTS_ESI != 0,
             goes_by_age: sources & GOES_BY_AGE != 0,
             has_copy: false,
         };
@@ -366,6 +370,7 @@ impl Demand {
             | flag(HAS_RULES, rules.is_some())
             | flag(NEEDS_LIFETIME, self.needs_lifetime())
             | flag(TAKES_ESI, self.takes_esi())
+            | flag(WANTS_ESI, self.wants_esi())
             | flag(GOES_BY_AGE, self.spellings.goes_by_age)
             | flag(IS_UNCACHED, self.is_uncached)
             | flag(REFUSES_COPIES, self.refuses_copies())
@@ -409,6 +414,10 @@ impl Demand {
 
     pub fn takes_esi(&self) -> bool {
         self.spellings.takes_esi
+    }
+
+    pub fn wants_esi(&self) -> bool {
+        self.spellings.wants_esi
     }
 
     /// For a shared reply that the child's own rules forbid storing. If only the shield can compose the page, the child

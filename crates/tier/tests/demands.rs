@@ -145,6 +145,7 @@ fn only_another_cache_of_the_same_network_is_admitted() {
         rules: Rules::UNNAMED,
         needs_lifetime: true,
         takes_esi: true,
+        wants_esi: true,
         goes_by_age: true,
         has_copy: false,
     };

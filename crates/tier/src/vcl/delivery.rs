@@ -4,11 +4,11 @@
 use std::collections::HashSet;
 
 use super::notes::Notes;
-use super::source::{Subroutines, header_in, reached, read_in, recalls, written_in};
+use super::source::{Subroutines, header_in, reached, read_in, recalls, switches_on, written_in};
 
 pub struct Delivery {
     changes_vary: bool,
-    /// It may read what a module has kept of the request, or a note that differs between readers.
+    /// It may read what a module has kept of the request or a note that differs between readers, or switch ESI on.
     recalls_request: bool,
     /// Those of the request that it reads, in lower case.
     headers: HashSet<Vec<u8>>,
@@ -25,7 +25,8 @@ impl Delivery {
         let changes_vary = written_in(&code).any(|name| name == b"resp.http.vary");
         let notes = Notes::of(subroutines);
         let recalls_request = recalls(&code, &reached(subroutines, b"vcl_recv"))
-            || headers.iter().any(|name| notes.tells_readers_apart(name));
+            || headers.iter().any(|name| notes.tells_readers_apart(name))
+            || switches_on(&code, b"resp.do_esi");
         Self { changes_vary, recalls_request, headers, notes }
     }
 
@@ -57,6 +58,12 @@ mod tests {
         assert!(deliver("call hide;").tailors(true) && !deliver("call hide;").tailors(false));
         assert!(!deliver("if (!larkspur.is_child()) { if (true) {} call hide; }").tailors(true));
         assert!(deliver("if (!larkspur.is_child()) {} else { call hide; }").tailors(true));
+    }
+
+    #[test]
+    fn what_is_labelled_a_template_may_yet_be_assembled() {
+        let sets = |value| read(&format!("sub vcl_deliver {{ set resp.do_esi = {value}; }}")).tailors(false);
+        assert!(sets("true") && !sets("false"));
     }
 
     #[test]

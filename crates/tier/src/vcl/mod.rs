@@ -1,6 +1,7 @@
 //! Why a Varnish child may refuse to store a reply. By then its shield has stored it, so the shield must be told
 //! beforehand. VCL cannot be run ahead of the reply, but it can be read.
 
+mod assembler;
 mod delivery;
 mod lifetimes;
 mod notes;
@@ -8,6 +9,7 @@ mod source;
 
 use std::collections::HashSet;
 
+pub use self::assembler::Assembler;
 use self::delivery::Delivery;
 use self::lifetimes::Lifetimes;
 use self::source::{header_in, is_of_connection, reached, read_in, recalls, subroutines, tokens};
@@ -27,6 +29,7 @@ pub struct Reading {
     /// It reads something of the request that no header shows.
     pub goes_by_reader: bool,
     pub rules: Rules,
+    pub assembler: Assembler,
     pub delivery: Delivery,
     pub lifetimes: Lifetimes,
 }
@@ -51,7 +54,14 @@ impl Reading {
         let rules =
             statements.fold(Rules::NONE, |rules, code| rules.and(&code.join(&b' '), may_withhold(code)));
         let lifetimes = Lifetimes::of(&response, &reached(&subroutines, b"vcl_deliver"));
-        Self { headers, goes_by_reader, rules, delivery: Delivery::of(&subroutines), lifetimes }
+        Self {
+            headers,
+            goes_by_reader,
+            rules,
+            assembler: Assembler::of(&subroutines),
+            delivery: Delivery::of(&subroutines),
+            lifetimes,
+        }
     }
 
     pub fn goes_by_header(&self, name: &[u8]) -> bool {

@@ -35,6 +35,11 @@ pub fn written_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
     })
 }
 
+pub fn switches_on(code: &[&[u8]], flag: &[u8]) -> bool {
+    code.windows(4)
+        .any(|code| matches!(code, [b"set", name, b"=", value] if *name == flag && *value != b"false"))
+}
+
 /// Whether `code` calls a module that the `earlier` code may have given something to keep.
 pub fn recalls(code: &[&[u8]], earlier: &[&[u8]]) -> bool {
     let filled: HashSet<_> = earlier.iter().copied().filter_map(module_in).collect();
