@@ -14,6 +14,8 @@
 | Put the headers back after `vcl_deliver` | No part of a module runs then, and it would miss `vcl_backend_response` |
 | Shorten `Cache-Control` for children | Browsers would get that too |
 
+**A wrong turn.** At first nginx then ignored `Age`, since `ngx_max` puts no brackets round its arguments. `test_a_page_lives_only_once_over_both_tiers` showed that.
+
 **Cost.** A child's longer ttl or `proxy_cache_valid` gives way to such a shield's. The numbers use spare bits of the label. A child of 0.3.0 ignores them and then trusts no validator, so it fetches such a page whole from the shield where a 304 would do.
 
 **Tests.** `test_a_page_expires_at_a_child_as_at_its_shield_whatever_browsers_are_told`, `test_a_child_learns_the_age_that_its_shield_hides_from_browsers`, and `a_copy_expires_when_its_shield_says_whatever_its_headers_do` in `crates/proxy`.
