@@ -44,7 +44,16 @@ impl Intake {
                 self.node.meet_era(era);
                 return Some(message);
             }
-            Body::Report(report) => self.replication.hear_outsider(now, from, report, self.node.cx.config()),
+            Body::Report(report) => {
+                self.replication.hear_outsider(now, from, report, self.node.cx.config());
+                if !theirs.is_named() && self.replication.hear_ungreeting(from, report, self.node.cx.config())
+                {
+                    self.node.send_ask(from, self.node.plain_ask(now), network);
+                }
+            }
+            Body::Answer(answer) if !theirs.is_named() => {
+                self.replication.hear_unnamed_answer(from, answer.nonce)
+            }
             Body::Blank(blank) => self.replication.hear_blank(now, from, *blank),
             Body::Ask(ask) => {
                 let index = ask.profile.as_ref().and_then(Profile::intake);

@@ -37,6 +37,10 @@ pub(super) struct Birth {
     blank_since: [Time; MAX_INTAKES],
     /// The last nonce of each intake that has spoken from outside this one's network, and when that was heard.
     outsiders: [Option<(Nonce, Time)>; MAX_INTAKES],
+    /// Where each intake's last report without a greeting came from. Release 0.3.0 greets nobody, but answers an ask.
+    ungreeting: [Option<SocketAddr>; MAX_INTAKES],
+    /// The last nonce that one of those has answered, in the network with no identity.
+    pub answered: Option<Nonce>,
     /// The last node that has shown itself to be in some network's overlay, and its era.
     pub go_between: Option<(SocketAddr, Era)>,
     /// See [`crate::Intake::shown_index`].
@@ -56,6 +60,8 @@ impl Birth {
             peers: [None; _],
             blank_since: [now; _],
             outsiders: [None; _],
+            ungreeting: [None; _],
+            answered: None,
             go_between: None,
             shown_index: None,
         }
@@ -67,6 +73,16 @@ impl Birth {
 
     pub fn note_outsider(&mut self, now: Time, index: u8, nonce: Nonce) {
         self.outsiders[usize::from(index)] = Some((nonce, now));
+    }
+
+    pub fn note_ungreeting(&mut self, index: u8, address: SocketAddr) {
+        self.ungreeting[usize::from(index)] = Some(address);
+    }
+
+    pub fn hear_answer(&mut self, from: SocketAddr, nonce: Nonce) {
+        if self.ungreeting.contains(&Some(from)) {
+            self.answered = Some(nonce);
+        }
     }
 
     /// For a report to that intake, from within `network`.

@@ -38,7 +38,8 @@ impl Replication {
         let is_in_use = report.synced.iter().any(|&position| position > Position(0));
         // A late report may be from a network that is lost, and whose epochs would then be used again.
         let is_recent = |nonce: Nonce| cx.has_sent(now, nonce) && now - nonce.sent < INTAKE_DOWN_AFTER;
-        report.rider.greeting.map_or(!network.is_named(), |nonce| nonce.is_some_and(is_recent))
+        let echo = report.rider.greeting.unwrap_or(self.birth.answered.filter(|_| !network.is_named()));
+        echo.is_some_and(is_recent)
             && self.is_meant_for_it(report, cx.config())
             && self.birth.suits_table(network)
             && (self.is_outside() || is_in_use || network > self.era().network())
@@ -53,6 +54,21 @@ impl Replication {
                 self.reporter.notice_stranger(report.index, from);
             }
         }
+    }
+
+    /// Returns whether the sender is of release 0.3.0, and must be asked whether it still runs.
+    pub fn hear_ungreeting(&mut self, from: SocketAddr, report: &Report, config: &Config) -> bool {
+        let is_due =
+            report.rider.greeting.is_none() && self.is_outside() && self.is_meant_for_it(report, config);
+        if is_due {
+            self.birth.note_ungreeting(report.index, from);
+        }
+        is_due
+    }
+
+    /// Takes an answer from the network with no identity. An intake that is outside gives none.
+    pub fn hear_unnamed_answer(&mut self, from: SocketAddr, nonce: Nonce) {
+        self.birth.hear_answer(from, nonce);
     }
 
     pub fn enter_network(&mut self, network: NetworkId) {

@@ -35,6 +35,7 @@ pub mod kind {
     pub const DIRECT_PUSH: u8 = 30;
     pub const TABLE_FETCH: u8 = 33;
     pub const TABLE_PIECE: u8 = 34;
+    pub const BLANK: u8 = 38;
     pub const HOLDS: u8 = 40;
 }
 

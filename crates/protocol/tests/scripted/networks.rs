@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_protocol::{IntakeConfig, IntakeState, NetworkId, Position, Skip};
 use larkspur_types::reports_loss;
 
-use crate::network::{Disk, Net, NodeId, ms, secs};
+use crate::network::{Disk, Net, NodeId, Packet, intake_keys, kind, ms, secs};
 
 fn network_of(net: &Net, node: NodeId) -> NetworkId {
     net.status(node).network
@@ -342,4 +342,65 @@ fn late_reports_of_the_lost_network_draw_no_restored_intake_into_it() {
         await_intakes(&mut net, &[0, 1, 2]);
         assert_ne!(network_of(&net, 0), lost);
     }
+}
+
+/// Its disks are as 0.3.0 left them, so it has no identity.
+fn unnamed_network() -> Net {
+    let mut net = Net::starting(3, Default::default());
+    for intake in 0..3 {
+        net[intake].host.disk.marks.mileages.counts[intake] = Position(1);
+        net.restart(intake);
+    }
+    net.settle();
+    (0..3).for_each(|intake| _ = net.acknowledged_purge(intake));
+    assert!(!network_of(&net, 0).is_named());
+    net
+}
+
+/// The reports to intake 0, without the fields that have been appended since 0.3.0.
+fn reports_of_0_3_0(packets: &[Packet]) -> Vec<Vec<u8>> {
+    let reports = packets.iter().filter(|packet| packet.to == 0 && packet.kind() == kind::REPORT);
+    let strip = |packet: &Packet| {
+        let unproven = &packet.bytes[..packet.bytes.len() - 16];
+        let bare = [unproven.strip_suffix(&[4, 0, 0, 1, 0]).expect("it greets nobody"), &[0]].concat();
+        let proof = intake_keys().shared().mac_bytes("message between intakes", &bare[1..]);
+        [&bare[..], &proof.0].concat()
+    };
+    reports.map(strip).collect()
+}
+
+#[test]
+fn late_reports_from_release_0_3_0_draw_no_restored_intake_into_the_lost_network() {
+    for is_after_birth in [false, true] {
+        let mut net = unnamed_network();
+        let late = reports_of_0_3_0(&net.record(|net| net.run(ms(200))));
+        (0..3).for_each(|intake| net.crash(intake));
+        net.run(ms(100));
+        net.forget_network();
+        for intake in 0..3 {
+            net[intake].host.disk = Disk::empty(3);
+            net.restart(intake);
+        }
+        if is_after_birth {
+            net.run_until(secs(5), |net| network_of(net, 0).is_named());
+        }
+        for report in &late {
+            net.inject(0, report);
+            net.run(ms(5));
+        }
+        await_intakes(&mut net, &[0, 1, 2]);
+        assert!(network_of(&net, 0).is_named(), "after the birth: {is_after_birth}");
+    }
+}
+
+#[test]
+fn an_emptied_intake_joins_peers_of_release_0_3_0() {
+    let mut net = unnamed_network();
+    net.drop_if(|packet| packet.kind() == kind::BLANK || packet.to == 0 && packet.kind() == kind::REPORT);
+    net[0].host.disk = Disk::empty(3);
+    net.restart(0);
+    for _ in 0..5000 {
+        reports_of_0_3_0(&net.record(Net::advance)).iter().for_each(|report| net.inject(0, report));
+    }
+    assert_eq!((net.state(0), network_of(&net, 0)), (IntakeState::Accepting, network_of(&net, 1)));
 }
