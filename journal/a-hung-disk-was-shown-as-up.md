@@ -6,6 +6,8 @@
 
 **Fix.** Each intake is asked. One whose disk has failed is not shown as up.
 
+**Second fix.** `larkspur intakes list` still said `up`, since it took the protocol's own status, which knows nothing of that. It now takes the one that `larkspur status` shows.
+
 **Cost.** One call a second between each pair of intakes.
 
-**Test.** `an_intake_whose_disk_hangs_is_not_ready_until_it_answers` in `crates/intake` covers its own list. The peers' lists were checked only with the tester's script, which freezes a file system.
+**Test.** `an_intake_whose_disk_hangs_is_not_ready_until_it_answers` in `crates/intake` covers its own list, in both commands. The peers' lists were checked only with the tester's script, which freezes a file system.

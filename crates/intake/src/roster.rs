@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use http::StatusCode;
 use larkspur_history::Recorder;
 use larkspur_protocol::{IntakeState, PeerStatus, Roster, RosterChange, Standing};
-use larkspur_runtime::Protocol;
+use larkspur_runtime::{Machine, Protocol, Report};
 use larkspur_service::{CancellationToken, Config, Verifier, check_city};
 use larkspur_types::Time;
 use tokio::task::spawn_blocking;
@@ -66,7 +66,8 @@ fn answer(
     change: Option<RosterChange>,
     is_trial: bool,
 ) -> Option<anyhow::Result<Vec<PeerStatus>>> {
-    let status = machine.core().status(now);
+    // Unlike the protocol's own status, it knows whose disk hangs.
+    let Report::Intake(status) = machine.report(now) else { return None };
     let Some(change) = change else {
         return (status.state != IntakeState::Unlisted).then_some(Ok(status.intakes));
     };
