@@ -21,7 +21,9 @@ One rule replaces the refusal. A file with no `revision` that follows a pulled o
 The report outlasts restarts and later files, until the file has a `revision`, lacks nothing, or a command writes over it. A refusal of such a file names the tokens too.
 `pull` now has the intake look at the file before it returns, since a script could replace it within the watcher's 200 ms.
 
-The same tester showed that an intake with a new disk could not find its own files in the table. Half of the number that marks them now follows from its city.
+A later model tester sent such a file to intakes that had seen no `pull`. They now report it too, if it newly lists a token that only a command gave.
+
+The tester of upgrades also showed that an intake with a new disk could not find its own files in the table. Half of the number that marks them now follows from its city.
 The other half stays random: a new disk must not take an earlier one's last file for a proposal of its own that timed out.
 
 **Its cost.** A generator that writes no `revision` gets that report beside commands, until it writes `0@0`. `pull` reads the table twice.
@@ -31,5 +33,5 @@ The other half stays random: a new disk must not take an earlier one's last file
 **What remains.** The intake sees only the file's bytes and the table's record. In both cases below these are the same for a generator that never knew of a command's token,
 which must go on working, and for a program that took it out. So no rule can revoke it. Each has a `known_issue_` test.
 
-- A pulled file that loses its `revision` cannot take out what a command added. That is reported. If it was pulled on another machine, the intake has no sign of a `pull`, and only logs a warning.
+- A pulled file that loses its `revision` cannot take out what a command added. That is reported. If it was pulled on another machine and keeps no command's token, the intake has no sign of a `pull`, and only logs a warning.
 - 0.3.0 did not record whether a change came from a file. After a `pull` under it, a generator's file is refused, with the tokens named, until `publisher push --force`, which undoes the commands' changes.

@@ -35,16 +35,33 @@ impl Baseline {
         Self {
             version: version.unwrap_or(table.version),
             holder: previous.map_or(new_holder, |it| it.holder),
-            doubted: (previous.and_then(|it| it.pulled_before(&file)))
+            doubted: (previous.and_then(|it| it.pulled_before(&file, table)))
                 .filter(|&version| table.unsettled(&file, version).is_some()),
             file,
         }
     }
 
     /// The version of the pulled file that `next` may have been made from, by a program that dropped its revision.
-    pub(crate) fn pulled_before(&self, next: &PublishersFile) -> Option<u64> {
+    pub(crate) fn pulled_before(&self, next: &PublishersFile, table: &Publishers) -> Option<u64> {
+        if next.revision.is_some() {
+            return None;
+        }
         let pulled = self.file.mark().is_of_a_table().then_some(self.version);
-        pulled.or(self.doubted).filter(|_| next.revision.is_none())
+        self.pulled_elsewhere(next, table).or(pulled).or(self.doubted)
+    }
+
+    /// A token that only a command gave shows that `next` may come from a pull on another machine.
+    fn pulled_elsewhere(&self, next: &PublishersFile, table: &Publishers) -> Option<u64> {
+        let tokens = next.publishers.iter().flat_map(|record| &record.tokens);
+        let mut new = tokens.filter(|token| self.file.publishers.by_token_hash(token).is_none()).peekable();
+        new.peek()?;
+        let mark = next.mark();
+        let version = table.taken(&mark, next.publishers.digest).map_or(table.version, |it| it.version - 1);
+        let before = table.as_of(version)?;
+        let copy = table.copies_since(&mark, 0).find(|taken| taken.version <= version);
+        let copy = copy.and_then(|taken| table.content_of(taken)).unwrap_or_default();
+        new.any(|it| before.by_token_hash(it).is_some() && copy.by_token_hash(it).is_none())
+            .then_some(version)
     }
 
     /// The file of the same intake that the table took up after `version`, if any. An intake that was cut off or

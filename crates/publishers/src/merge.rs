@@ -52,7 +52,7 @@ impl Publishers {
     ) -> Result<Merge> {
         file.require_whole()?;
         let successor = baseline.and_then(|baseline| baseline.successor(self, 0));
-        let pulled = baseline.and_then(|baseline| baseline.pulled_before(file));
+        let pulled = baseline.and_then(|baseline| baseline.pulled_before(file, self));
         let merge = self.merge_publishers(request, file, successor.as_ref().or(baseline), is_rewritten);
         let merge =
             merge.map_err(|error| match pulled.and_then(|_| self.spared_tokens(&file.publishers, self)) {
@@ -84,8 +84,8 @@ impl Publishers {
         let names = self.lacked(&file.publishers, pulled)?;
         let tokens = self.spared_tokens(&file.publishers, pulled).unwrap_or_default();
         Some(format!(
-            "it has no `revision`, and lacks changes to {names} that were in the file which a command wrote here. They \
-             stay in force beside its own edits. If it was made from that file, restore that one's `revision`. If it \
+            "it has no `revision`, and lacks changes to {names} that a file from `pull` or a command would have. They \
+             stay in force beside its own edits. If it was made from such a file, restore that one's `revision`. If it \
              is generated, put \"revision\": \"0@0\" on its last line{tokens}"
         ))
     }

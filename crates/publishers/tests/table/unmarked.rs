@@ -65,6 +65,22 @@ fn a_generator_is_held_up_in_no_revocation_and_its_revision_ends_the_report() {
 }
 
 #[test]
+fn a_commands_token_in_the_file_shows_a_pull_to_the_intakes_that_saw_none() {
+    let (mut network, mut london, first) = start(&["a"]);
+    let mut tokyo = london.clone();
+    network.run(&[add_token("a", "leaked")]).unwrap();
+    // A file's own token is no such sign, whichever intake takes it up.
+    let second = by_hand(&first, &[add_token("a", "own")]);
+    assert_eq!((london.sees(&mut network, &second), tokyo.sees(&mut network, &second)), (Ok(1), Ok(0)));
+    let file = without_revision(&by_command(&mut network, add_token("a", "kept")), revoke("leaked"));
+    for _ in 0..2 {
+        for intake in [&mut london, &mut tokyo] {
+            assert_refused(intake.sees(&mut network, &file), &TokenHash::of(b"leaked").id());
+        }
+    }
+}
+
+#[test]
 fn a_file_that_is_refused_names_the_tokens_that_it_lacks() {
     let (mut network, mut london, _) = pulled();
     assert_refused(london.sees(&mut network, &generated(&["a"])), &TokenHash::of(b"leaked").id());
