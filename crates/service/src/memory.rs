@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use larkspur_protocol::{FormerTable, NetworkId, NodeStatus, SignedRoster, Standing};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 
 use crate::{Config, Key, NodeKeys, RoleSettings, files};
 
@@ -41,6 +42,10 @@ pub struct Memory {
     /// Whether there is anything to keep.
     is_needed: bool,
     is_failing: bool,
+    /// Whether the contents have changed since the last write began.
+    is_unwritten: bool,
+    /// Never waited for, since a node whose disk hangs must still follow the packet key.
+    writing: Option<JoinHandle<anyhow::Result<()>>>,
 }
 
 impl Memory {
@@ -72,7 +77,8 @@ impl Memory {
             packet_key,
             version: 0,
         };
-        Self { path, is_needed: stored.is_some(), is_failing: false, contents: stored.unwrap_or(blank) }
+        let (is_needed, contents) = (stored.is_some(), stored.unwrap_or(blank));
+        Self { path, contents, is_needed, is_failing: false, is_unwritten: false, writing: None }
     }
 
     /// Whether no process has kept anything here.
@@ -127,8 +133,13 @@ impl Memory {
     async fn keep(&mut self, contents: Contents) {
         let has_changed = contents != self.contents;
         (self.contents, self.is_needed) = (contents.clone(), self.is_needed || has_changed);
+        self.is_unwritten |= has_changed;
+        if self.writing.as_ref().is_some_and(|writing| !writing.is_finished()) {
+            return;
+        }
+        self.finish_writing().await;
         let Some(path) = self.path.clone().filter(|_| self.is_needed) else { return };
-        let is_unwritten = has_changed || self.is_failing;
+        let is_unwritten = std::mem::take(&mut self.is_unwritten) || self.is_failing;
         let write = move || {
             if !is_unwritten && path.exists() {
                 return Ok(());
@@ -136,7 +147,12 @@ impl Memory {
             std::fs::create_dir_all(files::folder_of(&path))?;
             files::replace(&path, &serde_json::to_vec_pretty(&contents)?, files::PRIVATE)
         };
-        let Ok(written) = tokio::task::spawn_blocking(write).await else { return };
+        self.writing = Some(tokio::task::spawn_blocking(write));
+    }
+
+    async fn finish_writing(&mut self) {
+        let Some(writing) = self.writing.take() else { return };
+        let Ok(written) = writing.await else { return };
         let was_failing = std::mem::replace(&mut self.is_failing, written.is_err());
         if let Some(error) = written.err().filter(|_| !was_failing) {
             tracing::warn!(error = format!("{error:#}"), "cannot keep the roster and the packet key");
@@ -146,7 +162,35 @@ impl Memory {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+
+    impl Memory {
+        async fn write(&mut self, contents: Contents) {
+            self.keep(contents).await;
+            self.finish_writing().await;
+        }
+    }
+
+    #[test]
+    fn a_write_that_hangs_holds_nobody_up_and_the_next_has_what_came_meanwhile() {
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let (file, key) = (tempfile::NamedTempFile::new().unwrap(), Key::generate());
+        let open = || Memory::new(Some(file.path().into()), String::new(), key, key);
+        let (mut memory, (thaw, thawed)) = (open(), std::sync::mpsc::channel::<()>());
+        runtime.spawn_blocking(move || thawed.recv());
+        runtime.block_on(async move {
+            for version in [7, 8] {
+                let kept = memory.keep(Contents { version, ..memory.contents.clone() }).now_or_never();
+                assert!(kept.is_some(), "it waits for the disk");
+            }
+            drop(thaw);
+            memory.finish_writing().await;
+            memory.write(memory.contents.clone()).await;
+        });
+        assert_eq!(open().version(), 8);
+    }
 
     #[tokio::test]
     async fn a_file_from_before_the_intake_key_was_replaced_still_says_where_the_intakes_are() {
@@ -158,7 +202,7 @@ mod tests {
         let roster = larkspur_protocol::Roster::founding([("oslo".into(), address)]);
         let signed = postcard::to_stdvec(&(roster, larkspur_credentials::Signature([0; 64]))).unwrap();
         let mut old = open("old");
-        old.keep(Contents { roster: postcard::from_bytes(&signed).ok(), ..old.contents.clone() }).await;
+        old.write(Contents { roster: postcard::from_bytes(&signed).ok(), ..old.contents.clone() }).await;
         let new = open("new");
         assert_eq!((new.roster(), new.peers()), (None, &[address][..]));
     }
@@ -170,7 +214,7 @@ mod tests {
             Memory::new(Some(file.path().into()), secrets.into(), public_key, Key::generate())
         };
         let mut old = open("old");
-        old.keep(Contents { network_id: 7, ..old.contents.clone() }).await;
+        old.write(Contents { network_id: 7, ..old.contents.clone() }).await;
         assert_eq!(open("new").network(), NetworkId(7));
     }
 
@@ -182,10 +226,10 @@ mod tests {
         let mut memory = Memory::new(Some(path.clone()), String::new(), key, key);
         std::fs::write(&obstacle, "").unwrap();
         let contents = Contents { version: 7, ..memory.contents.clone() };
-        memory.keep(contents.clone()).await;
+        memory.write(contents.clone()).await;
         for obstacle in [&obstacle, &path] {
             std::fs::remove_file(obstacle).unwrap();
-            memory.keep(contents.clone()).await;
+            memory.write(contents.clone()).await;
             assert_eq!(Memory::new(Some(path.clone()), String::new(), key, key).version(), 7);
         }
     }
