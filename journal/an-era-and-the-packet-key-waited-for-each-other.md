@@ -10,9 +10,9 @@ So an old disk gives out an old key, and no edge gets a key that was made after 
 
 Counting an ask for the key as a city's voice was rejected. It shows no version and no roster, so the edges that hold a later key would have let a snapshot undo that very revocation.
 
-**Still open.** If both intakes have also lost `intake-memory.json`, they start with the first key, and hear no edge that has a later one.
-The third intake would end that wait, and a restart with `--trust-disks` did so at once, in one run. Taking the key from the table on the disk should mend it, and was not tried.
+**Second fix.** If both intakes had also lost `intake-memory.json`, or had died just before they noted a new key there, they started with an earlier key, and heard no edge that had the later one.
+An intake now starts with the key of the table on its disk, if that table is newer than the one which its remembered key followed from.
 
-**Cost.** Once the key has been replaced, an intake decodes its table once more at its start. That was not timed.
+**Cost.** An intake decodes its table once more at its start, and answers no ask for the key until then. That was not timed.
 
-**Tests.** `a_starting_bare_majority_gives_the_packet_key_to_a_forgetful_edge_and_not_to_a_revoked_one`, and `known_issue_a_bare_majority_that_has_lost_its_memory_of_the_packet_key_hears_no_edge`.
+**Tests.** `a_starting_bare_majority_gives_the_packet_key_to_a_forgetful_edge_and_not_to_a_revoked_one`, and `a_bare_majority_whose_memory_of_the_packet_key_is_lost_or_old_takes_it_from_the_table`.

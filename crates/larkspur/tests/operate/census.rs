@@ -67,19 +67,30 @@ fn a_starting_bare_majority_gives_the_packet_key_to_a_forgetful_edge_and_not_to_
     }
 }
 
-/// The edge has the present key, and the intakes are back at the first one until they have recovered.
+/// The edge has the present key. An old file is what a crash just after the revocation leaves.
 #[test]
-#[should_panic(expected = "never happened: the intakes hear the edge and go on")]
-fn known_issue_a_bare_majority_that_has_lost_its_memory_of_the_packet_key_hears_no_edge() {
-    let mut machines = Machines::start();
-    await_count(&machines, 1);
-    machines.site.ok(&format!("node revoke retired --unlisted --admin {}", machines.site.admin(0)));
-    machines.daemons[..EDGE].fill_with(|| None);
-    for (daemon, name) in machines.daemons.iter_mut().zip(&NODES[..2]) {
-        fs::remove_file(machines.site.path().join(format!("{name}/data/{name}/intake-memory.json"))).unwrap();
-        *daemon = Some(machines.site.start(&format!("{name}/{name}")));
+fn a_bare_majority_whose_memory_of_the_packet_key_is_lost_or_old_takes_it_from_the_table() {
+    for is_lost in [true, false] {
+        let mut machines = Machines::start();
+        await_count(&machines, 1);
+        let revoke = |name| {
+            machines.site.ok(&format!("node revoke {name} --unlisted --admin {}", machines.site.admin(0)))
+        };
+        let files =
+            [0, 1].map(|it| machines.site.path().join(format!("{0}/data/{0}/intake-memory.json", NODES[it])));
+        revoke("retired");
+        eventually("the intakes remember", || files.iter().all(|file| file.exists()));
+        let old = files.each_ref().map(|file| fs::read(file).unwrap());
+        if !is_lost {
+            revoke("stolen");
+        }
+        machines.daemons[..EDGE].fill_with(|| None);
+        for (intake, file) in files.iter().enumerate() {
+            if is_lost { fs::remove_file(file) } else { fs::write(file, &old[intake]) }.unwrap();
+            machines.daemons[intake] = Some(machines.site.start(&format!("{0}/{0}", NODES[intake])));
+        }
+        eventually("the intakes hear the edge and go on", || machines.site.status(0)["ready"] == true);
     }
-    eventually("the intakes hear the edge and go on", || machines.site.status(0)["ready"] == true);
 }
 
 fn refusal(machines: &Machines) -> String {

@@ -135,13 +135,19 @@ impl<M: Machine> Rekeyer<M> {
 
     /// The installer reports a table that cannot be read.
     async fn read_stored(&mut self, entries: Vec<TableEntry>) {
-        if self.version > 0 && !entries.is_empty() {
-            let read = move || {
-                let table = crate::publishers::apply(Publishers::default(), &entries).ok()?;
-                Some(table.revoked_edges().clone())
-            };
-            self.stored_revoked = tokio::task::spawn_blocking(read).await.ok().flatten();
+        let Credentials::Intake(keys) = self.credentials() else { return };
+        let read = move || {
+            let table = crate::publishers::apply(Publishers::default(), &entries).ok()?;
+            Some((table.version(), table.revoked_edges().clone()))
+        };
+        let Ok(Some((version, revoked))) = tokio::task::spawn_blocking(read).await else { return };
+        // The memory file may be lost, or from just before a revocation, while the edges have this table's key.
+        let key = keys.packet_key(&revoked.ids());
+        if version > self.version && key != self.schedule.newest() {
+            (self.schedule, self.version) = (Schedule::new(Instant::now(), key), version);
+            self.put_in_force().await;
         }
+        self.stored_revoked = Some(revoked).filter(|_| version > 0 && self.version > 0);
     }
 
     /// The list of a starting intake, whose recovery may wait for edges that it cannot hear without the key. It counts
