@@ -10,7 +10,10 @@
 
 **Cost.** Such a child fills its cache anew after the upgrade, and its hosts no longer share a copy. One that chooses its upstream uses no shield until it has a `proxy_cache_key`.
 
-**Not changed.** A shield whose own key lacks the host mixes hosts for its children, as it does for its own readers.
-`test_a_shield_whose_key_lacks_the_host_keeps_its_childrens_hosts_apart` shows it for both kinds of child, and is expected to fail.
+**A twin.** A shield whose own key lacks the host mixed hosts for its children, as it does for its own readers. A child leaves the host out of its partition, since any shield was taken to go by it.
+Such a shield now adds the host to the key of a child's lookup (`modules/nginx/children.c`). It finds out by making the key with another host, since a URL or an upstream's name may hold the real one.
+Its children then share no copy with its own readers, which costs one more fetch and file for each page that both read.
 
-**Tests.** The class `Upstreams` in `tests/caches/test_nginx_child.py`.
+Sharing the copy whenever the same host had filled it was weighed. A host would then have copies under two keys, and a purge of the newer could uncover the older.
+
+**Tests.** The class `Upstreams` in `tests/caches/test_nginx_child.py`, and `Hosts` in `test_nginx_shield.py`.

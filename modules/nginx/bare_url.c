@@ -1,4 +1,5 @@
 #include "bare_url.h"
+#include "trial.h"
 
 static bool holds_query(larkspur_text value, larkspur_text query) {
     const char *mark = query.length && value.length ? memchr(value.data, '?', value.length) : NULL;
@@ -30,31 +31,14 @@ static ngx_http_variable_value_t *assigned_variables(ngx_http_request_t *r) {
 }
 
 /* Has nginx make the key as if there were no query, and puts the request back as it was. */
-static ngx_int_t make_bare_key(ngx_http_request_t *r, ngx_http_cache_t *bare) {
+static ngx_int_t make_bare_key(ngx_http_request_t *r, ngx_array_t *bare) {
     ngx_http_variable_value_t *variables = assigned_variables(r);
-    if (!variables || ngx_array_init(&bare->keys, r->pool, 2, sizeof(ngx_str_t)) != NGX_OK)
-        return NGX_ERROR;
-    const ngx_http_request_t real = *r;
-    const ngx_str_t upstream_uri = r->upstream->uri;
-    r->cache = bare;
-    r->variables = variables;
+    const ngx_str_t args = r->args, unparsed_uri = r->unparsed_uri;
     r->args.len = 0;
     r->unparsed_uri.len = path_length(text(r->unparsed_uri));
-#if (NGX_PCRE)
-    r->realloc_captures = 1;
-#endif
-    ngx_int_t outcome = r->upstream->create_key(r);
-    r->upstream->uri = upstream_uri;
-    r->cache = real.cache;
-    r->variables = real.variables;
-    r->args = real.args;
-    r->unparsed_uri = real.unparsed_uri;
-#if (NGX_PCRE)
-    r->realloc_captures = real.realloc_captures;
-    r->ncaptures = real.ncaptures;
-    r->captures = real.captures;
-    r->captures_data = real.captures_data;
-#endif
+    ngx_int_t outcome = ngx_larkspur_try_key(r, variables, bare);
+    r->args = args;
+    r->unparsed_uri = unparsed_uri;
     return outcome;
 }
 
@@ -73,10 +57,10 @@ ngx_int_t ngx_larkspur_add_bare_urls(ngx_http_request_t *r, larkspur_request *re
     const ngx_str_t *parts = r->cache->keys.elts;
     if (is_default_key(r->cache) && has_requests_query(r, text(parts[1])))
         return NGX_OK;
-    ngx_http_cache_t bare = {0};
+    ngx_array_t bare;
     if (make_bare_key(r, &bare) != NGX_OK)
         return NGX_ERROR;
-    if (!is_same_key(&r->cache->keys, &bare.keys))
+    if (!is_same_key(&r->cache->keys, &bare))
         return NGX_OK;
     larkspur_url *urls = ngx_palloc(r->pool, 2 * request->url_count * sizeof *urls), *next = urls;
     if (!urls)

@@ -1,5 +1,6 @@
 #include "children.h"
 #include "headers.h"
+#include "trial.h"
 
 static void end_admission(void *untyped) {
     visit_t *visit = untyped;
@@ -48,6 +49,27 @@ ngx_int_t ngx_larkspur_admit(ngx_http_request_t *r) {
     }
     visit->is_admitted = standing == 0;
     return visit->is_admitted ? NGX_DECLINED : standing;
+}
+
+static bool key_has_host(ngx_http_request_t *r) {
+    const ngx_str_t *parts = r->cache->keys.elts, host = r->headers_in.server;
+    /* cache_rules.c adds it for a shield that has shields itself. */
+    if (is_default_key(r->cache))
+        return parts->len > host.len && parts->data[parts->len - host.len - 1] == ' ' &&
+               is_same_text((ngx_str_t){host.len, parts->data + parts->len - host.len}, host);
+    /* The key's text cannot tell, since a URL or an upstream's name may hold the host. None holds a zero. */
+    ngx_http_variable_value_t *variables = copy_variables(r), zero = {.valid = 1, .len = 1, .data = (u_char *)""};
+    if (variables)
+        variables[main_conf_of(r)->host_index] = variables[main_conf_of(r)->host_line_index] = zero;
+    ngx_array_t tried;
+    if (ngx_larkspur_try_key(r, variables, &tried) != NGX_OK || !tried.nelts)
+        return false;
+    const ngx_str_t *key = tried.elts;
+    return memchr(key->data, 0, key->len) && !memchr(parts->data, 0, parts->len);
+}
+
+ngx_int_t ngx_larkspur_keep_hosts_apart(ngx_http_request_t *r) {
+    return key_has_host(r) ? NGX_OK : extend_key_for_children(r, r->headers_in.server);
 }
 
 ngx_int_t ngx_larkspur_partition(ngx_http_request_t *r, const larkspur_child *child) {

@@ -10,6 +10,9 @@ ngx_int_t ngx_larkspur_admit(ngx_http_request_t *r);
 /* NULL unless the request is a child's, and has been let in. */
 larkspur_child *ngx_larkspur_child(ngx_http_request_t *r);
 
+/* Call it before the lookup. Where the cache key lacks the host, children get copies of their own, which have it. */
+ngx_int_t ngx_larkspur_keep_hosts_apart(ngx_http_request_t *r);
+
 /* Adds to the cache key what keeps the child's own copies apart. */
 ngx_int_t ngx_larkspur_partition(ngx_http_request_t *r, const larkspur_child *child);
 

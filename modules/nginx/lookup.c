@@ -124,7 +124,8 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
     if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_add_bare_urls(r, &reader->request) != NGX_OK ||
         ngx_larkspur_note_slice(r) != NGX_OK)
         return NGX_ERROR;
-    if (ngx_larkspur_join_locations(r) != NGX_OK || add_capabilities_to_key(r) != NGX_OK)
+    if (ngx_larkspur_join_locations(r) != NGX_OK || (child && ngx_larkspur_keep_hosts_apart(r) != NGX_OK) ||
+        add_capabilities_to_key(r) != NGX_OK)
         return NGX_ERROR;
     if (child && (ngx_larkspur_keep_variants_for_child(r) != NGX_OK || ngx_larkspur_partition(r, child) != NGX_OK))
         return NGX_ERROR;

@@ -14,7 +14,7 @@ typedef struct {
     ngx_str_t path;
     larkspur_gate *gate;
     /* Places in a request's variables. */
-    ngx_int_t visit_index, etag_index, last_modified_index, demand_index;
+    ngx_int_t visit_index, etag_index, last_modified_index, demand_index, host_index, host_line_index;
     /* In some server, for the sake of purges. */
     bool keeps_odd_headers;
     /* The upstreams that are known to be shields. NULL among them stands for those that a variable names. */
@@ -103,6 +103,14 @@ static inline ngx_int_t extend_key(ngx_http_request_t *r, ngx_uint_t place, ngx_
     *part = (ngx_str_t){ngx_sprintf(longer, "%V %V", part, &word) - longer, longer};
     ngx_http_file_cache_create_key(r);
     return NGX_OK;
+}
+
+/* The same, for copies that only children get. The word follows a zero, so that no reader's URL can spell their key. */
+static inline ngx_int_t extend_key_for_children(ngx_http_request_t *r, ngx_str_t word) {
+    u_char *marked = ngx_pnalloc(r->pool, 1 + word.len);
+    if (!marked)
+        return NGX_ERROR;
+    return extend_key(r, r->cache->keys.nelts - 1, (ngx_str_t){ngx_sprintf(marked, "%Z%V", &word) - marked, marked});
 }
 
 /* NULL if nginx was built without the module. */

@@ -1,57 +1,35 @@
 #include "no_cache.h"
 #include "headers.h"
 #include "maps.h"
+#include "trial.h"
 
 static bool is_yet_to_be_sent(ngx_http_request_t *r, ngx_uint_t variable) {
     return ngx_larkspur_awaits_reply(r, variable) && begins(variable_at(r, variable)->name, "sent_");
 }
 
-/* Works variables out ahead of their time, and leaves the request as it was. */
 typedef struct {
     bool holds;
     /* Of the reply's, only those that have been read are set. NULL for want of memory. */
     ngx_http_variable_value_t *values;
-    ngx_http_variable_value_t *real_values;
-#if (NGX_PCRE)
-    int *captures;
-    u_char *captures_data;
-    ngx_uint_t capture_count;
-#endif
+    real_values_t real;
 } trial_t;
 
 static bool begin_trial(ngx_http_request_t *r, trial_t *trial) {
-    *trial = (trial_t){.holds = true, .values = copy_variables(r), .real_values = r->variables};
+    *trial = (trial_t){.holds = true, .values = copy_variables(r)};
     if (!trial->values)
         return false;
     for (ngx_uint_t index = 0; index < variables_of(r)->nelts; index++)
         if (ngx_larkspur_awaits_reply(r, index))
             trial->values[index] = (ngx_http_variable_value_t){0};
-    r->variables = trial->values;
-#if (NGX_PCRE)
-    /* A map's pattern replaces $1, for which nginx may just have measured the room in its request. */
-    trial->captures = r->captures;
-    trial->captures_data = r->captures_data;
-    trial->capture_count = r->ncaptures;
-    r->realloc_captures = 1;
-#endif
+    trial->real = ngx_larkspur_begin_trial(r, trial->values);
     return true;
-}
-
-static void end_trial(ngx_http_request_t *r, const trial_t *trial) {
-    r->variables = trial->real_values;
-#if (NGX_PCRE)
-    r->captures = trial->captures;
-    r->captures_data = trial->captures_data;
-    r->ncaptures = trial->capture_count;
-    r->realloc_captures = 1;
-#endif
 }
 
 static trial_t try(ngx_http_request_t *r, ngx_array_t *conditions) {
     trial_t trial;
     if (begin_trial(r, &trial)) {
         trial.holds = ngx_http_test_predicates(r, conditions) != NGX_OK;
-        end_trial(r, &trial);
+        ngx_larkspur_end_trial(r, trial.real);
     }
     return trial;
 }
@@ -115,7 +93,7 @@ static bool name_inputs(ngx_http_request_t *r, ngx_uint_t place, larkspur_fetch 
     if (!seen || !begin_trial(r, &trial))
         return false;
     name_values(r, condition_at(r, place)->flushes, seen, fetch);
-    end_trial(r, &trial);
+    ngx_larkspur_end_trial(r, trial.real);
     return !has_read(r, trial, ngx_larkspur_awaits_reply);
 }
 

@@ -100,6 +100,9 @@ ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf) {
     conf->etag_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("upstream_cache_etag"));
     conf->last_modified_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("upstream_cache_last_modified"));
     conf->demand_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("larkspur_demand"));
-    bool has_all = conf->visit_index >= 0 && conf->etag_index >= 0 && conf->last_modified_index >= 0 && conf->demand_index >= 0;
+    conf->host_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("host"));
+    conf->host_line_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("http_host"));
+    bool has_all = conf->visit_index >= 0 && conf->etag_index >= 0 && conf->last_modified_index >= 0 &&
+                   conf->demand_index >= 0 && conf->host_index >= 0 && conf->host_line_index >= 0;
     return has_all ? NGX_OK : NGX_ERROR;
 }

@@ -22,7 +22,7 @@ static ngx_str_t join_lines(ngx_pool_t *pool, const ngx_list_t *lines) {
 }
 
 ngx_int_t ngx_larkspur_keep_variants_for_child(ngx_http_request_t *r) {
-    return ignores_vary(r) ? extend_key(r, r->cache->keys.nelts - 1, (ngx_str_t)ngx_string("by Vary")) : NGX_OK;
+    return ignores_vary(r) ? extend_key_for_children(r, (ngx_str_t)ngx_string("by Vary")) : NGX_OK;
 }
 
 ngx_int_t ngx_larkspur_take_vary(ngx_http_request_t *r, const reader_t *reader) {

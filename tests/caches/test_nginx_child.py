@@ -75,7 +75,8 @@ class ChildTest(ConfigTest):
         self.place = sites.beside(self.cluster)
         self.place.origin_port = shop.server_port
 
-    def shield(self, server: str = "", http: str = "") -> Site:
+    def shield(self, server: str = "", http: str = "proxy_cache_key $host$request_uri;") -> Site:
+        """Under a key with the host, its children share the copies of its own readers."""
         common = f"proxy_http_version 1.1; {HOST} add_header Via shield always;"
         return self.enterContext(sites.nginx(self.place, f"{common} {server} {PLAIN}", http))
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import sites
 from known_issue import known_issue
 from nginx_case import PLAIN, needs_slice, start_cluster
-from rig import PAGES, WITHHELD, Page
+from rig import PAGES, WITHHELD, Page, free_port
 from sites import Site
 from test_nginx_child import HOST, RANGE, SLICES, ChildTest
 
@@ -118,16 +118,26 @@ class Tailoring(ShieldTest):
 
 
 class Hosts(ShieldTest):
-    @known_issue("one host got another's page")
     def test_a_shield_whose_key_lacks_the_host_keeps_its_childrens_hosts_apart(self) -> None:
-        got = {}
-        for cache, child in self.children(self.shield()):
-            page = PAGES[path := f"/hosts/{cache}"] = Page(text="english")
-            self.assertEqual(child.get(path, "p0.example").body, b"english")
-            page.version, page.text = 2, "german"
-            got[cache] = child.get(path, "de.p0.example").body
-        self.assertNotIn(b"english", got.values(), "one host got another's page")
-        self.assertEqual(set(got.values()), {b"german"})
+        for name, key in {"default": "", "path": "proxy_cache_key $uri$args;"}.items():
+            shield = self.shield(http=key)
+            for cache, child in self.children(shield):
+                with self.subTest(path := f"/hosts/{name}/{cache}"):
+                    page, target = PAGES[path], f"{path}?de.p0.example"
+                    page.text = "french"
+                    shield.get(target, "fr.p0.example")
+                    for host, page.text in ("p0.example", "english"), ("de.p0.example", "german"):
+                        self.assertEqual(child.get(target, host).body.decode(), page.text)
+                    self.assertEqual(self.child(shield.port).get(target).body, b"english")
+
+    def test_a_shield_whose_key_has_the_host_shares_its_own_readers_copies(self) -> None:
+        shields = {it: self.shield(f"proxy_cache_key $scheme${it}$uri;") for it in ("host", "http_host")}
+        for name, shield in (shields | {"shielded": self.child(free_port())}).items():
+            with self.subTest(path := f"/hosts/{name}"):
+                self.child(shield.port).get("/first")
+                shield.get(path)
+                reply = self.child(shield.port).get(path)
+                self.assertEqual((reply.body, len(PAGES[path].requests)), (b"1", 1))
 
 
 class Variants(ShieldTest):
