@@ -22,6 +22,7 @@ typedef struct {
     /* What each map may read, by the indexes of variables. */
     const ngx_uint_t **map_inputs;
     ngx_uint_t map_count;
+    struct directives *directives;
 } main_conf_t;
 
 typedef struct {
@@ -35,7 +36,16 @@ typedef struct {
     bool asks_shield;
     /* Its proxy_set_header lines, which may be its parent's. */
     const ngx_array_t *sent_lines;
+    /* It is an `if` with add_header lines of its own. */
     bool adds_headers_on_condition;
+    /* The settings of a location whose add_header lines an `if` displaces for some readers. Each `if` in it has them too. */
+    void **displaced;
+    /* The location has an `if` that changes some readers' replies. */
+    bool has_readers_branch;
+    /* It has a filter whose inputs cannot be seen, as in Lua. */
+    bool scripts_headers, scripts_body;
+    /* The arguments of its more_set_headers. */
+    struct set_line *set_lines;
     /* Of its proxy_pass, and whether a variable or an `if` may choose another. */
     const ngx_http_upstream_srv_conf_t *upstream;
     bool chooses_upstream;

@@ -4,10 +4,11 @@
  * caches.c has each cached request call lookup.c, which wraps the callbacks of its upstream. names.c gives the
  * request's URLs, and cache_file.c the copy's stamp. A reader whose copy is refused waits for another's fetch in lock.c,
  * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shields.c, cache_rules.c, demand.c
- * and uncached.c have what is special to a child, and children.c and tailoring.c to a shield.
+ * and uncached.c have what is special to a child, and children.c, tailoring.c and directives.c to a shield.
  */
 
 #include "children.h"
+#include "directives.h"
 #include "hooks.h"
 #include "maps.h"
 #include "names.h"
@@ -34,6 +35,10 @@ static const struct {
     {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_reach_origin},
     {NGX_HTTP_PRECONTENT_PHASE, ngx_larkspur_choose_route},
 };
+
+static ngx_int_t prepare(ngx_conf_t *cf) {
+    return ngx_larkspur_add_variables(cf) == NGX_OK ? ngx_larkspur_watch_directives(cf) : NGX_ERROR;
+}
 
 static ngx_int_t add_hooks(ngx_conf_t *cf) {
     ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
@@ -91,7 +96,7 @@ static void *create_location_conf(ngx_conf_t *cf) {
 static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
     ((location_conf_t *)child)->asks_shield = ngx_larkspur_asks_shield(cf);
-    ((location_conf_t *)child)->adds_headers_on_condition = ngx_larkspur_adds_headers_on_condition(cf);
+    ngx_larkspur_merge_tailoring(cf, parent, child);
     if (ngx_larkspur_note_upstream(cf, parent, child) != NGX_OK)
         return NGX_CONF_ERROR;
     ngx_larkspur_follow_rewrites(cf);
@@ -110,7 +115,7 @@ static ngx_command_t commands[] = {
 };
 
 static ngx_http_module_t context = {
-    .preconfiguration = ngx_larkspur_add_variables,
+    .preconfiguration = prepare,
     .postconfiguration = add_hooks,
     .create_main_conf = create_main_conf,
     .init_main_conf = init_main_conf,

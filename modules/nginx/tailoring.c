@@ -1,7 +1,9 @@
 #include "tailoring.h"
 #include "children.h"
+#include "directives.h"
 #include "headers.h"
 #include "maps.h"
+#include "trial.h"
 #include "vary.h"
 
 extern ngx_module_t ngx_http_headers_filter_module;
@@ -48,10 +50,29 @@ static bool is_of_server(ngx_str_t name) {
     return false;
 }
 
+/* Whether something else may give a map's variable its value. A named capture or a script shows only once it has. */
+static bool is_overridden(ngx_http_request_t *r, ngx_uint_t index) {
+    const ngx_http_variable_value_t *value = &r->variables[index];
+    if (ngx_larkspur_is_assigned(r, index))
+        return true;
+    if (!ngx_larkspur_is_settled(r, index))
+        return false;
+    ngx_http_variable_value_t *variables = copy_variables(r);
+    if (!variables)
+        return true;
+    variables[index] = (ngx_http_variable_value_t){0};
+    real_values_t real = ngx_larkspur_begin_trial(r, variables);
+    const ngx_http_variable_value_t *mapped = ngx_http_get_indexed_variable(r, index);
+    ngx_larkspur_end_trial(r, real);
+    return !mapped || !is_same_text((ngx_str_t){value->len, value->data}, (ngx_str_t){mapped->len, mapped->data});
+}
+
 /* A map counts by its inputs. Whatever is not known, such as the value of a `set`, may be the reader's. */
 static bool may_be_readers(ngx_http_request_t *r, ngx_uint_t index) {
     const ngx_http_variable_t *variable = variable_at(r, index);
-    if (ngx_larkspur_inputs_of(r, index) || ngx_larkspur_is_of_reply(r, index) || is_of_server(variable->name))
+    if (ngx_larkspur_inputs_of(r, index))
+        return is_overridden(r, index);
+    if (ngx_larkspur_is_of_reply(r, index) || is_of_server(variable->name))
         return false;
     size_t stem = ngx_strlen("http_");
     bool is_header = begins(variable->name, "http_") && !(variable->flags & NGX_HTTP_VAR_CHANGEABLE);
@@ -66,14 +87,26 @@ static bool reads_request(ngx_http_request_t *r, const ngx_http_complex_value_t 
     return ngx_larkspur_may_read(r, text->flushes, may_be_readers);
 }
 
-bool ngx_larkspur_adds_headers_on_condition(ngx_conf_t *cf) {
+void ngx_larkspur_merge_tailoring(ngx_conf_t *cf, const location_conf_t *parent, location_conf_t *block) {
     const ngx_http_core_loc_conf_t *core = ngx_http_conf_get_module_loc_conf(cf, ngx_http_core_module);
     /* That module's merge comes later, so these are not inherited. */
     const headers_conf_t *conf = ngx_http_conf_get_module_loc_conf(cf, ngx_http_headers_filter_module);
-    return core->noname && conf->lines;
+    block->scripts_headers |= parent->scripts_headers;
+    block->scripts_body |= parent->scripts_body;
+    set_line_t **end = &block->set_lines;
+    while (*end)
+        end = &(*end)->next;
+    *end = parent->set_lines;
+    if (core->noname) {
+        block->adds_headers_on_condition = conf->lines;
+        block->displaced = parent->displaced;
+        block->has_readers_branch = parent->has_readers_branch;
+    }
 }
 
 bool ngx_larkspur_fills_in_body(ngx_http_request_t *r) {
+    if (((const location_conf_t *)ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module))->scripts_body)
+        return true;
     sub_conf_t *conf = settings_of(r, &ngx_http_sub_filter_module);
     if (!conf || !conf->substitutions || !ngx_http_test_content_type(r, &conf->types))
         return false;
@@ -83,31 +116,63 @@ bool ngx_larkspur_fills_in_body(ngx_http_request_t *r) {
     return false;
 }
 
+static const ngx_array_t *added_lines(void **settings) {
+    return ((const headers_conf_t *)settings[ngx_http_headers_filter_module.ctx_index])->lines;
+}
+
 /* Even a line that is empty for this reader, and so left out, may be due to the next. */
-static bool adds_readers_line(ngx_http_request_t *r) {
-    const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
-    const ngx_array_t *lines = ((const headers_conf_t *)settings_of(r, &ngx_http_headers_filter_module))->lines;
+static bool adds_readers_line(ngx_http_request_t *r, void **settings, bool is_conditional) {
+    const ngx_array_t *lines = added_lines(settings);
     for (ngx_uint_t place = 0; lines && place < lines->nelts; place++) {
         const added_line_t *line = (const added_line_t *)lines->elts + place;
-        if (!ngx_larkspur_is_order(line->name) && (location->adds_headers_on_condition || reads_request(r, &line->value)))
+        if (!ngx_larkspur_is_order(line->name) && (is_conditional || reads_request(r, &line->value)))
             return true;
     }
     return false;
 }
 
-/* As by `userid`, `proxy_cookie_path` or `proxy_redirect`, whose inputs cannot be seen. */
-static bool has_rewritten_line(ngx_http_request_t *r) {
-    static const char *const names[] = {"Set-Cookie", "Location", "Refresh"};
-    for (size_t index = 0; index < sizeof names / sizeof *names; index++) {
-        ngx_list_part_t rest = r->headers_out.headers.part;
-        for (const ngx_table_elt_t *line; (line = next_line(&rest, names[index]));)
-            if (!has_line(&r->upstream->headers_in.headers, names[index], line->value))
-                return true;
+static bool may_make_readers_line(ngx_http_request_t *r) {
+    const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
+    for (const set_line_t *line = location->set_lines; line; line = line->next)
+        if (reads_request(r, &line->text))
+            return true;
+    return location->has_readers_branch || location->scripts_headers ||
+           adds_readers_line(r, r->loc_conf, location->adds_headers_on_condition) ||
+           (location->displaced && adds_readers_line(r, location->displaced, true));
+}
+
+/* A line from add_header has the very bytes of its name. */
+static bool is_added(ngx_http_request_t *r, const ngx_table_elt_t *line) {
+    const ngx_array_t *lines = added_lines(r->loc_conf);
+    for (ngx_uint_t place = 0; lines && place < lines->nelts; place++)
+        if (((const added_line_t *)lines->elts)[place].name.data == line->key.data)
+            return true;
+    return false;
+}
+
+static bool is_stored(ngx_http_request_t *r, const ngx_table_elt_t *line) {
+    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
+    for (const ngx_table_elt_t *stored; (stored = next_line(&rest, NULL));)
+        if (is_same_text(stored->value, line->value) && stored->key.len == line->key.len &&
+            !ngx_strncasecmp(stored->key.data, line->key.data, line->key.len))
+            return true;
+    return false;
+}
+
+/* Whether something whose inputs cannot be seen has made a line, such as `userid`, `proxy_redirect` or access_by_lua. */
+static bool has_unexplained_line(ngx_http_request_t *r) {
+    ngx_list_part_t rest = r->headers_out.headers.part;
+    for (const ngx_table_elt_t *line; (line = next_line(&rest, NULL));) {
+        /* A filter that changes the body weakens the ETag. */
+        if (is_stored(r, line) || ngx_larkspur_is_order(line->key) || has_name(line, "ETag") || has_name(line, "Larkspur-Edge"))
+            continue;
+        if (has_name(line, "Set-Cookie") || !(is_added(r, line) || ngx_larkspur_is_set_by_config(r, line->key)))
+            return true;
     }
     return false;
 }
 
 bool ngx_larkspur_is_tailored(ngx_http_request_t *r) {
     /* That is the mark of a filter that makes a new body of the whole, such as XSLT or image_filter. */
-    return r->main_filter_need_in_memory || ngx_larkspur_fills_in_body(r) || adds_readers_line(r) || has_rewritten_line(r);
+    return r->main_filter_need_in_memory || ngx_larkspur_fills_in_body(r) || may_make_readers_line(r) || has_unexplained_line(r);
 }

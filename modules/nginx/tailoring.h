@@ -4,10 +4,10 @@
 
 #include "module.h"
 
-/* Whether the block that is being merged is an `if` with add_header lines of its own. */
-bool ngx_larkspur_adds_headers_on_condition(ngx_conf_t *cf);
+/* For each block that is merged. */
+void ngx_larkspur_merge_tailoring(ngx_conf_t *cf, const location_conf_t *parent, location_conf_t *block);
 
-/* Whether sub_filter may put something of the request's in the body. */
+/* Whether sub_filter or a script may put something of the request's in the body. */
 bool ngx_larkspur_fills_in_body(ngx_http_request_t *r);
 
 /* Whether the body or a header may differ for the copy's next reader. Ask once the other filters have had the headers. */

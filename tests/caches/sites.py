@@ -15,7 +15,7 @@ from rig import LARKSPUR, MODULES, Cluster, Reply, eventually, free_port, is_lis
 
 NGINX_MODULE = LARKSPUR.with_name("ngx_http_larkspur_module.so")
 NGINX_FRAME = """
-load_module {module};
+{others}load_module {module};
 daemon off;
 user root;
 worker_processes {workers};
@@ -83,6 +83,8 @@ class Place:
     origin_port: int
     # A second could look for a copy between the end of its reply and its being stored.
     workers: int = 1
+    # Other modules for nginx to load.
+    modules: tuple[Path, ...] = ()
 
     def new_site(self) -> Site:
         return Site(free_port(), Path(tempfile.mkdtemp(dir=self.folder)))
@@ -122,8 +124,9 @@ def write_nginx(place: Place, server: str, http: str = "") -> Site:
     """`proxy_cache` is on, and there is an upstream named `origin`."""
     site = place.new_site()
     words = {"module": NGINX_MODULE, "gate": place.gate, "origin": place.origin_port, "port": site.port}
+    others = "".join(f"load_module {module};" for module in place.modules)
     (site.folder / "nginx.conf").write_text(
-        NGINX_FRAME.format(**words, workers=place.workers, http=http, server=server)
+        NGINX_FRAME.format(**words, others=others, workers=place.workers, http=http, server=server)
     )
     return site
 

@@ -1,10 +1,11 @@
 """An nginx shield lets a child keep only what it would send to every reader of that copy."""
 
+import os
 import unittest
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 import sites
-from known_issue import known_issue
 from nginx_case import PLAIN, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Page, free_port
 from sites import Site
@@ -24,6 +25,19 @@ class ShieldTest(ChildTest):
         yield "nginx", self.child(shield.port)
         with sites.varnish(self.place, vcl) as child:
             yield "varnish", child
+
+    def assert_tokens_are_own(self, name: str, shield: Site, readers: Sequence[str | None]) -> None:
+        """The shield sends each reader's name as `Token`. A guest has none."""
+        for cache, child in self.children(shield):
+            with self.subTest(path := f"/{name}/{cache}"):
+                replies = [child.get(path, Reader=it) if it else child.get(path) for it in readers]
+                self.assertEqual([reply.headers["Token"] for reply in replies], list(readers))
+                self.assertEqual(({it.body for it in replies}, len(PAGES[path].requests)), ({b"1"}, 1))
+
+    def assert_is_kept(self, name: str, shield: Site) -> None:
+        for cache, child in self.children(shield):
+            with self.subTest(path := f"/{name}/{cache}"):
+                self.assertEqual([child.get(path).is_hit for _ in range(2)], [False, True])
 
 
 class Tailoring(ShieldTest):
@@ -50,36 +64,34 @@ class Tailoring(ShieldTest):
                 got = [reply.headers["Access-Control-Allow-Origin"] for reply in replies]
                 self.assertEqual((*got, len(PAGES[path].requests)), (None, *READERS, 1))
 
-    @known_issue("bob got alice's header")
-    def test_a_header_from_a_set_that_overrides_a_map_reaches_no_other_reader(self) -> None:
+    def test_a_header_from_a_map_that_is_overridden_reaches_no_other_reader(self) -> None:
+        declared = 'map "" $token { default ""; }'
         lines = "set $token $http_reader; add_header Token $token;"
-        shield, got = self.shield(lines, 'map "" $token { default ""; }'), {}
-        for cache, child in self.children(shield):
-            self.assertEqual(
-                child.get(path := f"/overridden/{cache}", Reader="alice").headers["Token"], "alice"
-            )
-            self.assertEqual(shield.get(path, Reader="bob").headers["Token"], "bob")
-            got[cache] = child.get(path, Reader="bob").headers["Token"]
-        self.assertNotIn("alice", got.values(), "bob got alice's header")
-        self.assertEqual(got, dict.fromkeys(got, "bob"))
+        self.assert_tokens_are_own("overridden", self.shield(lines, declared), [None, *READERS])
+        lines = "if ($http_reader ~ (?<token>.+)) {} add_header Token $token;"
+        # The last to declare a variable makes its value.
+        port = free_port()
+        shield = self.shield(http=f"server {{ listen 127.0.0.1:{port}; {HOST} {lines} {PLAIN} }} {declared}")
+        self.assert_tokens_are_own("captured", Site(port, shield.folder), READERS)
 
-    def test_a_header_that_an_if_adds_reaches_no_other_reader(self) -> None:
-        lines = "location /if/ { proxy_pass http://origin; if ($http_staff) { add_header Key secret; } }"
-        for cache, child in self.children(self.shield(lines)):
-            with self.subTest(path := f"/if/{cache}"):
-                replies = child.get(path, Staff="yes"), child.get(path), child.get(path)
-                self.assertEqual([reply.headers["Key"] for reply in replies], ["secret", None, None])
-                self.assertTrue(replies[-1].is_hit)
+    def test_a_header_that_an_if_adds_or_displaces_goes_to_just_its_readers(self) -> None:
+        branches = "if ($http_reader = alice) { add_header Token alice; } if ($http_reader = bob) { add_header Token bob; }"
+        for name, lines in {"two": branches, "idle": f"if ($http_host) {{}} {branches}"}.items():
+            shield = self.shield(f"location /{name}/ {{ proxy_pass http://origin; {lines} }}")
+            self.assert_tokens_are_own(name, shield, [None, *READERS, None])
+        lines = "add_header Token alice; if ($http_reader != alice) { add_header Cache-Control public; }"
+        shield = self.shield(f"location /displaced/ {{ proxy_pass http://origin; {lines} }}")
+        self.assert_tokens_are_own("displaced", shield, ["alice", None, "alice"])
 
-    @known_issue("the header is missing")
-    def test_a_header_that_an_if_adds_reaches_its_reader_after_another_has_read(self) -> None:
-        lines = "location /if/ { proxy_pass http://origin; if ($http_staff) { add_header Key secret; } }"
-        shield, got = self.shield(lines), {}
-        for cache, child in self.children(shield):
-            self.assertEqual(child.get(path := f"/if/later/{cache}").body, b"1")
-            self.assertEqual(shield.get(path, Staff="yes").headers["Key"], "secret")
-            got[cache] = child.get(path, Staff="yes").headers["Key"]
-        self.assertEqual(got, dict.fromkeys(got, "secret"), "the header is missing")
+    def test_a_child_keeps_a_page_though_an_if_adds_a_header_to_other_pages_or_methods(self) -> None:
+        lines = r"""location /if/ { proxy_pass http://origin;
+            if ($request_method = OPTIONS) { add_header Allow GET; return 204; }
+            if ($uri ~ \.woff$) { add_header Font yes; } }
+            location /staff/ { proxy_pass http://origin; if ($http_staff) { add_header Key secret; }
+            location /staff/kept/ { proxy_pass http://origin; } }"""
+        shield = self.shield(lines)
+        for path in "if", "staff/kept":
+            self.assert_is_kept(path, shield)
 
     def test_a_redirect_that_is_rewritten_for_one_reader_leads_no_other_there(self) -> None:
         for cache, child in self.children(self.shield("proxy_redirect /home /$http_reader;")):
@@ -115,6 +127,52 @@ class Tailoring(ShieldTest):
                     reply = child.get(path, Origin=reader)
                     got = reply.body.decode(), reply.headers["Access-Control-Allow-Origin"]
                     self.assertEqual(got, (page.text, reader))
+
+
+class Scripts(ShieldTest):
+    def load(self, *names: str) -> None:
+        self.place.modules = tuple(Path(f"/usr/lib/nginx/modules/{name}_module.so") for name in names)
+        if "NGINX_SOURCE" in os.environ or not all(module.exists() for module in self.place.modules):
+            self.skipTest(f"this nginx has no {names[-1]}")
+
+    def assert_bodies_are_own(self, name: str, shield: Site) -> None:
+        for cache, child in self.children(shield):
+            with self.subTest(path := f"/{name}/{cache}"):
+                PAGES[path].text = "TOKEN"
+                got = [child.get(path, Reader=it).body for it in ("alice", "carol")]
+                self.assertEqual(got, [b"alice", b"carol"])
+
+    def test_what_lua_makes_for_one_reader_reaches_no_other(self) -> None:
+        self.load("ndk_http", "ngx_http_lua")
+        script = "{ ngx.header.Token = ngx.var.http_reader }"
+        self.assert_tokens_are_own("lua/filter", self.shield(f"header_filter_by_lua_block {script}"), [None, *READERS])
+        self.assert_tokens_are_own("lua/access", self.shield(f"access_by_lua_block {script}"), READERS)
+        script = '{ ngx.arg[1] = ngx.arg[1]:gsub("TOKEN", ngx.var.http_reader) }'
+        self.assert_bodies_are_own("lua/body", self.shield(f"body_filter_by_lua_block {script}"))
+        self.assert_is_kept("lua/idle", self.shield("access_by_lua_block { return }"))
+
+    def test_what_njs_makes_for_one_reader_reaches_no_other(self) -> None:
+        self.load("ngx_http_js")
+        (file := self.place.folder / "filters.js").write_text("""
+            function head(r) { if (r.headersIn.Reader) r.headersOut.Token = r.headersIn.Reader; }
+            function body(r, data, flags) { r.sendBuffer(data.replace("TOKEN", r.headersIn.Reader), flags); }
+            export default {head, body};""")
+        lines = """location /head/ { proxy_pass http://origin; js_header_filter filters.head; }
+            location /body/ { proxy_pass http://origin; js_body_filter filters.body; }"""
+        shield = self.shield(lines, f"js_import {file};")
+        self.assert_tokens_are_own("head", shield, [None, *READERS])
+        self.assert_bodies_are_own("body", shield)
+        self.assert_is_kept("njs", shield)
+
+    def test_more_set_headers_counts_as_add_header_does(self) -> None:
+        self.load("ngx_http_headers_more_filter")
+        alike = 'more_set_headers -s 200 "Server: site" "Found: $upstream_cache_status"; more_clear_headers X-*;'
+        self.assert_is_kept("more/alike", self.shield(alike))
+        shield = self.shield(alike, 'more_set_headers "Token: $http_reader";')
+        self.assert_tokens_are_own("more/variable", shield, [None, *READERS])
+        lines = 'if ($http_reader) { more_set_headers "Token: alice"; }'
+        shield = self.shield(f"location /more/ {{ proxy_pass http://origin; {lines} }}")
+        self.assert_tokens_are_own("more/if", shield, [None, "alice", None])
 
 
 class Hosts(ShieldTest):
