@@ -122,6 +122,7 @@ bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fet
     if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
         ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no label that fits",
                       u->headers_in.status_n);
+        ngx_larkspur_note_refusal(r);
         return false;
     }
     bool may_be_anothers =

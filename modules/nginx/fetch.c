@@ -85,7 +85,7 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     larkspur_fetch_name_page(fetch->call, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
     fetch->began = larkspur_now();
     fetch->is_for_cache = r->upstream->cacheable;
-    fetch->has_passed_shield = ngx_larkspur_has_passed_shield(r);
+    fetch->has_passed_shield = ngx_larkspur_has_passed_other_shield(r);
     bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
     ngx_int_t outcome = has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
     if (outcome == NGX_OK && fetch->asks_shield)

@@ -49,6 +49,8 @@ typedef struct {
     /* Of its proxy_pass, and whether a variable or an `if` may choose another. */
     const ngx_http_upstream_srv_conf_t *upstream;
     bool chooses_upstream;
+    /* A request to that upstream has come back to this very cache. Each worker finds that out by itself. */
+    bool is_own_shield;
 } location_conf_t;
 
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */

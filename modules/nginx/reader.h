@@ -46,7 +46,7 @@ typedef struct fetch {
     larkspur_text stamp;
     /* The request has $larkspur_demand. */
     bool asks_shield;
-    /* It goes to the origin in a shield's place. */
+    /* It goes to the origin in the place of a shield that is not this cache. */
     bool has_passed_shield;
     sent_t sent;
     /* The config allows the expired copy if the origin fails, but not if only the shield does. */

@@ -1,6 +1,7 @@
 #include "shields.h"
 #include "cache_rules.h"
 #include "children.h"
+#include "headers.h"
 #include "reader.h"
 
 /* An nginx may be built without it. */
@@ -181,11 +182,27 @@ void ngx_larkspur_forbid_repeat(ngx_http_request_t *r) {
 
 /* Passing a shield over --------------------------------------------------- */
 
+static bool has_met_itself(ngx_http_request_t *r) {
+    if (!reader_of(r) || r->upstream->headers_in.status_n != LOOP_DETECTED)
+        return false;
+    char name[LARKSPUR_NAME_BYTES];
+    ngx_str_t own = {larkspur_name(gate_of(r), name, sizeof name), (u_char *)name};
+    return has_line(&r->upstream->headers_in.headers, "Larkspur-Edge", own);
+}
+
+void ngx_larkspur_note_refusal(ngx_http_request_t *r) {
+    location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
+    /* A variable may name another shield next time. */
+    location->is_own_shield |= location->upstream && has_met_itself(r);
+}
+
 void ngx_larkspur_leave_shield(ngx_http_request_t *r) {
     const ngx_http_core_loc_conf_t *origin = ngx_larkspur_origins_location(r);
     detour_t *detour = origin ? note_detour(r) : NULL;
     if (!detour)
         return;
+    const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
+    detour->is_own_shield = location->is_own_shield || has_met_itself(r);
     detour->err_status = r->err_status;
     detour->has_had_error_page = r->error_page || is_own_fallback(r, origin);
     r->error_page = 0;
@@ -218,6 +235,10 @@ ngx_int_t ngx_larkspur_reach_origin(ngx_http_request_t *r) {
 bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r) {
     const detour_t *detour = detour_of(r);
     return detour && detour->destination == r->loc_conf;
+}
+
+bool ngx_larkspur_has_passed_other_shield(ngx_http_request_t *r) {
+    return ngx_larkspur_has_passed_shield(r) && !detour_of(r)->is_own_shield;
 }
 
 const detour_t *ngx_larkspur_finished_detour(ngx_http_request_t *r) {

@@ -17,7 +17,7 @@ typedef struct detour {
     const ngx_http_cache_t *cache;
     /* The settings of the shield's location. */
     void **source;
-    bool avoids_cache;
+    bool avoids_cache, is_own_shield;
     ngx_uint_t err_status;
     bool has_had_error_page;
     /* NULL until it has arrived. */
@@ -55,6 +55,11 @@ bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r);
 bool ngx_larkspur_has_passed_shield(ngx_http_request_t *r);
 /* NULL unless it has. */
 const detour_t *ngx_larkspur_finished_detour(ngx_http_request_t *r);
+
+/* Call it for a reply that has no fitting label. It notes if that is this cache's refusal of its own demand. */
+void ngx_larkspur_note_refusal(ngx_http_request_t *r);
+/* Whether the request has passed over a shield that is not this cache, and so might have made another page. */
+bool ngx_larkspur_has_passed_other_shield(ngx_http_request_t *r);
 
 /* Call it when a shield has failed, just before nginx looks for an error_page. */
 void ngx_larkspur_leave_shield(ngx_http_request_t *r);

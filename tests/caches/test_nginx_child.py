@@ -75,7 +75,7 @@ class ChildTest(ConfigTest):
         self.place = sites.beside(self.cluster)
         self.place.origin_port = shop.server_port
 
-    def shield(self, server: str = "", http: str = "proxy_cache_key $host$request_uri;") -> Site:
+    def shield(self, server: str = "", http: str = "proxy_cache_key $host$uri$is_args$args;") -> Site:
         """Under a key with the host, its children share the copies of its own readers."""
         common = f"proxy_http_version 1.1; {HOST} add_header Via shield always;"
         return self.enterContext(sites.nginx(self.place, f"{common} {server} {PLAIN}", http))
@@ -311,7 +311,9 @@ class Detours(ChildTest):
         self.assert_slices_are_own(self.shield(SLICES + RANGE).port, {"/sliced/off": "proxy_cache off;"})
 
     def test_the_shorter_lifetime_holds_if_both_locations_have_their_own(self) -> None:
-        for name, (first, second) in {"first": ("200 0s", "any 1h"), "second": ("any 1h", "200 0s")}.items():
+        # As in nginx alone, a status that a location's lines leave out has no lifetime there.
+        pairs = {"first": ("200 0s", "any 1h"), "second": ("any 1h", "200 0s"), "unlisted": ("404 1h", "any 1h")}
+        for name, (first, second) in pairs.items():
             with self.subTest(path := f"/shorter/{name}"):
                 edit = "location @origin {", f"location @origin {{ proxy_cache_valid {second};"
                 child = self.child(free_port(), self.location(path, f"proxy_cache_valid {first};"), edit)
@@ -387,6 +389,22 @@ class Upstreams(ChildTest):
                 self.assertIn("the shield is not used", child.log())
                 child = self.child(shield.port, "proxy_cache_key $host$uri$pool;", edit, http)
                 self.assertEqual(child.get(path).headers["Via"], "shield")
+
+
+class OwnShield(ChildTest):
+    def test_it_keeps_markup_for_its_readers_and_its_children(self) -> None:
+        for name, target in {"named": "http://shields", "variable": "http://$tier"}.items():
+            port = free_port()
+            shield = self.child(port, f"listen 127.0.0.1:{port}; set $tier shields;", ("http://shields", target))
+            child = self.child(port)
+            shield.warm(f"/markup/{name}")
+            child.warm(f"/markup/{name}")
+            # A variable tells nothing of a child's request, which is not sent on.
+            for first in [shield, child] if name == "named" else [shield]:
+                with self.subTest(path := f"/markup/{name}/{first.port}"):
+                    page = PAGES[path] = Page(text='<p><!--# include virtual="/end" -->')
+                    bodies = [site.get(path).body.decode() for site in (first, shield, child)]
+                    self.assertEqual((bodies, len(page.requests)), ([page.text] * 3, 1))
 
 
 class Bodies(ChildTest):
