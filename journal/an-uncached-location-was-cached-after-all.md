@@ -13,8 +13,9 @@ Under the default key, `proxy_cache_bypass` also no longer refreshed a copy.
 
 **The rest of the fix.** A read with no cache stays in its location, and sends a demand of its own kind (`modules/nginx/uncached.c`). That names no purge, so every shield meets it at once, even one that is behind.
 It has a random partition, so the shield finds no copy, and a flag, so it stores none. That also keeps a member's 200 from a guest's `auth_request`. A `proxy_cache` variable that is off now goes this way too, and keeps its path.
-The module wraps the reply's parser when nginx asks for the demand, since such a location makes no lookup. A reply needs no label, as the upstream may be no shield, and HTTP/1.0 hides where a body ends.
+The module wraps the reply's parser when nginx asks for the demand, since such a location makes no lookup. A reply needs no label, as the upstream may be no shield.
 So a refusal is known by its status, with a stated end and no label. The read then goes to `@origin`. An `auth_request` fails with 500 instead, since `@origin` would ask for another path.
+At first the read stayed in HTTP/1.0. Varnish then gave no label for a body that was still arriving, yet might state its length, so the origin's own 403 was now and then taken for a refusal.
 
 **Its cost.** Every such read reaches the origin. It is refused while the agent of either tier has never run since the boot. A shield of 0.3.0 still stores the page for its own readers, but the child takes no copy from it.
 A backend that is no shield gets the demand if its location's own lines send it, or a variable names the upstream. Its 503 is then taken for a refusal.

@@ -75,14 +75,17 @@ static void put_off_stale_copy(ngx_http_request_t *r, fetch_t *fetch) {
     r->cache->stale_error = 0;
 }
 
+void ngx_larkspur_raise_version(const ngx_http_upstream_t *u) {
+    u_char *minor = minor_version(u);
+    if (minor)
+        *minor = '1';
+}
+
 void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch) {
     ngx_http_upstream_t *u = r->upstream;
     if (u->cache_status == NGX_HTTP_CACHE_EXPIRED && ngx_larkspur_can_reach_origin(r))
         put_off_stale_copy(r, fetch);
-    /* Under HTTP/1.0 a body of unstated length ends with its connection, and so does one that broke off. */
-    u_char *minor = minor_version(u);
-    if (minor)
-        *minor = '1';
+    ngx_larkspur_raise_version(u);
     /* So that it shows what the reply's headers allow, even if this request is not the one to store them. */
     u->cacheable = 1;
 }

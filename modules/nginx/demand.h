@@ -10,6 +10,9 @@ ngx_int_t ngx_larkspur_draft_request(ngx_http_request_t *r, const reader_t *read
 /* For $larkspur_demand. */
 larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch);
 
+/* Under HTTP/1.0 a body of unstated length ends with its connection, and so does one that broke off. No shield labels it. */
+void ngx_larkspur_raise_version(const ngx_http_upstream_t *u);
+
 /* Call it when the request has been written. */
 void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch);
 

@@ -1,4 +1,5 @@
 #include "uncached.h"
+#include "demand.h"
 #include "headers.h"
 #include "reader.h"
 #include "shields.h"
@@ -65,6 +66,13 @@ static ngx_int_t reinit_request(ngx_http_request_t *r) {
     return read ? call_with_own_parser(r, &read->process_header, read->reinit_request) : NGX_ERROR;
 }
 
+/* The first hook after the request has been written. */
+static ngx_int_t send_request(void *untyped, ngx_chain_t *request) {
+    ngx_http_upstream_t *u = untyped;
+    ngx_larkspur_raise_version(u);
+    return ngx_chain_writer(&u->writer, request);
+}
+
 static void end_read(void *call) {
     larkspur_fetch_free(call);
 }
@@ -83,6 +91,8 @@ static uncached_t *begin_read(ngx_http_request_t *r) {
                          larkspur_fetch_demand_uncached(gate_of(r), cleanup->data)};
     u->reinit_request = reinit_request;
     u->process_header = process_header;
+    u->output.output_filter = send_request;
+    u->output.filter_ctx = u;
     return visit->uncached = read;
 }
 

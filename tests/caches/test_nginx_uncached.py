@@ -1,6 +1,7 @@
 """A read that an nginx child does not cache stays in its location, and its shield does not cache it either."""
 
 import dataclasses
+from http.client import IncompleteRead
 
 import sites
 from nginx_case import start_cluster
@@ -12,7 +13,11 @@ setUpModule = start_cluster
 
 DEMAND = f"{HOST} proxy_set_header Larkspur-Demand $larkspur_demand;"
 FALLBACK = "error_page 502 504 = @origin;"
-WAYS = {"off": "proxy_cache off;", "zone": "set $zone off; proxy_cache $zone;"}
+WAYS = {
+    "off": "proxy_cache off;",
+    "zone": "set $zone off; proxy_cache $zone;",
+    "unbuffered": "proxy_cache off; proxy_buffering off;",
+}
 
 
 def location(path: str, way: str = "off", target: str = "", fallback: str = FALLBACK) -> str:
@@ -69,6 +74,10 @@ class Uncached(ChildTest):
                         reply = child.get(path)
                         self.assertEqual((reply.status, reply.body, len(page.requests)), (status, b"1", 1))
 
+    def test_a_body_that_breaks_off_at_the_shield_is_not_sent_as_whole(self) -> None:
+        child = self.child(self.shield().port, location("/broken/"))
+        self.assertRaises((IncompleteRead, ConnectionError), child.get, "/broken/uncached")
+
     def test_a_shield_that_refuses_is_passed_over_but_lets_no_guest_in(self) -> None:
         place = self.place
         self.place = dataclasses.replace(place, gate=place.folder / "no-agent")
@@ -97,7 +106,7 @@ class Uncached(ChildTest):
 
     def test_an_nginx_shield_passes_on_a_range_and_compresses(self) -> None:
         child = self.child(
-            self.shield("gzip on; gzip_min_length 1; gzip_http_version 1.0;").port, location("/file")
+            self.shield("gzip on; gzip_min_length 1;").port, location("/file")
         )
         page = PAGES["/file"] = Page(text="aaaabbbb")
         self.assertEqual(child.get("/file", Range="bytes=4-7").body, b"bbbb")
