@@ -52,6 +52,8 @@ larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     fetch->asks_shield = true;
     if (!is_default_key(r->cache))
         give_cache_key(r->cache, fetch);
+    if (main_conf_of(r)->has_several_zones)
+        larkspur_fetch_keep_apart(fetch->call, text(r->cache->file_cache->shm_zone->shm.name));
     ngx_list_part_t rest = r->headers_in.headers.part;
     for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));)
         larkspur_fetch_keep_apart(fetch->call, text(line->value));

@@ -19,6 +19,9 @@ typedef struct {
     bool keeps_odd_headers;
     /* The upstreams that are known to be shields. NULL among them stands for those that a variable names. */
     ngx_array_t shields;
+    /* The zone of a location that asks a shield, and whether another may be used. */
+    const ngx_shm_zone_t *zone;
+    bool has_several_zones;
     /* What each map may read, by the indexes of variables. */
     const ngx_uint_t **map_inputs;
     ngx_uint_t map_count;

@@ -61,6 +61,13 @@ bool ngx_larkspur_may_reach_shield(ngx_http_request_t *r) {
            (!location->upstream || !shields->nelts || is_among(shields, location->upstream) || is_among(shields, NULL));
 }
 
+static void note_zone(ngx_conf_t *cf, const ngx_shm_zone_t *zone) {
+    main_conf_t *conf = ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module);
+    /* There is none if a variable names it. */
+    conf->has_several_zones |= !zone || (conf->zone && conf->zone != zone);
+    conf->zone = zone;
+}
+
 ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, location_conf_t *block) {
     if (!&ngx_http_proxy_module)
         return NGX_OK;
@@ -70,6 +77,8 @@ ngx_int_t ngx_larkspur_note_upstream(ngx_conf_t *cf, location_conf_t *parent, lo
     block->chooses_upstream = proxy->script;
     if (core->noname && !core->lmt_excpt)
         parent->chooses_upstream |= block->chooses_upstream || block->upstream != parent->upstream;
+    if (block->asks_shield && proxy->upstream.cache > 0)
+        note_zone(cf, proxy->upstream.cache_zone);
     block->sent_lines = proxy->headers_source;
     bool is_meant = proxy->upstream.cache > 0 || block->sent_lines != parent->sent_lines;
     return block->asks_shield && is_meant ? note_shields(cf, block->upstream) : NGX_OK;

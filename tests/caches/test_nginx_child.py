@@ -595,6 +595,17 @@ class Sharing(ChildTest):
                     self.assert_each_gets_their_own(child, f"/keyed/{name}")
                 self.assertEqual(len(PAGES[f"/keyed/{name}"].requests), 3)
 
+    def test_a_shield_keeps_apart_what_the_childs_zones_do(self) -> None:
+        shield, zone, port = self.shield(), "proxy_cache_path other keys_zone=other:1m;", free_port()
+        lines = lines_in_manual("shields.md", "Larkspur-Demand")
+        server = f"server {{ listen 127.0.0.1:{port}; proxy_cache other; {lines} }}"
+        fixed = self.child(shield.port, http=zone + server)
+        chosen = self.child(shield.port, "proxy_cache $http_zone;", http=zone)
+        for name, readers in {"fixed": (fixed, Site(port, fixed.folder)), "chosen": (chosen, chosen)}.items():
+            with self.subTest(path := f"/zones/{name}"):
+                for site, PAGES[path].text in zip(readers, ["pages", "other"], strict=True):
+                    self.assertEqual(site.get(path, Zone=PAGES[path].text).body.decode(), PAGES[path].text)
+
     def test_a_shield_keeps_apart_the_hosts_and_paths_that_its_child_sends_as_one(self) -> None:
         shield, key = self.shield(), "proxy_cache_key $host$request_uri;"
         child = self.child(shield.port, key, (HOST, "proxy_set_header Host p0.example;"))
