@@ -206,6 +206,8 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     if (ngx_larkspur_would_store(r) || ngx_larkspur_slice_range(r).length)
         ngx_larkspur_stamp_reply(r, reader);
     u->cacheable &= larkspur_fetch_may_store(fetch->call);
+    if (!is_passing_failure(status) && fetch->is_for_cache)
+        ngx_larkspur_note_keeping(r->cache, larkspur_fetch_may_store(fetch->call));
     bool goes_on = intercepts || u->headers_in.x_accel_redirect;
     return goes_on && fetch->asks_shield ? ngx_larkspur_note_fetch(r, fetch->call) : NGX_OK;
 }

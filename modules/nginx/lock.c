@@ -1,4 +1,7 @@
-/* Extends proxy_cache_lock to copies that the gate refuses. nginx itself takes that lock only where it has no file. */
+/*
+ * Extends proxy_cache_lock to copies that the gate refuses. nginx itself takes that lock only where it has no file.
+ * It also lifts the lock from pages that a shield does not let this cache keep.
+ */
 
 #include "reader.h"
 
@@ -8,6 +11,16 @@
 #define LEAST_POLL_MS 2
 #define MOST_POLL_MS 500
 
+/* Each further reply that may not be kept begins that time anew. */
+#define UNKEPT_FOR_S 120
+#define UNKEPT_SLOTS 4096
+
+/* Each worker has its own. A page that loses its slot only takes the lock once more. */
+typedef struct {
+    u_char key[NGX_HTTP_CACHE_KEY_LEN];
+    time_t until;
+} unkept_t;
+
 typedef struct wait {
     ngx_event_t timer;
     ngx_msec_t began;
@@ -15,6 +28,31 @@ typedef struct wait {
     ngx_msec_t lock_time;
     ngx_uint_t fetches;
 } wait_t;
+
+static unkept_t *slot_of(const ngx_http_cache_t *c) {
+    static unkept_t slots[UNKEPT_SLOTS];
+    return &slots[(c->main[0] << 8 | c->main[1]) % UNKEPT_SLOTS];
+}
+
+static bool is_unkept(const ngx_http_cache_t *c) {
+    return ngx_time() < slot_of(c)->until && !ngx_memcmp(slot_of(c)->key, c->main, sizeof c->main);
+}
+
+void ngx_larkspur_note_keeping(const ngx_http_cache_t *c, bool may_keep) {
+    if (may_keep && !is_unkept(c))
+        return;
+    ngx_memcpy(slot_of(c)->key, c->main, sizeof c->main);
+    slot_of(c)->until = may_keep ? 0 : ngx_time() + UNKEPT_FOR_S;
+}
+
+ngx_int_t ngx_larkspur_lift_needless_lock(ngx_http_request_t *r) {
+    if (!r->upstream->conf->cache_lock || !is_unkept(r->cache))
+        return NGX_OK;
+    if (copy_settings(r) != NGX_OK)
+        return NGX_ERROR;
+    r->upstream->conf->cache_lock = 0;
+    return NGX_OK;
+}
 
 static bool is_locked(const ngx_http_file_cache_node_t *node) {
     return node->updating && (ngx_msec_int_t)(node->lock_time - ngx_current_msec) > 0;

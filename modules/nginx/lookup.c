@@ -129,6 +129,8 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         return NGX_ERROR;
     if (child && (ngx_larkspur_keep_variants_for_child(r) != NGX_OK || ngx_larkspur_partition(r, child) != NGX_OK))
         return NGX_ERROR;
+    if (ngx_larkspur_lift_needless_lock(r) != NGX_OK)
+        return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;
     u->reinit_request = reinit_request;

@@ -124,6 +124,10 @@ ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r);
 
 /* lock.c */
 
+/* Call it for each reply that says something of the page. */
+void ngx_larkspur_note_keeping(const ngx_http_cache_t *c, bool may_keep);
+/* Call it once the key is made. Readers of a page that will not be kept have no fetch to share. */
+ngx_int_t ngx_larkspur_lift_needless_lock(ngx_http_request_t *r);
 /* For a reader whose copy is refused. If true, the request will look again when another's fetch has ended. */
 bool ngx_larkspur_wait_for_fetch(ngx_http_request_t *r, reader_t *reader);
 

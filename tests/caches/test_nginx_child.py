@@ -8,11 +8,12 @@ import socket
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from http.client import IncompleteRead
 
 import sites
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
-from rig import PAGES, WITHHELD, Origin, OriginServer, Page, eventually, free_port, send
+from rig import PAGES, WITHHELD, Origin, OriginServer, Page, eventually, free_port, read_together, send
 from sites import Site
 
 setUpModule = start_cluster
@@ -128,7 +129,9 @@ class Routes(ChildTest):
                 self.assertEqual(child.get(path).headers["Via"], "shield")
                 page.text = "alice's"
                 self.assertEqual(child.get(path, Session="alice").body, b"alice's")
-                self.assertEqual(shield.get(path).body, b"a guest's")
+                page.text = "a guest's"
+                others = shield, self.child(shield.port, server)
+                self.assertEqual([site.get(path).body for site in others], [b"a guest's"] * 2)
 
     def test_an_upgrade_passes_through_the_shield_once(self) -> None:
         lines = "proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection upgrade;"
@@ -312,15 +315,23 @@ class Detours(ChildTest):
 
     def test_the_shorter_lifetime_holds_if_both_locations_have_their_own(self) -> None:
         # As in nginx alone, a status that a location's lines leave out has no lifetime there.
-        pairs = {"first": ("200 0s", "any 1h"), "second": ("any 1h", "200 0s"), "unlisted": ("404 1h", "any 1h")}
-        for name, (first, second) in pairs.items():
+        for name, (first, second, is_stored) in {
+            "first": ("200 2s", "any 1h", True),
+            "second": ("any 1h", "200 2s", True),
+            "none": ("any 1h", "200 0s", False),
+            "unlisted": ("404 1h", "any 1h", False),
+        }.items():
             with self.subTest(path := f"/shorter/{name}"):
                 edit = "location @origin {", f"location @origin {{ proxy_cache_valid {second};"
                 child = self.child(free_port(), self.location(path, f"proxy_cache_valid {first};"), edit)
                 page = PAGES[path] = Page(headers={"Cache-Control": WITHHELD})
                 self.assertEqual(child.get(path).body, b"1")
                 page.version = 2
-                self.assertEqual(child.get(path).body, b"2")
+                if is_stored:
+                    eventually("it is stored", lambda it: any((it.folder / "cache").iterdir()), child)
+                    eventually("it expires", lambda it, path: it.get(path).body == b"2", child, path)
+                else:
+                    self.assertEqual(child.get(path).body, b"2")
 
     def test_a_background_update_lands_under_its_locations_key_while_the_shield_is_dead(self) -> None:
         stale = "proxy_cache_use_stale updating; proxy_cache_background_update on;"
@@ -395,16 +406,40 @@ class OwnShield(ChildTest):
     def test_it_keeps_markup_for_its_readers_and_its_children(self) -> None:
         for name, target in {"named": "http://shields", "variable": "http://$tier"}.items():
             port = free_port()
-            shield = self.child(port, f"listen 127.0.0.1:{port}; set $tier shields;", ("http://shields", target))
+            shield = self.child(
+                port, f"listen 127.0.0.1:{port}; set $tier shields;", ("http://shields", target)
+            )
             child = self.child(port)
             shield.warm(f"/markup/{name}")
             child.warm(f"/markup/{name}")
             # A variable tells nothing of a child's request, which is not sent on.
-            for first in [shield, child] if name == "named" else [shield]:
-                with self.subTest(path := f"/markup/{name}/{first.port}"):
+            for readers in [(shield, child), (child, shield)] if name == "named" else [(shield, shield)]:
+                with self.subTest(path := f"/markup/{name}/{readers[0].port}"):
                     page = PAGES[path] = Page(text='<p><!--# include virtual="/end" -->')
-                    bodies = [site.get(path).body.decode() for site in (first, shield, child)]
-                    self.assertEqual((bodies, len(page.requests)), ([page.text] * 3, 1))
+                    bodies = [site.get(path).body.decode() for site in readers]
+                    self.assertEqual((bodies, len(page.requests)), ([page.text] * 2, 1))
+
+
+class Locks(ChildTest):
+    def test_readers_take_no_turns_for_a_page_until_the_shield_lets_it_be_kept(self) -> None:
+        lock = "proxy_cache_lock on; proxy_cache_lock_timeout 1h; proxy_cache_lock_age 1h;"
+        child = self.child(
+            self.shield("proxy_no_cache $upstream_http_secret;").port,
+            lock,
+            ("read_timeout 5s", "read_timeout 1h"),
+        )
+        page = PAGES["/turns"] = Page(headers={"Secret": "yes"})
+        child.get("/turns")
+        page.hold = hold = threading.Event()
+        with ThreadPoolExecutor(3) as pool, contextlib.ExitStack() as stack:
+            stack.callback(hold.set)
+            replies = [pool.submit(child.get, "/turns") for _ in range(3)]
+            eventually("all fetch at once", lambda: len(page.requests) == 4 or replies[0].done())
+            self.assertEqual((len(page.requests), [it.done() for it in replies]), (4, [False] * 3))
+        page.headers, page.is_personal = {}, True
+        child.warm("/turns")
+        self.change("/turns")
+        self.assertEqual(len(set(read_together(child.port, "/turns", ["alice", "bob", "carol"]))), 1)
 
 
 class Bodies(ChildTest):

@@ -145,7 +145,9 @@ class Scripts(ShieldTest):
     def test_what_lua_makes_for_one_reader_reaches_no_other(self) -> None:
         self.load("ndk_http", "ngx_http_lua")
         script = "{ ngx.header.Token = ngx.var.http_reader }"
-        self.assert_tokens_are_own("lua/filter", self.shield(f"header_filter_by_lua_block {script}"), [None, *READERS])
+        self.assert_tokens_are_own(
+            "lua/filter", self.shield(f"header_filter_by_lua_block {script}"), [None, *READERS]
+        )
         self.assert_tokens_are_own("lua/access", self.shield(f"access_by_lua_block {script}"), READERS)
         script = '{ ngx.arg[1] = ngx.arg[1]:gsub("TOKEN", ngx.var.http_reader) }'
         self.assert_bodies_are_own("lua/body", self.shield(f"body_filter_by_lua_block {script}"))
@@ -166,7 +168,9 @@ class Scripts(ShieldTest):
 
     def test_more_set_headers_counts_as_add_header_does(self) -> None:
         self.load("ngx_http_headers_more_filter")
-        alike = 'more_set_headers -s 200 "Server: site" "Found: $upstream_cache_status"; more_clear_headers X-*;'
+        alike = (
+            'more_set_headers -s 200 "Server: site" "Found: $upstream_cache_status"; more_clear_headers X-*;'
+        )
         self.assert_is_kept("more/alike", self.shield(alike))
         shield = self.shield(alike, 'more_set_headers "Token: $http_reader";')
         self.assert_tokens_are_own("more/variable", shield, [None, *READERS])

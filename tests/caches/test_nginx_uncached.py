@@ -105,9 +105,7 @@ class Uncached(ChildTest):
         self.assertEqual((child.get("/itself").body, len(PAGES["/itself"].requests)), (b"1", 1))
 
     def test_an_nginx_shield_passes_on_a_range_and_compresses(self) -> None:
-        child = self.child(
-            self.shield("gzip on; gzip_min_length 1;").port, location("/file")
-        )
+        child = self.child(self.shield("gzip on; gzip_min_length 1;").port, location("/file"))
         page = PAGES["/file"] = Page(text="aaaabbbb")
         self.assertEqual(child.get("/file", Range="bytes=4-7").body, b"bbbb")
         self.assertEqual(page.requests[0]["Range"], "bytes=4-7")
