@@ -25,8 +25,7 @@ The outside checker showed it as `no-over-purge`, in two of four runs with shiel
 
 **Two more**, found by a model tester. Any `<!--#` counted as SSI, even a comment's row of `#`, so a command's name must now follow. And a built-in edge that was in its own list took its 508 for a shield that it had passed over, and never kept such a page.
 It now remembers which shield it is, from its first own miss on (`an_edge_that_is_its_own_shield_keeps_a_page_with_markup`). Varnish does the same (`test_a_shield_with_its_childrens_vcl_keeps_markup_that_no_tier_assembles`).
-An nginx that reaches itself still keeps no markup that it does not assemble.
-`test_a_cache_that_is_its_own_shield_keeps_a_page_with_markup` shows that, and is expected to fail.
+So does each worker of an nginx, for each location (`test_a_cache_that_is_its_own_shield_keeps_a_page_with_markup`, and the class `OwnShield`). Where a variable names the shield, only the request that met itself counts.
 
 **Cost.** While a child passes its shield over, each read of a template reaches the origin, also on a site where no tier assembles it. Other bodies are searched once, and Varnish and nginx hold up to 4 MiB of each for that.
 A starting child's misses each reach the origin, as before, but a Varnish or nginx shield now stores them apart. Three decoders are new dependencies.

@@ -12,6 +12,8 @@ from rig import MODULES, PAGES, PATIENCE_S, Cluster
 from sites import Site
 
 PLAIN = "location / { proxy_pass http://origin; }"
+# Only under such a key do a shield's children share the copies of its own readers.
+KEY_WITH_HOST = "proxy_cache_key $host$uri$is_args$args;"
 LONG_AGO = "Mon, 01 Jan 2024 00:00:00 GMT"
 SLICED = """location / {
     proxy_pass http://origin;

@@ -11,7 +11,7 @@ from unittest import mock
 
 import sites
 from known_issue import known_issue
-from nginx_case import PLAIN, ConfigTest, lines_in_manual, start_cluster
+from nginx_case import KEY_WITH_HOST, PLAIN, ConfigTest, lines_in_manual, start_cluster
 from rig import PAGES, PATIENCE_S, WITHHELD, Page, eventually, free_port
 from sites import Site
 
@@ -77,7 +77,7 @@ class Composing(ConfigTest):
         place = place or sites.beside(self.cluster)
         if cache == "varnish":
             return sites.varnish(place, config)
-        return sites.nginx(place, f"proxy_set_header Host $host; {config} {PLAIN}")
+        return sites.nginx(place, f"proxy_set_header Host $host; {config} {PLAIN}", KEY_WITH_HOST)
 
     def child(
         self, cache: str, shield: Site, config: str = "", max_fails: int = 1
@@ -382,7 +382,6 @@ class Composing(ConfigTest):
             self.assertEqual(self.read_after_a_purge_of_the_gained_tag(child, path), b"3", cache)
             child.warm(path)
 
-    @known_issue("the page is not kept")
     def test_a_cache_that_is_its_own_shield_keeps_a_page_with_markup(self) -> None:
         is_kept = {}
         for way in WAYS["ssi"], WAYS["esi"]:

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import IncompleteRead
 
 import sites
-from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
+from nginx_case import KEY_WITH_HOST, PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Origin, OriginServer, Page, eventually, free_port, read_together, send
 from sites import Site
 
@@ -76,8 +76,7 @@ class ChildTest(ConfigTest):
         self.place = sites.beside(self.cluster)
         self.place.origin_port = shop.server_port
 
-    def shield(self, server: str = "", http: str = "proxy_cache_key $host$uri$is_args$args;") -> Site:
-        """Under a key with the host, its children share the copies of its own readers."""
+    def shield(self, server: str = "", http: str = KEY_WITH_HOST) -> Site:
         common = f"proxy_http_version 1.1; {HOST} add_header Via shield always;"
         return self.enterContext(sites.nginx(self.place, f"{common} {server} {PLAIN}", http))
 
