@@ -10,6 +10,11 @@
 
 **Cost.** Those rows take room on two intakes, as others do. Earlier releases never ask for them, so upgrade the keepers before removing an intake that holds some.
 
-**Still open.** A search audits only the roster's streams, so if both copies of such a stream are lost, no warning names it. That was not tried, and has no test.
+**A second fault.** A search audited only the roster's streams, so it gave no warning if both copies of such a stream were lost. Intakes now enter
+a removal in the ledger for each stream beyond the roster, which ends its last run, and a search audits them all. The ledger is on every intake.
+A history that 0.3.0 wrote has no ledger, so nothing names a stream of it once both copies are gone. The test is `a_search_owns_up_to_losing_both_copies_…`.
+
+**A lead that was no bug.** Beyond the roster, copying goes by the holder's last survey, which can be 10 s old. That only delays a copy: the rows
+stay in the count to refill, and the next survey starts it again.
 
 **Test.** `the_history_of_an_intake_that_the_restored_roster_lacks_outlives_each_disk_and_a_removal`.

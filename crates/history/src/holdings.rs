@@ -12,6 +12,8 @@ pub struct Holdings {
     pub(crate) cursors: Vec<Cursor>,
     pub(crate) ledger: Ledger,
     pub(crate) clock: Reading,
+    /// It keeps nothing older.
+    pub(crate) expired_ms: u64,
     /// Whether its last write succeeded.
     pub is_writable: bool,
     /// The intake that it asks to copy its own stream. That is the next voter, unless it is out of reach.
@@ -23,7 +25,7 @@ impl Holdings {
         self.rows_beyond(&[], stream, lane) > 0
     }
 
-    /// How many rows of this lane it has that none of `others` has.
+    /// How many rows of this lane it has that none of `others` has, and that one of them would keep.
     pub fn rows_beyond(&self, others: &[&Self], stream: u8, lane: Lane) -> u64 {
         let of_lane =
             self.cursors.iter().filter(|it| (it.source.stream(), it.source.lane()) == (stream, lane));
@@ -34,6 +36,9 @@ impl Holdings {
             });
             cursor.number.saturating_sub(held.max().unwrap_or(0))
         };
-        of_lane.map(beyond).sum()
+        let is_kept = |cursor: &&Cursor| {
+            others.is_empty() || others.iter().any(|other| cursor.last_ms >= other.expired_ms)
+        };
+        of_lane.filter(is_kept).map(beyond).sum()
     }
 }

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use larkspur_protocol::MAX_INTAKES;
+
 use crate::audit::Audit;
 use crate::doubt::Doubt;
 use crate::ledger::Ledger;
@@ -65,6 +67,8 @@ impl Outcome {
             }
             doubts.extend(audit.doubts(stream, answer.as_ref().map(|findings| findings.own_run)));
         }
+        // A restored history can hold the streams of a network that had more intakes.
+        doubts.extend((answers.len() as u8..MAX_INTAKES as u8).flat_map(|stream| audit.doubts(stream, None)));
         let gaps = covered.span_of(all().flat_map(|findings| &findings.gaps).map(|gap| gap.times_ms));
         doubts.extend(gaps.map(|Range { first, last }| Doubt::Dropped { first, last }));
         let abridged = covered.span_of(all().filter_map(|findings| findings.abridged_ms));

@@ -8,7 +8,7 @@ use std::thread::Thread;
 use anyhow::{Context, Result};
 use larkspur_protocol::{NetworkId, Position, PurgeId};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use crate::clock::{Moment, Reading};
@@ -31,12 +31,14 @@ pub struct Recorder {
     stand_in: Arc<Mutex<Option<u8>>>,
     recent: Arc<Mutex<Recent>>,
     network: Arc<AtomicU64>,
+    is_handed_over: watch::Sender<bool>,
 }
 
 impl Recorder {
     pub fn start(options: Options) -> Result<Self> {
         let (shared, writer) = writer::start(options)?;
-        Ok(Self { shared, writer, stand_in: Arc::default(), recent: Arc::default(), network: Arc::default() })
+        let (stand_in, recent, network, is_handed_over) = Default::default();
+        Ok(Self { shared, writer, stand_in, recent, network, is_handed_over })
     }
 
     /// The network that purges are saved in. Call it before the first is.
@@ -100,6 +102,13 @@ impl Recorder {
         self.shared.ledger.lock().is_removed(stream)
     }
 
+    /// The city of the stream's last run, unless a removal has followed that.
+    pub fn unremoved_city(&self, stream: u8) -> Option<String> {
+        let ledger = self.shared.ledger.lock();
+        let (_, last) = ledger.of(stream).next_back()?;
+        (!last.is_removal).then(|| last.city.clone())
+    }
+
     /// Where the stream's intake was at that time.
     pub fn city(&self, stream: u8, at_ms: u64) -> Option<String> {
         self.shared.ledger.lock().city(stream, at_ms).map(Into::into)
@@ -117,10 +126,18 @@ impl Recorder {
     /// It never waits for the disk.
     pub fn holdings(&self) -> Holdings {
         let mut cursors = self.shared.written.borrow().clone();
-        cursors.retain(|cursor| cursor.last_ms >= self.shared.expired_ms.load(Relaxed));
+        let expired_ms = self.shared.expired_ms.load(Relaxed);
+        cursors.retain(|cursor| cursor.last_ms >= expired_ms);
         let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
         let clock = Reading { stream: self.shared.options.stream, wall_ms: wall_ms() };
-        Holdings { cursors, ledger, clock, is_writable: !self.shared.is_failing.load(Relaxed), stand_in }
+        Holdings {
+            cursors,
+            ledger,
+            clock,
+            expired_ms,
+            is_writable: !self.shared.is_failing.load(Relaxed),
+            stand_in,
+        }
     }
 
     /// Takes note of the runs that another intake knows of, and of its clock.
@@ -210,8 +227,13 @@ impl Recorder {
         cursor.has_ended && cursor.source.run().0 == self.shared.run.load(Relaxed)
     }
 
-    /// Call it after [`Self::end`]. Waits until other intakes hold every row. Beyond the roster's `streams`, they ask
-    /// only for the lanes in which [`Self::holdings`] shows rows.
+    /// Takes whether every keeper that can copy has all of `held`. That counts only if `held` has this run's end.
+    pub fn note_hand_over(&self, held: &Holdings, have_all: bool) {
+        self.is_handed_over.send_replace(have_all && held.cursors.iter().any(|it| self.is_own_end(it)));
+    }
+
+    /// Call it after [`Self::end`]. Waits until some other intake holds each row, and for [`Self::note_hand_over`].
+    /// Beyond the roster's `streams`, they ask only for the lanes in which [`Self::holdings`] shows rows.
     pub async fn copied(&self, streams: usize) {
         let lane = |cursor: &Cursor| (cursor.source.stream(), cursor.source.lane());
         let mut lanes = Vec::from_iter(self.shared.written.borrow().iter().map(lane));
@@ -223,6 +245,7 @@ impl Recorder {
             .subscribe()
             .wait_for(|copied| lanes.iter().all(|it| copied.contains(it)))
             .await;
+        _ = self.is_handed_over.subscribe().wait_for(|&it| it).await;
     }
 
     /// Keeps another intake's reply to [`Self::wanted`].
@@ -296,5 +319,16 @@ mod tests {
         recorder.record([(id, &request)]);
         let found = recorder.find("p0".into(), id, None).await.unwrap().unwrap();
         assert!(found.record.spot.at_ms >= true_ms);
+    }
+
+    #[test]
+    fn an_intake_does_not_lack_what_only_a_longer_retention_keeps() {
+        let old =
+            Cursor { source: Source::new(1, 0, 0, Lane::Quiet), number: 3, last_ms: 5, has_ended: true };
+        let longer = Holdings { cursors: vec![old], ..Holdings::default() };
+        let lacked = |expired_ms| {
+            longer.rows_beyond(&[&Holdings { expired_ms, ..Holdings::default() }], 0, Lane::Quiet)
+        };
+        assert_eq!([5, 6].map(lacked), [3, 0]);
     }
 }

@@ -54,6 +54,8 @@ struct Other {
     duty: [u64; 2],
     /// What it held, and when, until the copy has caught up.
     backlog: Option<(Holdings, Instant)>,
+    /// The backlog is copied, but it has not been heard since, as when the copying fills the link.
+    is_overdue: bool,
     /// The streams that this intake kept when it last heard it.
     kept: Vec<u8>,
 }
@@ -94,16 +96,35 @@ impl View {
         }
     }
 
-    /// Whether another intake has yet to say what it holds, since this one began or was last given a stream to keep.
+    fn is_awaited(&self, intake: u8) -> bool {
+        self.silent_since.get(&intake).is_none_or(|since| since.elapsed() < OUT_OF_REACH_AFTER)
+    }
+
+    /// Whether another intake has yet to say what it holds, since this one began, was last given a stream to keep, or
+    /// copied a backlog that was too old to show that it has caught up.
     fn is_asking(&self, own: u8) -> bool {
         let kept = kept_by(&self.roster, own);
         let has_said = |index| {
-            self.others.get(&index).is_some_and(|other| kept.iter().all(|stream| other.kept.contains(stream)))
+            let other = self.others.get(&index).filter(|other| !other.is_overdue);
+            other.is_some_and(|other| kept.iter().all(|stream| other.kept.contains(stream)))
         };
-        let is_awaited =
-            |index| self.silent_since.get(&index).is_none_or(|since| since.elapsed() < OUT_OF_REACH_AFTER);
         let mut others = self.roster.with_indexes().map(|(index, _)| index).filter(|&index| index != own);
-        others.any(|index| self.roster.has(index) && !has_said(index) && is_awaited(index))
+        others.any(|index| self.roster.has(index) && !has_said(index) && self.is_awaited(index))
+    }
+
+    /// Whether each keeper has all of its streams that a leaver holds, unless it is down or cannot write.
+    fn has_handed_over(&self, held: &Holdings) -> bool {
+        let has_all = |keeper, stream| match self.holdings(keeper) {
+            Some(theirs) => {
+                let other = &self.others[&keeper];
+                other.heard - other.worked >= OUT_OF_REACH_AFTER
+                    || LANES.iter().all(|&lane| held.rows_beyond(&[theirs], stream, lane) == 0)
+            }
+            None => !self.is_awaited(keeper),
+        };
+        STREAMS
+            .into_iter()
+            .all(|stream| keepers(&self.roster, stream).into_iter().all(|keeper| has_all(keeper, stream)))
     }
 
     fn holdings(&self, intake: u8) -> Option<&Holdings> {
@@ -141,7 +162,7 @@ impl View {
     }
 
     /// Counts the rows that are left of the backlogs. What came while a long one was copied is the next.
-    fn refill(&mut self, own: u8, held: &Holdings) -> u64 {
+    fn refill(&mut self, now: Instant, own: u8, held: &Holdings) -> u64 {
         let kept = kept_by(&self.roster, own).into_iter();
         let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
         for (_, other) in self.others.iter_mut().filter(|(index, _)| self.roster.has(**index)) {
@@ -149,15 +170,16 @@ impl View {
                 let mut is_copied = true;
                 for (stream, lane, most) in &mut lanes {
                     // It may have lost some since, or they may have expired.
-                    let [then, now] =
+                    let [then, last] =
                         [backlog, &other.holdings].map(|it| it.rows_beyond(&[held], *stream, *lane));
-                    is_copied &= then.min(now) == 0;
-                    *most = then.min(now).max(*most);
+                    is_copied &= then.min(last) == 0;
+                    *most = then.min(last).max(*most);
                 }
-                if !is_copied {
+                let is_behind = now - *taken >= CAUGHT_UP_WITHIN;
+                other.is_overdue = is_copied && is_behind && other.heard == *taken;
+                if !is_copied || other.is_overdue {
                     break;
                 }
-                let is_behind = other.heard - *taken >= CAUGHT_UP_WITHIN;
                 other.backlog = is_behind.then(|| (other.holdings.clone(), other.heard));
             }
         }
@@ -187,10 +209,17 @@ impl Keeping {
                 self.note_removals(&roster).await;
                 let mut view = self.view.lock();
                 view.roster = roster;
-                view.note_silence(&status.intakes, status.state == IntakeState::Accepting);
+                // A leaver accepts nothing, but still hears who is there.
+                let heard = (0..).zip(&status.intakes).filter(|(_, it)| it.is_up()).map(|(index, _)| index);
+                let has_majority = match status.intakes.get(usize::from(self.peers.own)) {
+                    Some(own) if own.standing == Standing::Leaving => view.roster.voters().are_most(heard),
+                    _ => status.state == IntakeState::Accepting,
+                };
+                view.note_silence(&status.intakes, has_majority);
                 self.recorder.name_stand_in(self.stand_in(&view));
                 let held = self.recorder.holdings();
-                view.refill(self.peers.own, &held);
+                self.recorder.note_hand_over(&held, view.has_handed_over(&held));
+                view.refill(Instant::now(), self.peers.own, &held);
                 let jobs = view.jobs(self.peers.own, &held);
                 running.retain(|job, _| jobs.contains(job));
                 for job in jobs {
@@ -210,9 +239,15 @@ impl Keeping {
     }
 
     /// A removal ends the time in which that intake can have taken purges. Until this one has recovered, its roster may be old.
+    /// A restore removes those that its roster lacks.
     pub async fn note_removals(&self, roster: &Roster) {
         let is_news = |index| !roster.has(index) && !self.recorder.knows_of_removal(index);
-        if !roster.with_indexes().any(|(index, _)| is_news(index)) {
+        let beyond = |listed: usize| {
+            STREAMS.skip(listed).filter_map(|stream| Some((stream, self.recorder.unremoved_city(stream)?)))
+        };
+        if !roster.with_indexes().any(|(index, _)| is_news(index))
+            && beyond(roster.members.len()).next().is_none()
+        {
             return;
         }
         let look =
@@ -221,6 +256,9 @@ impl Keeping {
         if intakes.get(usize::from(self.peers.own)).is_some_and(|own| own.recovered) {
             for (index, intake) in (0..).zip(&intakes).filter(|(_, it)| it.standing == Standing::Removed) {
                 self.recorder.note_removal(index, &intake.city, Claim { epoch: intake.epoch, ..own });
+            }
+            for (stream, city) in beyond(intakes.len()) {
+                self.recorder.note_removal(stream, &city, Claim::default());
             }
         }
     }
@@ -242,8 +280,8 @@ impl Keeping {
         {
             return None;
         }
-        let is_asking = view.is_asking(self.peers.own);
-        (!is_asking).then(|| view.refill(self.peers.own, &self.recorder.holdings()))
+        let rows = view.refill(Instant::now(), self.peers.own, &self.recorder.holdings());
+        (!view.is_asking(self.peers.own)).then_some(rows)
     }
 
     async fn survey(self: Arc<Self>, index: u8) {
@@ -266,6 +304,7 @@ impl Keeping {
                 heard: now,
                 worked: if holdings.is_writable { now } else { worked },
                 duty,
+                is_overdue: false,
                 backlog: backlog.unwrap_or_else(|| Some((holdings.clone(), now))),
                 holdings,
             };
@@ -339,8 +378,20 @@ mod tests {
             Roster::founding((0..3).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
         let (now, holdings) = (Instant::now(), take(1).await);
         let backlog = Some((holdings.clone(), now));
-        let other = Other { holdings, heard: now, worked: now, duty: [0; 2], backlog, kept: Vec::new() };
+        let other = Other {
+            holdings,
+            heard: now,
+            worked: now,
+            duty: [0; 2],
+            backlog,
+            is_overdue: false,
+            kept: STREAMS.collect(),
+        };
         let mut view = View { roster, others: [(0, other)].into(), ..View::default() };
+        view.silent_since.insert(2, now - OUT_OF_REACH_AFTER);
+        copy().await;
+        assert_eq!(view.refill(now + CAUGHT_UP_WITHIN, 1, &keeper.holdings()), 0);
+        assert!(view.is_asking(1), "no survey got through while it copied");
         for (position, copy_took_s, is_refilled) in
             [(2, 60, false), (3, 10, false), (4, 1, true), (5, 60, true)]
         {
@@ -348,7 +399,9 @@ mod tests {
             let other = view.others.get_mut(&0).unwrap();
             other.holdings = take(position).await;
             other.heard += Duration::from_secs(copy_took_s);
-            assert_eq!(view.refill(1, &keeper.holdings()) == 0, is_refilled, "at purge {position}");
+            let now = other.heard;
+            assert_eq!(view.refill(now, 1, &keeper.holdings()) == 0, is_refilled, "at purge {position}");
+            assert!(!view.is_asking(1));
         }
     }
 
@@ -360,7 +413,10 @@ mod tests {
         let survey = |view: &mut View, index| {
             let (now, kept, (holdings, duty, backlog)) =
                 (Instant::now(), kept_by(&view.roster, 0), Default::default());
-            view.others.insert(index, Other { holdings, heard: now, worked: now, duty, backlog, kept });
+            view.others.insert(
+                index,
+                Other { holdings, heard: now, worked: now, duty, backlog, is_overdue: false, kept },
+            );
         };
         (1..4).for_each(|index| survey(&mut view, index));
         assert!(!view.is_asking(0));

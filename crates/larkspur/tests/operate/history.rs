@@ -19,6 +19,13 @@ impl Site {
         reply["id"].as_str().unwrap_or_else(|| panic!("{reply}")).into()
     }
 
+    /// Five of these requests take about a second to copy.
+    fn take_bulk(&self, machine: usize, token: &str, requests: usize) -> Vec<String> {
+        let tags =
+            || Vec::from_iter((0..2_500).map(|_| String::from_iter((0..64).map(|_| fastrand::lowercase()))));
+        (0..requests).map(|_| self.take(machine, token, json!({"tags": tags()}))).collect()
+    }
+
     fn look_up(&self, machine: usize, token: &str, id: &str) -> u16 {
         let url = format!("http://{}:7402/v1/purges?id={id}", self.ip(machine));
         client().get(url).bearer_auth(token).send().unwrap().status().as_u16()
@@ -158,10 +165,7 @@ fn intakes_that_are_replaced_as_soon_as_status_exits_0_lose_no_history() {
     let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = Vec::from_iter(site.start_all().into_iter().map(Some));
-    // Some seconds' worth of copying.
-    let tags =
-        || Vec::from_iter((0..2_500).map(|_| String::from_iter((0..64).map(|_| fastrand::lowercase()))));
-    let ids = Vec::from_iter((0..30).map(|_| site.take(0, &token, json!({"tags": tags()}))));
+    let ids = site.take_bulk(0, &token, 30);
     let is_listed = |text: &str| ids.iter().all(|id| text.contains(id));
     assert!(is_listed(&site.history("--since 1h").1));
     for machine in [1, 0, 1] {
@@ -172,6 +176,26 @@ fn intakes_that_are_replaced_as_soon_as_status_exits_0_lose_no_history() {
     }
     let (_, text) = site.history("--since 1h");
     assert!(is_listed(&text), "{text}");
+}
+
+#[test]
+fn an_intake_that_leaves_waits_for_both_keepers() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    let ids = site.take_bulk(1, &token, 50);
+    // After a restart, `status` tells when Chicago's copy is whole. London has none so far.
+    drop(daemons.remove(2));
+    daemons.push(site.start(NODES[2]));
+    site.await_refill(2);
+    site.ok("intakes remove tokyo");
+    eventually("Tokyo has stopped", || daemons[1].0.try_wait().unwrap().is_some_and(|it| it.success()));
+    daemons.pop();
+    site.wipe(2);
+    daemons.push(site.start(NODES[2]));
+    [0, 2].into_iter().for_each(|machine| site.await_refill(machine));
+    let lost = ids.iter().filter(|id| site.look_up(0, &token, id) != 200);
+    assert_eq!(lost.count(), 0);
 }
 
 #[test]

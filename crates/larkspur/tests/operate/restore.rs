@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
-use crate::site::{NODES, Site};
+use crate::site::{Daemon, NODES, Site};
 
 /// The rest then use a packet key that intakes on empty disks lack at first.
 fn revoke_an_edge(machines: &Machines) {
@@ -237,9 +237,23 @@ fn every_command_that_leaves_a_host_with_a_held_origin_waits_for_it() {
     machines.run(0, "publisher push --force");
 }
 
-#[test]
-fn the_history_of_an_intake_that_the_restored_roster_lacks_outlives_each_disk_and_a_removal() {
-    let site = Site::init();
+fn data(site: &Site, machine: usize) -> std::path::PathBuf {
+    site.path().join("data").join(NODES[machine])
+}
+
+/// Null if the intake does not answer.
+fn search(site: &Site, machine: usize, token: &str) -> Value {
+    let url = format!("http://{}:7402/v1/purges?tag=front", site.ip(machine));
+    client().get(url).bearer_auth(token).send().and_then(|reply| reply.json()).unwrap_or_default()
+}
+
+fn await_refills(site: &Site) {
+    let is_whole = |machine| site.run(&format!("status {}", site.admin(machine))).status.success();
+    eventually("status exits 0", || (0..EDGE).all(is_whole));
+}
+
+/// A fourth intake takes a purge. The first three are then restored, with its history put back at `holder`.
+fn restore_without_oslo(site: &Site, holder: usize) -> (String, Vec<Option<Daemon>>) {
     let token = site.add_publisher();
     let mut daemons = site.start_all();
     let add = format!("intakes add oslo={}:7400", site.ip(4));
@@ -247,35 +261,50 @@ fn the_history_of_an_intake_that_the_restored_roster_lacks_outlives_each_disk_an
     daemons.push(site.start("intake-oslo"));
     site.ok(&add);
     eventually("Oslo takes a purge", || site.purge(4, &token) == 200);
-    let is_listed = |machine| {
-        let url = format!("http://{}:7402/v1/purges?tag=front", site.ip(machine));
-        let page: Value = client().get(url).bearer_auth(&token).send().unwrap().json().unwrap();
-        page["purges"][0].is_object()
-    };
-    eventually("it is written", || is_listed(4));
+    eventually("it is written", || search(site, 4, &token)["purges"][0].is_object());
     drop(daemons);
 
-    let data = |machine: usize| site.path().join("data").join(NODES[machine]);
-    (0..=EDGE).for_each(|machine| fs::remove_dir_all(data(machine)).unwrap());
-    fs::create_dir_all(data(2).join("history")).unwrap();
+    (0..=EDGE).for_each(|machine| fs::remove_dir_all(data(site, machine)).unwrap());
+    fs::create_dir_all(data(site, holder).join("history")).unwrap();
     for file in ["history/history.sqlite", "history/history.sqlite-wal"] {
-        fs::copy(site.path().join("oslo").join(file), data(2).join(file)).unwrap();
+        fs::copy(site.path().join("oslo").join(file), data(site, holder).join(file)).unwrap();
     }
-    let mut daemons = Vec::from_iter(site.start_all().into_iter().map(Some));
-    let await_refills = || {
-        let is_whole = |machine| site.run(&format!("status {}", site.admin(machine))).status.success();
-        eventually("status exits 0", || (0..EDGE).all(is_whole));
-    };
-    await_refills();
-    eventually("it is restored", || is_listed(2));
+    let daemons = Vec::from_iter(site.start_all().into_iter().map(Some));
+    await_refills(site);
+    eventually("it is restored", || search(site, 2, &token)["purges"][0].is_object());
+    (token, daemons)
+}
+
+#[test]
+fn the_history_of_an_intake_that_the_restored_roster_lacks_outlives_each_disk_and_a_removal() {
+    let site = Site::init();
+    let (token, mut daemons) = restore_without_oslo(&site, 2);
+    let is_listed = |machine| search(&site, machine, &token)["purges"][0].is_object();
     for machine in [2, 0, 1] {
         daemons[machine] = None;
-        fs::remove_dir_all(data(machine)).unwrap();
+        fs::remove_dir_all(data(&site, machine)).unwrap();
         daemons[machine] = Some(site.start(NODES[machine]));
-        await_refills();
+        await_refills(&site);
         assert!(is_listed(machine), "it went with the disk of {}", NODES[machine]);
     }
     site.ok(&format!("intakes remove london --admin {}", site.admin(1)));
     eventually("London has handed over", || daemons[0].as_mut().unwrap().0.try_wait().unwrap().is_some());
     assert!(is_listed(1));
+}
+
+#[test]
+fn a_search_owns_up_to_losing_both_copies_of_what_an_intake_took_that_the_restored_roster_lacks() {
+    let site = Site::init();
+    let (token, mut daemons) = restore_without_oslo(&site, 0);
+    // Those two follow it in the ring.
+    for machine in [0, 1] {
+        daemons[machine] = None;
+        fs::remove_dir_all(data(&site, machine)).unwrap();
+    }
+    let _empty = [0, 1].map(|machine| site.start(NODES[machine]));
+    eventually("the search names Oslo", || {
+        let page = search(&site, 2, &token);
+        page["purges"][0].is_null() && page["warnings"].to_string().contains("what the one in oslo took")
+    });
+    eventually("a later time is complete", || site.run("history --since 1s").status.success());
 }
