@@ -135,8 +135,10 @@ class Site(unittest.TestCase):
         namespaces = f"unshare --map-root-user --mount --time {uptime} --fork sh -c".split()
         self.start(name, *namespaces, mount, self.folder / "boot_id", *command)
 
-    def start_agent(self) -> None:
-        self.start_on_machine("agent", LARKSPUR, "agent", "--config", self.folder / "agent.toml")
+    def start_agent(self, *environment: str) -> None:
+        self.start_on_machine(
+            "agent", "env", *environment, LARKSPUR, "agent", "--config", self.folder / "agent.toml"
+        )
 
     def await_agent(self) -> None:
         try:
@@ -380,6 +382,24 @@ class AgentRestarts(Site):
         with socket.create_server(("127.0.0.2", self.port)):
             self.stop("cache", signal.SIGKILL)
             eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
+
+    def test_an_agent_whose_disk_hangs_goes_on_watching_its_cache(self) -> None:
+        library, hung = self.folder / "hung_disk.so", self.folder / "hung"
+        subprocess.check_call(
+            ["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("hung_disk.c")]
+        )
+        self.shut_down()
+        for name in ["listeners", "caches"]:
+            (self.folder / f"checkpoint.{name}").unlink(missing_ok=True)
+        self.start_agent(f"LD_PRELOAD={library}", f"HUNG_WHILE={hung}")
+        self.await_agent()
+        hung.touch()
+        self.start_cache()
+        eventually("it sees the cache come", lambda: self.details()["cache_fault"] is None)
+        self.stop("cache", signal.SIGKILL)
+        eventually("it sees the cache go", lambda: self.details()["cache_fault"])
+        hung.unlink()
+        eventually("its file catches up", (self.folder / "checkpoint.listeners").exists)
 
     def test_the_metrics_count_the_keys(self) -> None:
         self.pages("counted", 50)

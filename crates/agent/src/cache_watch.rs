@@ -6,15 +6,15 @@
 //! has named, at such a place, while another cache attends, and a cache on the [`Roll`] that runs without attending.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use larkspur_service::files;
 use larkspur_shm::Attendance;
 
 use crate::cache_state::CacheState;
+use crate::list_file::ListFile;
 use crate::listeners::{self, Listener};
 use crate::place::Place;
 use crate::roll::Roll;
@@ -26,8 +26,8 @@ const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct CacheWatch {
     gate: Arc<Shared>,
-    /// Has `places`, one to a line, since after a reboot the agent starts before the cache.
-    file: PathBuf,
+    /// Has `places`, since after a reboot the agent starts before the cache.
+    file: ListFile,
     places: BTreeSet<Place>,
     /// The inodes that `places` was made from.
     sockets: Vec<u64>,
@@ -40,9 +40,9 @@ pub struct CacheWatch {
 impl CacheWatch {
     /// Keeps [`Shared::cache`] current from now on. Its files lie beside `lasting`.
     pub fn start(gate: &Arc<Shared>, lasting: &Path) -> io::Result<()> {
-        let file = lasting.with_added_extension("listeners");
-        let roll = Roll::open(lasting.with_added_extension("caches"), gate.writer.lock().inode());
-        let places = files::read_text(&file).unwrap_or_default().lines().filter_map(Place::parse).collect();
+        let file = ListFile::open(lasting.with_added_extension("listeners"), "where the cache listens")?;
+        let roll = Roll::open(lasting.with_added_extension("caches"), gate.writer.lock().inode())?;
+        let places = file.read().lines().filter_map(Place::parse).collect();
         let mut watch = Self {
             gate: Arc::clone(gate),
             file,
@@ -122,14 +122,8 @@ impl CacheWatch {
         (self.sockets, self.last_look) = (sockets, None);
         self.roll.notice_change();
         if places != self.places {
-            let text: String = places.iter().map(|place| place.to_string() + "\n").collect();
+            self.file.save(&places);
             self.places = places;
-            if let Err(error) = files::replace(&self.file, text.as_bytes(), files::PRIVATE) {
-                tracing::warn!(
-                    error = format!("{error:#}"),
-                    "the next agent will not know where the cache listens"
-                );
-            }
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ mod holdings;
 mod inquiries;
 mod instances;
 mod late;
+mod list_file;
 mod listeners;
 mod machine;
 mod outline;

@@ -6,9 +6,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use larkspur_service::files;
-
 use crate::instances;
+use crate::list_file::ListFile;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A process that starts or stops is without its lock for a moment, so it must be found twice.
@@ -17,8 +16,8 @@ const SECOND_LOOK_AFTER: Duration = Duration::from_millis(500);
 const LOOKS_AFTER_A_CHANGE: u8 = 3;
 
 pub struct Roll {
-    /// Has `known`, one to a line.
-    file: PathBuf,
+    /// Has `known`.
+    file: ListFile,
     known: BTreeSet<String>,
     gate_inode: u64,
     next_look: Instant,
@@ -29,10 +28,11 @@ pub struct Roll {
 }
 
 impl Roll {
-    pub fn open(file: PathBuf, gate_inode: u64) -> Self {
-        let known = files::read_text(&file).unwrap_or_default().lines().map(String::from).collect();
+    pub fn open(file: PathBuf, gate_inode: u64) -> io::Result<Self> {
+        let file = ListFile::open(file, "which caches it has")?;
+        let known = file.read().lines().map(String::from).collect();
         let (next_look, suspects) = (Instant::now(), BTreeSet::new());
-        Self { file, known, gate_inode, next_look, looks_for_newcomers: 0, suspects, truant: None }
+        Ok(Self { file, known, gate_inode, next_look, looks_for_newcomers: 0, suspects, truant: None })
     }
 
     /// A cache has come or gone.
@@ -53,7 +53,7 @@ impl Roll {
                 Instant::now() + if self.suspects.is_empty() { INTERVAL } else { SECOND_LOOK_AFTER };
         }
         Ok(self.truant.as_ref().map(|instance| {
-            let file = self.file.display();
+            let file = self.file.path.display();
             format!(
                 "`{instance}` had the module, and runs without it. If it is no longer a cache, delete {file} and restart the agent"
             )
@@ -82,13 +82,7 @@ impl Roll {
     fn enrol(&mut self, present: &BTreeSet<String>) {
         if !present.is_subset(&self.known) {
             self.known.extend(present.iter().cloned());
-            let text: String = self.known.iter().map(|instance| format!("{instance}\n")).collect();
-            if let Err(error) = files::replace(&self.file, text.as_bytes(), files::PRIVATE) {
-                tracing::warn!(
-                    error = format!("{error:#}"),
-                    "the next agent will not know which caches it has"
-                );
-            }
+            self.file.save(&self.known);
         }
     }
 }
