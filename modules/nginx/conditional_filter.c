@@ -1,41 +1,12 @@
 /* Keeps nginx from telling a reader that it has a page which it has not. It runs before nginx's own test for that. */
 
+#include "assembly.h"
 #include "children.h"
 #include "headers.h"
-#include "hooks.h"
 #include "reader.h"
 #include "tailoring.h"
 
-/* An nginx may be built without these. */
-extern ngx_module_t ngx_http_ssi_filter_module __attribute__((weak));
-extern ngx_module_t ngx_http_addition_filter_module __attribute__((weak));
-
-/* How those modules' private settings begin. */
-typedef struct {
-    ngx_flag_t enable, silent_errors, ignore_recycled_buffers, last_modified;
-    ngx_hash_t types;
-} ssi_conf_t;
-
-typedef struct {
-    ngx_str_t before_body, after_body;
-    ngx_hash_t types;
-} addition_conf_t;
-
 static ngx_http_output_header_filter_pt next_header_filter;
-
-bool ngx_larkspur_has_ssi(ngx_http_request_t *r) {
-    ssi_conf_t *ssi = settings_of(r, &ngx_http_ssi_filter_module);
-    return ssi && ssi->enable && ngx_http_test_content_type(r, &ssi->types);
-}
-
-static bool has_addition(ngx_http_request_t *r) {
-    addition_conf_t *addition = settings_of(r, &ngx_http_addition_filter_module);
-    return addition && (addition->before_body.len || addition->after_body.len) && ngx_http_test_content_type(r, &addition->types);
-}
-
-bool ngx_larkspur_has_only_ssi(ngx_http_request_t *r) {
-    return ngx_larkspur_has_ssi(r) && !has_addition(r);
-}
 
 /* Under `if_modified_since before`, the reader's date may be that of a later version, which was rolled back. */
 static bool is_date_misleading(ngx_http_request_t *r) {
@@ -47,11 +18,9 @@ static bool is_date_misleading(ngx_http_request_t *r) {
                                      value_of(first_line(reply, "Date")));
 }
 
-static ngx_int_t filter_header(ngx_http_request_t *r) {
-    if (r != r->main)
-        return next_header_filter(r);
+static ngx_int_t filter_page(ngx_http_request_t *r) {
     /* A page's validators say nothing of its fragments, nor of what is filled in. */
-    if (ngx_larkspur_has_ssi(r) || has_addition(r) || (ngx_larkspur_child(r) && ngx_larkspur_fills_in_body(r))) {
+    if (ngx_larkspur_has_ssi(r) || ngx_larkspur_has_addition(r) || (ngx_larkspur_child(r) && ngx_larkspur_fills_in_body(r))) {
         ngx_http_clear_etag(r);
         ngx_http_clear_last_modified(r);
     } else if (is_date_misleading(r)) {
@@ -63,6 +32,12 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
     ngx_int_t outcome = next_header_filter(r);
     r->preserve_body |= was_preserved;
     return outcome;
+}
+
+static ngx_int_t filter_header(ngx_http_request_t *r) {
+    if (r != r->main)
+        return next_header_filter(r);
+    return ngx_larkspur_leaves_ssi_to_child(r) ? ngx_larkspur_without_ssi(r, filter_page) : filter_page(r);
 }
 
 static ngx_int_t add_filter(ngx_conf_t *cf) {

@@ -1,4 +1,5 @@
 #include "demand.h"
+#include "assembly.h"
 #include "headers.h"
 #include "no_cache.h"
 #include "shields.h"
@@ -61,6 +62,8 @@ larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     /* nginx stores no unbuffered reply, so the shield must share none. */
     if (!r->upstream->conf->buffering)
         larkspur_fetch_keep_alone(fetch->call);
+    if (ngx_larkspur_wants_ssi(r))
+        larkspur_fetch_want_ssi(fetch->call);
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
     return larkspur_fetch_demand(gate_of(r), fetch->call);

@@ -1,8 +1,8 @@
 /* A request to the origin or a shield: what it may ask, and whether its reply is stored. */
 
+#include "assembly.h"
 #include "demand.h"
 #include "headers.h"
-#include "hooks.h"
 #include "names.h"
 #include "no_cache.h"
 #include "shields.h"

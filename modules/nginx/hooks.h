@@ -12,10 +12,6 @@ ngx_int_t ngx_larkspur_forget_errors(ngx_cycle_t *cycle);
 /* variables.c */
 ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf);
 
-/* conditional_filter.c: whether SSI takes up the reply, and whether nothing else that assembles pages does. */
-bool ngx_larkspur_has_ssi(ngx_http_request_t *r);
-bool ngx_larkspur_has_only_ssi(ngx_http_request_t *r);
-
 /* reply_filter.c */
 void ngx_larkspur_add_reply_filter(void);
 

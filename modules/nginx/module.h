@@ -32,6 +32,8 @@ typedef struct {
     ngx_str_t purge_location;
     /* As the config has it. */
     bool ignores_invalid_headers;
+    /* No child could ask it for a fragment there. */
+    bool has_internal_location;
 } server_conf_t;
 
 typedef struct {

@@ -7,6 +7,7 @@
  * and uncached.c have what is special to a child, and children.c, tailoring.c and directives.c to a shield.
  */
 
+#include "assembly.h"
 #include "children.h"
 #include "directives.h"
 #include "hooks.h"
@@ -99,6 +100,7 @@ static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_larkspur_merge_tailoring(cf, parent, child);
     if (ngx_larkspur_note_upstream(cf, parent, child) != NGX_OK)
         return NGX_CONF_ERROR;
+    ngx_larkspur_note_internal(cf);
     ngx_larkspur_follow_rewrites(cf);
     ngx_larkspur_hurry_purges(cf);
     return ngx_larkspur_guard_location(cf);

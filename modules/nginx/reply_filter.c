@@ -1,5 +1,6 @@
 /* Larkspur's own headers on a reply. */
 
+#include "assembly.h"
 #include "children.h"
 #include "headers.h"
 #include "hooks.h"

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import sites
+from known_issue import known_issue
 from nginx_case import PLAIN, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Page, free_port
 from sites import Site
@@ -177,6 +178,33 @@ class Scripts(ShieldTest):
         lines = 'if ($http_reader) { more_set_headers "Token: alice"; }'
         shield = self.shield(f"location /more/ {{ proxy_pass http://origin; {lines} }}")
         self.assert_tokens_are_own("more/if", shield, [None, "alice", None])
+
+
+class Fragments(ShieldTest):
+    """Each tier takes the reader's header off a page, and leaves it on the fragment."""
+
+    GUEST = f'{HOST} proxy_set_header Cookie "";'
+
+    def cookies_of_fragments(self, name: str, fragment_lines: str) -> list[str]:
+        PAGES[f"/{name}"].text = f'<!--# include virtual="/fragment/{name}" -->'
+        both = f"ssi on; location /fragment/ {{ {fragment_lines} proxy_cache off; proxy_pass http://origin; {HOST} }}"
+        shield = self.shield(f'{both} proxy_set_header Cookie "";')
+        child = self.child(shield.port, both, (HOST, self.GUEST))
+        self.assertEqual([child.get(f"/{name}", Cookie=it).body for it in READERS], [b"1"] * len(READERS))
+        cookies = [request["Cookie"] for request in PAGES[f"/fragment/{name}"].requests]
+        for site in shield, self.child(shield.port, edit=(HOST, self.GUEST)):
+            self.assertEqual(site.get(f"/{name}").body, b"1", "others get the page assembled")
+        self.assertEqual(len(PAGES[f"/{name}"].requests), 1)
+        return cookies
+
+    def test_a_fragment_gets_the_cookie_that_the_child_takes_off_its_page(self) -> None:
+        self.assertEqual(self.cookies_of_fragments("open", ""), list(READERS))
+
+    @known_issue("the cookie is lost")
+    def test_an_internal_fragment_gets_the_cookie_that_the_child_takes_off_its_page(self) -> None:
+        self.assertEqual(
+            self.cookies_of_fragments("internal", "internal;"), list(READERS), "the cookie is lost"
+        )
 
 
 class Hosts(ShieldTest):

@@ -225,6 +225,9 @@ void larkspur_vcl_free(larkspur_vcl *vcl);
 void larkspur_fetch_take_esi(larkspur_fetch *fetch, bool is_wanted);
 bool larkspur_fetch_is_template(const larkspur_fetch *fetch);
 
+/* Before the demand is made, it asks the shield to leave the SSI in HTML to this cache. */
+void larkspur_fetch_want_ssi(larkspur_fetch *fetch);
+
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
 void larkspur_fetch_insist(larkspur_fetch *fetch);
 
@@ -286,6 +289,9 @@ bool larkspur_child_is_uncached(const larkspur_child *child);
 /* ESI may be left to the child only if the first is true, and must be if the second is. */
 bool larkspur_child_takes_esi(const larkspur_child *child);
 bool larkspur_child_wants_esi(const larkspur_child *child);
+
+/* The child assembles SSI in HTML, and may have credentials for the fragments that its request lacks. */
+bool larkspur_child_wants_ssi(const larkspur_child *child);
 
 /* Seconds for which to hold a child back next, so that children share revalidations while the gate is unconfirmed. */
 double larkspur_gather_s(const larkspur_gate *gate, larkspur_text host);

@@ -124,6 +124,11 @@ pub extern "C" fn larkspur_fetch_take_esi(fetch: &mut Fetch, is_wanted: bool) {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_want_ssi(fetch: &mut Fetch) {
+    fetch.fetch.want_ssi();
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_is_template(fetch: &Fetch) -> bool {
     fetch.fetch.is_template()
 }
@@ -193,6 +198,11 @@ pub extern "C" fn larkspur_child_refuses_copies(child: &Child) -> bool {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_child_is_uncached(child: &Child) -> bool {
     child.child.is_uncached()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_wants_ssi(child: &Child) -> bool {
+    child.child.wants_ssi()
 }
 
 #[unsafe(no_mangle)]

@@ -48,6 +48,10 @@ impl Child {
         self.demand().is_some_and(Demand::takes_esi)
     }
 
+    pub fn wants_ssi(&self) -> bool {
+        self.demand().is_some_and(Demand::wants_ssi)
+    }
+
     pub fn wants_esi(&self) -> bool {
         self.demand().is_some_and(Demand::wants_esi)
     }

@@ -68,6 +68,7 @@ impl Gate {
                     needs_lifetime: fetch.needs_lifetime,
                     takes_esi: fetch.takes_esi,
                     wants_esi: fetch.wants_esi,
+                    wants_ssi: fetch.wants_ssi,
                     has_copy: fetch.has_copy,
                 }
             };
@@ -213,6 +214,11 @@ impl Fetch {
     /// If it `is_wanted`, the shield assembles no ESI itself.
     pub fn take_esi(&mut self, is_wanted: bool) {
         (self.takes_esi, self.wants_esi) = (true, is_wanted);
+    }
+
+    /// Asks a shield to leave the SSI in HTML to this cache.
+    pub fn want_ssi(&mut self) {
+        self.wants_ssi = true;
     }
 
     pub fn is_template(&self) -> bool {

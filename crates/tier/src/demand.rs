@@ -91,6 +91,8 @@ pub struct Spellings {
     pub takes_esi: bool,
     /// The shield is to leave ESI to the child, whose request may lack credentials that the fragments need.
     pub wants_esi: bool,
+    /// The same, of SSI in HTML.
+    pub wants_ssi: bool,
     /// The child has a copy to revalidate, so the page is none that its shield composes. This is not sent.
     pub has_copy: bool,
 }
@@ -191,6 +193,7 @@ const TAKES_ESI: u64 = 1 << 11;
 const GOES_BY_AGE: u64 = 1 << 12;
 const IS_UNCACHED: u64 = 1 << 13;
 const WANTS_ESI: u64 = 1 << 14;
+const WANTS_SSI: u64 = 1 << 15;
 
 fn flag(bit: u64, is_set: bool) -> u64 {
     if is_set { bit } else { 0 }
@@ -329,6 +332,7 @@ impl Member {
             needs_lifetime: sources & NEEDS_LIFETIME != 0,
             takes_esi: sources & TAKES_ESI != 0,
             wants_esi: sources & WANTS_ESI != 0,
+            wants_ssi: sources & WANTS_SSI != 0,
             goes_by_age: sources & GOES_BY_AGE != 0,
             has_copy: false,
         };
@@ -371,6 +375,7 @@ impl Demand {
             | flag(NEEDS_LIFETIME, self.needs_lifetime())
             | flag(TAKES_ESI, self.takes_esi())
             | flag(WANTS_ESI, self.wants_esi())
+            | flag(WANTS_SSI, self.wants_ssi())
             | flag(GOES_BY_AGE, self.spellings.goes_by_age)
             | flag(IS_UNCACHED, self.is_uncached)
             | flag(REFUSES_COPIES, self.refuses_copies())
@@ -414,6 +419,10 @@ impl Demand {
 
     pub fn takes_esi(&self) -> bool {
         self.spellings.takes_esi
+    }
+
+    pub fn wants_ssi(&self) -> bool {
+        self.spellings.wants_ssi
     }
 
     pub fn wants_esi(&self) -> bool {
