@@ -395,6 +395,9 @@ static void label_object(VRT_CTX, const struct config *config, struct reader *re
     bool is_own = !req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object));
     is_own |= reader->request.is_composed && !may_be_personal(reader) &&
               !larkspur_child_is_stricter(reader->request.child, reader->rules);
+    /* Only a filter adds that name, and none runs after a 304. This cache unzips for each reader, but a child may not. */
+    if (ObjCheckFlag(req->wrk, object, OF_GZIPED))
+        RFC2616_Vary_AE(req->resp);
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
     bool may_keep = is_stored && !reader->request.is_composed && !will_be_tailored(req, config->reading);
     bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);

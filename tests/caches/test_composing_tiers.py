@@ -312,6 +312,19 @@ class Composing(ConfigTest):
         for path, child in routes.items():
             eventually(f"{path} expires again", lambda it, path: it.get(path).body == b"2", child, path)
 
+    def test_a_zipped_body_that_a_shield_has_renewed_reaches_no_reader_who_cannot_unzip_it(self) -> None:
+        vcl = 'sub vcl_backend_response { if (bereq.url ~ "unset") { unset beresp.http.Vary; } }'
+        shield = self.enterContext(self.shield("varnish", vcl))
+        child = self.enterContext(self.child("nginx", shield))
+        child.warm("/zipped/first")
+        for path in "/zipped/kept", "/zipped/unset":
+            PAGES[path].headers = {"Vary": "Cookie", "Content-Encoding": "gzip"}
+            shield.warm(path)
+            self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+            child.warm(path, Accept_Encoding="gzip")
+            self.assertEqual(PAGES[path].requests[-1]["If-None-Match"], '"1"')
+            self.assertEqual(child.get(path).body, b"1", path)
+
     def test_a_purge_sends_no_child_back_to_its_shields_older_copy(self) -> None:
         shield = self.enterContext(self.shield("nginx", HANGS_UP))
         for cache in "nginx", "varnish":

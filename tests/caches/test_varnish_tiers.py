@@ -10,6 +10,7 @@ from unittest import mock
 
 import sites
 from contract import LONG_AGO, RESTORES_QUERY
+from known_issue import known_issue
 from rig import PAGES, Cluster, Page, eventually, free_port, read_together
 from sites import Site
 
@@ -114,6 +115,21 @@ class VarnishTiers(unittest.TestCase):
             tokens = [child.get(path, User=user).headers["Token"] for user in ["alice", "bob"] * 2]
             self.assertEqual(tokens, ["alice", None] * 2, note)
             self.assertEqual(len(PAGES[path].requests), 1, "the shield keeps it")
+
+    @known_issue("the header is missing")
+    def test_a_header_that_a_shield_adds_for_some_readers_reaches_them_after_another_has_read(self) -> None:
+        lines = "if (req.http.Origin) { set resp.http.Allowed = req.http.Origin; }"
+        child = self.child(self.varnish(f"sub vcl_deliver {{ {lines} }}").port)
+        self.assertEqual(child.get("/allowed", Origin="a").headers["Allowed"], "a")
+        child.get("/allowed")
+        self.assertEqual(child.get("/allowed", Origin="b").headers["Allowed"], "b", "the header is missing")
+
+    @known_issue("the template is raw")
+    def test_a_request_that_a_child_passes_gets_the_page_that_only_its_shield_assembles(self) -> None:
+        PAGES["/passed"] = Page(text='<p><esi:include src="/passed/end"/>')
+        child = self.child(self.varnish("sub vcl_backend_response { set beresp.do_esi = true; }").port)
+        self.assertEqual(child.get("/passed").body, b"<p>1")
+        self.assertEqual(child.get("/passed", Cookie="a=1").body, b"<p>1", "the template is raw")
 
     def test_a_child_keeps_a_reply_if_those_lines_are_for_browsers_only(self) -> None:
         shield = self.varnish("""sub vcl_miss { set req.http.Note = "miss"; }
