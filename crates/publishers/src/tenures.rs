@@ -15,6 +15,11 @@ impl Publishers {
         self.former.get(id).copied().unwrap_or(0)
     }
 
+    /// The IDs that a publisher has had and lost. Some may be in use again.
+    pub fn former_ids(&self) -> impl Iterator<Item = &String> {
+        self.former.keys()
+    }
+
     /// Has a change note the time, if it gives a former publisher's ID to a new one.
     pub fn dated(&self, mut change: Change, now_ms: u64) -> Change {
         // A file's own time stays, so that its next hand-over is a later one.

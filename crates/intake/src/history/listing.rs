@@ -93,9 +93,18 @@ impl History {
         let is_issued = |network, publisher: &str| self.ids.verify(network, publisher, text).is_some();
         let network = self.recorder.network();
         let publisher = publisher.or_else(|| {
-            self.publishers.current().iter().map(|one| &one.id).find(|id| is_issued(network, id)).cloned()
+            let table = self.publishers.current();
+            table
+                .iter()
+                .map(|one| &one.id)
+                .chain(table.former_ids())
+                .find(|id| is_issued(network, id))
+                .cloned()
         });
-        let (publisher, id) = publisher.zip(parse_id(text)).ok_or(Failure::NO_SUCH_PURGE)?;
+        let id = parse_id(text).ok_or(Failure::NO_SUCH_PURGE)?;
+        let publisher = publisher.ok_or(Failure::NotFound(
+            "no known publisher was given that ID; if it is from before a restore or an upgrade, name its publisher",
+        ))?;
         // Only its record can show that an ID is from before a restore.
         let found = self.find(&publisher, id, |network| is_issued(network, &publisher)).await?;
         if found.is_none() && !is_issued(network, &publisher) {

@@ -99,6 +99,17 @@ fn a_run_that_could_not_open_its_history_is_owned_up_to_after_the_repair() {
 }
 
 #[test]
+fn an_operator_finds_a_removed_publishers_purge_by_its_id() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let _daemons = site.start_all();
+    let id = site.take(0, &token, json!({"tags": ["farewell"]}));
+    site.ok("publisher remove news --wait");
+    let (status, text) = site.history(&format!("--id {id}"));
+    assert!(status == Some(0) && text.contains("farewell"), "{text}");
+}
+
+#[test]
 fn an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not() {
     let site = Site::init();
     let token = site.add_publisher();
