@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: "No intake accepts purges, and edges revalidate every read"
       - alert: LarkspurMajorityAtRisk
-        expr: max(sum without (city) (larkspur_intake_up)) <= floor(max(larkspur_intakes) / 2) + 1 < max(larkspur_intakes)
+        expr: max(larkspur_voting_intakes_up) <= floor(max(larkspur_intakes) / 2) + 1 < max(larkspur_intakes)
         for: 1m
         labels: { severity: page }
         annotations:

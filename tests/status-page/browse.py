@@ -125,6 +125,25 @@ def check_a_new_intakes_doubt(page: Page) -> None:
     page.unroute_all(behavior="wait")
 
 
+def check_only_voters_count(page: Page) -> None:
+    """Three of seven are dead, the successor of one has yet to start, and another is on its way out."""
+
+    def change(route: Any) -> None:
+        status = route.fetch().json()
+        intakes = status["intake"]["intakes"]
+        intakes.append({**intakes[0], "city": "oslo", "standing": "joining", "silent_ms": None})
+        intakes.append({**intakes[0], "city": "bern", "standing": "leaving", "silent_ms": None})
+        for intake in intakes[:3]:
+            intake["silent_ms"] = 60_000
+        route.fulfill(json=status)
+
+    page.route("**/status", change)
+    expect(finding(page, "bad", "Purges are accepted without 3 of 7")).to_be_visible()
+    expect(total(page, "Intakes up")).to_have_text("4 / 7")
+    expect(page.locator("#intakes li", has_text="oslo")).to_contain_text("joining")
+    page.unroute_all(behavior="wait")
+
+
 def check_a_cut_off_intake(page: Page, cluster: Cluster) -> None:
     page.goto(cluster.admin("frankfurt-intake"))
     cluster.fault("partition", 25, sides=[["eu"], ["rest"]])
@@ -183,6 +202,7 @@ def browse(page: Page, larkspur: str, folder: Path) -> None:
         expect(page.locator("#viewpoint")).to_contain_text("edge sydney-0")
         page.goto(cluster.admin("london-intake"))
         check_healthy(page)
+        check_only_voters_count(page)
         check_table(page)
         check_loss_is_no_outage(page, cluster)
         check_nothing_is_forgotten(page, cluster)

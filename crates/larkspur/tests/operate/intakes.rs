@@ -88,3 +88,19 @@ fn no_reply_rests_on_one_disk_unless_that_was_asked_for() {
     );
     assert!(site.refused("check --config intake-london.toml").contains("only intake"));
 }
+
+#[test]
+fn the_metric_of_the_majority_counts_only_voters_that_are_up() {
+    let site = Site::init();
+    let mut daemons = site.start_all();
+    site.ok(&format!("intakes add oslo={}:7400 --no-wait", site.ip(4)));
+    drop(daemons.remove(2));
+    eventually("two of three voters are up", || {
+        let text = client().get(format!("http://{}/metrics", site.admin(0))).send().unwrap().text().unwrap();
+        let has = |name: &str, value| {
+            text.lines()
+                .any(|line| line.split_once(' ').is_some_and(|it| it.0 == name && it.1.parse() == Ok(value)))
+        };
+        has("larkspur_voting_intakes_up", 2.0) && has("larkspur_intakes", 3.0)
+    });
+}

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fmt::{self, Write};
 
-use larkspur_protocol::{CityStatus, IntakeStatus, Symptom};
+use larkspur_protocol::{CityStatus, IntakeStatus, Standing, Symptom};
 use larkspur_runtime::Report;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelValue, LabelValueEncoder};
@@ -92,6 +92,12 @@ impl Metrics<'_> {
             everywhere,
         )?;
         self.gauge("intakes", "Intakes that vote", intake.node.roster.voters().count() as f64)?;
+        let voting = intake.present().filter(|peer| peer.standing == Standing::Voting && peer.is_up());
+        self.gauge(
+            "voting_intakes_up",
+            "Intakes that vote, are recovered and were heard lately",
+            voting.count() as f64,
+        )?;
         let up = intake.present().map(|peer| (&*peer.city, flag(peer.is_up())));
         self.by_city("intake_up", "1 if that intake is recovered and was heard lately", up)?;
         let disks = intake.present().map(|peer| (&*peer.city, flag(peer.disk_failed)));

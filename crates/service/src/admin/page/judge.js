@@ -78,6 +78,9 @@ export function judgeCities(intake) {
 
 export function judgeIntake(peer) {
   if (peer.disk_failed) return { tone: "bad", state: "disk failed" };
+  if (peer.standing !== "voting") {
+    return { tone: "note", state: `${peer.standing}, ${judgeIntake({ ...peer, standing: "voting" }).state}` };
+  }
   if (peer.silent_ms === null) return { tone: "bad", state: "never heard" };
   if (peer.silent_ms >= SILENT_MS) return { tone: "bad", state: `silent ${duration(peer.silent_ms)}` };
   return peer.recovered ? { tone: "good", state: "up" } : { tone: "warn", state: "recovering" };
@@ -110,7 +113,7 @@ function* readerFindings(cities) {
   }
   yield* group(cities.filter((city) => city.unguarded.length > 0), "bad", (cities) =>
     `No receipt is done because of ${names(cities.flatMap((city) => city.unguarded))}. ` +
-    "Mend the cache or stop its agent. If the server is gone or stolen, run larkspur node revoke with that name.");
+    "Mend or stop the cache, and leave its agent running. If the server is gone or stolen, run larkspur node revoke with that name.");
   yield* group(asking, toneOf(asking), (cities, where) =>
     `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ${FROM_ORIGIN}.`);
   yield* group(down, toneOf(down), (cities, where) =>
@@ -131,6 +134,9 @@ function* readerFindings(cities) {
     yield { who: "Readers", tone: "good", text: "Every server is serving from cache." };
   }
 }
+
+/** One that is joining or leaving counts towards no majority. */
+export const voters = (intakes) => intakes.filter((intake) => intake.standing === "voting");
 
 function publisherFinding(status, intakes, cities) {
   const out = intakes.filter((intake) => intake.tone !== "good");
@@ -164,7 +170,7 @@ function* nodeFindings(status, node) {
 }
 
 export function networkFindings(status, intakes, cities) {
-  const [tone, text] = publisherFinding(status, intakes, cities);
+  const [tone, text] = publisherFinding(status, voters(intakes), cities);
   const disks = intakes.filter((intake) => intake.disk_failed).map((intake) => intake.city);
   const ofDisks = disks.length ? [{ who: "Intakes", tone: "bad", text: `Disk failed or full: ${names(disks)}. Free some room, or mend the disk and restart.` }] : [];
   const all = [{ who: "Publishers", tone, text }, ...ofDisks, ...readerFindings(cities), ...nodeFindings(status, status.intake.node)];

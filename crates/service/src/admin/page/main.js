@@ -1,6 +1,6 @@
 // Polls /status and shows it.
 import { element, find, setText, showRows } from "./dom.js";
-import { LAGGING_MS, edgeFindings, judgeCities, judgeIntake, networkFindings } from "./judge.js";
+import { LAGGING_MS, edgeFindings, judgeCities, judgeIntake, networkFindings, voters } from "./judge.js";
 import { createMap } from "./map.js";
 import { createTable, lag, summary } from "./table.js";
 import { count, duration } from "./text.js";
@@ -46,11 +46,12 @@ function showNetwork(status) {
   const [servers, confirmed] = [total((city) => city.servers), total((city) => (city.tone === "unknown" ? 0 : city.confirmed))];
   const unknown = total((city) => (city.tone === "unknown" ? city.servers : 0));
   const worstLag = Math.max(0, ...cities.filter((city) => city.isHeard).map((city) => city.lag_ms));
-  const up = intakes.filter((intake) => intake.tone === "good").length;
+  const voting = voters(intakes);
+  const up = voting.filter((intake) => intake.tone === "good").length;
   showTotals([
     ["Serving from cache", `${count(confirmed)} / ${count(servers - unknown)}`, confirmed < servers && cities[0].tone],
     ...(unknown ? [["Servers not heard here", count(unknown), "unknown"]] : []),
-    ["Intakes up", `${up} / ${intakes.length}`, up < intakes.length && (2 * up > intakes.length ? "warn" : "bad")],
+    ["Intakes up", `${up} / ${voting.length}`, up < voting.length && (2 * up > voting.length ? "warn" : "bad")],
     ["Purges a second", purgeRate(node)],
     ["Worst lag of those heard", lag(worstLag), worstLag >= LAGGING_MS && "warn"],
     ["Publishers' version", String(node.table_version)],
