@@ -1,5 +1,6 @@
 //! The publishers that an edge goes by when it starts.
 
+use std::future::pending;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -27,17 +28,27 @@ pub async fn register_when_confirmed(
     gate: Gate,
     clock: Clock,
 ) {
+    let identity = |keys: &KeysInForce| (edge_id(keys), keys.is_revoked);
     // Only a confirmation from after the change of keys lasts beyond this.
     let mut old_lease_ends = Time::ZERO;
     loop {
-        let edge = edge_id(&keys.borrow_and_update());
-        while !gate.is_confirmed(clock.now().max(old_lease_ends)) {
-            sleep(POLL).await;
-        }
-        registration.confirm(edge);
-        if keys.wait_for(|keys| edge_id(keys) != edge).await.is_err() {
+        let held @ (edge, is_revoked) = identity(&keys.borrow_and_update());
+        let register = async {
+            while !gate.is_confirmed(clock.now().max(old_lease_ends)) {
+                sleep(POLL).await;
+            }
+            registration.confirm(edge);
+            pending().await
+        };
+        let changes = async { keys.wait_for(|keys| identity(keys) != held).await.is_ok() };
+        let has_changed = tokio::select! {
+            never = register, if !is_revoked => never,
+            has_changed = changes => has_changed,
+        };
+        if !has_changed {
             return;
         }
+        registration.withdraw();
         old_lease_ends = clock.now() + lease_term(STALENESS_BOUND);
     }
 }

@@ -42,6 +42,7 @@ struct State {
     /// The edge has had every version from this one to the current, all with the same routes.
     unbroken_from: u64,
     is_confirmed: bool,
+    is_withdrawn: bool,
     is_leaving: bool,
     is_failing: bool,
 }
@@ -57,7 +58,7 @@ impl State {
     /// What the file should hold.
     fn wanted(&self) -> Option<Record> {
         match self.stored {
-            _ if self.is_leaving => None,
+            _ if self.is_leaving || self.is_withdrawn => None,
             Some(old) if !self.has_outgrown(old) => Some(Record { edge: self.current.edge, ..old }),
             Some(_) => Some(self.current),
             None => (self.is_confirmed && self.current.version > 0).then_some(self.current),
@@ -89,6 +90,7 @@ impl Registration {
             current: Record { edge, routes: 0, version: 0 },
             unbroken_from: 0,
             is_confirmed: false,
+            is_withdrawn: false,
             is_leaving: false,
             is_failing: false,
         };
@@ -134,7 +136,15 @@ impl Registration {
     /// The intakes have heard the edge under this ID.
     pub fn confirm(&self, edge: u64) {
         self.least_version.store(0, SeqCst);
-        self.change(|state| (state.is_confirmed, state.current.edge) = (true, edge));
+        self.change(|state| {
+            (state.is_confirmed, state.is_withdrawn, state.current.edge) = (true, false, edge)
+        });
+    }
+
+    /// Its ID has been revoked, or has been replaced and soon will be. The intakes then wait for it no longer.
+    pub fn withdraw(&self) {
+        self.least_version.store(u64::MAX, SeqCst);
+        self.change(|state| state.is_withdrawn = true);
     }
 
     /// Returns whether it is on its way out. One that is cut off stays registered, so that it can be restarted.

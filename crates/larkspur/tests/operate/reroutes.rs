@@ -155,17 +155,49 @@ fn an_edge_that_cannot_record_a_change_of_origin_follows_it_but_is_waited_for() 
     machines.purge(0, &machines.tokens[0], "a.example");
 }
 
-#[test]
-fn an_edge_that_was_given_new_keys_asks_the_origin_after_a_crash_in_a_split() {
-    let mut machines = Machines::start();
-    let (record, site) = (await_record(&machines), &machines.site);
-    let before = fs::read(&record).unwrap();
+fn give_new_keys(Machines { site, .. }: &Machines) {
     site.ok("node enrol lima-1b");
     let secrets = site.path().join(NODES[EDGE]).join("lima-1.secrets.toml");
     fs::rename(site.path().join("lima-1b.secrets.toml"), secrets).unwrap();
-    eventually("the record follows the keys", || fs::read(&record).unwrap() != before);
+}
+
+#[test]
+fn an_edge_that_was_given_new_keys_asks_the_origin_after_a_crash_in_a_split() {
+    let mut machines = Machines::start();
+    let record = await_record(&machines);
+    let before = fs::read(&record).unwrap();
+    give_new_keys(&machines);
+    eventually("the record follows the keys", || fs::read(&record).is_ok_and(|it| it != before));
     stop_edge(&mut machines, Signal::KILL);
     assert_eq!(read_in_a_split(&mut machines), Ok("0".into()));
+}
+
+#[track_caller]
+fn await_refusal(machines: &Machines) {
+    eventually("the edge asks no origin", || machines.read("a.example") == Err(503));
+}
+
+/// The old name is revoked next, and no intake has heard the new one.
+#[test]
+fn but_not_if_it_gets_them_in_the_split() {
+    let mut machines = Machines::start();
+    await_record(&machines);
+    machines.daemons[..EDGE].fill_with(|| None);
+    give_new_keys(&machines);
+    await_refusal(&machines);
+    machines.restart(&[0, 1, 2]);
+    eventually("it serves after the heal", || machines.read("a.example").is_ok());
+}
+
+#[test]
+fn an_edge_that_knows_it_is_revoked_asks_no_origin_until_it_has_new_keys() {
+    let machines = Machines::start();
+    let record = await_record(&machines);
+    machines.site.ok(&format!("node revoke lima-1 --admin {}", machines.site.admin(0)));
+    await_refusal(&machines);
+    eventually("nor will its next process", || !record.exists());
+    give_new_keys(&machines);
+    eventually("it serves again", || machines.read("a.example").is_ok() && record.exists());
 }
 
 #[test]
