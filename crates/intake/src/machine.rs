@@ -33,6 +33,8 @@ use crate::waiters::Waiters;
 /// A healthy start waits a moment for its peers, which is no cause for a warning.
 const START_GRACE: Duration = Duration::from_secs(3);
 const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Between the early checks that new servers get, while a whole fleet starts.
+const ARRIVALS_INTERVAL: Duration = Duration::from_millis(50);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Once a load balancer has turned away, no purge comes to show that the disks are well again.
 const TIMEOUT_SHOWN_FOR: Duration = Duration::from_secs(5);
@@ -129,6 +131,8 @@ pub struct IntakeMachine {
     logged_state: Option<((IntakeState, bool), Time)>,
     started: Time,
     next_state_check: Time,
+    /// The arrivals of servers that have had an early check, and when the next may be.
+    checked_arrivals: (u64, Time),
 }
 
 /// Slow disks give no error and keep their majority. Only the purges that they fail show them.
@@ -187,6 +191,7 @@ impl IntakeMachine {
             logged_state: None,
             started: now,
             next_state_check: now,
+            checked_arrivals: (0, now),
         }
     }
 
@@ -363,6 +368,11 @@ impl Machine for IntakeMachine {
         self.holds.follow(now, &self.intake);
         self.free_waiters(now);
         self.allowance.follow(&self.intake);
+        // A server asks its origins from its first confirmation on, so its name must be on disk by then.
+        if self.intake.arrivals() != self.checked_arrivals.0 && now >= self.checked_arrivals.1 {
+            self.checked_arrivals = (self.intake.arrivals(), now + ARRIVALS_INTERVAL);
+            self.next_state_check = now;
+        }
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
             *self.disk.spare.lock() = self.intake.spare_frames(now);

@@ -71,6 +71,8 @@ pub(crate) struct Fleet {
     holds: Holds,
     /// The process that said goodbye, of each edge that has not been heard since, and when it last asked.
     departures: BTreeMap<EdgeId, (u64, Option<Time>)>,
+    /// How often it has heard a process that it did not hold.
+    pub arrivals: u64,
     /// When this process first had a majority, through which it hears of every server.
     in_touch_since: Option<Time>,
     /// The most servers that this process has known of at once, in each city of the census.
@@ -106,6 +108,7 @@ impl Fleet {
             return;
         }
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
+        self.arrivals += u64::from(by_own_clock.is_none());
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
         let held = self.server(edge).filter(|it| it.is_live(heard) && it.about.city.name == about.city.name);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use larkspur_protocol::MAX_INTAKES;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::routes::{Routes, Stored};
 use crate::peers::{Peers, Question};
@@ -61,6 +61,6 @@ async fn save(routes: &Routes, path: PathBuf) {
             is_failing = written.is_none();
             saved = written.unwrap_or(saved);
         }
-        sleep(INTERVAL).await;
+        routes.counted.notified().await;
     }
 }

@@ -78,6 +78,8 @@ pub struct Routes {
     is_late: Mutex<Option<bool>>,
     /// Told of each change of origin.
     pub rerouted: Notify,
+    /// Told of each count.
+    pub counted: Notify,
 }
 
 impl Routes {
@@ -90,6 +92,7 @@ impl Routes {
             tally: Mutex::default(),
             is_late: None.into(),
             rerouted: Notify::new(),
+            counted: Notify::new(),
         }
     }
 
@@ -142,6 +145,7 @@ impl Routes {
         if tally.everywhere() > 0 {
             register.waits.settle((network, tally.everywhere()));
         }
+        self.counted.notify_one();
         tally.by_register()
     }
 

@@ -200,6 +200,23 @@ fn an_edge_that_knows_it_is_revoked_asks_no_origin_until_it_has_new_keys() {
     eventually("it serves again", || machines.read("a.example").is_ok() && record.exists());
 }
 
+/// No grant waits for a disk. Here the register and the census take no write, as in the moment before a crash.
+#[test]
+#[should_panic(expected = "the intakes have forgotten an edge that they confirmed")]
+fn known_issue_intakes_that_crash_before_they_have_written_an_edges_name_do_not_wait_for_it() {
+    let mut machines = Machines::prepare();
+    for (name, file) in NODES[..EDGE].iter().flat_map(|name| [(name, "servers"), (name, "census.json")]) {
+        fs::create_dir_all(machines.site.path().join(format!("{name}/data/{name}/history/{file}"))).unwrap();
+    }
+    machines.restart(&[0, 1, 2, EDGE]);
+    await_record(&machines);
+    machines.signal(EDGE, Signal::STOP);
+    machines.daemons[..EDGE].fill_with(|| None);
+    machines.restart(&[0, 1, 2]);
+    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 60")));
+    assert!(!said.status.success(), "the intakes have forgotten an edge that they confirmed");
+}
+
 #[test]
 fn a_killed_edge_is_not_waited_for_once_its_next_process_has_left_however_soon() {
     let mut machines = Machines::start();

@@ -50,6 +50,11 @@ impl Intake {
         self.fleet.live(now)
     }
 
+    /// Rises with each new process among those. It may be confirmed within a round trip, so keep its name at once.
+    pub fn arrivals(&self) -> u64 {
+        self.fleet.arrivals
+    }
+
     /// The edges that have said goodbye since the last call, each with the process that did, and how long ago that
     /// last asked if this intake had heard it.
     pub fn take_departures(&mut self, now: Time) -> Vec<(EdgeId, u64, Option<Duration>)> {

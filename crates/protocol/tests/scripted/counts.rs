@@ -29,6 +29,17 @@ fn hold_for_a_second(net: &mut Net) {
 }
 
 #[test]
+fn each_process_of_an_edge_is_one_arrival() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    for expected in 1..=2 {
+        net.run(secs(2));
+        assert_eq!([0, 1, 2].map(|it| net.with_intake(it, |intake, _, _| intake.arrivals())), [expected; 3]);
+        net.restart(edge);
+    }
+}
+
+#[test]
 fn a_late_ask_does_not_undo_a_goodbye() {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");
