@@ -153,6 +153,10 @@ impl Register {
         self.begun_at = Some(self.begun_at.map_or(version, |begun| begun.min(version)));
     }
 
+    pub fn was_begun_late(&self) -> bool {
+        self.begun_at.is_some()
+    }
+
     pub fn begin_with(&mut self, counts: impl IntoIterator<Item = (String, (u32, u32))>) {
         for (city, count) in counts {
             let own = self.begun_with.entry(city).or_default();

@@ -38,6 +38,9 @@ async fn copy(routes: &Routes, index: u8, peers: &Peers) {
             && let Some(answer) = ask(routes, index, peers).await
         {
             // An earlier release has none, and answers with nothing.
+            if answer.is_empty() {
+                routes.follow_earlier_release();
+            }
             routes.take_answer(index, asked_at, postcard::from_bytes(&answer).unwrap_or_default());
         }
         let rerouted = routes.rerouted.notified();

@@ -74,7 +74,7 @@ pub struct Routes {
     register: Mutex<Register>,
     answers: Mutex<Answers>,
     tally: Mutex<Tally>,
-    /// Whether the disk had a census and no register. `None` until the first count.
+    /// Whether the disk or a peer had a census and no register. `None` until the first count.
     is_late: Mutex<Option<bool>>,
     /// Told of each change of origin.
     pub rerouted: Notify,
@@ -111,15 +111,8 @@ impl Routes {
             self.rerouted.notify_waiters();
         }
         let mut register = self.register.lock();
-        let mut is_late = self.is_late.lock();
-        if is_late.is_none() && *register == Register::default() && *counts != Counts::default() {
-            register.begin_with(counts.with_revisions());
-            *is_late = Some(true);
-        }
-        if *is_late.get_or_insert(false) && table.version() > 0 {
-            register.begin_late((network, table.last_rerouted_at()));
-            *is_late = Some(false);
-        }
+        let begins_at = (table.version() > 0).then(|| (network, table.last_rerouted_at()));
+        self.begin_if_late(&mut register, counts, begins_at);
         for server in intake.live_servers(now) {
             // A newcomer asks no origin until it is confirmed, and then has what every other has. Only changes of origin
             // are noted, so that the register seldom changes.
@@ -147,6 +140,26 @@ impl Routes {
         }
         self.counted.notify_one();
         tally.by_register()
+    }
+
+    /// `version` is the last change of origin, once there is a table.
+    fn begin_if_late(&self, register: &mut Register, counts: &Counts, version: Option<Version>) {
+        let (mut is_late, has_census) = (self.is_late.lock(), *counts != Counts::default());
+        if *is_late.get_or_insert_with(|| has_census && *register == Register::default()) && has_census {
+            register.begin_with(counts.with_revisions());
+            if let Some(version) = version {
+                register.begin_late(version);
+                *is_late = Some(false);
+            }
+        }
+    }
+
+    /// A peer has a census and no register. An intake that began on an empty disk copies that census.
+    pub fn follow_earlier_release(&self) {
+        let register = self.register.lock();
+        if !register.was_begun_late() {
+            *self.is_late.lock() = Some(true);
+        }
     }
 
     /// Whether it wants a count as soon as there is a table, since a change of origin could come before the next.
@@ -261,6 +274,19 @@ mod tests {
         let restarted = Routes::new(answered_for(3).stored(), 0);
         assert_eq!(whole_for(&restarted, (NETWORK, 3)), 3);
         assert_eq!(whole_for(&restarted, (NetworkId(8), 3)), 0);
+    }
+
+    #[test]
+    fn an_empty_intake_beside_an_earlier_release_waits_for_the_servers_in_its_census() {
+        let counts = serde_json::from_str(r#"{"lima": {"revision": 0, "servers": 1}}"#).unwrap();
+        let routes = Routes::new(Stored::default(), 0);
+        let unnamed = |counts: &Counts| {
+            routes.begin_if_late(&mut routes.register.lock(), counts, Some((NETWORK, 1)));
+            routes.register().unnamed(counts).len()
+        };
+        assert_eq!([&Counts::default(), &counts].map(unnamed), [0, 0], "beside peers with a register");
+        routes.follow_earlier_release();
+        assert_eq!([&Counts::default(), &counts].map(unnamed), [0, 1]);
     }
 
     #[test]
