@@ -205,8 +205,13 @@ impl IntakeMachine {
     }
 
     /// With the servers and cities that should be there too.
+    fn shown_status(&self, now: Time) -> IntakeStatus {
+        let status = self.status(now);
+        IntakeStatus { cities: self.census.show(status.cities), ..status }
+    }
+
     pub fn cities(&self, now: Time) -> Vec<CityStatus> {
-        self.census.show(self.intake.status(now).cities)
+        self.shown_status(now).cities
     }
 
     /// Each city, with the servers that it hears, and how many more may be running.
@@ -403,8 +408,7 @@ impl Machine for IntakeMachine {
     }
 
     fn report(&self, now: Time) -> Report {
-        let mut status = self.status(now);
-        status.cities = self.census.show(status.cities);
+        let mut status = self.shown_status(now);
         self.health.add_to(&mut status);
         status.routes_done = self.done.routes_done();
         status.misrouting = self.done.misrouting();
