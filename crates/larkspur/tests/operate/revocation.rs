@@ -38,7 +38,12 @@ fn revoke(machines: &Machines, name: &str) {
 fn is_hit(machines: &Machines, edge: usize) -> bool {
     let request =
         client().get(format!("http://{}:8080/", machines.site.ip(edge))).header("host", "a.example");
-    request.send().unwrap().headers()["cache-status"].to_str().unwrap().contains("hit")
+    request
+        .send()
+        .unwrap()
+        .headers()
+        .get("cache-status")
+        .is_some_and(|it| it.to_str().unwrap().contains("hit"))
 }
 
 /// Reads a cached page from the edge for as long as `act` takes.
