@@ -5,6 +5,7 @@ mod hearing;
 mod hearsay;
 mod holds;
 mod lag;
+mod rival;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 use self::hearing::Hearing;
 use self::holds::Holds;
 use self::lag::Lag;
+use self::rival::Rival;
 use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
@@ -34,6 +36,7 @@ struct Server {
     lag: Option<Lag>,
     progress: Progress,
     about: About,
+    rival: Rival,
 }
 
 impl Server {
@@ -108,12 +111,22 @@ impl Fleet {
             return;
         }
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
-        self.arrivals += u64::from(by_own_clock.is_none());
+        if by_own_clock.is_none() {
+            let holding = self.server_mut(edge).filter(|server| server.is_unguarded());
+            if holding.is_some_and(|server| !server.rival.is_running(now, nonce)) {
+                return;
+            }
+            self.arrivals += 1;
+        }
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
         let held = self.server(edge).filter(|it| it.is_live(heard) && it.about.city.name == about.city.name);
         let arrived = held.map_or(heard, |it| it.arrived);
-        self.insert(now, edge, Server { nonce, arrived, heard, lag, progress, about });
+        self.insert(
+            now,
+            edge,
+            Server { nonce, arrived, heard, lag, progress, about, rival: Rival::default() },
+        );
     }
 
     fn insert(&mut self, now: Time, edge: EdgeId, mut server: Server) {
@@ -192,6 +205,10 @@ impl Fleet {
 
     fn server(&self, edge: EdgeId) -> Option<&Server> {
         self.cities.get(self.homes.get(&edge)?)?.servers.get(&edge)
+    }
+
+    fn server_mut(&mut self, edge: EdgeId) -> Option<&mut Server> {
+        self.cities.get_mut(self.homes.get(&edge)?)?.servers.get_mut(&edge)
     }
 
     pub fn address_of(&self, edge: EdgeId) -> Option<SocketAddr> {

@@ -26,7 +26,7 @@ impl Fleet {
         if self.holds.has_ended(edge, nonce) {
             self.holds.correct(edge);
         } else if known.is_none_or(|(_, is_unguarded)| !is_unguarded) {
-            // Processes have no order. If this one is not the latest, that one's next ask ends the hold.
+            // Processes have no order. If this one is not the latest, that one's next asks end the hold.
             let heard = self.server(edge).map_or(now - SERVER_SILENT_AFTER, |server| server.heard);
             let about = About {
                 address,
@@ -39,7 +39,12 @@ impl Fleet {
                 unguarded_as: Some(name),
             };
             let progress = self.server(edge).map_or(Progress::zero(0), |server| server.progress.clone());
-            self.insert(now, edge, Server { nonce, arrived: heard, heard, lag: None, progress, about });
+            let rival = Default::default();
+            self.insert(
+                now,
+                edge,
+                Server { nonce, arrived: heard, heard, lag: None, progress, about, rival },
+            );
         }
     }
 

@@ -305,6 +305,30 @@ fn forgets_unguarded_cache(event: impl FnOnce(&mut Net)) -> bool {
 }
 
 #[test]
+fn late_asks_of_an_agents_former_process_do_not_end_its_hold() {
+    let mut net = Net::new(3);
+    let edge = add_unguarded_cache(&mut net);
+    net[edge].edge_mut().unwrap().set_symptoms([]);
+    net.run(secs(2));
+    net.hold_if(move |packet| packet.from == edge);
+    net.run(secs(2));
+    net.heal();
+    net.restart(edge);
+    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run(secs(12));
+    net.crash(edge);
+    net.release();
+    let purge = net.acknowledged_purge(0);
+    let purge = net.outcome(purge).unwrap().unwrap();
+    let is_done = |net: &Net| net[0].intake().unwrap().receipt(net[0].now(), purge, None).done;
+    net.run(secs(12));
+    assert!(!is_done(&net));
+
+    net.restart(edge);
+    net.run_until(secs(12), is_done);
+}
+
+#[test]
 fn an_unguarded_cache_is_not_forgotten_for_being_silent() {
     assert!(!forgets_unguarded_cache(|net| net.run(secs(620))));
 }
