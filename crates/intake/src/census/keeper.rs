@@ -12,7 +12,7 @@ use http::StatusCode;
 use larkspur_protocol::{PeerStatus, SERVER_SILENT_AFTER, Standing};
 use larkspur_service::Verifier;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::counts::{Census, Counts};
 use crate::peers::{Peers, Question, SHORT_PATIENCE};
@@ -74,7 +74,8 @@ async fn forget(census: &Arc<Census>, peers: &Peers, city: &str) -> Result<Strin
         "nothing is forgotten, since this intake cannot reach a majority of intakes directly: run this at another"
     );
     let (revision, began) = (census.forget(&city), Instant::now());
-    save(census).await?;
+    // The others copy it whatever this disk does, and `keep` tells of a failure.
+    _ = timeout(PATIENCE, save(census)).await;
     while !are_most(census, peers, |counts| counts.revision(&city) >= revision).await {
         ensure!(
             began.elapsed() < LONGEST_SPREAD,

@@ -140,6 +140,21 @@ fn a_server_that_was_killed_just_before_is_forgotten() {
 }
 
 #[test]
+fn forget_says_that_it_took_effect_though_its_intake_cannot_write() {
+    let machines = Machines::start();
+    let second = add_edge(&machines, "lima-2");
+    await_count(&machines, 2);
+    drop(second);
+    let census = history_file(&machines, 0, "census.json");
+    eventually("a folder stands in for the file", || {
+        _ = fs::remove_file(&census);
+        fs::create_dir(&census).is_ok()
+    });
+    machines.site.ok(&format!("forget lima --admin {}", machines.site.admin(0)));
+    machines.site.await_status(1, |status| status["intake"]["cities"][0]["servers"] == 1);
+}
+
+#[test]
 fn an_intake_without_a_majority_forgets_nobody() {
     let mut machines = Machines::start();
     await_count(&machines, 1);
