@@ -15,4 +15,4 @@ While the file could take a later process back, the edge's asks say so, by a spa
 With a sound disk a change of origin can take 0.4 s longer, if the edge tells of itself during the write.
 
 **Tests.** In `reroutes.rs`, `an_edge_that_cannot_record_a_change_of_origin_follows_it_but_is_waited_for` and `an_edge_that_was_given_new_keys_asks_the_origin_after_a_crash_in_a_split`.
-In `registration.rs`, `it_is_behind_and_says_no_goodbye_until_its_disk_works_again`, which also shows that a table is taken before any write. No test in the suites freezes a disk.
+In `registration.rs`, `it_is_behind_and_says_no_goodbye_until_its_disk_works_again`, which also shows that a table is taken before any write. `neither_a_table_nor_a_stop_waits_for_a_disk_that_hangs` holds a write open, as no test in the suites can freeze a real disk.

@@ -168,6 +168,10 @@ impl Registration {
     }
 
     fn flush(&self) {
+        self.flush_with(write);
+    }
+
+    fn flush_with(&self, write: impl FnOnce(&Path, Record) -> Result<()>) {
         let Some(path) = &self.path else { return };
         let mut state = self.state.lock();
         let wanted = state.wanted();
@@ -309,6 +313,24 @@ mod tests {
         fs::rename(&aside, &data).unwrap();
         first.flush();
         assert!(!first.is_behind() && first.has_left());
+    }
+
+    #[test]
+    fn neither_a_table_nor_a_stop_waits_for_a_disk_that_hangs() {
+        let (folder, first) = registered();
+        let (first, (sender, answers)) = (Arc::new(first), std::sync::mpsc::channel());
+        first.prepare(&table(2, NEW));
+        first.flush_with(|path, record| {
+            let first = Arc::clone(&first);
+            thread::spawn(move || {
+                first.prepare(&table(3, OLD));
+                sender.send([first.is_behind(), first.leave(true), first.has_left()])
+            });
+            assert_eq!(answers.recv_timeout(60 * RETRY_INTERVAL), Ok([true, true, false]));
+            write(path, record)
+        });
+        first.flush();
+        assert!(first.has_left() && least(&folder, 1) == u64::MAX);
     }
 
     #[test]
