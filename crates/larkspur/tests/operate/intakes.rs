@@ -104,3 +104,20 @@ fn the_metric_of_the_majority_counts_only_voters_that_are_up() {
         has("larkspur_voting_intakes_up", 2.0) && has("larkspur_intakes", 3.0)
     });
 }
+
+#[test]
+fn an_intake_that_leaves_does_not_wait_for_a_dead_keeper() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    let add = format!("intakes add oslo={}:7400", site.ip(4));
+    site.write_oslos_config(&site.ok(&format!("{add} --no-wait")));
+    daemons.push(site.start("intake-oslo"));
+    site.ok(&add);
+    drop(daemons.remove(2));
+    eventually("Tokyo takes a purge", || site.purge(1, &token) == 200);
+    site.ok(&format!("intakes remove tokyo --admin {}", site.admin(0)));
+    eventually("Tokyo has stopped", || daemons[1].0.try_wait().unwrap().is_some_and(|it| it.success()));
+    let listing = String::from_utf8(site.run("history --tag front").stdout).unwrap();
+    assert!(listing.contains("tag front"), "{listing}");
+}
