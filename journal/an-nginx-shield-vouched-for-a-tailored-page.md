@@ -36,5 +36,6 @@ An `if` that tests only the URL or the method is the same for all readers of a c
 
 **What remains.** A script that runs before the filters, as by `access_by_lua`, may set a header or a map's variable for only some readers. Those never reach another reader, but a child that has kept a plain reply gives that to them too.
 Only running the script for every possible reader could show it, or else refusing every location with a script. Another module's change to a body is not seen.
+`test_a_header_that_an_early_script_sets_reaches_its_reader_after_a_guest_has_read` shows the first, and is expected to fail.
 
 **Tests.** The classes `Tailoring` and `Scripts` in `tests/caches/test_nginx_shield.py`.

@@ -154,6 +154,14 @@ class Scripts(ShieldTest):
         self.assert_bodies_are_own("lua/body", self.shield(f"body_filter_by_lua_block {script}"))
         self.assert_is_kept("lua/idle", self.shield("access_by_lua_block { return }"))
 
+    @known_issue("the header is missing")
+    def test_a_header_that_an_early_script_sets_reaches_its_reader_after_a_guest_has_read(self) -> None:
+        self.load("ndk_http", "ngx_http_lua")
+        child = self.child(self.shield("access_by_lua_block { ngx.header.Token = ngx.var.http_reader }").port)
+        self.assertEqual(child.get("/lua/later").body, b"1")
+        token = child.get("/lua/later", Reader="alice").headers["Token"]
+        self.assertEqual(token, "alice", "the header is missing")
+
     def test_what_njs_makes_for_one_reader_reaches_no_other(self) -> None:
         self.load("ngx_http_js")
         (file := self.place.folder / "filters.js").write_text("""
