@@ -17,7 +17,7 @@ The module wraps the reply's parser when nginx asks for the demand, since such a
 So a refusal is known by its status, with a stated end and no label. The read then goes to `@origin`. An `auth_request` fails with 500 instead, since `@origin` would ask for another path.
 At first the read stayed in HTTP/1.0. Varnish then gave no label for a body that was still arriving, yet might state its length, so the origin's own 403 was now and then taken for a refusal.
 
-**Its cost.** Every such read reaches the origin. It is refused while the agent of either tier has never run since the boot. A shield of 0.3.0 still stores the page for its own readers, but the child takes no copy from it.
+**Its cost.** Every such read reaches the origin. It is refused while the agent of either tier has never run since the boot. A shield of 0.3.0 still stores the page. The child refuses a reply that is labelled as such a copy, and asks `@origin` or fails. It takes a page that such a shield has composed, as before.
 A backend that is no shield gets the demand if its location's own lines send it, or a variable names the upstream. Its 503 is then taken for a refusal.
 
 **Tests.** The class `OwnRules` in `tests/caches/test_nginx_child.py`, all of `test_nginx_uncached.py`, and `a_shield_uses_and_stores_no_copy_for_a_read_that_its_child_does_not_cache`.
@@ -38,3 +38,15 @@ It sent every read of an uncached or unbuffered location straight to `@origin`. 
 **Fix.** For the first three, those reads stay in their location again, which reopened the bug above for `proxy_cache off` until it had a demand. For the next two, a slice or a background update takes its parent's detour, and each request keeps its own. For the last, an inherited lifetime is not carried along, and of two locations' own the shorter holds.
 
 **Not changed.** A read that does go to `@origin`, for a bypass or a failed shield, still loses the first location's other lines.
+
+## What the demand broke
+
+**Found by** a model tester of caches.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A built-in shield asked the origin for the whole file, for each range | It took the read for a miss, and only declined to store it | It passes the read |
+| Each reply that was refused from a shield of 0.3.0 counted among its `max_fails`, so all locations shunned it | It was handled as a refusal by the shield | It counts against no server |
+
+**Not changed.** A Varnish or nginx shield of 0.3.0 labels even a `private` reply as a copy, and never as the child's own. So each such read goes on to `@origin`, or gets 502, and `auth_request` 500, until that shield is upgraded.
+Taking a label of age zero was weighed. It would let a reader who joins another's fetch have that reader's page.

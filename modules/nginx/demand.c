@@ -125,6 +125,12 @@ static ngx_int_t ask_again(ngx_http_request_t *r, const fetch_t *fetch) {
     return u->upstream->peer.init(r, u->upstream);
 }
 
+void ngx_larkspur_spare_shield(ngx_http_upstream_t *u) {
+    u->keepalive = 0;
+    u->peer.free(&u->peer, u->peer.data, NGX_PEER_NEXT);
+    u->peer.sockaddr = NULL;
+}
+
 bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch) {
     ngx_http_upstream_t *u = r->upstream;
     if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
@@ -139,10 +145,7 @@ bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fet
     bool may_be_outage = u->headers_in.status_n >= NGX_HTTP_BAD_GATEWAY && u->headers_in.status_n <= NGX_HTTP_GATEWAY_TIME_OUT;
     if (!may_be_anothers && !(may_be_outage && fetch->has_stale_copy))
         return true;
-    /* The shield is well, so this must not count among its max_fails. */
-    u->keepalive = 0;
-    u->peer.free(&u->peer, u->peer.data, NGX_PEER_NEXT);
-    u->peer.sockaddr = NULL;
+    ngx_larkspur_spare_shield(u);
     if (!may_be_anothers || !larkspur_fetch_ask_again(fetch->call) || ask_again(r, fetch) != NGX_OK)
         u->peer.tries = 0;
     return false;

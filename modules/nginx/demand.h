@@ -16,6 +16,9 @@ void ngx_larkspur_raise_version(const ngx_http_upstream_t *u);
 /* Call it when the request has been written. */
 void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch);
 
+/* For a reply that will not be used, though the shield is well. It then does not count among its max_fails. */
+void ngx_larkspur_spare_shield(ngx_http_upstream_t *u);
+
 /* If it is false, the reply must not be used. */
 bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch);
 

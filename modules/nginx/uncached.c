@@ -41,17 +41,28 @@ static bool is_refusal(const ngx_http_upstream_t *u) {
                          (status == NGX_HTTP_FORBIDDEN && is_from_cache));
 }
 
-static bool is_usable(const uncached_t *read) {
+/* Only a shield of release 0.3.0 uses its cache. It calls no reply the child's own, so any that has keys may be a copy. */
+static bool is_shields_copy(const uncached_t *read) {
+    return larkspur_fetch_is_shared(read->call) && larkspur_fetch_may_store(read->call);
+}
+
+static bool accept_reply(const uncached_t *read) {
     const ngx_table_elt_t *label = first_line(&read->upstream->headers_in.headers, "Larkspur-Label");
-    /* A shield of release 0.3.0 uses its cache all the same. */
-    return label ? larkspur_fetch_label(read->call, value_of(label)) && !larkspur_fetch_may_be_anothers(read->call, true)
-                 : !is_refusal(read->upstream);
+    if (!label)
+        return !is_refusal(read->upstream);
+    if (!larkspur_fetch_label(read->call, value_of(label)))
+        return false;
+    if (!is_shields_copy(read))
+        return true;
+    ngx_larkspur_spare_shield(read->upstream);
+    read->upstream->peer.tries = 0;
+    return false;
 }
 
 static ngx_int_t process_header(ngx_http_request_t *r) {
     uncached_t *read = uncached_of(r);
     ngx_int_t outcome = read ? call_with_own_parser(r, &read->process_header, read->process_header) : NGX_ERROR;
-    if (outcome != NGX_OK || is_usable(read))
+    if (outcome != NGX_OK || accept_reply(read))
         return outcome;
     ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no reply for this reader alone",
                   r->upstream->headers_in.status_n);

@@ -135,8 +135,6 @@ impl Job {
             freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
         // A child may give such a page a lifetime of its own.
         let storable = storable.filter(|storable| storable.has_a_use || self.read.child.is_some());
-        let storable =
-            storable.filter(|_| !self.read.child.as_ref().is_some_and(|child| child.is_uncached()));
         let leads_on = self.has_passed_shield(reply) && reply.headers.contains_key(REDIRECT_HEADER);
         let storable = storable.filter(|_| !leads_on || self.read.child.is_some());
         let (mut storable, variant) =

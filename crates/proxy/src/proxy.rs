@@ -115,6 +115,7 @@ impl Proxy {
 
         let is_cacheable = is_read
             && is_empty
+            && !peer.child.is_some_and(|child| child.is_uncached())
             && !headers.contains_key(IF_MATCH)
             && !headers.contains_key(IF_UNMODIFIED_SINCE);
         if is_cacheable
