@@ -367,6 +367,10 @@ impl<M: Machine> Rekeyer<M> {
         if grant.version == self.version && !grant.is_current && is_revoked == was_revoked {
             return;
         }
+        // One that is out of touch may have missed the revocation.
+        if was_revoked && !is_revoked && !grant.is_current {
+            return;
+        }
         (self.nonce, self.unanswered) = (random_u64(), 0);
         if is_revoked != was_revoked {
             self.parts.keys.send_modify(|keys| keys.is_revoked = is_revoked);

@@ -90,6 +90,28 @@ async fn an_edge_gets_the_key_through_several_nodes_none_of_which_lists_a_runnin
     chain[4].status_when(|status| status.packet_keys == keys_id).await;
 }
 
+/// The second intake is unconfirmed, and its table ends before the revocation.
+#[tokio::test]
+async fn an_intake_that_has_missed_a_revocation_does_not_tell_the_edge_that_it_is_free() {
+    let files = Files::new();
+    let current = intake(&files).await;
+    let secrets = Secrets::load(&intake_config(&files).secrets).unwrap();
+    secrets.enrol("rome-1").unwrap().write(&files.config().secrets).unwrap();
+    let (late, table) = (Running::start(&intake_config(&files)), Publishers::default());
+    let change = table.plan(1, &[Operation::RevokeEdges { names: vec!["rome-2".into()] }]).unwrap();
+    let mut keys = late.node.keys.clone();
+    let first_key = keys.borrow().packet_keys[0];
+    late.node.publishers.replace(table.after(1, &change).unwrap());
+    keys.wait_for(|keys| !keys.packet_keys.contains(&first_key)).await.unwrap();
+
+    let intakes = vec![IntakeEntry::new("oslo", current.address), IntakeEntry::new("lima", late.address)];
+    let edge = Running::start(&Config { intakes, ..files.config() });
+    let mut keys = edge.node.keys.clone();
+    keys.wait_for(|keys| keys.is_revoked).await.unwrap();
+    let freed = tokio::time::timeout(Duration::from_secs(5), keys.wait_for(|keys| !keys.is_revoked)).await;
+    assert!(freed.is_err(), "the edge has forgotten that it is revoked");
+}
+
 /// Its file has the first packet key, and nothing but an intake can tell it of a later one.
 #[tokio::test]
 #[should_panic(expected = "a new edge hears a revoked one")]
