@@ -21,7 +21,11 @@ fn without_revision(file: &PublishersFile, edit: Operation) -> PublishersFile {
 #[test]
 fn a_file_that_has_only_some_of_the_commands_tokens_is_reported_until_its_revision_is_back() {
     let (mut network, mut london, file) = pulled();
-    assert_refused(london.sees(&mut network, &without_revision(&file, revoke("leaked"))), "still work");
+    let report = london.sees(&mut network, &without_revision(&file, revoke("leaked"))).unwrap_err();
+    assert!(
+        report.ends_with(&format!("`larkspur token revoke`: {}", TokenHash::of(b"leaked").id())),
+        "{report}"
+    );
     assert_eq!(london.sees(&mut network, &by_hand(&file, &[revoke("leaked")])), Ok(1));
     assert!(network.intake.by_token(b"leaked").is_none() && network.intake.by_token(b"kept").is_some());
 }
