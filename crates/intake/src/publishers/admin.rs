@@ -12,7 +12,7 @@ use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile, Revision
 use larkspur_service::Verifier;
 use tokio::task::spawn_blocking;
 
-use super::editor::EditError;
+use super::editor::{CHANGE_PATIENCE, EditError};
 use super::messages::{
     Action, CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest, FileState, READ_PATH, Saved, Standing,
 };
@@ -65,18 +65,21 @@ impl Port {
     }
 
     async fn change(State(port): State<Arc<Self>>, signed: Request) -> Result<Json<Saved>, Failure> {
+        let deadline = port.editor.clock.now() + CHANGE_PATIENCE;
         let ChangeRequest { request, action, file } =
             serde_json::from_slice(&port.verifier.signed_body(signed, MAX_TABLE_BYTES).await?)
                 .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+        // An edit by hand that came just before the command must come before it here too.
+        let baseline = port.watcher.catch_up().await?;
+        port.editor.require_before(deadline)?;
         // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
         let work = tokio::spawn(async move {
-            // An edit by hand that came just before the command must come before it here too.
-            let baseline = port.watcher.catch_up().await?;
             if let Action::Apply(operations) = &action {
                 port.editor.offer(request, operations.clone()).await;
             }
             let (named, before) = (action.publishers_set(), port.editor.table());
-            let table = port.editor.commit(request, move |table| plan(table, request, &action)).await?;
+            let table =
+                port.editor.commit_by(deadline, request, move |table| plan(table, request, &action)).await?;
             if let Some(version) = table.version_made_by(request) {
                 tracing::info!(version, "saved a command's change to the publishers");
             }

@@ -9,6 +9,7 @@ use larkspur_protocol::TableRefusal;
 use larkspur_publishers::{Change, Operation, Publishers};
 use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::{LivePublishers, table_content};
+use larkspur_types::Time;
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::spawn_blocking;
 
@@ -17,6 +18,8 @@ use crate::machine::{Command, IntakeMachine};
 
 /// Several round trips to a majority, with loss.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(2);
+/// A change that has waited this long, as for a disk, is dropped. It could undo what its sender has done since it gave up.
+pub const CHANGE_PATIENCE: Duration = Duration::from_secs(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum EditError {
@@ -74,6 +77,16 @@ impl Editor {
         request: u64,
         plan: impl Fn(&Publishers) -> anyhow::Result<Change> + Send + Sync + 'static,
     ) -> Result<Arc<Publishers>, EditError> {
+        self.commit_by(self.clock.now() + CHANGE_PATIENCE, request, plan).await
+    }
+
+    /// As [`Self::commit`], but nothing is offered or proposed after the deadline.
+    pub async fn commit_by(
+        &self,
+        deadline: Time,
+        request: u64,
+        plan: impl Fn(&Publishers) -> anyhow::Result<Change> + Send + Sync + 'static,
+    ) -> Result<Arc<Publishers>, EditError> {
         let (_turn, plan) = (self.turn.lock().await, Arc::new(plan));
         let own = self.offered.lock().remove_entry(&request);
         let mut is_latest = false;
@@ -82,6 +95,7 @@ impl Editor {
             if table.version_made_by(request).is_some() {
                 return Ok(table);
             }
+            self.require_before(deadline)?;
             // An offer is carried only on the version that it was made on, or the next. Renewing offers under the
             // turn ensures that none is made after its request was refused.
             let offered = self.offered.lock().clone().into_iter().chain(own.clone()).collect();
@@ -109,6 +123,10 @@ impl Editor {
                 return outcome.map(|()| table);
             }
         }
+    }
+
+    pub fn require_before(&self, deadline: Time) -> Result<(), EditError> {
+        (self.clock.now() < deadline).then_some(()).ok_or(EditError::Unavailable)
     }
 
     async fn propose(&self, base: u64, change: larkspur_publishers::Encoded) -> Result<u64, TableRefusal> {

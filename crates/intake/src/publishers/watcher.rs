@@ -10,7 +10,7 @@ use larkspur_service::files::{self, Watch};
 use larkspur_service::{publishers_file, random_u64};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::editor::{EditError, Editor};
 use super::last_file::{LastFile, Refusal, Stamp, Taken};
@@ -24,12 +24,16 @@ const WAIT_PER_SEAT_AND_UPDATE: Duration = Duration::from_micros(25);
 const LONGEST_WAIT_PER_SEAT: Duration = Duration::from_secs(2);
 /// In a network with no table, an empty file gives another intake's file this long to come first.
 const WAIT_IF_EMPTY: Duration = Duration::from_secs(1);
+/// A disk that hangs must hold up no edit and no command.
+const NOTE_PATIENCE: Duration = Duration::from_secs(2);
 const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table, and `larkspur publisher push` does the reverse";
 
 pub struct Watcher {
     editor: Arc<Editor>,
     seat: u8,
     last_file: Arc<LastFile>,
+    /// Held by the write of a note, which may outlast the wait for it.
+    writing: Arc<Mutex<()>>,
     state: Mutex<State>,
     error: parking_lot::Mutex<Option<String>>,
 }
@@ -81,7 +85,14 @@ impl Watcher {
     pub fn new(editor: Arc<Editor>, seat: u8, city: &str, path: &Path, baseline_path: PathBuf) -> Self {
         let state = State { watch: Watch::new(path), task: Task::Read, notes: None };
         let last_file = Arc::new(LastFile::new(baseline_path, city));
-        Self { editor, seat, last_file, state: Mutex::new(state), error: Default::default() }
+        Self {
+            editor,
+            seat,
+            last_file,
+            writing: Arc::default(),
+            state: Mutex::new(state),
+            error: Default::default(),
+        }
     }
 
     /// Why the file has not been taken up, if it has not.
@@ -313,7 +324,16 @@ impl Watcher {
             }
             last_file.clear_refusal();
         };
-        _ = spawn_blocking(write).await;
+        self.write_note(write).await;
+    }
+
+    async fn write_note(&self, write: impl FnOnce() + Send + 'static) {
+        let writing = Arc::clone(&self.writing);
+        let in_turn = async move {
+            let _turn = writing.lock().await;
+            spawn_blocking(write).await
+        };
+        _ = timeout(NOTE_PATIENCE, tokio::spawn(in_turn)).await;
     }
 
     async fn refuse(&self, notes: &mut Notes, found: &Found, error: &anyhow::Error) -> String {
@@ -323,7 +343,7 @@ impl Watcher {
             Arc::new(Refusal { digest: found.file.publishers.digest(), stamp: found.stamp, reason });
         notes.refusal = Some(Arc::clone(&refusal));
         let (last_file, table_id) = (Arc::clone(&self.last_file), self.editor.table().id());
-        _ = spawn_blocking(move || last_file.note_refusal(table_id, &refusal)).await;
+        self.write_note(move || last_file.note_refusal(table_id, &refusal)).await;
         report
     }
 

@@ -1,0 +1,83 @@
+//! A command that waits while the intake cannot read its publishers file.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, SystemTime};
+
+use larkspur_client::publishers::{Endpoint, Intakes};
+use larkspur_intake::Settings;
+use larkspur_intake::publishers::messages::{Action, CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest};
+use larkspur_publishers::Operation;
+use larkspur_runtime::{Clock, ClockSource, Seams};
+use larkspur_service::{Secrets, sign};
+use larkspur_types::Time;
+
+use crate::fixture::{Fixture, eventually};
+use crate::wire::{PATIENCE, request};
+
+/// Ahead by so many seconds.
+struct Ahead(Arc<AtomicU64>);
+
+impl ClockSource for Ahead {
+    fn at(&self, real: Time) -> Time {
+        real + Duration::from_secs(self.0.load(SeqCst))
+    }
+
+    fn sleep_for(&self, real: Time, deadline: Time) -> Duration {
+        deadline - self.at(real)
+    }
+
+    fn wall(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn wall_offset_ns(&self) -> i64 {
+        0
+    }
+}
+
+#[test]
+fn a_command_that_has_waited_a_minute_is_dropped() {
+    let ahead = Arc::<AtomicU64>::default();
+    let seams = Seams { clock: Clock::new(Ahead(Arc::clone(&ahead))), ..Seams::default() };
+    let intake = Fixture::launch_with(Settings::default(), 1, false, seams);
+    let await_ready = || eventually("it is ready", || intake.admin("/readyz").status == 200);
+    await_ready();
+    let (path, secrets) = (&intake.config.publishers, Secrets::load(&intake.config.secrets).unwrap());
+    let pipe = path.with_extension("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, path).unwrap();
+    let pipe = File::options().write(true).open(path).unwrap();
+
+    let action = Action::Apply(vec![Operation::Remove { id: "p1".into() }]);
+    let body = serde_json::to_vec(&ChangeRequest { request: 7, action, file: None }).unwrap();
+    let Challenge { challenge, .. } = serde_json::from_str(&intake.admin(CHALLENGE_PATH).text).unwrap();
+    let signature = format!("Authorization: {}", sign(&secrets, &challenge, CHANGE_PATH, &body));
+    let command = request(format!("POST {CHANGE_PATH}"), &[&signature, "Connection: close"], &body);
+    // A challenge counts once, so the refusal of one copy shows that the other has been taken.
+    let (sender, replies) = mpsc::channel();
+    for _ in 0..2 {
+        let mut stream = TcpStream::connect(intake.config.admin).unwrap();
+        stream.write_all(&command).unwrap();
+        let (sender, mut reply) = (sender.clone(), String::new());
+        std::thread::spawn(move || {
+            _ = stream.read_to_string(&mut reply);
+            sender.send(reply)
+        });
+    }
+    assert!(replies.recv_timeout(PATIENCE).unwrap().contains("401"));
+    ahead.store(60, SeqCst);
+    await_ready();
+    fs::remove_file(path).unwrap();
+    drop(pipe);
+    assert!(replies.recv_timeout(PATIENCE).unwrap().contains("503"));
+
+    let commands =
+        Intakes::new(vec![Endpoint { admin: format!("http://{}", intake.config.admin), secrets }]).unwrap();
+    commands.change(Action::Apply(vec![Operation::Remove { id: "p2".into() }]), None).unwrap();
+    assert!(commands.read().unwrap().unwrap().1.publishers.by_id("p1").is_some(), "it was made late");
+}
