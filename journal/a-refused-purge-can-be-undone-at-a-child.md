@@ -31,7 +31,7 @@ None of those runs failed `accepts`, but in a burst the first requests after a h
 | Take no copy that the shield fetched before the write-off | The child cannot tell a lost frame from one that the shield has. So every refusal in a split would have the shields fetch everything again |
 | Let edges hand a written-off frame to each other | No intake can prove it, so a stolen edge could replay false frames for good |
 
-A second look found two ways that would work. Neither was built, so no attempt has failed.
+A second look found two ways that would work. Neither was built.
 
 | Way | What it takes |
 |---|---|
@@ -39,10 +39,13 @@ A second look found two ways that would work. Neither was built, so no attempt h
 | The child hands the frame to an intake, which can check its tag, and purges its keys anew | A new kind of message. The child must pass over its shields until then, and the new purge drops bodies from after the refused one |
 
 Both also leave the time in which the shield has proven the write-off and the child has not, unless the shield stops meeting such positions by its proof.
+
+**A failed attempt.** Write-offs are now rare, so a child that saw a frame of its own written off was made to demand a position that no shield has. That passed the test below.
+But the shield still met the demand from its own proof of the write-off until the child's: for the rest of the child's split, and 160 ms after the heal. And the child could then never use a shield again, which one false frame would bring about too. It was not kept.
+
 The publisher has had a 503 or no reply, and sending the purge again ends it.
 
 **Tests.** `refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal` in `crates/protocol`, and `an_intake_acknowledges_in_time_after_a_split_that_outlasts_the_history` in `lab/sim`.
 For what remains, `known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand`.
 
-**A further cost.** A model tester of that fix cut an intake off for 10 s at 40,000 keys a second, 120 ms away and under 10% loss. After the heal 16 to 52 requests got 503, in four runs of four, and 85 after a split of 65 s.
-A build from before it refused none. New requests wait while a majority copies the refused frames, for up to 2.8 s. The fix stays, since an old page is worse. No test shows this yet.
+A further cost is that an intake can [refuse purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md).

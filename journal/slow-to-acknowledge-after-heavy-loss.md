@@ -34,4 +34,4 @@ Reviewing such orders in every round made no clear difference. In one run of the
 
 **What remains.** Finding the logs again, ordering, fetching and voting take about five round trips, which from Japan is the whole second. So in some seeds the requests of the first 0.3 s are up to that much late.
 
-**Tests.** `intakes_copy_unsaved_frames_at_once_so_that_under_a_seconds_purges_are_late`, and for what remains `known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss`, in `lab/sim/tests/simulated`.
+**Tests.** `intakes_copy_unsaved_frames_at_once_so_that_few_purges_are_late`, and for what remains `known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss`, in `lab/sim/tests/simulated`.

@@ -102,7 +102,7 @@ pub fn late_after_heavy_loss(seed: u64) -> u64 {
 }
 
 #[test]
-fn intakes_copy_unsaved_frames_at_once_so_that_under_a_seconds_purges_are_late() {
+fn intakes_copy_unsaved_frames_at_once_so_that_few_purges_are_late() {
     let late = late_after_heavy_loss(0);
-    assert!(late < 3000, "{late}");
+    assert!(late < 1000, "{late}");
 }
