@@ -8,6 +8,9 @@
 
 **Fix.** The renewed object varies by the names of both.
 
+**A wrong turn.** At first it kept the old line whole, so a name that VCL adds piled up at each 304, until a proxy in front refused the reply. A model tester of caches found that.
+Each name is now taken once (`test_a_name_that_vcl_adds_to_vary_does_not_pile_up_over_304s`).
+
 **Cost.** A page that truly varies by less stays split until it is fetched whole.
 
 **Test.** `test_a_304_with_a_shorter_vary_gives_no_reader_anothers_variant`.

@@ -1,6 +1,7 @@
 /* The backend side: dates each fetch, and stamps its object. The stamp is a header. */
 
 #include <math.h>
+#include <stdio.h>
 
 #include "module.h"
 
@@ -330,17 +331,23 @@ VCL_BOOL vmod_shield_failed(VRT_CTX, struct vmod_priv *priv) {
     return state->route == SHIELD_FAILED;
 }
 
-/* Whether a list of header names has one that the other lacks. */
-static bool names_more(const char *list, const char *other) {
-    for (size_t length; list && (length = strcspn(list += strspn(list, ", \t"), ", \t")); list += length) {
-        const char *name = other ? other : "";
-        while (*name && (strcspn(name, ", \t") != length || strncasecmp(name, list, length))) {
-            name += strcspn(name, ", \t");
-            name += strspn(name, ", \t");
-        }
-        if (!*name)
+/* Moves to the next name in a list of header names, and returns its length. */
+static size_t next_name(const char **list) {
+    return *list ? strcspn(*list += strspn(*list, ", \t"), ", \t") : 0;
+}
+
+static bool has_name(const char *list, const char *name, size_t length) {
+    for (size_t size; (size = next_name(&list)); list += size)
+        if (size == length && !strncasecmp(name, list, length))
             return true;
-    }
+    return false;
+}
+
+/* Whether a list has a name that the other lacks. */
+static bool names_more(const char *list, const char *other) {
+    for (size_t length; (length = next_name(&list)); list += length)
+        if (!has_name(other, list, length))
+            return true;
     return false;
 }
 
@@ -442,12 +449,19 @@ static const struct vfp STAMPER = {.name = "larkspur", .init = stamp_last, .pull
 
 /* A 304 may come before the origin's code that adds to Vary has run. Varnish would give the old body to more readers. */
 static void keep_vary(struct busyobj *bo) {
-    const char *old = HTTP_GetHdrPack(bo->wrk, bo->stale_oc, H_Vary), *new = header(bo->beresp, H_Vary);
-    if (!names_more(old, new))
+    const char *lists[] = {HTTP_GetHdrPack(bo->wrk, bo->stale_oc, H_Vary), header(bo->beresp, H_Vary)};
+    if (!names_more(lists[0], lists[1]))
         return;
-    const char *both = names_more(new, old) ? WS_Printf(bo->ws, "%s, %s", old, new) : old;
+    /* Each name comes once, since VCL may add its own again at every 304. */
+    char *both = calloc(3, strlen(lists[0]) + text(lists[1]).length + 1), *end = both;
+    AN(both);
+    for (size_t index = 0, length; index < sizeof lists / sizeof *lists; index++)
+        for (const char *list = lists[index]; (length = next_name(&list)); list += length)
+            if (!has_name(both, list, length))
+                end += sprintf(end, "%s%.*s", end == both ? "" : ", ", (int)length, list);
     http_Unset(bo->beresp, H_Vary);
-    bo->uncacheable |= !both || !add_header(bo->beresp, H_Vary, text(both));
+    bo->uncacheable |= !add_header(bo->beresp, H_Vary, text(both));
+    free(both);
 }
 
 VCL_VOID vmod_stamp(VRT_CTX) {

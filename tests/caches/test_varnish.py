@@ -380,6 +380,16 @@ class Varnish(contract.Contract):
             self.assertEqual(self.get(path, Accept_Language="en").body, b"en", later)
         self.assertFalse(self.get(path, Accept_Language="de", Origin="a").is_hit, "the new name counts too")
 
+    def test_a_name_that_vcl_adds_to_vary_does_not_pile_up_over_304s(self) -> None:
+        self.use('sub vcl_backend_response { set beresp.http.Vary = beresp.http.Vary + ", Scheme"; }')
+        PAGES["/piled"].headers, lines = {"Vary": "Origin"}, []
+        self.warm("/piled")
+        for _ in range(3):
+            self.cluster.purge(urls=["p0.example/piled"], soft=True)
+            lines.append(self.get("/piled").headers["Vary"])
+        self.assertEqual(PAGES["/piled"].requests[-1]["If-None-Match"], '"1"')
+        self.assertEqual(lines, lines[:1] * 3)
+
     def test_a_purge_uncovers_no_object_that_a_forced_miss_has_replaced(self) -> None:
         self.use("sub vcl_recv { if (req.http.Refresh) { set req.hash_always_miss = true; } }")
         self.warm("/refreshed")
