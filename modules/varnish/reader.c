@@ -309,6 +309,9 @@ VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
     unset_handover(request);
     if (!reader->gate)
         return true;
+    /* No lookup has this hash again, so a marker would only fill memory. A pass keeps the reader's range too. */
+    if (reader->request.child && larkspur_child_is_uncached(reader->request.child))
+        return false;
     bool fits = hand_over(reader, request) && (!reader->request.child || add_header(request, H_DEMAND, text(reader->demand)));
     if (!fits)
         VSLb(ctx->vsl, SLT_Error, "larkspur: no room to cache this request: raise http_max_hdr or workspace_client");

@@ -51,6 +51,13 @@ class Uncached(ChildTest):
             if cache == "nginx":
                 self.assertEqual(len(list((shield.folder / "cache").iterdir())), len(WAYS))
 
+    def test_a_varnish_shield_passes_it_with_its_range(self) -> None:
+        tells = 'sub vcl_pass { set req.http.Passed = "yes"; }'
+        child = self.child(self.enterContext(sites.varnish(self.place, tells)).port, location("/film"))
+        page = PAGES["/film"] = Page(text="0123456789")
+        self.assertEqual(child.get("/film", Range="bytes=2-3").body, b"23")
+        self.assertEqual([(it["Passed"], it["Range"]) for it in page.requests], [("yes", "bytes=2-3")])
+
     def test_a_members_permit_lets_no_guest_in(self) -> None:
         for cache, shield in self.both_shields().items():
             for way in WAYS:
