@@ -26,10 +26,8 @@ struct fetch {
     larkspur_request request;
     larkspur_url urls[SPELLINGS];
     bool refuses_304;
-    /* The old object is asked about only because the gate is unconfirmed, and an error has been kept from replacing it. */
+    /* The old object is asked about only because the gate is unconfirmed. An error has been kept from replacing it. */
     bool is_in_doubt, has_spared_copy;
-    /* The gate allows the old object, so it may have a grace. */
-    bool has_stale_copy;
     enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_FAILED, SHIELD_PASSED_OVER } route;
     /* VCL has named one, even if it could not be asked, and it is not known to be this very cache. */
     bool has_shield;
@@ -160,7 +158,6 @@ static void limit_validators(struct busyobj *bo, const larkspur_gate *gate, stru
     larkspur_finding finding = larkspur_check(gate, &state->request, stamp_of(bo->wrk, bo->stale_oc));
     larkspur_validators usable = finding.validators;
     state->is_in_doubt = finding.verdict == LARKSPUR_UNCONFIRMED;
-    state->has_stale_copy = finding.verdict == LARKSPUR_SERVE && !(bo->stale_oc->flags & (OC_F_HFM | OC_F_HFP));
     state->refuses_304 |= usable == LARKSPUR_NO_VALIDATOR;
     if (usable != LARKSPUR_ANY_VALIDATOR)
         withhold(bo, H_If_Modified_Since);
@@ -305,17 +302,12 @@ static bool is_personal_304(const struct busyobj *bo) {
                            http_GetHdrField(bo->beresp, H_Cache_Control, "no-store", NULL));
 }
 
-/* A shield turns a dead origin into a reply, which would replace the old object. An error of Varnish's own does not. */
-static bool may_be_outage(const struct http *beresp, const struct fetch *state) {
-    return state->has_stale_copy && http_GetStatus(beresp) >= 502 && http_GetStatus(beresp) <= 504;
-}
-
 VCL_BOOL vmod_shield_failed(VRT_CTX, struct vmod_priv *priv) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "shield_failed");
     if (!state || state->route != AT_SHIELD || state->has_spared_copy)
         return false;
     state->vary = header(ctx->http_beresp, H_Vary);
-    if (may_be_outage(ctx->http_beresp, state) || !larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)))) {
+    if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)))) {
         state->route = SHIELD_FAILED;
         if (ctx->method == VCL_MET_BACKEND_RESPONSE && http_IsStatus(ctx->http_beresp, LOOP_DETECTED)) {
             ((struct config *)priv->priv)->is_own_shield = true;
@@ -391,12 +383,18 @@ static bool is_failure(unsigned status) {
     return status == 408 || status == 429 || status >= 500;
 }
 
+/* A shield turns a dead origin into a reply, which must not end the old object's grace. */
+static bool may_be_outage(const struct busyobj *bo, const struct fetch *state) {
+    unsigned status = http_GetStatus(bo->beresp);
+    return state->route == AT_SHIELD && bo->is_bgfetch && status >= 502 && status <= 504;
+}
+
 /* Any reply replaces the old object, but an error of Varnish's own does not. It must leave no marker in front either. */
 static enum vfp_status spare_copy(struct busyobj *bo, struct fetch *state) {
     state->has_spared_copy = true;
     bo->err_code = http_GetStatus(bo->beresp);
     make_cacheable(bo);
-    return VFP_Error(bo->vfc, "larkspur: keeping the unconfirmed object in spite of status %u", bo->err_code);
+    return VFP_Error(bo->vfc, "larkspur: keeping the old object in spite of status %u", bo->err_code);
 }
 
 static const struct vfp STAMPER;
@@ -416,7 +414,7 @@ static bool assemble_template(struct busyobj *bo) {
 /* Varnish opens the filters after all of vcl_backend_response, which may have added tags, and before it stores. */
 static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_entry *entry) {
     struct fetch *state = entry->priv1;
-    if (state->is_in_doubt && is_failure(http_GetStatus(filters->resp)))
+    if ((state->is_in_doubt && is_failure(http_GetStatus(filters->resp))) || may_be_outage(ctx->bo, state))
         return spare_copy(ctx->bo, state);
     /* vcl_backend_error follows, and retries. */
     if (may_be_anothers(ctx->bo, state)) {

@@ -378,6 +378,20 @@ class VarnishTiers(unittest.TestCase):
             self.assertEqual(child.get("/outage", Outage="1").status, 200)
             time.sleep(0.05)
 
+    def test_an_error_that_a_shield_keeps_to_spare_the_origin_sends_no_child_there(self) -> None:
+        vcl = """sub vcl_backend_response { set beresp.ttl = 1ms; set beresp.grace = 1h;
+            if (beresp.status == 503) { set beresp.ttl = 1h; } }"""
+        shield, page = self.varnish(vcl), PAGES["/overloaded"]
+        child = self.child(shield.port, vcl)
+        child.warm("/overloaded")
+        page.status = 503
+        eventually("the shield keeps the error", lambda: shield.get("/overloaded").status == 503)
+        fetches = len(page.requests)
+        for _ in range(20):
+            self.assertEqual(child.get("/overloaded").status, 200)
+            time.sleep(0.05)
+        self.assertEqual(len(page.requests), fetches)
+
     def test_a_copy_that_has_expired_at_the_shield_sends_no_child_to_the_origin(self) -> None:
         page = PAGES["/brief"] = Page(headers={"Cache-Control": "max-age=1"})
         shield = self.varnish("sub vcl_backend_response { set beresp.ttl = 1h; }")
