@@ -6,7 +6,7 @@
 
 **Cause.** Children knew a copy's age and lifetime only from headers, which VCL rewrites for browsers.
 
-**Fix.** If the VCL sets a ttl or changes such a header, the label has the object's age and ttl. Each kind of child then makes its copy no younger, and has it expire no later.
+**Fix.** If the VCL sets a ttl or changes such a header, the label has the object's age and ttl. Each kind of child then has its copy expire no later.
 
 | Weighed, and not built | Why not |
 |---|---|
@@ -15,6 +15,9 @@
 | Shorten `Cache-Control` for children | Browsers would get that too |
 
 **A wrong turn.** At first nginx then ignored `Age`, since `ngx_max` puts no brackets round its arguments. `test_a_page_lives_only_once_over_both_tiers` showed that.
+
+**Another.** Children also set the true age against a `max-age` that was meant to count from delivery, and so kept no copy older than that. A model tester of caches found it.
+The headers now give one expiry and the label another, and the earlier holds (`test_a_child_keeps_a_shields_copy_that_is_older_than_browsers_may_keep_it`).
 
 **Cost.** A child's longer ttl or `proxy_cache_valid` gives way to such a shield's. The numbers use spare bits of the label. A child of 0.3.0 ignores them and then trusts no validator, so it fetches such a page whole from the shield where a 304 would do.
 

@@ -138,8 +138,7 @@ static time_t age_at_shield(ngx_http_request_t *r, const fetch_t *fetch) {
 static void note_life(ngx_http_request_t *r, fetch_t *fetch) {
     const ngx_table_elt_t *age = fetch->asks_shield ? first_line(&r->upstream->headers_in.headers, "Age") : NULL;
     larkspur_life life = fetch->asks_shield ? larkspur_fetch_life(fetch->call) : (larkspur_life){0};
-    time_t stated_age = age ? ngx_atotm(age->value.data, age->value.len) : 0;
-    fetch->age = ngx_max(stated_age, (time_t)life.age_s);
+    fetch->age = age ? ngx_max(ngx_atotm(age->value.data, age->value.len), 0) : 0;
     fetch->shields_expiry = life.lifetime_s ? ngx_time() + life.lifetime_s - life.age_s : 0;
 }
 

@@ -273,14 +273,17 @@ static void show_as_fresh(VRT_CTX, struct fetch *state) {
 static void note_life(VRT_CTX, const larkspur_vcl *reading, struct fetch *state) {
     struct objcore *object = ctx->bo->fetch_objcore;
     larkspur_life life = larkspur_fetch_life(state->fetch);
-    object->t_origin = fmin(object->t_origin, ctx->now - life.age_s);
-    state->age = ctx->now - object->t_origin;
+    /* A lifetime that the shield states for browsers counts from the age that it states. */
+    float stated_age = ctx->now - object->t_origin, hidden_age = fmax(life.age_s - stated_age, 0);
+    object->t_origin -= hidden_age;
+    object->ttl += object->ttl > 0 ? hidden_age : 0;
+    state->age = stated_age + hidden_age;
     state->stated_ttl = object->ttl;
     state->shields_ttl = life.lifetime_s;
     show_as_fresh(ctx, state);
     /* A ttl that VCL sets counts from now, unless it is made of the one that is left. */
     if (larkspur_fetch_is_shared(state->fetch) && (state->shown_ttl || !larkspur_vcl_counts_age(reading)))
-        state->lived = state->age;
+        state->lived = stated_age;
 }
 
 static void restore_ttl(VRT_CTX, const struct fetch *state) {

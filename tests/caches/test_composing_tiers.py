@@ -312,6 +312,18 @@ class Composing(ConfigTest):
         for path, child in routes.items():
             eventually(f"{path} expires again", lambda it, path: it.get(path).body == b"2", child, path)
 
+    def test_a_child_keeps_a_shields_copy_that_is_older_than_browsers_may_keep_it(self) -> None:
+        vcl = """sub vcl_backend_response { set beresp.ttl = 1w; }
+            sub vcl_deliver { set resp.http.Age = "0"; }"""
+        shield = self.enterContext(self.shield("varnish", vcl))
+        for cache in "nginx", "varnish":
+            PAGES[path := f"/week/{cache}"].headers = {"Age": "9000"}
+            child = self.enterContext(self.child(cache, shield))
+            child.warm(f"{path}/first")
+            shield.warm(path)
+            child.get(path)
+            self.assertTrue(child.get(path).is_hit, cache)
+
     def test_a_zipped_body_that_a_shield_has_renewed_reaches_no_reader_who_cannot_unzip_it(self) -> None:
         vcl = 'sub vcl_backend_response { if (bereq.url ~ "unset") { unset beresp.http.Vary; } }'
         shield = self.enterContext(self.shield("varnish", vcl))

@@ -240,7 +240,7 @@ larkspur_text larkspur_fetch_demand_uncached(const larkspur_gate *gate, larkspur
 /* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
 bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
 
-/* What the label says. The child's copy is to be no younger, and to expire no later. */
+/* What the label says. The child's copy is to expire no later. */
 larkspur_life larkspur_fetch_life(const larkspur_fetch *fetch);
 
 /* Whether the shield may have fetched its reply for another reader. */

@@ -52,8 +52,8 @@ impl Freshness {
     /// For a reply whose headers a shield may have changed for browsers.
     pub fn keep_within(&mut self, life: Life) {
         if life.lifetime_s > 0 {
-            self.initial_age = self.initial_age.max(life.age_s.into());
-            self.lifetime = self.lifetime.min(life.lifetime_s.into());
+            let expiry = self.initial_age.saturating_add(life.lifetime_s.into());
+            self.lifetime = self.lifetime.min(expiry.saturating_sub(life.age_s.into()));
         }
     }
 

@@ -474,14 +474,18 @@ async fn a_shield_gives_no_copy_to_a_child_that_refuses_them() {
 #[tokio::test]
 async fn a_copy_expires_when_its_shield_says_whatever_its_headers_do() {
     let (rig, shield) = shielded().await;
-    for (age_s, body) in [(600, "expired"), (5, "fresh")] {
+    for (age_s, body) in [(100_600, "expired"), (100_000, "older than its max-age")] {
         let reader = rig.get("/");
         let asked = tokio::time::timeout(Duration::from_secs(60), asked_of(&shield)).await.expect("a miss");
-        let label = label_of(&asked, Provenance { life: Life { age_s, lifetime_s: 600 }, ..copy_with(&[]) });
+        let label =
+            label_of(&asked, Provenance { life: Life { age_s, lifetime_s: 100_600 }, ..copy_with(&[]) });
         asked.reply(200, &format!("Cache-Control: max-age=86400\nConnection: close\n{label}"), body).await;
         assert_eq!(reader.await.unwrap().body, body);
     }
-    assert!(rig.get("/").await.unwrap().header("age").parse::<u32>().unwrap() >= 5);
+    tokio::select! {
+        got = rig.get("/") => assert_eq!(got.unwrap().body, "older than its max-age"),
+        _ = asked_of(&shield) => panic!("the copy was not kept"),
+    }
 }
 
 #[tokio::test]
