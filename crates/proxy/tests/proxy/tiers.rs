@@ -160,6 +160,15 @@ async fn a_shield_uses_and_stores_no_copy_for_a_read_that_its_child_does_not_cac
 }
 
 #[tokio::test]
+async fn a_shield_sends_on_the_range_of_a_read_that_its_child_does_not_cache() {
+    let rig = Rig::new().await;
+    let demand = Member { keys: TierKeys::new([7]), id: 1 }.demand_uncached(Partition::by_digest(1 << 20));
+    let _reader = rig.send("GET", "/", &format!("Larkspur-Demand: {}\nRange: bytes=2-3", demand.to_text()));
+    let asked = rig.asked().await;
+    assert!(asked.head.contains("range: bytes=2-3"), "{}", asked.head);
+}
+
+#[tokio::test]
 async fn explain_shows_the_copies_that_a_shield_keeps_apart_for_its_children() {
     let rig = Rig::new().await;
     for (digest, target) in [(1 << 20, "/a"), (2 << 20, "/a"), (1 << 20, "/ab")] {
