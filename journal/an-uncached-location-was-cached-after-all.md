@@ -18,7 +18,7 @@ So a refusal is known by its status, with a stated end and no label. The read th
 At first the read stayed in HTTP/1.0. Varnish then gave no label for a body that was still arriving, yet might state its length, so the origin's own 403 was now and then taken for a refusal.
 
 **Its cost.** Every such read reaches the origin. It is refused while the agent of either tier has never run since the boot. A shield of 0.3.0 still stores the page. The child refuses a reply that is labelled as such a copy, and asks `@origin` or fails. It takes a page that such a shield has composed, as before.
-A backend that is no shield gets the demand if its location's own lines send it, or a variable names the upstream. Its 503 is then taken for a refusal.
+A backend that is no shield gets the demand if its location's own lines send it, or a variable names the upstream.
 
 **Tests.** The class `OwnRules` in `tests/caches/test_nginx_child.py`, all of `test_nginx_uncached.py`, and `a_shield_uses_and_stores_no_copy_for_a_read_that_its_child_does_not_cache`.
 
@@ -46,6 +46,7 @@ It sent every read of an uncached or unbuffered location straight to `@origin`. 
 | Seen | Cause | Fix |
 |---|---|---|
 | A built-in shield asked the origin for the whole file, for each range | It took the read for a miss, and only declined to store it | It passes the read |
+| An origin's 503 that a Varnish shield had piped became 502, or was asked for again | Any 503 with no label counted as a refusal, since an nginx whose agent has never run had no name | A refusal must show that a cache made it, and such an nginx gives `-` for its name |
 | Each reply that was refused from a shield of 0.3.0 counted among its `max_fails`, so all locations shunned it | It was handled as a refusal by the shield | It counts against no server |
 
 **Not changed.** A Varnish or nginx shield of 0.3.0 labels even a `private` reply as a copy, and never as the child's own. So each such read goes on to `@origin`, or gets 502, and `auth_request` 500, until that shield is upgraded.

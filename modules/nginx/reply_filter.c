@@ -49,6 +49,9 @@ static ngx_int_t hide_tags(ngx_http_request_t *r) {
 static ngx_int_t name_edge(ngx_http_request_t *r) {
     char name[LARKSPUR_NAME_BYTES];
     size_t length = larkspur_name(gate_of(r), name, sizeof name);
+    /* Its agent has never run. A child must yet tell its refusal from a reply of the origin's. */
+    if (!length && ngx_larkspur_visit(r) && ngx_larkspur_visit(r)->child)
+        name[length++] = '-';
     return !length || add_reply_line(r, "Larkspur-Edge", (larkspur_text){name, length}) ? NGX_OK : NGX_ERROR;
 }
 

@@ -31,14 +31,14 @@ bool ngx_larkspur_is_from_shield(ngx_http_request_t *r) {
 
 /*
  * A reply with no label may be sound. The upstream may be no shield, and a shield labels no body that ends with its connection.
- * One whose agent has never run has no name, and Varnish gives none with a refusal.
+ * Nor does Varnish label what it pipes. It gives no name with a refusal.
  */
 static bool is_refusal(const ngx_http_upstream_t *u) {
     ngx_uint_t status = u->headers_in.status_n;
     bool is_framed = u->headers_in.content_length_n >= 0 || u->headers_in.chunked;
     bool is_from_cache = is_from_edge(u) || first_line(&u->headers_in.headers, "X-Varnish");
-    return is_framed && (status == NGX_HTTP_SERVICE_UNAVAILABLE || status == LOOP_DETECTED ||
-                         (status == NGX_HTTP_FORBIDDEN && is_from_cache));
+    return is_framed && is_from_cache &&
+           (status == NGX_HTTP_FORBIDDEN || status == NGX_HTTP_SERVICE_UNAVAILABLE || status == LOOP_DETECTED);
 }
 
 /* Only a shield of release 0.3.0 uses its cache. It calls no reply the child's own, so any that has keys may be a copy. */

@@ -245,6 +245,14 @@ class OwnRules(ChildTest):
         child = self.child_with(self.shield().port, "proxy_cache off;", "app")
         self.assertEqual(child.get("/account/app").headers["Via"], "shield")
 
+    def test_an_uncached_location_takes_no_503_of_the_origins_for_its_shields_refusal(self) -> None:
+        piping = self.enterContext(sites.varnish(self.place, "sub vcl_recv { return (pipe); }"))
+        for name, port in {"piped": piping.port, "backend": self.place.origin_port}.items():
+            with self.subTest(path := f"/account/busy/{name}"):
+                page = PAGES[path] = Page(status=503)
+                reply = self.child_with(port, "proxy_cache off;").get(path)
+                self.assertEqual((reply.status, len(page.requests)), (503, 1))
+
     def test_a_bypass_refreshes_the_copy_under_the_default_key(self) -> None:
         child = self.child(self.shield().port, "proxy_cache_bypass $http_refresh;")
         child.warm("/refreshed")
