@@ -1,5 +1,6 @@
 """An nginx with the lines of docs/shields.md, as they stand there. Its shield's failure must do no harm."""
 
+import base64
 import contextlib
 import itertools
 import os
@@ -61,6 +62,16 @@ class Shop(Origin):
         self.rfile.close()
         self.connection.close()
         self.close_connection = True
+
+
+class OldShield(Origin):
+    """As release 0.3.0, it labels each reply as a copy, and none as the child's own."""
+
+    def end_headers(self) -> None:
+        signature = base64.urlsafe_b64decode(self.headers["Larkspur-Demand"][:12])[:8]
+        self.send_header("Larkspur-Label", base64.urlsafe_b64encode(signature + bytes(16)).decode())
+        self.send_header("Via", "shield")
+        super().end_headers()
 
 
 def stop(site: Site) -> None:
@@ -252,6 +263,15 @@ class OwnRules(ChildTest):
                 page = PAGES[path] = Page(status=503)
                 reply = self.child_with(port, "proxy_cache off;").get(path)
                 self.assertEqual((reply.status, len(page.requests)), (503, 1))
+
+    def test_an_uncached_location_takes_no_copy_of_an_old_shields_and_does_not_shun_it(self) -> None:
+        shield = self.enterContext(OriginServer(("127.0.0.1", 0), OldShield))
+        threading.Thread(target=shield.serve_forever, args=[0.05], daemon=True).start()
+        self.addCleanup(shield.shutdown)
+        child = self.child_with(shield.server_port, "proxy_cache off;")
+        replies = [child.get("/account/old") for _ in range(3)]
+        self.assertEqual([(it.status, it.headers["Via"]) for it in replies], [(200, None)] * 3)
+        self.assertEqual(sum("Larkspur-Demand" in it for it in PAGES["/account/old"].requests), 3)
 
     def test_a_bypass_refreshes_the_copy_under_the_default_key(self) -> None:
         child = self.child(self.shield().port, "proxy_cache_bypass $http_refresh;")
