@@ -107,8 +107,7 @@ impl Miss {
             return Step::Answer(self.fail(Failure::Overloaded));
         }
 
-        let is_uncached = read.child.as_ref().is_some_and(|child| child.is_uncached());
-        let as_sent = held.is_none() && (is_uncached || resource.is_unshared(&read.headers, now));
+        let as_sent = held.is_none() && resource.is_unshared(&read.headers, now);
         let step = if as_sent || held.is_some_and(|held| held.freshness.is_single_use()) {
             gate::Step::FetchAlone
         } else {
