@@ -21,4 +21,4 @@ The question takes no detour: see [when an intake trusts its register](an-intake
 
 **Test.** `a_newcomer_or_an_empty_intake_does_not_end_the_wait_for_an_edge_that_is_cut_off`, those in `census/register.rs`, `counts_travel_as_they_do_in_0_3_0`, `a_change_of_origin_follows_its_host_to_another_publisher` and the one after it.
 
-A newcomer could still [stand in for a server that only the census knew of](a-newcomer-stood-in-after-an-upgrade.md).
+A newcomer can still [stand in for a server that only the census knows of](a-newcomer-stood-in-after-an-upgrade.md).

@@ -155,9 +155,6 @@ impl Agent {
         self.node.chunk_host = Some(Box::new(late));
         let effects = Effects { gate, holder, installer, observer };
         let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
-        if self.node.is_new {
-            core.call_itself_new();
-        }
         if let Some(claim) = self.node.remembered_table {
             core.recall_table(claim);
         }

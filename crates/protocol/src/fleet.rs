@@ -23,7 +23,7 @@ use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
 use crate::status::{CityStatus, LiveServer, Receipt};
-use crate::symptom::{NEWCOMER, ROUTES_UNRECORDED, Symptom};
+use crate::symptom::{ROUTES_UNRECORDED, Symptom};
 use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
 use crate::wire::{About, Nonce, Sighting};
 
@@ -228,7 +228,6 @@ impl Fleet {
             city: &server.about.city.name,
             table_version: server.progress.table,
             may_go_back: server.about.health & ROUTES_UNRECORDED != 0,
-            is_new: server.about.health & NEWCOMER != 0,
             silent_for: now - server.heard,
         })
     }

@@ -171,8 +171,6 @@ pub struct LiveServer<'a> {
     pub table_version: u64,
     /// A restart could take it back to origins that this version has replaced.
     pub may_go_back: bool,
-    /// It has only just joined, and remembers no earlier process.
-    pub is_new: bool,
     pub silent_for: Duration,
 }
 

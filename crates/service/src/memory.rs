@@ -81,11 +81,6 @@ impl Memory {
         Self { path, contents, is_needed, is_failing: false, is_unwritten: false, writing: None }
     }
 
-    /// Whether no process has kept anything here.
-    pub fn is_blank(&self) -> bool {
-        !self.is_needed
-    }
-
     pub fn network(&self) -> NetworkId {
         NetworkId(self.contents.network_id)
     }

@@ -51,8 +51,6 @@ pub struct Node {
     /// The newest that an earlier process knew, for an edge.
     pub remembered_roster: Option<(NetworkId, SignedRoster)>,
     pub remembered_table: Option<FormerTable>,
-    /// It found no sign of an earlier process.
-    pub is_new: bool,
     /// The table on an intake's disk, which it sets before it runs.
     pub stored_table: Vec<TableEntry>,
     pub fingerprint_key: [u8; 32],
@@ -89,7 +87,7 @@ impl Node {
         let verifier = Arc::new(Verifier::new(secrets.credentials.intake()));
 
         let memory = Memory::open(config, &secrets);
-        let (remembered_table, is_new) = (memory.table(), memory.is_blank());
+        let remembered_table = memory.table();
         let remembered_roster = memory.roster().map(|roster| (memory.network(), roster.clone()));
         let mut protocol = protocol_config(config, &secrets, seams.machine.map_or_else(this_machine, Ok)?);
         protocol.seeds.extend(memory.peers());
@@ -150,7 +148,6 @@ impl Node {
             protocol,
             remembered_roster,
             remembered_table,
-            is_new,
             stored_table: Vec::new(),
             fingerprint_key: secrets.fingerprint_key.0,
             publishers,

@@ -39,11 +39,6 @@ impl Counts {
         self.0.into_iter().map(|(city, entry)| (city, entry.servers))
     }
 
-    /// Each city's revision and count.
-    pub fn with_revisions(&self) -> impl Iterator<Item = (String, (u32, u32))> {
-        self.0.iter().map(|(city, entry)| (city.clone(), (entry.revision, entry.servers)))
-    }
-
     /// How often the city has been counted afresh.
     pub fn revision(&self, city: &str) -> u32 {
         self.0.get(city).map_or(0, |entry| entry.revision)

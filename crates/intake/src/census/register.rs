@@ -52,8 +52,6 @@ struct Server {
     revision: u32,
     /// It has had every change of origin up to this one.
     version: Version,
-    /// It joined while its city had servers that only the census knew of, and is none of them.
-    is_extra: bool,
 }
 
 impl Server {
@@ -98,17 +96,12 @@ pub struct Register {
     /// If it was begun after the census, as at an upgrade: the last change of origin by then. A server that it has
     /// never heard has had no later one.
     begun_at: Option<Version>,
-    /// The revision and count of each city by then. A count is a maximum, so a later one may not show a newcomer.
-    begun_with: BTreeMap<String, (u32, u32)>,
     pub waits: Waits,
 }
 
 impl Register {
     pub fn hear(&mut self, heard: LiveServer<'_>, version: Version, revision: u32) {
-        let is_extra =
-            heard.is_new && !self.servers.contains_key(&heard.edge) && self.lacks_first(heard.city, revision);
-        let server =
-            self.servers.entry(heard.edge).or_insert_with(|| Server { is_extra, ..Server::default() });
+        let server = self.servers.entry(heard.edge).or_default();
         // A process with no table may yet go by the one that its predecessor had.
         if !heard.may_go_back && (heard.table_version > 0 || !server.may_run()) {
             server.version = server.version.max(version);
@@ -157,22 +150,7 @@ impl Register {
         self.begun_at.is_some()
     }
 
-    pub fn begin_with(&mut self, counts: impl IntoIterator<Item = (String, (u32, u32))>) {
-        for (city, count) in counts {
-            let own = self.begun_with.entry(city).or_default();
-            *own = count.max(*own);
-        }
-    }
-
-    /// Whether it has yet to hear a server that the census had counted in this city when it was begun.
-    fn lacks_first(&self, city: &str, revision: u32) -> bool {
-        let named = self.servers.values().filter(|it| it.city == city && !it.is_extra);
-        let count = self.begun_with.get(city).filter(|&&(counted_in, _)| counted_in >= revision);
-        count.is_some_and(|&(at, servers)| named.filter(|it| it.revision >= at).count() < servers as usize)
-    }
-
     pub fn merge(&mut self, theirs: Self) {
-        self.begin_with(theirs.begun_with);
         self.waits.merge(theirs.waits);
         theirs.begun_at.into_iter().for_each(|version| self.begin_late(version));
         for (edge, their) in theirs.servers {
@@ -184,7 +162,6 @@ impl Register {
             }
             own.trim();
             own.version = own.version.max(their.version);
-            own.is_extra |= their.is_extra;
             if (their.moves, &their.city, their.revision) > (own.moves, &own.city, own.revision) {
                 (own.moves, own.city, own.revision) = (their.moves, their.city, their.revision);
             }
@@ -209,9 +186,6 @@ impl Register {
         for (_, server) in known() {
             unheard.entry(server.city.clone()).and_modify(|unnamed| *unnamed = unnamed.saturating_sub(1));
         }
-        for (city, _) in self.unnamed(counts) {
-            unheard.entry(city).and_modify(|unnamed| *unnamed = 1.max(*unnamed));
-        }
         for (_, server) in known().filter(|(edge, it)| it.may_run() && !live.contains(edge)) {
             *unheard.entry(server.city.clone()).or_default() += 1;
         }
@@ -222,15 +196,10 @@ impl Register {
     pub fn unnamed(&self, counts: &Counts) -> Vec<(String, Version)> {
         let Some(begun_at) = self.begun_at else { return Vec::new() };
         let mut named = BTreeMap::<&str, u32>::new();
-        let mut with_extras = BTreeSet::<&str>::new();
         for server in self.servers.values().filter(|it| it.revision >= counts.revision(&it.city)) {
             *named.entry(&server.city).or_default() += 1;
-            with_extras.extend(server.is_extra.then_some(&*server.city));
         }
-        let is_short = |(city, servers): &(String, u32)| {
-            *servers > named.get(&**city).copied().unwrap_or(0)
-                || with_extras.contains(&**city) && self.lacks_first(city, counts.revision(city))
-        };
+        let is_short = |(city, servers): &(String, u32)| *servers > named.get(&**city).copied().unwrap_or(0);
         counts.clone().servers().filter(is_short).map(|(city, _)| (city, begun_at)).collect()
     }
 }
@@ -243,7 +212,7 @@ mod tests {
 
     fn live(edge: u64, incarnation: u64, table_version: u64) -> LiveServer<'static> {
         let (edge, city, silent_for) = (EdgeId(edge), "paris", Duration::ZERO);
-        LiveServer { edge, incarnation, city, table_version, may_go_back: false, is_new: false, silent_for }
+        LiveServer { edge, incarnation, city, table_version, may_go_back: false, silent_for }
     }
 
     fn hear(register: &mut Register, edge: u64, incarnation: u64, version: u64) {
@@ -271,52 +240,16 @@ mod tests {
         assert!(old.versions(|_| 1).is_empty());
     }
 
-    fn counts(revision: u32, servers: u32) -> Counts {
-        serde_json::from_str(&format!(r#"{{"paris": {{"revision": {revision}, "servers": {servers}}}}}"#))
-            .unwrap()
-    }
-
-    /// The census of 0.3.0 counted one server.
-    fn upgraded() -> Register {
+    /// The census of 0.3.0 counted one server, which has been silent since. The count is a maximum, so it stays.
+    #[test]
+    #[should_panic(expected = "a newcomer stands in for a silent server")]
+    fn known_issue_a_newcomer_stands_in_for_a_server_that_only_the_census_knows_of() {
+        let counts = serde_json::from_str(r#"{"paris": {"revision": 0, "servers": 1}}"#).unwrap();
         let mut register = Register::default();
-        register.begin_with(counts(0, 1).with_revisions());
         register.begin_late((NETWORK, 1));
-        register
-    }
-
-    fn hear_newcomer(register: &mut Register, edge: u64) {
-        register.hear(LiveServer { is_new: true, ..live(edge, 0, 2) }, (NETWORK, 2), 0);
-    }
-
-    #[test]
-    fn a_newcomer_does_not_stand_in_for_a_server_that_only_the_census_knows_of() {
-        let (mut register, mut away) = (upgraded(), upgraded());
-        hear_newcomer(&mut register, 2);
-        hear(&mut away, 2, 1, 2);
-        away.merge(register.clone());
-        for mut register in [register, away] {
-            assert_eq!(register.unnamed(&counts(0, 1)).len(), 1);
-            assert_eq!(register.unnamed(&counts(1, 0)), [], "once it is forgotten");
-            hear(&mut register, 1, 0, 2);
-            assert_eq!(register.unnamed(&counts(0, 2)), [], "once it is back");
-        }
-    }
-
-    #[test]
-    fn a_server_that_has_been_heard_may_lose_its_memory() {
-        let mut register = upgraded();
-        hear(&mut register, 1, 1, 1);
-        [1, 2].into_iter().for_each(|edge| hear_newcomer(&mut register, edge));
-        assert_eq!(register.unnamed(&counts(0, 2)), []);
-    }
-
-    /// The count is a maximum, so it stayed at one when the second server joined under 0.3.0.
-    #[test]
-    #[should_panic(expected = "the silent server is not waited for")]
-    fn known_issue_a_server_that_the_census_of_0_3_0_missed_is_not_waited_for() {
-        let mut register = upgraded();
+        assert_eq!(register.unnamed(&counts).len(), 1);
         hear(&mut register, 2, 0, 2);
-        assert_eq!(register.unnamed(&counts(0, 1)).len(), 1, "the silent server is not waited for");
+        assert_eq!(register.unnamed(&counts).len(), 1, "a newcomer stands in for a silent server");
     }
 
     #[test]

@@ -40,8 +40,10 @@ async fn copy(routes: &Routes, index: u8, peers: &Peers) {
             // An earlier release has none, and answers with nothing.
             if answer.is_empty() {
                 routes.follow_earlier_release();
+                routes.take_answer(index, asked_at, None);
+            } else if let Ok(theirs) = postcard::from_bytes(&answer) {
+                routes.take_answer(index, asked_at, theirs);
             }
-            routes.take_answer(index, asked_at, postcard::from_bytes(&answer).unwrap_or_default());
         }
         let rerouted = routes.rerouted.notified();
         let is_awaited = roster.is_unknown() || roster.has(index) && !routes.has_answered(index);

@@ -145,12 +145,12 @@ impl Routes {
     /// `version` is the last change of origin, once there is a table.
     fn begin_if_late(&self, register: &mut Register, counts: &Counts, version: Option<Version>) {
         let (mut is_late, has_census) = (self.is_late.lock(), *counts != Counts::default());
-        if *is_late.get_or_insert_with(|| has_census && *register == Register::default()) && has_census {
-            register.begin_with(counts.with_revisions());
-            if let Some(version) = version {
-                register.begin_late(version);
-                *is_late = Some(false);
-            }
+        if *is_late.get_or_insert_with(|| has_census && *register == Register::default())
+            && has_census
+            && let Some(version) = version
+        {
+            register.begin_late(version);
+            *is_late = Some(false);
         }
     }
 

@@ -218,14 +218,13 @@ fn stop_with_the_census_alone(machines: &mut Machines) {
 }
 
 #[test]
-fn after_an_upgrade_a_newcomer_does_not_stand_in_for_an_edge_that_is_cut_off() {
+fn an_upgraded_edge_that_remembers_nothing_is_the_one_that_the_census_counted() {
     let mut machines = Machines::start();
     stop_with_the_census_alone(&mut machines);
-    machines.signal(EDGE, Signal::STOP);
-    machines.restart(&[0, 1, 2]);
-    let _newcomer = add_edge(&machines, "lima-2");
-    assert_reroute_waits_for_the_edge(&machines);
-    machines.signal(EDGE, Signal::CONT);
+    // An edge of 0.3.0 seldom has a file there.
+    machines.daemons[EDGE] = None;
+    _ = fs::remove_dir_all(machines.site.path().join(NODES[EDGE]).join("data"));
+    machines.restart(&[0, 1, 2, EDGE]);
     machines.run(0, &format!("{REROUTE} --timeout-s 60"));
 }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_types::{STALENESS_BOUND, Time};
+use larkspur_types::Time;
 
 use super::Edge;
 use crate::courier::{self, GOODBYES};
@@ -12,7 +12,7 @@ use crate::host::{EdgeHost, Skip};
 use crate::multicast::Overlay;
 use crate::position::Progress;
 use crate::start::Start;
-use crate::symptom::{NEWCOMER, ROUTES_UNRECORDED, Symptom};
+use crate::symptom::{ROUTES_UNRECORDED, Symptom};
 use crate::wire::{
     About, AskBatch, Body, Confirmation, Consignment, GrantBatch, Handout, LeaseAsk, PackedAsks, SignedAsk,
     SignedGrant, Trail, Wants,
@@ -29,11 +29,6 @@ impl Edge {
     pub fn set_routes_unrecorded(&mut self, is_unrecorded: bool) {
         let bit = if is_unrecorded { ROUTES_UNRECORDED } else { 0 };
         self.remarks.health = self.remarks.health & !ROUTES_UNRECORDED | bit;
-    }
-
-    /// It remembers no earlier process. It says so until the intakes have had time to hear it.
-    pub fn call_itself_new(&mut self) {
-        self.remarks.new_until = Time::NEVER;
     }
 
     pub(super) fn symptoms(&self) -> Vec<Symptom> {
@@ -132,9 +127,6 @@ impl Edge {
         let cx = &self.node.cx;
         let repaired = cx.counters.frames_repaired;
         let (before, since) = std::mem::replace(&mut self.remarks.repaired, (repaired, now));
-        if self.node.lease.is_valid(now) {
-            self.remarks.new_until = self.remarks.new_until.min(now + STALENESS_BOUND);
-        }
         About {
             address: cx.address(),
             city: cx.config().city.clone(),
@@ -142,7 +134,7 @@ impl Edge {
             aged_table: self.node.table.aged(),
             loss_percent: self.city.overlay().map(Overlay::loss_percent),
             repaired_frames_per_s: ((repaired - before) as f64 / (now - since).as_secs_f64()) as u32,
-            health: self.remarks.health | if now < self.remarks.new_until { NEWCOMER } else { 0 },
+            health: self.remarks.health,
             unguarded_as: Symptom::CacheUnguarded
                 .is_in(self.remarks.health)
                 .then(|| self.keys().name.clone()),

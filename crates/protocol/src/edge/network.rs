@@ -100,7 +100,6 @@ impl Edge {
     pub(super) fn begin_again(&mut self, now: Time, config: Config, has_started: bool) {
         let former = std::mem::replace(self, Self::resume(config, now, self.start.bookmark().cloned()));
         (self.past, self.remarks.health) = (former.past, former.remarks.health);
-        self.remarks.new_until = former.remarks.new_until;
         (self.node.cx.counters, self.node.cx.events) = (former.node.cx.counters, former.node.cx.events);
         if let Some(pool) = former.pool {
             self.node.streams.share_payloads(pool.clone());

@@ -6,8 +6,6 @@ use crate::wire::Nonce;
 #[derive(Default)]
 pub(super) struct Remarks {
     pub health: u16,
-    /// It says that it is a newcomer until then.
-    pub new_until: Time,
     /// The clock of a network's only intake, which checks its waits against the edges' clocks.
     pub echo: Option<Nonce>,
     /// How many frames had been repaired at the last `About`, and when that was.
