@@ -23,6 +23,8 @@ So the server's memory was used up when the publisher had a third of its share.
 
 **Found** by a model tester of the second fix, in two ways. A hit each second kept such a connection from being timed out. And a read that came with 20 hits paid a twenty-first of the width, and kept all of it.
 
-**Fix.** The connection sums what its waiting requests pay, and tells a new one at least the rest. While memory is short, it gives way after 1 s of being underpaid, however busy it is.
+**Fix.** The connection sums what its waiting requests pay, and tells a new one at least the rest. While memory is short, it gives way once it has been underpaid for 1 s with a read that has stalled, however busy it is otherwise. The first version also cut replies that were arriving, which a model tester found.
 
-**Test.** `such_a_connection_gives_way_though_other_requests_keep_it_busy`.
+**Cost.** While memory is short, the slower of two reads after an upload can be cut off if it waits over 1 s.
+
+**Tests.** The two `a_widened_connection_…`.

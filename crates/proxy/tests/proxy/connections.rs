@@ -290,23 +290,44 @@ async fn reads_that_wait_on_connections_which_an_upload_has_widened_give_way() {
     served.expect("there is no memory for another publisher's reader");
 }
 
+fn widen_and_keep_busy(mut reader: SendRequest<Bytes>) {
+    let request = Request::post("http://unknown.example/").body(()).unwrap();
+    let (reply, mut body) = reader.send_request(request, false).unwrap();
+    body.send_data(vec![0; 40_000].into(), true).unwrap();
+    tokio::spawn(async move {
+        let _upload = (reply, body);
+        while send(reader.clone(), get("http://unknown.example/")).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+}
+
 #[tokio::test]
-async fn such_a_connection_gives_way_though_other_requests_keep_it_busy() {
+async fn a_widened_connection_gives_way_though_other_requests_keep_it_busy() {
     let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
     // Enough to make memory short, and too few to use it up, which would refuse the other requests.
     let (readers, waiting) = waiting_readers(&rig, 62).await;
     let _hung = rig.asked().await;
-    for mut reader in readers {
-        let request = Request::post("http://unknown.example/").body(()).unwrap();
-        let (reply, mut body) = reader.send_request(request, false).unwrap();
-        body.send_data(vec![0; 40_000].into(), true).unwrap();
-        tokio::spawn(async move {
-            let _upload = (reply, body);
-            while send(reader.clone(), get("http://unknown.example/")).await.is_ok() {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        });
-    }
+    readers.into_iter().for_each(widen_and_keep_busy);
     let first = tokio::time::timeout(Duration::from_secs(10), select_all(waiting)).await;
     assert!(first.expect("every read keeps its wide connection").0.is_err());
+}
+
+#[tokio::test]
+async fn a_widened_connection_stays_while_its_reply_is_arriving() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let (readers, mut waiting) = waiting_readers(&rig, 1).await;
+    let mut origin = rig.asked().await;
+    origin.start(200, FRESH).await;
+    origin.chunk("x").await;
+    let mut body = waiting.remove(0).await.unwrap().into_body();
+    readers.into_iter().for_each(widen_and_keep_busy);
+    for _ in 0..62 {
+        widen_and_keep_busy(plain_http2(&rig).await);
+    }
+    for _ in 0..80 {
+        body.data().await.unwrap().expect("the reply is cut off");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        origin.chunk("x").await;
+    }
 }

@@ -55,6 +55,9 @@ pub(super) struct State {
     pub requests: usize,
     /// Those of them that wait for the server, not for the client.
     pub working: usize,
+    /// Those of them that have waited ever since the last check.
+    pub stalled: usize,
+    pub checks: usize,
     /// Read since a request last began or was answered.
     pub head_bytes: usize,
     /// Whether a request or a reply has advanced since the last check.
@@ -172,9 +175,10 @@ impl Activity {
             let mut state = self.state.lock();
             // Requests from before it widened, or whose fellow payers have left, would keep that memory outside any share.
             let is_unpaid = state.is_http2 && state.is_wide && state.paid_bytes < self.wide_bytes();
-            let is_in_the_way = is_unpaid && state.working > 0 && self.capacity.is_short_of_memory();
+            let is_in_the_way = is_unpaid && state.stalled > 0 && self.capacity.is_short_of_memory();
+            (state.stalled, state.checks) = (state.working, state.checks + 1);
             unpaid = if is_in_the_way { unpaid + CHECK_INTERVAL } else { Duration::ZERO };
-            if unpaid > CROWDED_TIMEOUT {
+            if unpaid >= CROWDED_TIMEOUT {
                 return;
             }
             if std::mem::take(&mut state.has_advanced) || state.working > 0 {

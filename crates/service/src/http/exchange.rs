@@ -60,6 +60,8 @@ pub(super) struct Exchange {
     /// Charged until the reply begins. A handler that keeps the body for longer must count it itself.
     upload_bytes: AtomicUsize,
     is_working: AtomicBool,
+    /// The connection's count of checks when that last became true.
+    working_since: AtomicUsize,
     unsent_chunks: AtomicUsize,
     sender: AtomicWaker,
 }
@@ -86,6 +88,7 @@ impl Exchange {
             width,
             upload_bytes: upload_bytes.into(),
             is_working: true.into(),
+            working_since: state.checks.into(),
             unsent_chunks: 0.into(),
             sender: AtomicWaker::new(),
         }))
@@ -116,10 +119,15 @@ impl Exchange {
     fn set_working(&self, is_working: bool) {
         if self.is_working.swap(is_working, AcqRel) != is_working {
             let mut state = self.activity.state.lock();
-            (state.working, state.paid_bytes) = match is_working {
-                true => (state.working + 1, state.paid_bytes + self.width),
-                false => (state.working - 1, state.paid_bytes - self.width),
-            };
+            let is_stalled = self.working_since.swap(state.checks, AcqRel) != state.checks;
+            if is_working {
+                state.working += 1;
+                state.paid_bytes += self.width;
+            } else {
+                state.working -= 1;
+                state.paid_bytes -= self.width;
+                state.stalled -= usize::from(is_stalled);
+            }
         }
     }
 }
