@@ -22,7 +22,7 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     let (rows, delimiter) = split(text, kind)?;
     let Some(first) = rows.first() else { return Ok(Vec::new()) };
     let title_lines = title.lines().count() as u64;
-    let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line) + title_lines;
+    let line = |row: &StringRecord| line_of(row, text) + title_lines;
     if let Some(row) = row_with_open_quote(text, delimiter, first.len(), kind) {
         bail!(
             "line {}: a quote opens a cell and takes in the rows below it: close it or take it out",
@@ -77,6 +77,13 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
         }
     }
     Ok(full.into_iter().map(cell).collect())
+}
+
+/// The reader places a row before the blank lines above it, and in the middle of a CRLF.
+fn line_of(row: &StringRecord, text: &str) -> u64 {
+    let Some(position) = row.position() else { return 0 };
+    let breaks = text.as_bytes()[position.byte() as usize..].iter().take_while(|byte| b"\r\n".contains(byte));
+    position.line() + breaks.filter(|&&byte| byte == b'\n').count() as u64
 }
 
 /// The length of the lines above the headings, if none of them has a key. Any word may be a tag, so tags have no title.
@@ -176,6 +183,8 @@ fn has_swallowed_rows(row: &StringRecord, delimiter: u8, width: usize, kind: Kin
     let is_key =
         |part: &str| kind == Kind::Tag && width > 1 || is_address(part.trim().trim_matches('"'), kind);
     row.iter().enumerate().any(|(column, cell)| {
+        // With no other column, a line break at either end of a key hides nothing.
+        let cell = if width == 1 { cell.trim() } else { cell };
         let Some((own, later)) = cell.split_once(['\n', '\r']) else { return false };
         let has_own_rest = column + 1 < width && column + cells(own) >= width && cells(cell) >= width;
         let has_later_row = later.split(['\n', '\r']).any(|line| cells(line) >= width);
