@@ -14,6 +14,8 @@ pub struct Holdings {
     pub(crate) clock: Reading,
     /// It keeps nothing older.
     pub(crate) expired_ms: u64,
+    /// It has yet to read its file, so it may hold more than it shows.
+    pub is_opening: bool,
     /// Whether its last write succeeded.
     pub is_writable: bool,
     /// The intake that it asks to copy its own stream. That is the next voter, unless it is out of reach.

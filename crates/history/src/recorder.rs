@@ -126,18 +126,14 @@ impl Recorder {
     /// It never waits for the disk.
     pub fn holdings(&self) -> Holdings {
         let mut cursors = self.shared.written.borrow().clone();
-        let expired_ms = self.shared.expired_ms.load(Relaxed);
+        let (expired_ms, is_writable) =
+            (self.shared.expired_ms.load(Relaxed), !self.shared.is_failing.load(Relaxed));
+        // The first write begins this run's sources.
+        let is_opening = is_writable && cursors.is_empty();
         cursors.retain(|cursor| cursor.last_ms >= expired_ms);
         let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
         let clock = Reading { stream: self.shared.options.stream, wall_ms: wall_ms() };
-        Holdings {
-            cursors,
-            ledger,
-            clock,
-            expired_ms,
-            is_writable: !self.shared.is_failing.load(Relaxed),
-            stand_in,
-        }
+        Holdings { cursors, ledger, clock, expired_ms, is_opening, is_writable, stand_in }
     }
 
     /// Takes note of the runs that another intake knows of, and of its clock.

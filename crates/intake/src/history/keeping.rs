@@ -11,11 +11,13 @@ use larkspur_history::{Claim, Holdings, Lane, Recorder};
 use larkspur_protocol::{IntakeState, MAX_INTAKES, PeerStatus, Roster, Standing};
 use larkspur_service::CancellationToken;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::peers::{Peers, Question};
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// Between surveys of an intake that is opening its file, which takes moments.
+const OPENING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this, an intake asks afresh, since the other may have moved.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than a restart takes, since a stand-in copies the whole stream.
@@ -294,6 +296,9 @@ impl Keeping {
                 return None;
             };
             self.recorder.learn(&holdings);
+            if holdings.is_opening {
+                return Some(OPENING_INTERVAL);
+            }
             let (now, mut view) = (Instant::now(), self.view.lock());
             let duty = [self.recorder.run(), view.roster.version];
             let known = view.others.remove(&index);
@@ -308,10 +313,12 @@ impl Keeping {
                 backlog: backlog.unwrap_or_else(|| Some((holdings.clone(), now))),
                 holdings,
             };
-            view.others.insert(index, other).map(drop)
+            view.others.insert(index, other);
+            None
         };
         loop {
-            tokio::join!(step(), sleep(INTERVAL));
+            let began = Instant::now();
+            sleep_until(began + step().await.unwrap_or(INTERVAL)).await;
         }
     }
 

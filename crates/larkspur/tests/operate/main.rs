@@ -90,7 +90,10 @@ fn an_intake_is_replaced_by_an_empty_machine_at_a_new_address() {
     site.await_status(4, |status| status["ready"] == true);
     assert_eq!(site.purge(4, &token), 200);
     eventually("the new address is known", || {
-        site.ok(&format!("status {}", site.admin(1))).contains(&format!("{}:7400", site.ip(4)))
+        // It exits 1 until the history's survey has been answered.
+        let output = site.run(&format!("status {}", site.admin(1)));
+        output.status.success()
+            && String::from_utf8_lossy(&output.stdout).contains(&format!("{}:7400", site.ip(4)))
     });
 }
 

@@ -285,7 +285,8 @@ fn the_history_of_an_intake_that_the_restored_roster_lacks_outlives_each_disk_an
         fs::remove_dir_all(data(&site, machine)).unwrap();
         daemons[machine] = Some(site.start(NODES[machine]));
         await_refills(&site);
-        assert!(is_listed(machine), "it went with the disk of {}", NODES[machine]);
+        let page = search(&site, machine, &token);
+        assert!(page["purges"][0].is_object(), "it went with the disk of {}: {page}", NODES[machine]);
     }
     site.ok(&format!("intakes remove london --admin {}", site.admin(1)));
     eventually("London has handed over", || daemons[0].as_mut().unwrap().0.try_wait().unwrap().is_some());
