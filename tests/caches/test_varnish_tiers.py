@@ -132,7 +132,8 @@ class VarnishTiers(unittest.TestCase):
         self.assertEqual(child.get("/passed", Cookie="a=1").body, b"<p>1", "the template is raw")
 
     def test_a_child_keeps_a_reply_if_those_lines_are_for_browsers_only(self) -> None:
-        shield = self.varnish("""sub vcl_miss { set req.http.Note = "miss"; }
+        shield = self.varnish("""sub vcl_recv { if (!req.http.Cookie) { return (hash); } unset req.http.Note; }
+            sub vcl_miss { set req.http.Note = "miss"; }
             sub vcl_deliver {
                 set resp.http.Note = req.http.Note;
                 if (!larkspur.is_child()) { unset resp.http.Vary; set resp.http.Token = req.http.Account; }

@@ -107,6 +107,7 @@ mod tests {
             r#"sub vcl_recv { if (req.http.Cookie) { return (pass); } set req.http.Note = "none"; }"#,
             r#"sub vcl_recv { if (req.http.A) {} if (req.url ~ "a" || req.http.Host) { set req.http.Note = "a"; } }"#,
             r#"sub vcl_recv { if (client.ip !~ staff) { unset req.http.Note; } }"#,
+            r#"sub vcl_recv { if (req.restarts == 0) { unset req.http.Note; } } sub vcl_hit { set req.http.Note = "hit"; }"#,
             r#"sub vcl_recv { if (req.http.Note) { set req.http.Note = std.tolower(req.http.Note); } }"#,
         ] {
             assert!(!tailors_by_note(vcl), "{vcl}");

@@ -15,7 +15,7 @@ const DEAD_ENDS: [&[u8]; 5] = [b"pass", b"pipe", b"synth", b"purge", b"fail"];
 pub struct Notes {
     /// The headers that the VCL gives a value which is not made of their own.
     made: HashSet<Vec<u8>>,
-    /// Those that it sets or unsets for some readers only.
+    /// Those of them that it sets, or then unsets, for some readers only.
     selective: HashSet<Vec<u8>>,
     /// The names and values of those that it sets to a plain text.
     constants: HashSet<(Vec<u8>, Vec<u8>)>,
@@ -31,7 +31,7 @@ impl Notes {
     }
 
     pub fn tells_readers_apart(&self, name: &[u8]) -> bool {
-        self.made.contains(name) && self.selective.contains(name)
+        self.selective.contains(name)
     }
 
     pub fn is_constant(&self, name: &[u8], value: &[u8]) -> bool {
@@ -46,7 +46,8 @@ impl Notes {
         if !assignment.is_empty() && !assignment.contains(&header) {
             self.made.insert(name.clone());
         }
-        if is_selective {
+        // Until then the header is the reader's own, and counts as such.
+        if is_selective && self.made.contains(&name) {
             self.selective.insert(name);
         }
     }
