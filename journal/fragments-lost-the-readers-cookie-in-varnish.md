@@ -14,6 +14,9 @@ A shield whose `vcl_deliver` switches `resp.do_esi` on could assemble what it ha
 | Send the shield the reader's cookie for the fragments | A shield with another VCL might store what it fetched with that, and other shields would pass it to the origin |
 | Leave ESI to every child that can assemble it | It changes where the work is done for sites that are served rightly now |
 
+**A wrong turn.** At first a shield left ESI to the child even if its own VCL kept readers from fragments by `req.esi_level`, and so answered the child's with 403. A model tester of caches found that.
+Such a shield now assembles, unless the demand says that the child asks the origin for fragments (`test_a_shield_that_keeps_readers_from_fragments_is_asked_for_none`). So where only the shield's VCL reads the level, fragments still lack the cookie.
+
 **Cost.** Such children store the template and its fragments. Those that read `req.esi_level` each fetch a fragment once from the origin. A shield of 0.3.0 assembles as before.
 
 **Test.** `test_a_fragment_gets_the_cookie_that_the_child_takes_off_its_page`.

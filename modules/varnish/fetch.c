@@ -250,7 +250,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     larkspur_assembler assembler = larkspur_vcl_assembler(config_of(priv)->reading);
     if (assembler == LARKSPUR_THE_CHILD_ALONE && is_fragment(&state->request))
         return;
-    larkspur_fetch_take_esi(state->fetch, assembler != LARKSPUR_EITHER_TIER);
+    larkspur_fetch_take_esi(state->fetch, assembler);
     name_cache_key(ctx->bo, state->fetch);
     name_rules(ctx->http_bereq, config_of(priv)->reading, state->fetch);
     if (!write_demand(ctx, config_of(priv)->gate, state))

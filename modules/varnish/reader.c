@@ -477,7 +477,7 @@ VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
     hide_lines(ctx->http_resp, reader->request.child);
     if (reader->request.child && !larkspur_child_takes_esi(reader->request.child))
         req->disable_esi = 0;
-    if (reader->request.child && larkspur_child_wants_esi(reader->request.child))
+    if (reader->request.child && larkspur_child_wants_esi(reader->request.child, config_of(priv)->reading))
         req->disable_esi = 1;
     bool has_esi = ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA), is_assembled = has_esi && !req->disable_esi;
     reader->request.is_template = has_esi && !is_assembled;

@@ -66,6 +66,15 @@ class VarnishTiers(unittest.TestCase):
             self.assertEqual(len(page.requests), 1, "the children share the template")
         self.assertEqual(len(PAGES["/url/menu"].requests), 1, "and a fragment that is like any page")
 
+    def test_a_shield_that_keeps_readers_from_fragments_is_asked_for_none(self) -> None:
+        vcl = """sub vcl_recv { if (req.url ~ "css$") { unset req.http.Cookie; } }
+            sub vcl_backend_response { set beresp.do_esi = true; }"""
+        guard = 'sub vcl_%s { if (req.esi_level == 0 && req.url == "/guarded") { return (synth(403)); } }'
+        PAGES["/framed"] = Page(text='<p><esi:include src="/guarded"/>')
+        for above, below in (guard % "recv", ""), (guard % "deliver", guard % "deliver"):
+            child = self.child(self.varnish(vcl + above).port, vcl + below)
+            self.assertEqual(child.get("/framed").body, b"<p>1", above)
+
     def test_a_shield_mixes_nothing_that_the_childs_vcl_keeps_apart(self) -> None:
         shield = self.varnish()
         for name, vcl in {

@@ -222,7 +222,7 @@ larkspur_assembler larkspur_vcl_assembler(const larkspur_vcl *vcl);
 void larkspur_vcl_free(larkspur_vcl *vcl);
 
 /* Before the demand is made, it promises to assemble the shield's reply if the second is true once the label has come. */
-void larkspur_fetch_take_esi(larkspur_fetch *fetch, bool is_wanted);
+void larkspur_fetch_take_esi(larkspur_fetch *fetch, larkspur_assembler assembler);
 bool larkspur_fetch_is_template(const larkspur_fetch *fetch);
 
 /* Before the demand is made, it asks the shield to leave the SSI in HTML to this cache. */
@@ -288,7 +288,7 @@ bool larkspur_child_is_uncached(const larkspur_child *child);
 
 /* ESI may be left to the child only if the first is true, and must be if the second is. */
 bool larkspur_child_takes_esi(const larkspur_child *child);
-bool larkspur_child_wants_esi(const larkspur_child *child);
+bool larkspur_child_wants_esi(const larkspur_child *child, const larkspur_vcl *own);
 
 /* The child assembles SSI in HTML, and may have credentials for the fragments that its request lacks. */
 bool larkspur_child_wants_ssi(const larkspur_child *child);

@@ -119,8 +119,8 @@ pub extern "C" fn larkspur_fetch_insist(fetch: &mut Fetch) {
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_fetch_take_esi(fetch: &mut Fetch, is_wanted: bool) {
-    fetch.fetch.take_esi(is_wanted);
+pub extern "C" fn larkspur_fetch_take_esi(fetch: &mut Fetch, assembler: Assembler) {
+    fetch.fetch.take_esi(assembler);
 }
 
 #[unsafe(no_mangle)]
@@ -206,8 +206,8 @@ pub extern "C" fn larkspur_child_wants_ssi(child: &Child) -> bool {
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_child_wants_esi(child: &Child) -> bool {
-    child.child.wants_esi()
+pub extern "C" fn larkspur_child_wants_esi(child: &Child, own: &Reading) -> bool {
+    child.child.wants_esi(own.tells_fragments)
 }
 
 #[unsafe(no_mangle)]

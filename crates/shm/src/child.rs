@@ -52,8 +52,8 @@ impl Child {
         self.demand().is_some_and(Demand::wants_ssi)
     }
 
-    pub fn wants_esi(&self) -> bool {
-        self.demand().is_some_and(Demand::wants_esi)
+    pub fn wants_esi(&self, tells_fragments: bool) -> bool {
+        self.demand().is_some_and(|demand| demand.wants_esi(tells_fragments))
     }
 
     /// Whether the child may withhold a reply that a shield with these rules has stored, though the origin allows that.

@@ -7,6 +7,7 @@ use larkspur_gate::validators::{Trust, Validators};
 use larkspur_gate::{Verdict, rule};
 use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_tier::template::REDIRECT_HEADER;
+use larkspur_tier::vcl::Assembler;
 use larkspur_tier::{HIDDEN_TAGS_HEADER, Partition, Provenance, Rules, Sharing};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
@@ -47,7 +48,7 @@ pub struct Fetch {
     pub(crate) rules: Rules,
     pub(crate) needs_lifetime: bool,
     pub(crate) takes_esi: bool,
-    pub(crate) wants_esi: bool,
+    pub(crate) assembler: Assembler,
     pub(crate) wants_ssi: bool,
     pub(crate) is_template: bool,
     pub(crate) insists: bool,
@@ -145,7 +146,7 @@ impl Fetch {
             rules: Rules::NONE,
             needs_lifetime: false,
             takes_esi: false,
-            wants_esi: false,
+            assembler: Assembler::EitherTier,
             wants_ssi: false,
             is_template: false,
             insists: false,

@@ -9,6 +9,7 @@ use larkspur_clock::boot_time;
 use larkspur_gate::{GATHER, rule};
 use larkspur_keys::{Host, SenderKey};
 use larkspur_tier::template::Markup;
+use larkspur_tier::vcl::Assembler;
 use larkspur_tier::{
     Assembly, Demand, Label, Life, Member, Partition, Provenance, Refusal, Rules, Spellings, Standing,
     TierKeys,
@@ -67,7 +68,8 @@ impl Gate {
                     rules: fetch.rules,
                     needs_lifetime: fetch.needs_lifetime,
                     takes_esi: fetch.takes_esi,
-                    wants_esi: fetch.wants_esi,
+                    wants_esi: fetch.assembler != Assembler::EitherTier,
+                    fetches_fragments: fetch.assembler == Assembler::ChildAlone,
                     wants_ssi: fetch.wants_ssi,
                     has_copy: fetch.has_copy,
                 }
@@ -211,9 +213,8 @@ impl Fetch {
     }
 
     /// Promises a shield to assemble the reply if [`Self::is_template`].
-    /// If it `is_wanted`, the shield assembles no ESI itself.
-    pub fn take_esi(&mut self, is_wanted: bool) {
-        (self.takes_esi, self.wants_esi) = (true, is_wanted);
+    pub fn take_esi(&mut self, assembler: Assembler) {
+        (self.takes_esi, self.assembler) = (true, assembler);
     }
 
     /// Asks a shield to leave the SSI in HTML to this cache.

@@ -93,6 +93,8 @@ pub struct Spellings {
     pub wants_esi: bool,
     /// The same, of SSI in HTML.
     pub wants_ssi: bool,
+    /// The child asks the origin for the fragments of the ESI that it wants.
+    pub fetches_fragments: bool,
     /// The child has a copy to revalidate, so the page is none that its shield composes. This is not sent.
     pub has_copy: bool,
 }
@@ -194,6 +196,7 @@ const GOES_BY_AGE: u64 = 1 << 12;
 const IS_UNCACHED: u64 = 1 << 13;
 const WANTS_ESI: u64 = 1 << 14;
 const WANTS_SSI: u64 = 1 << 15;
+const FETCHES_FRAGMENTS: u64 = 1 << 16;
 
 fn flag(bit: u64, is_set: bool) -> u64 {
     if is_set { bit } else { 0 }
@@ -333,6 +336,7 @@ impl Member {
             takes_esi: sources & TAKES_ESI != 0,
             wants_esi: sources & WANTS_ESI != 0,
             wants_ssi: sources & WANTS_SSI != 0,
+            fetches_fragments: sources & FETCHES_FRAGMENTS != 0,
             goes_by_age: sources & GOES_BY_AGE != 0,
             has_copy: false,
         };
@@ -374,7 +378,8 @@ impl Demand {
             | flag(HAS_RULES, rules.is_some())
             | flag(NEEDS_LIFETIME, self.needs_lifetime())
             | flag(TAKES_ESI, self.takes_esi())
-            | flag(WANTS_ESI, self.wants_esi())
+            | flag(WANTS_ESI, self.spellings.wants_esi)
+            | flag(FETCHES_FRAGMENTS, self.spellings.fetches_fragments)
             | flag(WANTS_SSI, self.wants_ssi())
             | flag(GOES_BY_AGE, self.spellings.goes_by_age)
             | flag(IS_UNCACHED, self.is_uncached)
@@ -425,8 +430,9 @@ impl Demand {
         self.spellings.wants_ssi
     }
 
-    pub fn wants_esi(&self) -> bool {
-        self.spellings.wants_esi
+    /// A shield that `tells_fragments` from pages would take the child's for pages, and might refuse them.
+    pub fn wants_esi(&self, tells_fragments: bool) -> bool {
+        self.spellings.wants_esi && (!tells_fragments || self.spellings.fetches_fragments)
     }
 
     /// For a shared reply that the child's own rules forbid storing. If only the shield can compose the page, the child

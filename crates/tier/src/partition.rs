@@ -9,8 +9,8 @@ impl Partition {
     pub const NONE: Self = Self(0);
     /// How its text begins. No URL has a space.
     pub const MARK: &str = " larkspur-child=";
-    /// It shares a word of the demand with the count of sources and eight flags.
-    pub(crate) const SHIFT: u32 = 16;
+    /// It shares a word of the demand with the count of sources and nine flags.
+    pub(crate) const SHIFT: u32 = 17;
     const IS_DIGEST: u64 = 1 << (u64::BITS - Self::SHIFT - 1);
 
     /// That of the built-in edge, which sorts its readers into a few classes, as by their scheme. Class 0 is that of

@@ -146,6 +146,7 @@ fn only_another_cache_of_the_same_network_is_admitted() {
         needs_lifetime: true,
         takes_esi: true,
         wants_esi: true,
+        fetches_fragments: true,
         wants_ssi: true,
         goes_by_age: true,
         has_copy: false,

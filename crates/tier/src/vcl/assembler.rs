@@ -16,6 +16,11 @@ pub enum Assembler {
     ChildAlone,
 }
 
+pub(super) fn tells_fragments(subroutines: &Subroutines<'_>) -> bool {
+    let mut tokens = subroutines.values().flat_map(|it| &it.tokens);
+    tokens.any(|&token| token == b"req.esi_level" || token.starts_with(b"req_top."))
+}
+
 impl Assembler {
     pub(super) fn of(subroutines: &Subroutines<'_>) -> Self {
         let assembles = switches_on(&reached(subroutines, RESPONSE), b"beresp.do_esi");
@@ -25,7 +30,7 @@ impl Assembler {
             .any(|name| CREDENTIALS.contains(&&name[..]));
         if !(assembles && changes_credentials) {
             Self::EitherTier
-        } else if code.iter().any(|&token| token == b"req.esi_level" || token.starts_with(b"req_top.")) {
+        } else if tells_fragments(subroutines) {
             Self::ChildAlone
         } else {
             Self::Child

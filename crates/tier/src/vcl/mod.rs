@@ -30,6 +30,8 @@ pub struct Reading {
     pub goes_by_reader: bool,
     pub rules: Rules,
     pub assembler: Assembler,
+    /// Some part of the VCL may treat an ESI fragment otherwise than a page.
+    pub tells_fragments: bool,
     pub delivery: Delivery,
     pub lifetimes: Lifetimes,
 }
@@ -59,6 +61,7 @@ impl Reading {
             goes_by_reader,
             rules,
             assembler: Assembler::of(&subroutines),
+            tells_fragments: assembler::tells_fragments(&subroutines),
             delivery: Delivery::of(&subroutines),
             lifetimes,
         }
