@@ -183,10 +183,12 @@ An entry's decision still stands unless the last column says otherwise.
 
 Each entry says who found it, how it showed, its cause, its fix and its test.
 
+- [A 304 gave one variant to all of Varnish's readers](a-304-narrowed-vary-in-varnish.md)
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
 - [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
+- [A Varnish child lost its grace when the origin was down](a-varnish-child-lost-its-grace.md)
 - [A Varnish child rewrote a request twice when its shield failed](a-request-was-rewritten-twice.md)
 - [A Varnish or nginx shield mixed readers whom its built-in child keeps apart](shield-mixed-a-built-in-childs-readers.md)
 - [A Varnish shield passed half a page on as whole](a-varnish-shield-passed-half-a-page-as-whole.md)
@@ -210,10 +212,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
 - [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
+- [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
 - [A cut copy of the file kept the whole one out](a-cut-copy-spoilt-the-whole-one.md)
 - [A cut-off edge served the former origin's page after `done`](cut-off-edge-asks-former-origin.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
+- [A failed command was made when a hung disk returned](a-failed-command-was-made-later.md)
 - [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
 - [A file that was cut short revoked nothing](broken-file-revoked-nothing.md)
 - [A file that was cut short was taken for whole](cut-file-taken-for-whole.md)
@@ -228,12 +232,18 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
 - [A graceful stop began the wait for old leases again](a-stop-began-the-wait-again.md)
 - [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
+- [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
 - [A host with two final dots took another publisher's site on every agent](a-host-with-two-dots.md)
+- [A hung disk kept a node on the old packet key](a-hung-disk-kept-a-node-on-the-old-key.md)
+- [A hung disk stopped an agent's watch on its cache](a-hung-disk-blinded-the-agent.md)
+- [A hung spool stalled its neighbours' catch-up](a-hung-spool-stalled-its-neighbours.md)
 - [A label without keys hid that the reply was shared](a-label-without-keys-hid-a-shared-copy.md)
 - [A large chunked download was reset for a slow reader](slow-reader-of-a-large-download.md)
+- [A late ask lifted an unguarded cache's hold](a-late-ask-lifted-a-hold.md)
 - [A late ask undid a goodbye](a-late-ask-undid-a-goodbye.md)
 - [A late ask undid a server's goodbye](late-ask-undoes-a-goodbye.md)
 - [A late edit for a former customer reached the next one with its ID](late-edit-after-a-hand-over-in-one-version.md)
+- [A late goodbye ended its process's successor](a-late-goodbye-ended-a-successor.md)
 - [A late grant ended a lease](a-late-grant-ended-a-lease.md)
 - [A late report led a restore back into the lost network](a-late-report-undid-a-restore.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
@@ -246,6 +256,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A new agent ended the wait for a cache that had moved](a-new-agent-ended-a-hold.md)
 - [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
 - [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
+- [A note from `vcl_recv` gave all readers one reader's header](a-note-from-vcl-recv-gave-all-one-readers-header.md)
 - [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
 - [A prefix was read apart, and emptied a site](a-prefix-was-read-apart.md)
@@ -260,6 +271,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
 - [A reload onto another port ended a hold](a-reload-to-another-port-ended-a-hold.md)
+- [A removed intake waited for one keeper](a-leaver-waited-for-one-keeper.md)
 - [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
 - [A restarted child went back to an older page through its shield](a-restarted-child-went-back.md)
 - [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
@@ -271,6 +283,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A resumed download killed an nginx worker](nginx-worker-dies-on-a-renewed-412.md)
 - [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
 - [A revocation in a master copy was lost](master-copy-revokes-nothing.md)
+- [A revoked edge asked a former origin](a-revoked-edge-asked-a-former-origin.md)
+- [A revoked edge was told that it was free](a-revoked-edge-was-told-that-it-was-free.md)
 - [A rolling restart held every receipt for 9 s](rolling-restart-holds-receipts.md)
 - [A search left out a former owner's purge of everything](history-omitted-a-former-owners-purge.md)
 - [A second start hid a loss, and so did `--trust-disks`](a-second-start-hid-a-loss.md)
@@ -278,6 +292,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A shared copy was held only to the bound of the publisher that filled it](a-shared-copy-ignored-the-readers-bound.md)
 - [A sheet's row with its URL in the wrong column was skipped](a-url-in-the-wrong-column.md)
 - [A shield gave a waiting child the copy that the awaited purge had killed](a-waiting-child-got-a-purged-copy.md)
+- [A shield mixed what an nginx child kept apart by cache zone](a-shield-mixed-a-childs-zones.md)
 - [A shield mixed what its child kept apart](a-shield-mixed-what-its-child-kept-apart.md)
 - [A shield stored what its child withheld](a-shield-stored-what-its-child-withheld.md)
 - [A shield's 304 had another reader's cookie](a-shields-304-had-anothers-cookie.md)
@@ -297,6 +312,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [After a removal and the way back, an empty intake never returned](empty-intake-after-the-way-back.md)
 - [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
 - [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
+- [After an upgrade, a newcomer stands in for an edge that is cut off](a-newcomer-stood-in-after-an-upgrade.md)
 - [Amid an upgrade, a command blamed the secrets](an-upgrade-blamed-the-secrets.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
@@ -314,6 +330,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An era and the packet key waited for each other](an-era-and-the-packet-key-waited-for-each-other.md)
 - [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
+- [An intake refuses purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An intake that returned from a split said `done` too soon](a-returning-intake-said-done.md)
 - [An intake trusted an old register, and distrusted a good one](an-intake-trusted-an-old-register.md)
@@ -324,15 +341,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An nginx child served expired pages when only its shield was dead](nginx-child-serves-stale-for-a-dead-shield.md)
 - [An nginx child stored half a page as whole](nginx-child-stores-half-a-page.md)
 - [An nginx child's uncached location was cached by its shield, or by `@origin`](an-uncached-location-was-cached-after-all.md)
+- [An nginx child's uncached reads filled its Varnish shield](uncached-reads-filled-a-varnish-shield.md)
 - [An nginx shield labelled what it had made for one reader as a shared copy](an-nginx-shield-vouched-for-a-tailored-page.md)
 - [An nginx shield mixed the variants that its built-in child keeps apart](a-shield-mixed-implied-variants.md)
 - [An old goodbye ended the wait for a running edge](an-old-goodbye-ended-a-wait.md)
 - [An older file was applied, and so was a refused one after a restart](older-or-refused-file-applied.md)
+- [An operator did not find a removed publisher's purge by its ID](a-removed-publishers-id-was-not-found.md)
 - [An origin that had been undone came back](an-undone-origin-came-back.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
+- [Behind a Varnish shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-varnish.md)
+- [Behind an nginx shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-nginx.md)
 - [Beside a stopped intake, the file passed for the table](the-file-passed-for-the-table.md)
 - [Catch-up collapsed behind a deep queue](catch-up-behind-a-deep-queue.md)
 - [Catch-up crawled where a link's delay varies](catch-up-when-delay-varies.md)
@@ -340,6 +361,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
 - [Catch-up shared a full link with copies of everything](catch-up-shared-its-link-with-copies.md)
 - [Changes to a large publisher swelled the table until it could not be copied](history-swells-the-table.md)
+- [Children kept a page past its lifetime at their Varnish shield](children-outlived-their-varnish-shields-copy.md)
 - [Children of an nginx shield mixed what `Vary` keeps apart](an-nginx-shield-went-by-half-of-vary.md)
 - [Children shared a personal page that their shield had composed](children-shared-a-page-that-their-shield-composed.md)
 - [Cloudflare's API refused a prefix with `%23`](an-escaped-hash-in-a-prefix.md)
@@ -398,6 +420,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The history said `done` while the receipt was open](history-says-done-while-a-cache-is-unguarded.md)
 - [The history was left with one copy](history-left-with-one-copy.md)
 - [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
+- [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
 - [The manual's line for ESI at children gave readers the raw template](the-manuals-line-for-esi-gave-raw-templates.md)
 - [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
 - [Three near spellings of mended requests still got 200 and missed](three-near-spellings-that-missed.md)
@@ -408,22 +431,27 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Two joined lines with no scheme, on two hosts, purged neither page](joined-lines-on-two-hosts.md)
 - [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
+- [Two things that only a Varnish shield does miss some of its child's readers](lines-that-only-a-varnish-shield-has.md)
 - [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)
 - [Uploads to a hung origin had other publishers' hits refused](hung-uploads-refused-others-hits.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
 - [What a restore still got wrong](what-a-restore-still-got-wrong.md)
 - [What the fixes since 0.3.0 cost in speed](what-the-fixes-cost.md)
+- [With `proxy_cache_lock`, an nginx child's readers took turns for a page that it might not keep](a-locked-nginx-child-queued-its-readers.md)
 - [With one fast wall clock, a reused ID read the former customer's history](reused-id-reads-history-under-skew.md)
 - [With the manual's shield lines, an nginx child gave one site's pages to another's readers](an-nginx-child-mixed-its-sites.md)
+- [`.+` in a URL was read as text](dot-plus-was-read-as-text.md)
 - [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
 - [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
 - [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
 - [`done` came early after a restore, and IDs repeated](done-and-ids-after-a-restore.md)
 - [`done` was false beside a cache that moved as it lost the module](a-cache-moved-as-it-lost-the-module.md)
 - [`done` was false once an unguarded cache's agent stopped, or if the cache shared it](done-beside-an-unguarded-cache.md)
+- [`explain` counted edges, and did not name them](explain-counted-edges.md)
 - [`explain` missed copies and edges](explain-missed-copies-and-edges.md)
 - [`explain` missed the copies that a shield keeps for its children](explain-missed-childrens-copies.md)
 - [`explain` swapped its two main verdicts](explain-swaps-its-verdicts.md)
+- [`forget` failed, and took effect](forget-failed-and-took-effect.md)
 - [`larkspur forget` came too soon, or too late](forget-came-too-soon-or-too-late.md)
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
