@@ -16,6 +16,7 @@ A shield whose `vcl_deliver` switches `resp.do_esi` on could assemble what it ha
 
 **A wrong turn.** At first a shield left ESI to the child even if its own VCL kept readers from fragments by `req.esi_level`, and so answered the child's with 403. A model tester of caches found that.
 Such a shield now assembles, unless the demand says that the child asks the origin for fragments (`test_a_shield_that_keeps_readers_from_fragments_is_asked_for_none`). So where only the shield's VCL reads the level, fragments still lack the cookie.
+`test_a_fragment_gets_that_cookie_if_only_the_shield_tells_fragments_from_pages` is expected to fail.
 
 **Cost.** Such children store the template and its fragments. Those that read `req.esi_level` each fetch a fragment once from the origin. A shield of 0.3.0 assembles as before.
 

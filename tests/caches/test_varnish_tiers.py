@@ -75,6 +75,16 @@ class VarnishTiers(unittest.TestCase):
             child = self.child(self.varnish(vcl + above).port, vcl + below)
             self.assertEqual(child.get("/framed").body, b"<p>1", above)
 
+    @known_issue("the fragment lacks the cookie")
+    def test_a_fragment_gets_that_cookie_if_only_the_shield_tells_fragments_from_pages(self) -> None:
+        vcl = """sub vcl_recv { if (req.url == "/told") { unset req.http.Cookie; } }
+            sub vcl_backend_response { set beresp.do_esi = true; }"""
+        guard = 'sub vcl_recv { if (req.esi_level == 0 && req.url == "/told/end") { return (synth(403)); } }'
+        PAGES["/told"] = Page(text='<p><esi:include src="/told/end"/>')
+        child = self.child(self.varnish(vcl + guard).port, vcl)
+        self.assertEqual(child.get("/told", Cookie="alice").body, b"<p>1")
+        self.assertEqual(PAGES["/told/end"].requests[-1]["Cookie"], "alice", "the fragment lacks the cookie")
+
     def test_a_shield_mixes_nothing_that_the_childs_vcl_keeps_apart(self) -> None:
         shield = self.varnish()
         for name, vcl in {
