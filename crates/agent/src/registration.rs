@@ -128,9 +128,10 @@ impl Registration {
     }
 
     /// Whether a later process might go back to former routes. The intakes must hear that with the table.
+    /// Until it has a table this one might too, and an intake that has never heard the edge would take it for a newcomer.
     pub fn is_behind(&self) -> bool {
         let state = self.state.lock();
-        state.records().any(|record| state.has_outgrown(record))
+        state.records().any(|record| state.current.version == 0 || state.has_outgrown(record))
     }
 
     /// The intakes have heard the edge under this ID.
@@ -297,6 +298,15 @@ mod tests {
         assert!(first.is_behind());
         first.flush();
         assert_eq!(least(&folder, 1), 3);
+    }
+
+    #[test]
+    fn a_later_process_is_behind_until_it_has_a_table_unless_it_is_a_newcomer() {
+        let (folder, _first) = registered();
+        let (later, newcomer) = (open(&folder, 1), open(&folder, 2));
+        assert_eq!([later.is_behind(), newcomer.is_behind()], [true, false]);
+        install(&later, 1, OLD);
+        assert!(!later.is_behind());
     }
 
     #[test]
