@@ -261,6 +261,15 @@ mod tests {
     }
 
     #[test]
+    fn nor_by_an_intake_that_has_never_heard_it_if_it_says_that_it_may_go_back() {
+        let (mut old, mut empty) = (Register::default(), Register::default());
+        hear(&mut old, 1, 10, 1);
+        empty.hear(LiveServer { may_go_back: true, ..live(1, 11, 0) }, (NETWORK, 2), 0);
+        old.merge(empty);
+        assert_eq!(least(&old), Some(1));
+    }
+
+    #[test]
     fn an_old_goodbye_does_not_end_a_later_process_however_it_arrives() {
         let mut majority = Register::default();
         hear(&mut majority, 1, 10, 1);
@@ -296,6 +305,29 @@ mod tests {
             leave(&mut register, 10, Duration::ZERO);
             assert_eq!(least(&register), Some(1), "{had_its_goodbye}, {counts_its_asks}");
         }
+    }
+
+    /// Process 10 came before 11, but only a paused feeder heard it, or the register has dropped it since.
+    #[test]
+    #[should_panic(expected = "a late goodbye has ended a successor")]
+    fn known_issue_the_late_goodbye_of_a_process_that_the_register_lacks_ends_its_successor() {
+        let mut register = Register::default();
+        hear(&mut register, 1, 11, 1);
+        hear(&mut register, 1, 10, 1);
+        leave(&mut register, 10, Duration::ZERO);
+        assert_eq!(least(&register), Some(1), "a late goodbye has ended a successor");
+    }
+
+    /// Process 10 was killed, and a paused feeder kept its last ask until its successor had left.
+    #[test]
+    #[should_panic(expected = "a killed process is waited for")]
+    fn known_issue_a_late_ask_revives_a_killed_process() {
+        let mut register = Register::default();
+        [10, 11].into_iter().for_each(|incarnation| hear(&mut register, 1, incarnation, 1));
+        leave(&mut register, 11, Duration::ZERO);
+        assert_eq!(least(&register), None);
+        hear(&mut register, 1, 10, 1);
+        assert_eq!(least(&register), None, "a killed process is waited for");
     }
 
     #[test]

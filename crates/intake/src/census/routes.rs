@@ -239,7 +239,9 @@ fn digest(register: &Register) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_protocol::NetworkId;
+    use std::time::Duration;
+
+    use larkspur_protocol::{EdgeId, LiveServer, NetworkId};
 
     use super::*;
 
@@ -287,6 +289,24 @@ mod tests {
         assert_eq!([&Counts::default(), &counts].map(unnamed), [0, 0], "beside peers with a register");
         routes.follow_earlier_release();
         assert_eq!([&Counts::default(), &counts].map(unnamed), [0, 1]);
+    }
+
+    /// Intake 1 was down while 0 and 2 heard an edge. Then 0 gets an empty disk, and has no direct link to 2.
+    #[test]
+    #[should_panic(expected = "an empty register has counted towards a majority")]
+    fn known_issue_an_empty_intake_and_one_that_missed_an_edge_do_not_wait_for_it() {
+        let (edge, city, silent_for) = (EdgeId(1), "lima", Duration::ZERO);
+        let heard =
+            LiveServer { edge, incarnation: 1, city, table_version: 1, may_go_back: false, silent_for };
+        let [kept, replaced] = [0; 2].map(|own| Routes::new(Stored::default(), own));
+        kept.register.lock().hear(heard, (NETWORK, 1), 0);
+        let waits = |routes: &Routes| {
+            whole_for(routes, (NETWORK, 2));
+            routes.take_answer(1, routes.latest(), Some(Register::default()));
+            whole_for(routes, (NETWORK, 2)) < 2 || routes.register().versions(|_| 0).contains_key(city)
+        };
+        assert!(waits(&kept));
+        assert!(waits(&replaced), "an empty register has counted towards a majority");
     }
 
     #[test]

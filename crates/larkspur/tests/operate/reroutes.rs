@@ -218,6 +218,21 @@ fn known_issue_intakes_that_crash_before_they_have_written_an_edges_name_do_not_
 }
 
 #[test]
+#[should_panic(expected = "the edge went with the intakes' `history` folders")]
+fn known_issue_intakes_that_have_all_lost_their_history_folders_do_not_wait_for_a_silent_edge() {
+    let mut machines = Machines::start();
+    await_record(&machines);
+    machines.signal(EDGE, Signal::STOP);
+    machines.daemons[..EDGE].fill_with(|| None);
+    for name in &NODES[..EDGE] {
+        fs::remove_dir_all(machines.site.path().join(format!("{name}/data/{name}/history"))).unwrap();
+    }
+    machines.restart(&[0, 1, 2]);
+    let said = machines.site.run(&machines.on(0, &format!("{REROUTE} --timeout-s 60")));
+    assert!(!said.status.success(), "the edge went with the intakes' `history` folders");
+}
+
+#[test]
 fn a_killed_edge_is_not_waited_for_once_its_next_process_has_left_however_soon() {
     let mut machines = Machines::start();
     for port in 1..=3 {

@@ -93,6 +93,18 @@ fn an_intake_that_was_away_or_emptied_makes_no_edit_again() {
     assert_eq!(bound(&network, "a"), None);
 }
 
+/// Release 0.3.0 kept no note of a file that a command wrote, so tokyo first sees it after its upgrade.
+#[test]
+#[should_panic(expected = "an older copy")]
+fn known_issue_a_file_that_a_command_wrote_before_an_upgrade_is_called_an_older_copy() {
+    let (mut network, mut chicago, _) = start(&["a", "b"]);
+    let mut tokyo = chicago.clone();
+    let written = by_command(&mut network, set_rate("a", 5));
+    chicago.sees(&mut network, &written).unwrap();
+    chicago.sees(&mut network, &by_hand(&written, &[set_rate("b", 6)])).unwrap();
+    assert_eq!(tokyo.sees(&mut network, &written), Ok(0));
+}
+
 #[test]
 fn an_edit_is_made_though_commands_have_tried_the_same_and_gone_back() {
     let (mut network, mut watcher, file) = start(&["a"]);
