@@ -6,17 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_protocol::{EdgeId, LiveServer, NetworkId};
+use larkspur_protocol::{EdgeId, LiveServer};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
-use super::waits::Waits;
+use super::waits::{Version, Waits};
 
 /// A server that was heard this lately is still there after `larkspur forget`.
 const FRESH: Duration = Duration::from_secs(1);
-
-/// A version of the table. A restored network counts them afresh.
-pub type Version = (NetworkId, u64);
 
 /// Of one server. To forget that a process has ended can only make a change of origin wait.
 const MAX_ENDED: usize = 4;
@@ -206,6 +203,8 @@ impl Register {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_protocol::NetworkId;
+
     use super::*;
 
     const NETWORK: NetworkId = NetworkId(7);

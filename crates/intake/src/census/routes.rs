@@ -11,7 +11,8 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::Notify;
 
 use super::counts::Counts;
-use super::register::{Register, Version};
+use super::register::Register;
+use super::waits::Version;
 
 /// An intake that was down or cut off has missed servers. So its register counts for a change of origin only once a
 /// majority has answered a question that it put after it had that change.

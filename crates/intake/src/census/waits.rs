@@ -7,7 +7,8 @@ use larkspur_protocol::NetworkId;
 use larkspur_publishers::Publishers;
 use serde::{Deserialize, Serialize};
 
-use super::register::Version;
+/// A version of the table. A restored network counts them afresh.
+pub type Version = (NetworkId, u64);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Waits {
