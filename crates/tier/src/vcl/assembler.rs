@@ -1,8 +1,7 @@
 //! Varnish asks for a fragment with the headers that the reader sent. A shield has only those that its child sent for
 //! the template, so it cannot assemble the page of a child that takes the reader's credentials off.
 
-use super::source::{Subroutines, header_in, reached, switches_on, written_in};
-use super::{CREDENTIALS, FETCH, RESPONSE};
+use super::source::{CREDENTIALS, FETCH, RESPONSE, Subroutines, header_in, reached, switches_on, written_in};
 
 const BEFORE_SHIELD: [&[u8]; 4] = [b"vcl_recv", b"vcl_hash", b"vcl_miss", FETCH];
 

@@ -12,13 +12,11 @@ use std::collections::HashSet;
 pub use self::assembler::Assembler;
 use self::delivery::Delivery;
 use self::lifetimes::Lifetimes;
-use self::source::{header_in, is_of_connection, reached, read_in, recalls, subroutines, tokens};
+use self::source::{
+    CREDENTIALS, FETCH, RESPONSE, header_in, is_of_connection, reached, read_in, recalls, subroutines, tokens,
+};
 use crate::rules::Rules;
 
-const RESPONSE: &[u8] = b"vcl_backend_response";
-const FETCH: &[u8] = b"vcl_backend_fetch";
-/// A module can read these without naming them.
-const CREDENTIALS: [&[u8]; 2] = [b"cookie", b"authorization"];
 /// The built-in VCL goes by these.
 const MARKS: [&[u8]; 4] = [b"cache-control", b"surrogate-control", b"set-cookie", b"vary"];
 

@@ -2,6 +2,10 @@
 
 use std::collections::{HashMap, HashSet};
 
+pub const RESPONSE: &[u8] = b"vcl_backend_response";
+pub const FETCH: &[u8] = b"vcl_backend_fetch";
+/// A module can read these without naming them.
+pub const CREDENTIALS: [&[u8]; 2] = [b"cookie", b"authorization"];
 /// Stands for all code that is in no subroutine of its own file.
 pub const INCLUDED: &[u8] = b"include";
 const DECLARATIONS: [&[u8]; 7] = [b"sub", b"vcl", b"import", b"include", b"backend", b"probe", b"acl"];
