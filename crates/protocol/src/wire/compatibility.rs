@@ -412,7 +412,7 @@ fn every_message_has_its_golden_bytes() {
     let mut lines = String::new();
     for (name, body, tail) in messages() {
         let bytes = Outbox::new(address(1)).encode_as(false, &body, &tail).to_vec();
-        let patient = [&[0x83], &bytes[1..]].concat();
+        let patient = [&[crate::PATIENT_MARK], &bytes[1..]].concat();
         assert_eq!(understood(&patient).as_ref(), Ok(&bytes), "{name}");
         lines += &format!("{name} {}\n", bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>());
         assert_eq!(understood(&bytes), Ok(bytes), "{name}");

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::datagram::{BULK_MARKS, PATIENT_MARK};
 use crate::era::Era;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const _: () = assert!(PATIENT_MARK == VERSION | 0x80);
 pub(super) const CHUNK_MARK: u8 = VERSION | *BULK_MARKS.start();
 
