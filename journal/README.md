@@ -181,293 +181,4 @@ An entry's decision still stands unless the last column says otherwise.
 
 ## Bugs
 
-Each entry says who found it, how it showed, its cause, its fix and its test.
-
-- [A 304 gave one variant to all of Varnish's readers](a-304-narrowed-vary-in-varnish.md)
-- [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
-- [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
-- [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
-- [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
-- [A Varnish child lost its grace when the origin was down](a-varnish-child-lost-its-grace.md)
-- [A Varnish child rewrote a request twice when its shield failed](a-request-was-rewritten-twice.md)
-- [A Varnish or nginx shield mixed readers whom its built-in child keeps apart](shield-mixed-a-built-in-childs-readers.md)
-- [A Varnish shield passed half a page on as whole](a-varnish-shield-passed-half-a-page-as-whole.md)
-- [A Varnish shield's label lacked the tags from before a restart](a-label-lacked-tags-from-before-a-restart.md)
-- [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
-- [A `PURGE` at nginx waited a minute for a frozen intake](nginx-purge-hangs-on-a-frozen-intake.md)
-- [A background fetch that the include did not foresee held every receipt](a-background-fetch-went-unstamped.md)
-- [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
-- [A backup passed for the folder if the intake died just after a change](backup-over-an-unmarked-change.md)
-- [A backup that came after the restore revived a token](late-backup-revived-a-token.md)
-- [A brief process left its predecessor in the register](a-brief-process-left-a-ghost.md)
-- [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
-- [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
-- [A burst is slow over thin city links](a-burst-over-thin-city-links.md)
-- [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
-- [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
-- [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
-- [A child kept a raw template](a-child-kept-a-raw-template.md)
-- [A child's own `Surrogate-Capability` gave its shield's readers the template](a-childs-capability-poisoned-its-shield.md)
-- [A city with an intake is slow on two megabits](an-intake-on-two-megabits.md)
-- [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
-- [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
-- [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
-- [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
-- [A cut copy of the file kept the whole one out](a-cut-copy-spoilt-the-whole-one.md)
-- [A cut-off edge served the former origin's page after `done`](cut-off-edge-asks-former-origin.md)
-- [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
-- [A deleted gate was not made again](a-deleted-gate.md)
-- [A failed command was made when a hung disk returned](a-failed-command-was-made-later.md)
-- [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
-- [A file that was cut short revoked nothing](broken-file-revoked-nothing.md)
-- [A file that was cut short was taken for whole](cut-file-taken-for-whole.md)
-- [A flood's refusals held up other publishers over HTTP/2](refusals-held-up-other-publishers.md)
-- [A foreign folder replaced the table](a-foreign-folder-replaced-the-table.md)
-- [A former customer's token purged the site of the next one with its ID](reused-id-keeps-a-former-token.md)
-- [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
-- [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
-- [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)
-- [A frozen Varnish or nginx was shown as serving](frozen-cache-shown-as-serving.md)
-- [A full disk counted as up, and hoarded purges](a-full-disk-counted-as-up.md)
-- [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
-- [A graceful stop began the wait for old leases again](a-stop-began-the-wait-again.md)
-- [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
-- [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
-- [A host with two final dots took another publisher's site on every agent](a-host-with-two-dots.md)
-- [A hung disk kept a node on the old packet key](a-hung-disk-kept-a-node-on-the-old-key.md)
-- [A hung disk stopped an agent's watch on its cache](a-hung-disk-blinded-the-agent.md)
-- [A hung spool stalled its neighbours' catch-up](a-hung-spool-stalled-its-neighbours.md)
-- [A label without keys hid that the reply was shared](a-label-without-keys-hid-a-shared-copy.md)
-- [A large chunked download was reset for a slow reader](slow-reader-of-a-large-download.md)
-- [A late ask lifted an unguarded cache's hold](a-late-ask-lifted-a-hold.md)
-- [A late ask undid a goodbye](a-late-ask-undid-a-goodbye.md)
-- [A late ask undid a server's goodbye](late-ask-undoes-a-goodbye.md)
-- [A late edit for a former customer reached the next one with its ID](late-edit-after-a-hand-over-in-one-version.md)
-- [A late goodbye ended its process's successor](a-late-goodbye-ended-a-successor.md)
-- [A late grant ended a lease](a-late-grant-ended-a-lease.md)
-- [A late report led a restore back into the lost network](a-late-report-undid-a-restore.md)
-- [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
-- [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
-- [A machine that woke from a freeze trusted its old lease](frozen-intake-takes-a-revoked-token.md)
-- [A master copy that went to alternating intakes held back its revocations](master-copy-at-alternating-intakes.md)
-- [A moved folder was a copy for good](moved-folder-stayed-a-copy.md)
-- [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
-- [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
-- [A new agent ended the wait for a cache that had moved](a-new-agent-ended-a-hold.md)
-- [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
-- [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
-- [A note from `vcl_recv` gave all readers one reader's header](a-note-from-vcl-recv-gave-all-one-readers-header.md)
-- [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
-- [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
-- [A prefix was read apart, and emptied a site](a-prefix-was-read-apart.md)
-- [A prefix with another wildcard was still read apart](other-wildcards-were-read-apart.md)
-- [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
-- [A publisher whose origin hung could not purge at its site](a-hung-origin-blocked-purges-at-the-site.md)
-- [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
-- [A purge sent readers back to an older copy](a-purge-uncovered-an-older-copy.md)
-- [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
-- [A refused file of another network revoked an edge](foreign-file-revoked-an-edge.md)
-- [A refused purge can be undone at a child](a-refused-purge-can-be-undone-at-a-child.md)
-- [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
-- [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
-- [A reload onto another port ended a hold](a-reload-to-another-port-ended-a-hold.md)
-- [A removed intake waited for one keeper](a-leaver-waited-for-one-keeper.md)
-- [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
-- [A restarted child went back to an older page through its shield](a-restarted-child-went-back.md)
-- [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
-- [A restarted intake's receipts left out cut-off servers](restarted-intake-omits-silent-servers.md)
-- [A restore forgot an edge that was cut off](a-restore-forgot-a-cut-off-edge.md)
-- [A restore forgot every revocation](restore-forgets-revocations.md)
-- [A restore stranded the history of an added intake](a-restore-stranded-history.md)
-- [A restore used positions again](a-restore-used-positions-again.md)
-- [A resumed download killed an nginx worker](nginx-worker-dies-on-a-renewed-412.md)
-- [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
-- [A revocation in a master copy was lost](master-copy-revokes-nothing.md)
-- [A revoked edge asked a former origin](a-revoked-edge-asked-a-former-origin.md)
-- [A revoked edge was told that it was free](a-revoked-edge-was-told-that-it-was-free.md)
-- [A rolling restart held every receipt for 9 s](rolling-restart-holds-receipts.md)
-- [A search left out a former owner's purge of everything](history-omitted-a-former-owners-purge.md)
-- [A second start hid a loss, and so did `--trust-disks`](a-second-start-hid-a-loss.md)
-- [A server with the same port on another address was taken for a dead cache](a-neighbour-was-taken-for-a-dead-cache.md)
-- [A shared copy was held only to the bound of the publisher that filled it](a-shared-copy-ignored-the-readers-bound.md)
-- [A sheet's row with its URL in the wrong column was skipped](a-url-in-the-wrong-column.md)
-- [A shield gave a waiting child the copy that the awaited purge had killed](a-waiting-child-got-a-purged-copy.md)
-- [A shield mixed what an nginx child kept apart by cache zone](a-shield-mixed-a-childs-zones.md)
-- [A shield mixed what its child kept apart](a-shield-mixed-what-its-child-kept-apart.md)
-- [A shield stored what its child withheld](a-shield-stored-what-its-child-withheld.md)
-- [A shield's 304 had another reader's cookie](a-shields-304-had-anothers-cookie.md)
-- [A shield's `vcl_deliver` hid `Vary` from its children](a-shields-vcl-deliver-hid-vary.md)
-- [A signed admin request could be sent to another path](a-signature-without-its-path.md)
-- [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
-- [A start looked up every dropped host, for each change that it replayed](a-start-looked-up-every-dropped-host.md)
-- [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)
-- [A token that was taken out by hand still works, if another intake's copy added it](a-token-taken-out-at-another-intake.md)
-- [A ttl from VCL was lived once in each tier](a-ttl-from-vcl-added-up-over-two-tiers.md)
-- [A wall clock that was wrong by more than the retention deleted history](history-loses-purge-under-a-wrong-clock.md)
-- [A woken feeder made dead edges count as `applied`](woken-feeder-revives-dead-edges.md)
-- [A woken intake said that dead edges had applied a purge](woken-intake-counts-dead-edges.md)
-- [A wrong clock made a hard purge act as a soft one](a-wrong-clock-softened-a-hard-purge.md)
-- [After a backup, a generated file undid commands, or was refused for good](a-generated-file-undid-commands.md)
-- [After a new intake key](after-a-new-intake-key.md)
-- [After a removal and the way back, an empty intake never returned](empty-intake-after-the-way-back.md)
-- [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
-- [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
-- [After an upgrade, a newcomer stands in for an edge that is cut off](a-newcomer-stood-in-after-an-upgrade.md)
-- [Amid an upgrade, a command blamed the secrets](an-upgrade-blamed-the-secrets.md)
-- [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
-- [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
-- [An edge could lose its authorities for good, and never read `origin_ca` again](authorities-for-origins.md)
-- [An edge that could not reach its parents got no others](cut-off-from-both-parents.md)
-- [An edge that restarted without a path to an intake never joined](joining-without-an-intake.md)
-- [An edge that started in a split emptied its cache at the heal](start-in-a-split-lost-the-cache.md)
-- [An edge that started in a split was not waited for](an-edge-that-starts-in-a-split-is-not-waited-for.md)
-- [An edge that was off at a restore on clocks that had gone back stays out](edge-stays-out-after-clocks-went-back.md)
-- [An edge's record of its routes trusted its disk and its name](an-edges-record-and-its-disk.md)
-- [An edit for a former customer reached the next one with its ID](late-edit-reaches-the-next-customer.md)
-- [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
-- [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
-- [An empty intake never recovered on a detour](empty-intake-on-a-detour.md)
-- [An era and the packet key waited for each other](an-era-and-the-packet-key-waited-for-each-other.md)
-- [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
-- [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
-- [An intake refuses purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md)
-- [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
-- [An intake that returned from a split said `done` too soon](a-returning-intake-said-done.md)
-- [An intake trusted an old register, and distrusted a good one](an-intake-trusted-an-old-register.md)
-- [An intake whose disk hung said that it was ready](hung-disk-stays-ready.md)
-- [An intake whose disk hung was shown as up](a-hung-disk-was-shown-as-up.md)
-- [An nginx child corrupted a `slice` download when its shield failed](nginx-child-corrupts-a-sliced-download.md)
-- [An nginx child sent a slow `POST` twice](nginx-child-sends-a-post-twice.md)
-- [An nginx child served expired pages when only its shield was dead](nginx-child-serves-stale-for-a-dead-shield.md)
-- [An nginx child stored half a page as whole](nginx-child-stores-half-a-page.md)
-- [An nginx child's uncached location was cached by its shield, or by `@origin`](an-uncached-location-was-cached-after-all.md)
-- [An nginx child's uncached reads filled its Varnish shield](uncached-reads-filled-a-varnish-shield.md)
-- [An nginx shield labelled what it had made for one reader as a shared copy](an-nginx-shield-vouched-for-a-tailored-page.md)
-- [An nginx shield mixed the variants that its built-in child keeps apart](a-shield-mixed-implied-variants.md)
-- [An old goodbye ended the wait for a running edge](an-old-goodbye-ended-a-wait.md)
-- [An older file was applied, and so was a refused one after a restart](older-or-refused-file-applied.md)
-- [An operator did not find a removed publisher's purge by its ID](a-removed-publishers-id-was-not-found.md)
-- [An origin that had been undone came back](an-undone-origin-came-back.md)
-- [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
-- [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
-- [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
-- [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
-- [Behind a Varnish shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-varnish.md)
-- [Behind an nginx shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-nginx.md)
-- [Beside a stopped intake, the file passed for the table](the-file-passed-for-the-table.md)
-- [Catch-up collapsed behind a deep queue](catch-up-behind-a-deep-queue.md)
-- [Catch-up crawled where a link's delay varies](catch-up-when-delay-varies.md)
-- [Catch-up lingered on a confirmed edge](catch-up-lingers-after-a-burst.md)
-- [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
-- [Catch-up shared a full link with copies of everything](catch-up-shared-its-link-with-copies.md)
-- [Changes to a large publisher swelled the table until it could not be copied](history-swells-the-table.md)
-- [Children kept a page past its lifetime at their Varnish shield](children-outlived-their-varnish-shields-copy.md)
-- [Children of an nginx shield mixed what `Vary` keeps apart](an-nginx-shield-went-by-half-of-vary.md)
-- [Children shared a personal page that their shield had composed](children-shared-a-page-that-their-shield-composed.md)
-- [Cloudflare's API refused a prefix with `%23`](an-escaped-hash-in-a-prefix.md)
-- [Commands aborted when their output was closed](commands-and-a-closed-output.md)
-- [Copies that nginx kept from 0.2.0 missed purges](nginx-keeps-unpurgeable-copies-from-0.2.0.md)
-- [Counts stood in for servers, and publishers for hosts](counts-stood-in-for-servers.md)
-- [Eras that came late or never](eras-that-never-came.md)
-- [Every read cost the origin a whole download](a-download-for-every-read.md)
-- [Former voters founded an era](former-voters-founded-an-era.md)
-- [Header names that collide could abort an edge](colliding-header-names-aborted-an-edge.md)
-- [Idle connections to an intake kept their largest replies](idle-connections-kept-their-replies.md)
-- [In an upgrade from 0.2.0, a cache that had yet to restart held every receipt](an-upgrade-held-every-receipt.md)
-- [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
-- [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
-- [Long reply heads stayed in every connection's memory](long-reply-heads-stayed-in-memory.md)
-- [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
-- [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
-- [No edge joined a restore on new addresses from a backup older than a `node revoke`](moved-restore-with-an-earlier-key.md)
-- [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
-- [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)
-- [One 503 from the origin cost an unconfirmed Varnish its copy](an-error-replaced-an-unconfirmed-object.md)
-- [One failed fetch failed other accounts, and a broken body destroyed the fallback](failures-that-spread.md)
-- [One flipped bit made the history name another URL](history-lists-a-flipped-bit.md)
-- [One line that no node could read back stopped the network for good](unreadable-change-stops-the-network.md)
-- [One of two caches on an agent froze unseen](one-of-two-caches-froze-unseen.md)
-- [One publisher's hung origin stopped an edge from serving the others](a-hung-origin-stalled-the-edge.md)
-- [One reader's `Surrogate-Capability` gave all the template](a-readers-capability-poisoned-a-cache.md)
-- [One request with 57 header lines held every receipt](one-request-held-every-receipt.md)
-- [One shed request deleted an unconfirmed nginx's copy](nginx-deletes-a-copy-for-a-shed-request.md)
-- [One shield's 304 answered a soft purge that it never saw](another-shields-304.md)
-- [One small `PURGE` took 630 MiB of an intake](a-path-on-many-hosts.md)
-- [One stalled upload held up every other on its HTTP/2 connection](one-upload-held-up-a-connection.md)
-- [Operators' VCL restarted the module's own replies](vcl-restarted-the-modules-replies.md)
-- [Path patterns were read as plain text](patterns-read-as-text.md)
-- [Purges missed URLs that nginx made on the way](nginx-misses-urls-on-the-way.md)
-- [Random configs failed by chance](random-configs-failed-by-chance.md)
-- [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
-- [Readers of a built-in edge hung on a frozen shield](a-frozen-shield.md)
-- [Readers who log in by `X-AuthToken` counted as guests](joined-names-of-credentials.md)
-- [Relays that waited for each other](relays-that-waited-for-each-other.md)
-- [Replacing intakes one at a time lost history](history-lost-in-a-rolling-replacement.md)
-- [Requests of 10,000 keys escaped the total limit](full-requests-escaped-the-total.md)
-- [Restarted edges never joined a restored network whose clock was behind](restarted-edge-stranded-by-a-clock.md)
-- [Restores that never came up](restores-that-never-came-up.md)
-- [Revoking an edge named İzmir-1 ended backups](revoked-name-breaks-pull.md)
-- [Slow revalidations took an edge far past `memory_mib`](revalidations-held-evicted-bodies.md)
-- [Sound servers are slow behind starved feeders](starved-feeders-slow-sound-servers.md)
-- [Tags in a trailer never purged a child's copy](tags-in-a-trailer.md)
-- [Tags that VCL removed above the include were lost](tags-removed-above-the-include.md)
-- [The census counted a server beside its successor](census-counts-a-server-twice.md)
-- [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
-- [The figures of 0.2.0](figures-of-0.2.0.md)
-- [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
-- [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
-- [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)
-- [The history said `done` while the receipt was open](history-says-done-while-a-cache-is-unguarded.md)
-- [The history was left with one copy](history-left-with-one-copy.md)
-- [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
-- [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
-- [The manual's line for ESI at children gave readers the raw template](the-manuals-line-for-esi-gave-raw-templates.md)
-- [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
-- [Three near spellings of mended requests still got 200 and missed](three-near-spellings-that-missed.md)
-- [Through a shield, every download of a changed file ended early](shield-keeps-a-sliced-download-broken.md)
-- [Trying `proxy_no_cache` early replaced a location's `$1`](an-early-trial-replaced-nginxs-captures.md)
-- [Two URLs on one line were purged as one](two-urls-read-as-one.md)
-- [Two clocks that raced in turn ended a wait early](two-clocks-that-race-in-turn.md)
-- [Two joined lines with no scheme, on two hosts, purged neither page](joined-lines-on-two-hosts.md)
-- [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
-- [Two restores never came up once an intake had been moved](restores-after-a-move.md)
-- [Two things that only a Varnish shield does miss some of its child's readers](lines-that-only-a-varnish-shield-has.md)
-- [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)
-- [Uploads to a hung origin had other publishers' hits refused](hung-uploads-refused-others-hits.md)
-- [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
-- [What a restore still got wrong](what-a-restore-still-got-wrong.md)
-- [What the fixes since 0.3.0 cost in speed](what-the-fixes-cost.md)
-- [With `proxy_cache_lock`, an nginx child's readers took turns for a page that it might not keep](a-locked-nginx-child-queued-its-readers.md)
-- [With one fast wall clock, a reused ID read the former customer's history](reused-id-reads-history-under-skew.md)
-- [With the manual's shield lines, an nginx child gave one site's pages to another's readers](an-nginx-child-mixed-its-sites.md)
-- [`.+` in a URL was read as text](dot-plus-was-read-as-text.md)
-- [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
-- [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
-- [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
-- [`done` came early after a restore, and IDs repeated](done-and-ids-after-a-restore.md)
-- [`done` was false beside a cache that moved as it lost the module](a-cache-moved-as-it-lost-the-module.md)
-- [`done` was false once an unguarded cache's agent stopped, or if the cache shared it](done-beside-an-unguarded-cache.md)
-- [`explain` counted edges, and did not name them](explain-counted-edges.md)
-- [`explain` missed copies and edges](explain-missed-copies-and-edges.md)
-- [`explain` missed the copies that a shield keeps for its children](explain-missed-childrens-copies.md)
-- [`explain` swapped its two main verdicts](explain-swaps-its-verdicts.md)
-- [`forget` failed, and took effect](forget-failed-and-took-effect.md)
-- [`larkspur forget` came too soon, or too late](forget-came-too-soon-or-too-late.md)
-- [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
-- [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
-- [`larkspur status` exited 0 for a dead intake](status-falls-through-to-an-edge.md)
-- [`larkspur up` could fail to restart a cluster](up-lost-a-race-for-the-table.md)
-- [`publisher push` and `add` said "in force everywhere" while an edge asked the former origin](push-did-not-wait-for-an-origin.md)
-- [`status` could exit 0 before the others had said what they hold](status-exits-0-after-a-change-of-keepers.md)
-- [`status` exited 0 before the history's copy had caught up](status-exited-0-before-the-history-caught-up.md)
-- [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)
-- [`status` exited 0 when its output was lost](a-lost-status-exited-0.md)
-- [`std.rollback` undid Varnish's guard](a-rollback-undid-the-guard.md)
-- [`vcl.use` of a label held every receipt](an-active-label-held-every-receipt.md)
-- [nginx dropped a `PURGE`'s header with an underscore](nginx-drops-a-purges-header.md)
-- [nginx ignored a 304's new `Vary`](nginx-keeps-an-old-vary.md)
-- [nginx joined slices of two versions across a purge](nginx-joins-slices-across-a-purge.md)
-- [nginx shared across tiers what one tier keeps apart](nginx-shares-what-a-tier-keeps-apart.md)
-- [nginx stored an uncacheable reply for a reader who had waited](nginx-waiter-stores-an-uncacheable-reply.md)
-- [nginx tried `proxy_no_cache` on half a reply](nginx-tried-no-cache-on-half-a-reply.md)
-- [nginx's `mirror` leaked a purge's token, and kept children from caching](nginx-mirror.md)
+[bugs/](bugs/README.md) has an entry for each.

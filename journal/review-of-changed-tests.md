@@ -125,7 +125,7 @@ The same method, also model-written. This time the strict forms were run.
 | A purge counts as kept away until its intake acknowledges again, for 30 s at most | **Accepted.** It excuses one revalidation, and has cases on both sides. |
 | The only intake's receipt may wait while it hears no edge | **Accepted.** Its racing clock no longer excuses a false `done`, which is the better trade. |
 | 736ea6f: a restarted edge counts as connected only once it can reach an intake itself | **Accepted.** The guarantees already assumed it, it excuses no old copy, and it has cases on both sides. Such an edge is no longer held to `fast` in a partial split. |
-| d7fd317: `least_majority` | **Too wide, and [since mended](saved-counted-too-few-voters.md).** Once an intake has been removed, `saved` demands the smaller majority for the rest of the run, even after it is added again. Its disk counts as spoilt as well. The simulator should record the number of voters with each acknowledgement. The model of rosters and the outside lane `intakes` do count the voters of the time. |
+| d7fd317: `least_majority` | **Too wide, and [since mended](bugs/saved-counted-too-few-voters.md).** Once an intake has been removed, `saved` demands the smaller majority for the rest of the run, even after it is added again. Its disk counts as spoilt as well. The simulator should record the number of voters with each acknowledgement. The model of rosters and the outside lane `intakes` do count the voters of the time. |
 
 ### Tests
 

@@ -1,6 +1,6 @@
 # Intakes are slow to acknowledge after heavy loss
 
-**Mostly fixed. Found by** [`chaos`](intakes-in-chaos.md).
+**Mostly fixed. Found by** [`chaos`](../intakes-in-chaos.md).
 
 **How it shows.** After 17 s of 90% loss, purges were acknowledged late for a few seconds. None is lost.
 

@@ -1,6 +1,6 @@
 # Sound servers are slow behind starved feeders
 
-**Open. Found** in [runs on crowded machines](two-ways.md).
+**Open. Found** in [runs on crowded machines](../two-ways.md).
 
 **How it shows.** A third of the machines get a twentieth of a core and stall 30% of the time, in a burst at 10% loss. In the first 3 s, 5 of the 79 sound servers miss 150 ms.
 

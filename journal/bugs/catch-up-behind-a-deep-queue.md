@@ -1,6 +1,6 @@
 # Catch-up collapsed behind a deep queue
 
-**Found by** a model tester who put twelve edges behind one router with a `tbf` of 20 Mbit/s and 2 s of queue, looking for the cause of [the slow catch-up on 4,000 processes](proof-on-4000-servers.md).
+**Found by** a model tester who put twelve edges behind one router with a `tbf` of 20 Mbit/s and 2 s of queue, looking for the cause of [the slow catch-up on 4,000 processes](../proof-on-4000-servers.md).
 
 **How it showed.** A backlog that the link carries in 7 s took a minute or more, crossed the link 9 to 13 times, and emptied caches.
 

@@ -1,6 +1,6 @@
 # The lab's `saved` asked for too few disks
 
-**Found by** a model [review of the changed tests](review-of-changed-tests.md).
+**Found by** a model [review of the changed tests](../review-of-changed-tests.md).
 
 **How it showed.** By reading. Once an intake had been removed, the check asked for the smaller majority for the rest of the run. It also counted disks that had no vote, and let each spoilt disk stand in for a copy.
 

@@ -1,6 +1,6 @@
 # A city with an intake is slow on two megabits
 
-**Open. Found by** [`chaos`](what-chaos-still-misses.md#links-of-a-few-megabits).
+**Open. Found by** [`chaos`](../what-chaos-still-misses.md#links-of-a-few-megabits).
 
 **How it shows.** With Frankfurt capped at 2 Mbit/s and 100 purges a second, Sydney's two servers have a p95 of 183 ms. Their floor leaves about 20 ms, and the full link's queue is 50.
 

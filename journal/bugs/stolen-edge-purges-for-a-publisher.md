@@ -14,7 +14,7 @@ The rest is open. A second look, for each of the thief's three powers:
 |---|---|
 | Purging for a publisher | Not while edges take `PURGE` by address. Let an honest edge get one from a listed address, or a thief make one up. The sender has no secret, so all that the edge passes on follows from the request and the edge's keys, and the thief has both. The intake gets the same bytes, must take the first, and so takes the second. Redirecting the sender to an intake would lose the purges of every client that follows no redirect. |
 | Holding up every receipt | Not while `done` covers unguarded caches. Only an edge's agent can see that its cache skips the gate. The thief runs the same agent beside such a cache, and then the claim is even true. An intake that passed over it would pass over an honest one, and say `done` beside an old page. |
-| Emptying every cache | Yes, but only with a new wire and log format, which was not built. An edge applies a frame before it is proven, since proof takes a confirmation's round trip and `fast` leaves no time for that. So the frame would have to carry a signature, which [was weighed](true-frames.md) at 64 bytes and 12% of a core. |
+| Emptying every cache | Yes, but only with a new wire and log format, which was not built. An edge applies a frame before it is proven, since proof takes a confirmation's round trip and `fast` leaves no time for that. So the frame would have to carry a signature, which [was weighed](../true-frames.md) at 64 bytes and 12% of a core. |
 
 A third look measured that signature, with the project's own Ed25519, as the best of 50 rounds on an AMD EPYC. Nothing more was built.
 
