@@ -30,7 +30,8 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     larkspur_finding earlier = reader->finding;
     ngx_larkspur_judge(r, reader);
     larkspur_fetch_replaces(reader->fetch->call, reader->note.stamp);
-    larkspur_validators validators = reader->finding.validators;
+    ngx_str_t head = {ngx_min(c->body_start, (size_t)(c->buf->last - c->buf->pos)), c->buf->pos};
+    larkspur_validators validators = larkspur_validators_to_send(reader->finding, text(head));
     if (reader->is_refused && reader->finding.verdict == LARKSPUR_SERVE)
         reader->finding = earlier;
     if (reader->finding.verdict != LARKSPUR_SERVE) {

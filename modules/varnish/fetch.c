@@ -156,7 +156,9 @@ static void start_over(struct busyobj *bo) {
 
 static void limit_validators(struct busyobj *bo, const larkspur_gate *gate, struct fetch *state) {
     larkspur_finding finding = larkspur_check(gate, &state->request, stamp_of(bo->wrk, bo->stale_oc));
-    larkspur_validators usable = finding.validators;
+    ssize_t length;
+    const char *head = ObjGetAttr(bo->wrk, bo->stale_oc, OA_HEADERS, &length);
+    larkspur_validators usable = larkspur_validators_to_send(finding, (larkspur_text){head, length});
     state->is_in_doubt = finding.verdict == LARKSPUR_UNCONFIRMED;
     state->refuses_304 |= usable == LARKSPUR_NO_VALIDATOR;
     if (usable != LARKSPUR_ANY_VALIDATOR)

@@ -115,6 +115,9 @@ uint64_t larkspur_now(void);
 /* Call it before every use of a copy. A missing or malformed stamp reads as purged. */
 larkspur_finding larkspur_check(const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
 
+/* Which of a copy's validators to send. `head` holds its stored header lines, each name followed by a colon or a zero. */
+larkspur_validators larkspur_validators_to_send(larkspur_finding finding, larkspur_text head);
+
 typedef enum {
     LARKSPUR_JOINT_SOUND = 0,
     LARKSPUR_NEXT_IS_OLDER = 1,  /* Fetch the next slice again. */
@@ -162,7 +165,7 @@ void larkspur_fetch_drop_variants(const larkspur_fetch *fetch);
 /* Give it every line of the reply's headers. It picks out the tags, and judges the validators. */
 void larkspur_fetch_header(larkspur_fetch *fetch, larkspur_text name, larkspur_text value);
 
-/* Ask after the label and the headers. If it is false, store nothing, and give the reply to no reader that waits. */
+/* Ask after the stamp has been made. If it is false, store nothing, and give the reply to no reader that waits. */
 bool larkspur_fetch_may_store(const larkspur_fetch *fetch);
 
 /*

@@ -2,6 +2,7 @@
 #![expect(clippy::missing_safety_doc, reason = "the header states what a caller must do")]
 
 mod handles;
+mod renewal;
 mod tier;
 
 use std::ffi::{OsStr, c_char};

@@ -86,6 +86,9 @@ struct ValidatorLines {
     etag: Option<Vec<u8>>,
     last_modified: Option<Vec<u8>>,
     date: Option<Vec<u8>>,
+    /// No cookie crosses a 304. A config takes the reader who revalidates for the one who fetched, and may have kept the
+    /// cookie for that one under any name.
+    sets_cookie: bool,
 }
 
 pub fn parse_date(text: &[u8]) -> Option<SystemTime> {
@@ -103,6 +106,7 @@ impl ValidatorLines {
             b"etag" => &mut self.etag,
             b"last-modified" => &mut self.last_modified,
             b"date" => &mut self.date,
+            b"set-cookie" => return self.sets_cookie = true,
             _ => return,
         };
         let agrees = kept.as_ref().is_none_or(|kept| kept == value.trim_ascii());
@@ -117,7 +121,7 @@ impl ValidatorLines {
             last_modified: self.last_modified.as_deref().and_then(parse_date),
             date: Some(self.date.as_deref().and_then(parse_date).unwrap_or_else(now)),
         };
-        validators.trust()
+        if self.sets_cookie { Trust::None } else { validators.trust() }
     }
 }
 
@@ -257,6 +261,7 @@ impl Fetch {
     /// The stamp for the reply. It already shows any purge that overtook the fetch. To make another, as after
     /// a retry, give all the headers again.
     pub fn stamp(&mut self, renewal: Option<Renewal<'_>>) -> String {
+        self.is_for_one_reader |= renewal.is_some() && self.validators.sets_cookie;
         let mut stamp = self.first_stamp();
         let Some(region) = self.region.as_deref() else { return stamp.to_text() };
         let keys = match renewal {
