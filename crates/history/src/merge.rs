@@ -29,8 +29,7 @@ impl Outcome {
         let all = || answers.iter().flatten();
         let mut next = all().filter_map(|findings| findings.floor).max();
         let mut found: Vec<_> = all().flat_map(|findings| &findings.found).cloned().collect();
-        // Releases up to 0.3.0 answer with the purges of every tenure.
-        found.retain(|found| Some(found.record.spot) >= next && query.admits(&found.record.request));
+        found.retain(|found| Some(found.record.spot) >= next);
         found.sort_unstable_by_key(|found| (Reverse(found.record.spot), found.done_ms.unwrap_or(u64::MAX)));
         found.dedup_by_key(|found| found.record.spot);
         if found.len() > query.limit {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use larkspur_protocol::{NetworkId, PurgeId};
 use rusqlite::params;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::ledger::Ledger;
 use crate::marks;
@@ -38,7 +38,6 @@ pub struct Query {
     /// How much of each purge's keys to list.
     pub key_bytes: usize,
     /// Purges of an earlier [`crate::KeyList::tenure`] are a former publisher's, and are left out.
-    #[serde(deserialize_with = "appended")]
     pub tenure: u64,
 }
 
@@ -63,18 +62,12 @@ pub struct Findings {
     pub(crate) cursors: Vec<Cursor>,
     pub(crate) own_run: Source,
     pub(crate) expired_ms: u64,
-    #[serde(deserialize_with = "appended")]
     pub(crate) ledger: Ledger,
-}
-
-/// The messages of releases up to 0.3.0 end before it.
-fn appended<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(input: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 impl Query {
     /// Whether the asker may see it.
-    pub(crate) fn admits(&self, request: &Request) -> bool {
+    fn admits(&self, request: &Request) -> bool {
         self.publisher.as_ref().is_none_or(|wanted| *wanted == request.publisher)
             && request.keys.tenure() >= self.tenure
     }

@@ -294,10 +294,9 @@ async fn a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates() {
         assert_eq!(positions(&[&recorder], query).await, Vec::from_iter(first..=3));
     }
 
-    // Release 0.3.0 asks with no tenure, and answers as if there were none.
-    let asked = postcard::to_stdvec(&query(Some("p0"))).unwrap();
-    let answer = recorder.search(postcard::from_bytes(&asked[..asked.len() - 1]).unwrap()).await.ok();
-    let found = Outcome::merge(&Query { tenure: u64::MAX, ..query(Some("p0")) }, vec![answer], false).found;
+    // The tenure is no key, so it does not show among them.
+    let query = Query { tenure: u64::MAX, ..query(Some("p0")) };
+    let found = Outcome::merge(&query, vec![recorder.search(query.clone()).await.ok()], false).found;
     let shown = found.iter().map(|found| found.record.request.keys.understood(false, 100));
     assert_eq!(Vec::from_iter(shown), [Understood { all: true, ..Understood::default() }]);
 }

@@ -43,8 +43,6 @@ struct View {
     /// Since when each has been silent to the protocol, while this one had a majority. The protocol takes a detour round
     /// a cut link, and the history's questions do not.
     silent_since: HashMap<u8, Instant>,
-    /// Those that answer a survey with nothing, as an earlier release does. Waiting for them would stall an upgrade.
-    earlier: HashSet<u8>,
 }
 
 struct Other {
@@ -89,7 +87,7 @@ impl View {
     /// Without a majority, silence says nothing of the others.
     fn note_silence(&mut self, intakes: &[PeerStatus], has_majority: bool) {
         for (index, intake) in (0..).zip(intakes) {
-            let is_silent = !intake.is_heard() && !intake.is_up() || self.earlier.contains(&index);
+            let is_silent = !intake.is_heard() && !intake.is_up();
             if has_majority && is_silent {
                 self.silent_since.entry(index).or_insert_with(Instant::now);
             } else {
@@ -291,10 +289,7 @@ impl Keeping {
             let address = self.peers.address(index).await.ok()?;
             let question = postcard::to_stdvec(&Question::Holdings).ok()?;
             let answer = self.peers.questions.ask_intake(address, &question, PATIENCE).await?;
-            let Ok(holdings) = postcard::from_bytes::<Holdings>(&answer) else {
-                self.view.lock().earlier.insert(index);
-                return None;
-            };
+            let holdings: Holdings = postcard::from_bytes(&answer).ok()?;
             self.recorder.learn(&holdings);
             if holdings.is_opening {
                 return Some(OPENING_INTERVAL);
