@@ -8,8 +8,10 @@ use crate::disk::ClockReading;
 use crate::timing::{DATING_MARGIN, INTAKE_UNHEARD_AFTER};
 use crate::wire::StreamTime;
 
-/// Two healthy clocks drift apart by less than one part in this many.
-const DRIFT_DIVISOR: i64 = 2000;
+/// The most by which two healthy clocks drift apart in this time.
+pub(super) fn most_drift(span: Duration) -> Duration {
+    span / 2000
+}
 
 /// What a node knows of the clock with which an intake stamps its frames. A new epoch's clock goes on from the
 /// estimate of the last one's, so one offset serves for that epoch's frames and all earlier ones.
@@ -91,7 +93,7 @@ impl StreamClock {
             if reading.epoch < self.epoch && asked < offset.as_of {
                 return;
             }
-            let drift_us = (now - offset.as_of).as_micros() as i64 / DRIFT_DIVISOR;
+            let drift_us = most_drift(now - offset.as_of).as_micros() as i64;
             offset.micros = offset.micros.saturating_add(drift_us);
         }
         self.correct(asked, now, reading, guessed);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
+use super::clock::most_drift;
 use crate::disk::ClockReading;
 use crate::frame::FrameRef;
 use crate::position::Position;
@@ -112,12 +113,15 @@ impl Mentions {
     ///
     /// A clock may have erred since the frame was sealed. So the reading from before it dates it too, and the later
     /// date counts. If clocks erred only one way between the two readings, that is never early. A silent intake gives
-    /// no reading from after the frame, so the grantor's estimate stands in for that.
+    /// no reading from after the frame, so the grantor's estimate stands in for that. A new process has no reading from
+    /// before, so it allows for the most that healthy clocks can have drifted.
     pub fn date(&self, now: Time, frame: FrameRef<'_>, age: Duration, came: Time) -> Dates {
         let Some(first) = self.first_of(frame.position) else { return Dates::new(now, age, came) };
-        let before = first.reading_before.and_then(|reading| reading.age(now, frame));
-        let after = self.stand_in.and_then(|reading| reading.age_in_hindsight(now, frame));
-        Dates::new(now, before.into_iter().chain(after).fold(age, Duration::min), first.heard.min(came))
+        let stand_in = self.stand_in.and_then(|reading| reading.age_in_hindsight(now, frame));
+        let by_after = stand_in.map_or(age, |it| it.min(age));
+        let by_before = first.reading_before.and_then(|reading| reading.age(now, frame));
+        let age = by_before.map_or(by_after - most_drift(by_after), |it| it.min(by_after));
+        Dates::new(now, age, first.heard.min(came))
     }
 
     fn first_of(&self, position: Position) -> Option<&Mention> {
@@ -146,6 +150,27 @@ mod tests {
     #[test]
     fn no_clock_drops_a_body_that_was_fetched_after_the_frame_was_heard_of() {
         assert_eq!(Dates::new(at(100), Duration::ZERO, at(90)), Dates { drop_by: at(90), heard_by: at(90) });
+    }
+
+    #[test]
+    fn drift_in_an_absence_dates_no_frame_early_and_costs_nothing_with_a_reading_from_before() {
+        let vouch = |sequence, seconds: f64| StreamVouch {
+            position: Position::new(1, sequence),
+            link: None,
+            clock: ClockReading { epoch: 1, micros: (seconds * 1e6) as u64 },
+            guessed_ms: Some(0),
+        };
+        let (position, payload) = (Position::new(1, 2), crate::Payload(&[][..]));
+        let frame = crate::Frame { stream: 0, position, skipped: 0, stamp_us: 100_000_000, payload };
+        // The frame was sealed at 100 s. The stream's clock has gained 1.6 s in the 4,000 s since.
+        let drop_by = |mut mentions: Mentions| {
+            mentions.hear(at(4100), at(4100), &vouch(3, 4101.6));
+            mentions.date(at(4100), frame, Duration::from_secs_f64(4001.6), at(4100)).drop_by
+        };
+        assert!((at(100)..at(101)).contains(&drop_by(Mentions::default())));
+        let mut running = Mentions::default();
+        running.hear(at(99), at(99), &vouch(1, 99.0));
+        assert_eq!(drop_by(running), at(100) + DATING_MARGIN);
     }
 
     #[test]
