@@ -159,9 +159,4 @@ impl Verdict {
             self
         }
     }
-
-    /// NaN if nothing was examined.
-    fn kept_ratio(&self) -> f64 {
-        1.0 - self.violations as f64 / self.examined as f64
-    }
 }

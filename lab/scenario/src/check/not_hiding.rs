@@ -12,8 +12,11 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     bystander_hits(evidence, |_| true).allowing_one_in_a_thousand()
 }
 
+/// Of all warm bystander reads, also those on servers that are promised no hits.
 pub(crate) fn bystander_hit_ratio(evidence: &Evidence) -> f64 {
-    bystander_hits(evidence, |_| true).kept_ratio()
+    let objects = &evidence.plan.readers.objects;
+    let warm = || evidence.rereads.iter().filter(|reread| objects[reread.read.object].is_bystander);
+    warm().filter(|reread| reread.served() == Some(Served::Hit)).count() as f64 / warm().count() as f64
 }
 
 /// A read that fails is no hit either.

@@ -157,6 +157,7 @@ fn a_bystander_must_be_kept() {
         story.read(FAR, BYSTANDER, 30.0, Unconfirmed, 30.0);
         assert_eq!(story.verdict("no-over-purge"), (1, 0));
         assert_eq!(story.report().bystanders_kept_ratio.0, 1.0);
+        assert_eq!(story.report().bystander_hit_ratio.0, 0.5, "a cut-off server's reads count too");
         story.read(FAR, BYSTANDER, 55.0, lost, 55.0);
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
         assert_eq!(story.verdict("no-over-purge"), (2, 1), "nothing forced that last resort");

@@ -214,10 +214,6 @@ impl Meter {
             NEVER => NEVER,
             _ => at_us - self.physics.frozen_us(entry.intake.into(), server.node, entry.first_us, at_us),
         };
-        if !is_absent {
-            self.last_us[index] = self.last_us[index].max(at_us);
-            keep_longer(&mut server.tally.slowest_us, entry.first_us..at_us.min(self.end_us));
-        }
         // A link that is too thin or slow to count as a route may still be good enough for these purges.
         let intake = entry.intake.into();
         let reach = self.physics.reach(intake, server.node, entry.first_us, at_us);
@@ -238,14 +234,14 @@ impl Meter {
             Reach::Neither if is_absent => return,
             Reach::Neither => &mut server.tally.excused,
         };
+        // Whatever counts in a server's own figures counts in every pooled one too.
+        self.last_us[index] = self.last_us[index].max(at_us);
+        keep_longer(&mut server.tally.slowest_us, entry.first_us..at_us.min(self.end_us));
         for arrival in &entry.arrivals {
             let purges = u64::from(arrival.purges);
             let latency_us = (at_us != NEVER).then(|| at_us - arrival.arrived_us);
             let own_bin = latency_us.map(bin);
             own.add_to(own_bin, purges);
-            if is_absent {
-                continue;
-            }
             let second = (arrival.arrived_us.clamp(0, self.end_us) / SECOND) as usize;
             if second >= self.tally.seconds.len() {
                 self.tally.seconds.resize_with(second + 1, Default::default);

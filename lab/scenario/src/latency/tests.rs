@@ -163,6 +163,20 @@ fn a_fresh_start_is_believed_only_after_a_scheduled_restart() {
 }
 
 #[test]
+fn the_pooled_figures_have_every_pair_that_a_servers_own_have() {
+    let mut story = Story::new(&["fault='partition', sides=[['eu'], ['rest']], at_ms=5000, for_ms=2000"]);
+    for tenth in 30..100 {
+        let at_s = f64::from(tenth) / 10.0;
+        for intake in [INTAKE, "frankfurt-intake"] {
+            story.purge(intake, at_s);
+            story.apply("all", at_s + 0.1);
+        }
+    }
+    let pooled = story.report().latency.pairs_measured;
+    assert_eq!(pooled, story.record.tally.servers.values().map(|it| it.measured().total()).sum::<u64>());
+}
+
+#[test]
 fn the_floor_is_of_the_pairs_that_were_measured() {
     let farthest_ms = |faults: &[&str]| {
         let mut story = Story::new(faults);

@@ -11,7 +11,7 @@ use crate::is_safety_check;
 
 impl Report {
     pub fn to_html(&self) -> String {
-        let tone = match (self.is_safe(), self.checks_failed == 0 && self.goals.iter().all(|goal| goal.met)) {
+        let tone = match (self.checks_failed == 0, self.goals.iter().all(|goal| goal.met)) {
             (false, _) => "bad",
             (true, false) => "warning",
             (true, true) => "good",
