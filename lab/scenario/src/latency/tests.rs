@@ -164,7 +164,8 @@ fn a_fresh_start_is_believed_only_after_a_scheduled_restart() {
 
 #[test]
 fn the_pooled_figures_have_every_pair_that_a_servers_own_have() {
-    let mut story = Story::new(&["fault='partition', sides=[['eu'], ['rest']], at_ms=5000, for_ms=2000"]);
+    // Such a delay leaves its servers to catch up, but still within the limit on the tail.
+    let mut story = Story::new(&["fault='delay', where='sa', ms=800, at_ms=5000, for_ms=4000"]);
     for tenth in 30..100 {
         let at_s = f64::from(tenth) / 10.0;
         for intake in [INTAKE, "frankfurt-intake"] {
