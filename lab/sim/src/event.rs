@@ -45,7 +45,7 @@ pub enum EventKind {
     /// A datagram reaches the queues at the receiving end.
     Arrival {
         port: u16,
-        from_another_city: bool,
+        sender: u32,
         message: Arc<[u8]>,
     },
     Timer,

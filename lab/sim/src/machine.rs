@@ -4,16 +4,16 @@ use larkspur_path::Paths;
 use larkspur_protocol::{ChunkWorker, City, Config, Events, Liar, NodeStatus, Roster, is_bulk, is_patient};
 use larkspur_runtime::Rest;
 use larkspur_types::Time;
-use larkspur_world::{LINK_MBIT_S, NodeFault, Role, Stalls, clock_rate, mix};
+use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate, mix};
 
 use crate::backlog::{Backlog, socket_bytes};
 use crate::bulk::BulkThread;
 use crate::cache::Cache;
 use crate::clock::Clock;
-use crate::cores::Share;
+use crate::cores::{Share, Thread};
 use crate::cpu::{Cpu, REQUEST_NS};
 use crate::disk::Disk;
-use crate::environment::{Environment, Notice, Platform};
+use crate::environment::{Environment, Host, Notice, Platform};
 use crate::event::{EventKind, Input};
 use crate::intake::IntakeProcess;
 use crate::network::{FIRST_PORT, Nic, address};
@@ -45,8 +45,6 @@ pub struct Machine {
     is_paused: bool,
     /// When the next stall begins, or this one ends.
     stall_ns: u64,
-    /// Without one it has a core to itself.
-    share: Option<Share>,
     /// The process has been told to stop, and is handing over its duties.
     is_leaving: bool,
     /// It is an intake that was added to the running network, so its config gives only its index.
@@ -88,7 +86,6 @@ impl Machine {
             faults: Vec::new(),
             is_paused: false,
             stall_ns: u64::MAX,
-            share: None,
             is_leaving: false,
             was_added: (plan.schedule.founders()..plan.world.intakes().len()).contains(&node),
             disk: Disk::default(),
@@ -100,9 +97,9 @@ impl Machine {
     #[inline]
     pub fn handle(&mut self, kind: EventKind, env: &mut Environment) {
         match kind {
-            EventKind::Arrival { port, from_another_city, message } if port == self.platform.nic.port => {
+            EventKind::Arrival { port, sender, message } if port == self.platform.nic.port => {
                 let now_ns = env.now_ns;
-                match env.network.receive(now_ns, &mut self.platform.nic, from_another_city, &message) {
+                match env.network.receive(now_ns, &mut self.platform.nic, sender as usize, &message) {
                     Some(at_ns) if at_ns == now_ns => self.deliver(Input::Message(message), env),
                     Some(at_ns) => self.schedule(at_ns, EventKind::Input(Input::Message(message)), env),
                     None => {}
@@ -185,11 +182,9 @@ impl Machine {
         }
         if self.bulk_due_ns <= env.now_ns {
             let (now_ns, host) = (env.now_ns, &mut self.platform.bulk_host(env));
-            // It waits for a shared core, and gives that up whenever a protocol thread wants it.
-            host.cpu.begin_turn(
-                self.share.map_or(now_ns, |share| now_ns.max(*host.env.cores.next_free_ns(share))),
-            );
+            let began_ns = begin_turn(Thread::Bulk, host);
             let deadline = bulk.run_turn(process, &self.disk, host);
+            end_turn(Thread::Bulk, began_ns, host);
             let timer_ns = if deadline == Time::NEVER { u64::MAX } else { host.clock.reaches(deadline) };
             self.bulk_due_ns = timer_ns.max(host.cpu.busy_until_ns).max(now_ns + TIMER_SLACK_NS);
         }
@@ -234,8 +229,7 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         let (now_ns, now) = (env.now_ns, self.platform.clock.read(env.now_ns));
         let host = &mut self.platform.host(env);
-        host.cpu
-            .begin_turn(self.share.map_or(now_ns, |share| now_ns.max(*host.env.cores.next_free_ns(share))));
+        let began_ns = begin_turn(Thread::Protocol, host);
         for input in inputs.drain(..) {
             match &input {
                 Input::Admitted(_) => {
@@ -252,9 +246,7 @@ impl Machine {
             }
         }
         let deadline = process.poll(now, &self.disk, host);
-        if let Some(share) = self.share {
-            *host.env.cores.next_free_ns(share) = host.cpu.busy_until_ns;
-        }
+        end_turn(Thread::Protocol, began_ns, host);
         let is_removed = matches!(process, Process::Intake(intake) if intake.is_removed(now));
         self.is_leaving |= is_removed;
         if self.is_leaving && process.hand_over(now) {
@@ -430,12 +422,12 @@ impl Machine {
         let step_ms = |action| if let NodeFault::ClockStep { ms } = action { ms } else { 0.0 };
         self.platform.clock.set_wall_step(actions.clone().map(step_ms).sum());
         let share = |action| {
-            let NodeFault::Stalls(Stalls { cores, group, .. }) = action else { return None };
-            let machine = env.shared.plan.world.machine(self.platform.nic.node, group.unwrap_or(1));
-            Some(Share { machine, cores: cores? })
+            let NodeFault::Stalls(stalls) = action else { return None };
+            Share::of(self.platform.nic.node, stalls, &env.shared.plan.world)
         };
-        self.share = actions.clone().filter_map(share).min_by(|a, b| a.cores.total_cmp(&b.cores));
-        self.platform.cpu.slowdown = self.share.map_or(1.0, Share::slowdown);
+        self.platform.nic.share =
+            actions.clone().filter_map(share).min_by(|a, b| a.cores.total_cmp(&b.cores));
+        self.platform.cpu.slowdown = self.platform.nic.share.map_or(1.0, Share::slowdown);
         self.platform.bulk_cpu.slowdown = self.platform.cpu.slowdown;
         let ppm = |action| if let NodeFault::ClockRate { ppm } = action { Some(ppm) } else { None };
         let rate = actions.filter_map(ppm).map(clock_rate).reduce(|a, b| a * b);
@@ -508,6 +500,21 @@ impl Machine {
             (Some(Process::Intake(process)), false) => Some((process, self.platform.clock.read(now_ns))),
             _ => None,
         }
+    }
+}
+
+/// Returns when the turn begins, which on a shared machine is when a core is free.
+fn begin_turn(thread: Thread, host: &mut Host) -> u64 {
+    let free_ns = host.nic.share.map_or(0, |share| host.env.cores.next_free_ns(share, thread));
+    let began_ns = free_ns.max(host.env.now_ns);
+    host.cpu.begin_turn(began_ns);
+    began_ns
+}
+
+fn end_turn(thread: Thread, began_ns: u64, host: &mut Host) {
+    if let Some(share) = host.nic.share {
+        host.env.cores.take(share, thread, began_ns..host.cpu.busy_until_ns);
+        host.env.cores.interrupt(share, host.env.now_ns, std::mem::take(&mut host.nic.forwarding_ns));
     }
 }
 

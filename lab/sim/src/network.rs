@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
 use larkspur_world::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
+use rustc_hash::FxHashMap;
 
+use crate::cores::Share;
 use crate::cpu::Cpu;
 use crate::event::{Event, EventKind, EventQueue};
 
@@ -17,6 +19,8 @@ pub const FIRST_PORT: u16 = 7000;
 pub const LEAST_DELAY_NS: u64 = 100_000;
 /// A shorter wait at the receiver is not worth an event. The sender has charged for the sending time.
 const NEGLIGIBLE_WAIT_NS: u64 = 25_000;
+/// What a datagram on a shared link costs its machine's cores, as through a tunnel in user space.
+const FORWARDING_NS: u64 = 15_000;
 
 pub fn address(node: usize, port: u16) -> SocketAddr {
     (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + node as u32), port).into()
@@ -75,6 +79,10 @@ pub struct Nic {
     pub traffic: Traffic,
     /// Less than the link's rate if the machine cannot keep up with it.
     pub inward_mbit_s: f64,
+    /// Without one the server has a machine to itself.
+    pub share: Option<Share>,
+    /// The work of moving its packets that has yet to be charged to the shared cores.
+    pub forwarding_ns: u64,
     outward: Queue,
     inward: Queue,
 }
@@ -87,9 +95,29 @@ impl Nic {
             port: FIRST_PORT,
             traffic: Traffic::default(),
             inward_mbit_s: LINK_MBIT_S,
+            share: None,
+            forwarding_ns: 0,
             outward,
             inward,
         }
+    }
+}
+
+/// One direction of the links of the machines that servers share, by machine.
+#[derive(Default)]
+struct SharedLinks(FxHashMap<usize, Queue>);
+
+impl SharedLinks {
+    /// As [`Queue::admit`]. A datagram between two servers of one machine passes at once.
+    fn admit(&mut self, now_ns: u64, nic: &mut Nic, neighbour: Option<usize>, bytes: usize) -> Option<u64> {
+        let leaves_machine = |share: &Share| neighbour.is_none_or(|node| !share.includes(node));
+        let Some(Share { machine, mbit_s: Some(mbit_s), queue_ns, .. }) = nic.share.filter(leaves_machine)
+        else {
+            return Some(now_ns);
+        };
+        let through_ns = self.0.entry(machine).or_default().admit_within(now_ns, bytes, mbit_s, queue_ns)?;
+        nic.forwarding_ns += FORWARDING_NS;
+        Some(through_ns)
     }
 }
 
@@ -103,15 +131,28 @@ pub struct CityNetwork {
     random: fastrand::Rng,
     outward: Queue,
     inward: Queue,
+    shared_outward: SharedLinks,
+    shared_inward: SharedLinks,
     /// Datagrams for other cities, handed over whenever this one stops.
     pub departures: Vec<Event>,
 }
 
 impl CityNetwork {
     pub fn new(city: usize, nodes: usize, links: Links, seed: u64) -> Self {
-        let (outward, inward, departures) = Default::default();
+        let (outward, inward, shared_outward, shared_inward, departures) = Default::default();
         let random = fastrand::Rng::with_seed(seed);
-        Self { city, nodes, links, faults_start_ns: 0, random, outward, inward, departures }
+        Self {
+            city,
+            nodes,
+            links,
+            faults_start_ns: 0,
+            random,
+            outward,
+            inward,
+            shared_outward,
+            shared_inward,
+            departures,
+        }
     }
 
     /// Before the start it wraps round to a time long after every fault.
@@ -137,6 +178,9 @@ impl CityNetwork {
             let Some(node) = node_at(address).filter(|&node| node < self.nodes) else { continue };
             let from_another_city = self.links.city_of(node) != self.city;
             let mut sent_ns = nic.outward.admit(ready_ns, bytes, LINK_MBIT_S);
+            let neighbour = (!from_another_city).then_some(node);
+            sent_ns = sent_ns
+                .and_then(|ns| Some(ns.max(self.shared_outward.admit(now_ns, nic, neighbour, bytes)?)));
             if from_another_city {
                 // The city's queue is entered now, because it must see the times of all its machines in order.
                 let mbit_s = self.links.wide_area_mbit_s(self.city, fault_time_ns);
@@ -151,8 +195,11 @@ impl CityNetwork {
             else {
                 continue;
             };
-            let kind =
-                EventKind::Arrival { port: address.port(), from_another_city, message: message.clone() };
+            let kind = EventKind::Arrival {
+                port: address.port(),
+                sender: nic.node as u32,
+                message: message.clone(),
+            };
             if from_another_city {
                 self.departures.push(events.source.event(
                     sent_ns + transit_ns.max(LEAST_DELAY_NS),
@@ -166,21 +213,19 @@ impl CityNetwork {
     }
 
     /// When a message that arrives now is through the receiving queues, unless one is full.
-    pub fn receive(
-        &mut self,
-        now_ns: u64,
-        nic: &mut Nic,
-        from_another_city: bool,
-        message: &[u8],
-    ) -> Option<u64> {
+    pub fn receive(&mut self, now_ns: u64, nic: &mut Nic, sender: usize, message: &[u8]) -> Option<u64> {
         let (bytes, fault_time_ns) = (message.len() + TAG_BYTES, self.fault_time_ns(now_ns));
+        let from_another_city = self.links.city_of(sender) != self.city;
         let in_city_ns = if from_another_city {
             self.inward.admit(now_ns, bytes, self.links.wide_area_mbit_s(self.city, fault_time_ns))
         } else {
             Some(now_ns)
         };
+        let neighbour = (!from_another_city).then_some(sender);
+        let in_machine_ns =
+            in_city_ns.and_then(|ns| Some(ns.max(self.shared_inward.admit(now_ns, nic, neighbour, bytes)?)));
         let received_ns =
-            in_city_ns.and_then(|ns| Some(ns.max(nic.inward.admit(now_ns, bytes, nic.inward_mbit_s)?)));
+            in_machine_ns.and_then(|ns| Some(ns.max(nic.inward.admit(now_ns, bytes, nic.inward_mbit_s)?)));
         nic.traffic.queue_drops += u64::from(received_ns.is_none());
         received_ns.map(|ns| if ns - now_ns < NEGLIGIBLE_WAIT_NS { now_ns } else { ns })
     }

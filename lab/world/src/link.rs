@@ -36,7 +36,19 @@ impl Queue {
     /// When a datagram with this much UDP payload has been sent, or `None` if the queue is full.
     #[inline]
     pub fn admit(&mut self, now_ns: u64, payload_bytes: usize, mbit_s: f64) -> Option<u64> {
-        if self.free_at_ns > now_ns + QUEUE_NS {
+        self.admit_within(now_ns, payload_bytes, mbit_s, None)
+    }
+
+    /// The same for a queue that may hold another sending time than is usual.
+    #[inline]
+    pub fn admit_within(
+        &mut self,
+        now_ns: u64,
+        payload_bytes: usize,
+        mbit_s: f64,
+        depth_ns: Option<u64>,
+    ) -> Option<u64> {
+        if self.free_at_ns > now_ns + depth_ns.unwrap_or(QUEUE_NS) {
             return None;
         }
         let sending_ns = ((payload_bytes + HEADER_BYTES) as f64 * 8000.0 / mbit_s) as u64;

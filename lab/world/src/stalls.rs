@@ -22,6 +22,12 @@ pub struct Stalls {
     /// A machine's servers compete for this many cores. Half a core is one that runs at half speed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cores: Option<f64>,
+    /// They also share one link of this rate each way, and those cores move its packets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mbit_s: Option<f64>,
+    /// How much sending time that link's queues hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub queue_ms: Option<f64>,
     /// Whether the checker is told of them. It is not told of a real machine's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub excused: Option<bool>,
