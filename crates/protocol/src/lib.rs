@@ -8,7 +8,6 @@
 //! split, and `table` agrees on the publishers. docs/protocol.md argues each, and docs/glossary.md has the words.
 
 mod backpressure;
-pub mod bulk;
 mod catch_up;
 mod config;
 mod contact;
@@ -58,6 +57,7 @@ pub use frame::{
 pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHost};
 pub use intake::Intake;
 pub use larkspur_credentials::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Mac, MacKey};
+pub use larkspur_transport as bulk;
 pub use lease::{Succession, Terms};
 #[cfg(feature = "liar")]
 pub use liar::Liar;

@@ -1,7 +1,7 @@
-use super::messages::{Blob, Indexes, Label, Limits, PIECES_IN_A_FETCH};
+use crate::messages::{Blob, Indexes, Label, Limits, PIECES_IN_A_FETCH};
 
 /// One blob on its way from one source.
-pub(super) struct Transfer<Name> {
+pub(crate) struct Transfer<Name> {
     pub name: Name,
     /// Known from the first piece.
     label: Option<Label>,
@@ -19,7 +19,7 @@ pub(super) struct Transfer<Name> {
     is_inherited: bool,
 }
 
-pub(super) enum Progress {
+pub(crate) enum Progress {
     Underway,
     Complete(Blob),
     /// The source lacks the blob, has changed it, or sends nonsense.

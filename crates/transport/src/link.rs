@@ -8,20 +8,20 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::messages::{Blob, Fetch, Indexes, Limits, MOST_COPIES, Piece, Ticket, stamp_us};
-use super::pace::{Answer, Delay, Pace};
-use super::transfer::{Progress, Transfer};
-use super::window::{Sample, Window};
+use crate::messages::{Blob, Fetch, Indexes, Limits, MOST_COPIES, Piece, Ticket, stamp_us};
+use crate::pace::{Answer, Delay, Pace};
 use crate::timing::{
     BULK_BURST, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR, SOURCE_SILENT_AFTER, TARGET_QUEUEING,
 };
+use crate::transfer::{Progress, Transfer};
+use crate::window::{Sample, Window};
 
 /// A source that ignores so many is given up, after about half a second and as many round trips. They are counted and
 /// not timed, so that a reader that was paused does not blame its source.
-pub(crate) const MOST_PROBES: u8 = 8;
+pub const MOST_PROBES: u8 = 8;
 
 /// How long to wait for a source that has ignored so many `probes`. Each end may rest for a burst's time.
-pub(crate) fn patience(round_trip: Duration, probes: u8) -> Duration {
+pub fn patience(round_trip: Duration, probes: u8) -> Duration {
     // The first word after a split or a freeze shows a round trip as long as that, and later ones correct it.
     round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE) * 5 / 4
         + (BULK_BURST * (2 << probes)).min(SOURCE_SILENT_AFTER / 4)
@@ -37,7 +37,7 @@ struct Request {
     answered: Time,
 }
 
-pub(super) struct Link<Name> {
+pub(crate) struct Link<Name> {
     /// By number, which is the order of beginning.
     transfers: BTreeMap<u32, Transfer<Name>>,
     /// In the order of sending, with consecutive numbers. The first few have been answered.

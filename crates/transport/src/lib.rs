@@ -11,13 +11,15 @@ mod messages;
 mod pace;
 #[cfg(test)]
 mod tests;
+mod timing;
 mod transfer;
 mod uploads;
 mod window;
 
 pub use downloads::Downloads;
-pub(crate) use link::{MOST_PROBES, patience};
-pub(crate) use messages::PIECES_IN_A_FETCH;
+pub use link::{MOST_PROBES, patience};
+pub use messages::PIECES_IN_A_FETCH;
 pub use messages::{Blob, Content, Fetch, Label, Limits, Piece, Received, Ticket};
-pub(crate) use uploads::MOST_WAITING;
+pub use timing::{BULK_BURST, HARMFUL_QUEUEING, QUEUE_STANDS_AFTER, SOURCE_SILENT_AFTER, TARGET_QUEUEING};
+pub use uploads::MOST_WAITING;
 pub use uploads::{Stock, Uploads};

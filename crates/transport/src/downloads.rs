@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::link::Link;
-use super::messages::{Blob, Fetch, Limits, Piece, Received};
-use super::pace::Pace;
-use super::transfer::Transfer;
+use crate::link::Link;
+use crate::messages::{Blob, Fetch, Limits, Piece, Received};
+use crate::pace::Pace;
 use crate::timing::{BULK_BURST, ROUND_TRIPS_KEPT_FOR};
+use crate::transfer::Transfer;
 
 /// No further transfer begins while those under way take more. It lets an ocean be crossed at about 500 Mbit/s.
 const MOST_OPEN_BYTES: usize = 16 << 20;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::*;
+use crate::*;
 
 const LIMITS: Limits = Limits { piece_bytes: 1000, blob_bytes: 8 << 20 };
 const STEP: Duration = Duration::from_micros(250);

@@ -8,11 +8,11 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 /// The pieces that answer one request leave together, and so many make one train of datagrams.
-pub(crate) const PIECES_IN_A_FETCH: usize = 44;
+pub const PIECES_IN_A_FETCH: usize = 44;
 
-pub(super) const MOST_COPIES: u8 = 8;
+pub(crate) const MOST_COPIES: u8 = 8;
 
-pub(super) type Indexes = ArrayVec<u32, PIECES_IN_A_FETCH>;
+pub(crate) type Indexes = ArrayVec<u32, PIECES_IN_A_FETCH>;
 
 /// What both ends of one use of the transport agree on.
 #[derive(Clone, Copy)]
@@ -36,7 +36,7 @@ impl Blob {
 /// A blob as its source holds it, in parts that need not be copied together. Clones share them.
 #[derive(Clone)]
 pub struct Content {
-    pub(super) label: Label,
+    pub(crate) label: Label,
     parts: Arc<[Bytes]>,
 }
 
@@ -50,7 +50,7 @@ impl Content {
         Self { label: Label { length, checksum: hasher.finalize() }, parts: parts.into() }
     }
 
-    pub(super) fn piece(&self, place: std::ops::Range<usize>) -> Cow<'_, [u8]> {
+    pub(crate) fn piece(&self, place: std::ops::Range<usize>) -> Cow<'_, [u8]> {
         let (mut piece, mut skip) = (Vec::new(), place.start);
         for part in self.parts.iter() {
             let rest = &part[skip.min(part.len())..];
@@ -80,12 +80,12 @@ pub struct Label {
 
 impl Label {
     /// An empty blob has one, which is empty.
-    pub(super) fn pieces(self, piece_bytes: usize) -> u32 {
+    pub(crate) fn pieces(self, piece_bytes: usize) -> u32 {
         self.length.div_ceil(piece_bytes as u32).max(1)
     }
 
     /// Where a piece lies in the blob.
-    pub(super) fn place(self, index: u32, piece_bytes: usize) -> Option<std::ops::Range<usize>> {
+    pub(crate) fn place(self, index: u32, piece_bytes: usize) -> Option<std::ops::Range<usize>> {
         let start = index as usize * piece_bytes;
         (index < self.pieces(piece_bytes)).then(|| start..(start + piece_bytes).min(self.length as usize))
     }
@@ -126,7 +126,7 @@ pub struct Piece {
     pub sent_us: u32,
 }
 
-pub(super) fn stamp_us(now: Time) -> u32 {
+pub(crate) fn stamp_us(now: Time) -> u32 {
     (now.as_nanos() / 1000) as u32
 }
 

@@ -3,11 +3,11 @@ use std::net::SocketAddr;
 
 use larkspur_types::{Time, TokenBucket};
 
-use super::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket, stamp_us};
+use crate::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket, stamp_us};
 use crate::timing::{BULK_BURST, SOURCE_SILENT_AFTER};
 
 /// Further requests are ignored, like lost ones.
-pub(crate) const MOST_WAITING: usize = 4096;
+pub const MOST_WAITING: usize = 4096;
 
 /// What a source has under a name.
 pub enum Stock {

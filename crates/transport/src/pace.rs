@@ -33,7 +33,7 @@ const LEAP: f32 = 4.0;
 
 /// How one request was answered.
 #[derive(Clone, Copy)]
-pub(super) struct Answer {
+pub(crate) struct Answer {
     pub asked: Time,
     /// `None` if no piece came.
     pub delay: Option<Delay>,
@@ -44,12 +44,12 @@ pub(super) struct Answer {
 
 /// How much longer the way back took than it lately has, and the round trip than the least that is known.
 #[derive(Clone, Copy)]
-pub(super) struct Delay {
+pub(crate) struct Delay {
     pub grown: Duration,
     pub standing: Duration,
 }
 
-pub(super) struct Pace {
+pub(crate) struct Pace {
     bucket: TokenBucket,
     bytes_per_s: f32,
     most_bytes_per_s: f32,

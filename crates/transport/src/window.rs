@@ -11,10 +11,8 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::messages::PIECES_IN_A_FETCH;
-use crate::timing::{
-    DEEP_QUEUEING, HARMFUL_QUEUEING, ORDER_INTERVAL, QUEUE_STANDS_AFTER, ROUND_TRIPS_KEPT_FOR,
-};
+use crate::messages::PIECES_IN_A_FETCH;
+use crate::timing::{DEEP_QUEUEING, HARMFUL_QUEUEING, LONG_WAIT, QUEUE_STANDS_AFTER, ROUND_TRIPS_KEPT_FOR};
 
 /// About as many as TCP begins with. A whole region begins at once, with several sources each, and may share one link.
 const FIRST_PIECES: usize = 12;
@@ -27,7 +25,7 @@ const LEAST_PIECES_FOR_A_SLOW_SOURCE: usize = 3 * PIECES_IN_A_FETCH;
 /// So many late answers in a row are no accident.
 const LEAST_STREAK: usize = 3;
 
-pub(super) struct Window {
+pub(crate) struct Window {
     pieces: f32,
     /// What it had when it last halved, and when that was.
     too_many: f32,
@@ -40,7 +38,7 @@ pub(super) struct Window {
 }
 
 /// What the first piece of an answer shows.
-pub(super) struct Sample {
+pub(crate) struct Sample {
     pub asked: Time,
     pub pieces: usize,
     pub waited_at_source: Duration,
@@ -87,7 +85,7 @@ impl Window {
             return self.meet_queue(now, on_order, sample);
         }
         self.streak = None;
-        if sample.waited_at_source > ORDER_INTERVAL {
+        if sample.waited_at_source > LONG_WAIT {
             // In a long line of requests, lost pieces and urgent blobs would wait too.
             let least = self.pieces.min(LEAST_PIECES_FOR_A_SLOW_SOURCE as f32);
             self.pieces = (self.pieces - answered / 2.0).max(least);
