@@ -28,12 +28,10 @@ mod liar;
 mod multicast;
 mod network_id;
 mod node;
-mod position;
 mod replication;
 mod roster;
 mod seats;
 mod signed_era;
-mod span;
 mod start;
 mod status;
 mod streams;
@@ -43,6 +41,8 @@ mod timing;
 mod trailer;
 mod wire;
 mod witness;
+
+use larkspur_types::{position, span};
 
 pub use catch_up::{Brief, ChunkWorker, Note};
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};

@@ -1,7 +1,9 @@
-//! What every other crate shares: a purge, its fingerprint, and the time that orders it against fetches.
+//! What every other crate shares: a purge, its fingerprint, its position, and the time that orders it against fetches.
 
 mod fair_share;
+pub mod position;
 mod purge;
+pub mod span;
 mod time;
 mod token_bucket;
 mod version;

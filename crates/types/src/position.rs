@@ -1,3 +1,5 @@
+//! Places in the intakes' streams.
+
 use std::ops::{Deref, DerefMut, Index, IndexMut};
 
 use arrayvec::ArrayVec;
@@ -10,7 +12,7 @@ pub const MAX_INTAKES: usize = 13;
 pub type PerIntake<T> = ArrayVec<T, MAX_INTAKES>;
 
 /// Makes room for intakes that have been added.
-pub(crate) fn widen<T>(values: &mut PerIntake<T>, intakes: usize, new: impl Fn() -> T) {
+pub fn widen<T>(values: &mut PerIntake<T>, intakes: usize, new: impl Fn() -> T) {
     values.extend((values.len()..intakes).map(|_| new()));
 }
 

@@ -1,3 +1,5 @@
+//! Ranges of positions, and sets of them.
+
 use serde::{Deserialize, Serialize};
 
 use crate::position::Position;
