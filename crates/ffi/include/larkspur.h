@@ -246,6 +246,9 @@ bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
 /* What the label says. The child's copy is to expire no later. */
 larkspur_life larkspur_fetch_life(const larkspur_fetch *fetch);
 
+/* For how many seconds the shield has held its reply. Once the config has judged it, make the copy that much older. */
+double larkspur_fetch_held_s(const larkspur_fetch *fetch);
+
 /* Whether the shield may have fetched its reply for another reader. */
 bool larkspur_fetch_is_shared(const larkspur_fetch *fetch);
 

@@ -138,6 +138,12 @@ pub extern "C" fn larkspur_fetch_life(fetch: &Fetch) -> Life {
     fetch.fetch.life()
 }
 
+/// A shield counts that time in `Age`.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_held_s(_: &Fetch) -> f64 {
+    0.0
+}
+
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_is_shared(fetch: &Fetch) -> bool {
     fetch.fetch.is_shared()

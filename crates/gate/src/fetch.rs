@@ -32,6 +32,7 @@ impl Fetch {
                 gate,
                 began,
                 body_began: began,
+                at_origin: began,
                 is_weakly_validated: false,
                 fetch_number,
                 marks,
@@ -62,11 +63,12 @@ impl Fetch {
             let was_in_flight = state.end_fetch(began, fetch_number);
             pages.filter(|_| was_in_flight)
         };
-        let body_began = renewed.map_or(began, |old| old.body_began);
+        let (body_began, at_origin) = renewed.map_or((began, began), |old| (old.body_began, old.at_origin));
         let mut stamp = Stamp {
             gate: gate.clone(),
             began,
             body_began,
+            at_origin,
             is_weakly_validated: false,
             fetch_number,
             marks,

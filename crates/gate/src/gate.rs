@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::bounds::Bounds;
 use crate::index::{BATCH, Index, Mark};
 use crate::recent::Recent;
+use crate::rule::Purged;
 
 /// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
 const KEYS_PER_LOCK: usize = 64;
@@ -36,6 +37,10 @@ struct Shared {
 struct Standing {
     confirmed_until: AtomicU64,
     first_valid_fetch: AtomicU64,
+    /// See [`crate::rule::judge`].
+    late_until: AtomicU64,
+    /// Stands for the key of [`Purge::CHECK_ALL`], which every copy and fetch carries.
+    everything: Purged,
 }
 
 #[derive(Default)]
@@ -91,9 +96,15 @@ impl Gate {
     /// The same for purges that were probably issued by `drop_by`, and surely by `heard_by`. A copy from between the two
     /// keeps its body, and is checked.
     pub fn apply_late(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
+        if drop_by < heard_by {
+            self.0.standing.late_until.fetch_max(heard_by.as_nanos(), Ordering::SeqCst);
+        }
         let mut purges = purges.into_iter().peekable();
         while purges.peek().is_some() {
             let batch: ArrayVec<Purge, BATCH> = purges.by_ref().take(BATCH).collect();
+            if batch.contains(&Purge::CHECK_ALL) {
+                self.0.standing.everything.record_late(Purge::CHECK_ALL, drop_by, heard_by);
+            }
             // A fetch that ends indexes its keys and then looks at these. This does the reverse, so one sees the other.
             self.lock().remember(&batch, drop_by, heard_by);
             // Readers go ahead of a waiting writer, which may be waiting for a reader that is not running.
@@ -161,6 +172,16 @@ impl Gate {
 
     pub(crate) fn lock(&self) -> parking_lot::MutexGuard<'_, State> {
         self.0.state.lock()
+    }
+
+    #[inline]
+    pub(crate) fn late_until(&self) -> Time {
+        Time::from_nanos(self.0.standing.late_until.load(Ordering::Acquire))
+    }
+
+    #[inline]
+    pub(crate) fn everything(&self) -> &Purged {
+        &self.0.standing.everything
     }
 
     pub(crate) fn is_invalidated(&self, fetch_number: u64) -> bool {

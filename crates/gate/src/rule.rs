@@ -80,16 +80,32 @@ impl Purged {
     }
 }
 
+/// When a copy's requests began. The invariant is `at_origin <= body_began <= validated`.
+#[derive(Clone, Copy)]
+pub struct Fetched {
+    /// No later than the origin was asked for the body. It differs from the next only if a shield had the body first.
+    pub at_origin: Time,
+    /// The request that brought the body. A 304 does not change it.
+    pub body_began: Time,
+    /// The last request that could answer a soft purge.
+    pub validated: Time,
+}
+
 /// What the purges of a copy's keys say of it. Hard ones go by the request that brought its body, and soft
 /// ones by the last request that vouched for it.
+///
+/// A late purge is hard at its own date and soft at its arrival, and `late_until` is the last such arrival. A copy from
+/// between the two dates is only checked, unless a shield may have had its body since before the first.
 #[inline]
-pub fn judge<'a>(body_began: Time, validated: Time, keys: impl IntoIterator<Item = &'a Purged>) -> Verdict {
+pub fn judge<'a>(copy: Fetched, late_until: Time, keys: impl IntoIterator<Item = &'a Purged>) -> Verdict {
+    let oldest = if copy.body_began <= late_until { copy.at_origin } else { copy.body_began };
     let mut verdict = Verdict::Serve;
     for purged in keys {
-        if body_began < purged.hard_before() {
+        let (hard_before, soft_before) = (purged.hard_before(), purged.soft_before());
+        if copy.body_began < hard_before || oldest < hard_before && copy.body_began < soft_before {
             return Verdict::Refetch;
         }
-        if validated < purged.soft_before() {
+        if copy.validated < soft_before {
             verdict = Verdict::Revalidate(Doubt::SoftPurged);
         }
     }

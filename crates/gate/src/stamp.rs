@@ -5,7 +5,7 @@ use larkspur_types::{Fingerprint, Time};
 
 use crate::Gate;
 use crate::index::Mark;
-use crate::rule::{self, Verdict};
+use crate::rule::{self, Fetched, Verdict};
 
 /// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
 pub struct Stamp {
@@ -14,6 +14,8 @@ pub struct Stamp {
     /// When the request that brought the body began, which a 304 does not change. Hard purges go by
     /// it, so that a validator which missed a change cannot save a copy from one that arrives late.
     pub(crate) body_began: Time,
+    /// See [`Fetched::at_origin`].
+    pub(crate) at_origin: Time,
     /// Soft purges go by `body_began` too.
     pub(crate) is_weakly_validated: bool,
     pub(crate) fetch_number: u64,
@@ -52,6 +54,16 @@ impl Stamp {
         self.is_weakly_validated = true;
     }
 
+    /// Call it for a body that a shield has had for up to `age`.
+    pub fn mark_second_hand(&mut self, age: Duration) {
+        self.at_origin = self.body_began - age;
+    }
+
+    /// No later than the origin was asked for the body.
+    pub fn at_origin(&self) -> Time {
+        self.at_origin
+    }
+
     pub fn began(&self) -> Time {
         self.began
     }
@@ -87,13 +99,14 @@ impl Stamp {
         if self.void || self.gate.is_invalidated(self.fetch_number) {
             return Verdict::Refetch;
         }
-        self.judge(self.marks.iter().map(|mark| &mark.purged))
+        self.judge(self.marks.iter().map(|mark| &mark.purged).chain([self.gate.everything()]))
     }
 
     #[inline]
     fn judge<'a>(&self, keys: impl IntoIterator<Item = &'a rule::Purged>) -> Verdict {
         let validated = if self.is_weakly_validated { self.body_began } else { self.began };
-        rule::judge(self.body_began, validated, keys)
+        let copy = Fetched { at_origin: self.at_origin, body_began: self.body_began, validated };
+        rule::judge(copy, self.gate.late_until(), keys)
     }
 }
 

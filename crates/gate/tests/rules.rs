@@ -174,3 +174,26 @@ fn a_reader_past_its_publishers_bound_gets_no_earlier_fetch() {
     assert!(!late.may_join(&bounded));
     assert_eq!(late.offer(&bounded.finish([], None)), Delivery::FetchAgain);
 }
+
+#[test]
+fn a_check_of_everything_reaches_copies_and_fetches_and_drops_no_body() {
+    let gate = confirmed_gate();
+    let (copy, fetch) = (gate.begin_fetch(at(1), [URL]).finish([], None), gate.begin_fetch(at(2), [TAG]));
+    gate.apply([Purge::CHECK_ALL], at(3));
+    let renewed = gate.begin_fetch(at(4), [URL]).finish([], Some(&copy));
+    let verdicts = [copy, fetch.finish([], None), renewed].map(|stamp| stamp.check(at(5)));
+    let doubted = Verdict::Revalidate(Doubt::SoftPurged);
+    assert_eq!(verdicts, [doubted, doubted, Verdict::Serve]);
+}
+
+#[test]
+fn a_soft_purge_keeps_a_shields_body_that_has_answered_an_earlier_hard_one() {
+    let gate = confirmed_gate();
+    let fetch = gate.begin_fetch(at(30), [URL]);
+    gate.apply([Purge::new(URL, false)], at(20));
+    let mut copy = fetch.finish([], None);
+    copy.mark_second_hand(Duration::from_millis(15));
+    assert_eq!(copy.check(at(40)), Verdict::Serve);
+    gate.apply([Purge::new(URL, true)], at(50));
+    assert_eq!(copy.check(at(60)), Verdict::Revalidate(Doubt::SoftPurged));
+}

@@ -3,8 +3,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use larkspur_clock::boot_time;
+use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
-use larkspur_gate::{Verdict, rule};
 use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_tier::template::REDIRECT_HEADER;
 use larkspur_tier::vcl::Assembler;
@@ -187,7 +187,7 @@ impl Fetch {
         self.purged_keys = self.purged_body.filter(|_| old.is_from_shield).map(|_| {
             let has_matched = |&claim: &Claim| {
                 let purged = region.index().slot(claim).map(|slot| &slot.purged);
-                rule::judge(old.body_began, old.validated, purged) != Verdict::Serve
+                old.judge(region, purged) != Verdict::Serve
             };
             region.index().carried(&Vec::from_iter(old.claims.iter().copied().filter(has_matched)))
         });
@@ -345,7 +345,6 @@ impl Fetch {
         let renewed = Stamp {
             began: stamp.began,
             validated,
-            at_origin: if old.epoch == self.epoch { old.at_origin } else { Time::ZERO },
             is_second_hand: true,
             is_from_shield: stamp.is_from_shield,
             ..old

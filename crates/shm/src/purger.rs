@@ -1,6 +1,7 @@
 //! The part of the agent's side that any of its threads may use.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use larkspur_tier::Holdings;
 use larkspur_types::{Purge, Time};
@@ -27,9 +28,28 @@ impl Purger {
 
     /// As `larkspur_gate::Gate::apply_late`.
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
-        let (index, ledger) = (self.region.index(), self.region.ledger());
+        let is_late = drop_by < heard_by;
         let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.region.lineage().purge_time(date));
-        let mut purges = purges.into_iter().peekable();
+        if is_late {
+            self.region.header().late_until.0.fetch_max(heard_by.as_nanos(), SeqCst);
+        }
+        let mut checks_all = false;
+        self.record(
+            purges.into_iter().inspect(|&purge| checks_all |= purge == Purge::CHECK_ALL),
+            drop_by,
+            heard_by,
+        );
+        if checks_all {
+            // Every copy that a publisher can purge carries the tenure key of its host.
+            let tenures = self.region.hosts().0.iter().filter_map(|entry| entry.tenant());
+            let date = drop_by.max(heard_by);
+            self.record(tenures.map(|(tenure, _)| Purge::new(tenure, true)), date, date);
+        }
+    }
+
+    fn record(&self, purges: impl Iterator<Item = Purge>, drop_by: Time, heard_by: Time) {
+        let (index, ledger) = (self.region.index(), self.region.ledger());
+        let mut purges = purges.peekable();
         while purges.peek().is_some() {
             let batch: SmallVec<[Purge; BATCH]> = purges.by_ref().take(BATCH).collect();
             self.remember(&batch, drop_by, heard_by);

@@ -44,7 +44,7 @@ pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
 });
 
 #[repr(C, align(64))]
-struct CacheLine<T>(T);
+pub struct CacheLine<T>(pub T);
 
 #[repr(C)]
 pub struct Header {
@@ -76,6 +76,8 @@ pub struct Header {
     pub cache_sockets: Sockets,
     pub heartbeat: Heartbeat,
     pub socket_beats: SocketBeats,
+    /// See [`rule::judge`]. No checkpoint keeps it. It has a cache line to itself, since hits read it.
+    pub late_until: CacheLine<AtomicU64>,
 }
 
 impl Header {

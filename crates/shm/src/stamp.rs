@@ -1,7 +1,9 @@
 //! What a cache stores in each copy: 64-bit words in hexadecimal, so that it fits in a header.
 
 use std::fmt::Write;
+use std::sync::atomic::Ordering::Acquire;
 
+use larkspur_gate::rule::{Fetched, Purged};
 use larkspur_gate::validators::Trust;
 use larkspur_gate::{Verdict, rule};
 use larkspur_keys::PublisherKeys;
@@ -158,7 +160,18 @@ impl Stamp {
             is_indexed = slot.is_some();
             slot
         });
-        let verdict = rule::judge(self.body_began, self.validated, slots.map(|slot| &slot.purged));
+        let verdict = self.judge(region, slots.map(|slot| &slot.purged));
         if is_indexed { verdict } else { Verdict::Refetch }
+    }
+
+    #[inline]
+    pub fn judge<'a>(&self, region: &Region, keys: impl IntoIterator<Item = &'a Purged>) -> Verdict {
+        let &Self { at_origin, body_began, validated, .. } = self;
+        let late_until = if self.epoch == Some(region.lineage().epoch()) {
+            Time::from_nanos(region.header().late_until.0.load(Acquire))
+        } else {
+            Time::NEVER
+        };
+        rule::judge(Fetched { at_origin, body_began, validated }, late_until, keys)
     }
 }

@@ -303,3 +303,13 @@ fn racing_workers_that_evict_each_other_never_serve_an_old_version() {
         assert!(outcomes.map(Result::unwrap).iter().sum::<u32>() > 0);
     });
 }
+
+#[test]
+fn a_check_of_everything_reaches_copies_and_fetches_and_drops_no_body() {
+    let mut site = Site::new(ROOMY);
+    let (copy, fetch) = (site.cache.fill("a"), site.cache.begin());
+    site.agent.apply([Purge::CHECK_ALL], boot_time());
+    let renewed = site.cache.begin().stamp(Some(Renewal { stamp: copy.as_bytes(), by_etag: true }));
+    let verdicts = [copy, finish(fetch, "b"), renewed].map(|stamp| site.cache.verdict(&stamp));
+    assert_eq!(verdicts, [SOFT_PURGED, SOFT_PURGED, Verdict::Serve]);
+}
