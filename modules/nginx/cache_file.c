@@ -72,15 +72,6 @@ note_t ngx_larkspur_read_note(ngx_http_cache_t *c) {
     return is_whole ? parse_note(c->buf->pos, c->body_start) : (note_t){0};
 }
 
-bool ngx_larkspur_body_may_hold(const ngx_http_cache_t *c, const char *word) {
-    u_char *file = mmap(NULL, c->length, PROT_READ, MAP_PRIVATE, c->file.fd, 0);
-    if (file == MAP_FAILED)
-        return true;
-    bool holds = memmem(file + c->body_start, c->length - c->body_start, word, ngx_strlen(word));
-    munmap(file, c->length);
-    return holds;
-}
-
 ngx_buf_t *ngx_larkspur_add_note(ngx_pool_t *pool, const ngx_buf_t *head, larkspur_text stamp) {
     note_t note = {.stamp = stamp, .room = stamp.length + SPARE_BYTES};
     size_t head_length = head->last - head->pos, body_start = head_length + note.room + sizeof(footer_t);

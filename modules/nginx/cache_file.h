@@ -21,9 +21,6 @@ typedef struct {
 /* Of the file that this request has opened. It is empty if it is missing or torn, and that reads as purged. */
 note_t ngx_larkspur_read_note(ngx_http_cache_t *c);
 
-/* Of the same file. It is true too if that cannot be read. */
-bool ngx_larkspur_body_may_hold(const ngx_http_cache_t *c, const char *word);
-
 /* The head of a new file with a note added, or NULL if that is too long. */
 ngx_buf_t *ngx_larkspur_add_note(ngx_pool_t *pool, const ngx_buf_t *head, larkspur_text stamp);
 

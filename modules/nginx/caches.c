@@ -28,6 +28,7 @@ static ngx_int_t add_guard(ngx_conf_t *cf, ngx_http_upstream_conf_t *upstream) {
     if (others)
         ngx_memcpy(guard + 1, upstream->cache_bypass->elts, others * sizeof *guard);
     upstream->cache_bypass = conditions;
+    ((main_conf_t *)ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module))->has_cache = true;
     return NGX_OK;
 }
 

@@ -1,10 +1,22 @@
 /* Keeps nginx from telling a reader that it has a page which it has not. It runs before nginx's own test for that. */
 
-#include "assembly.h"
-#include "children.h"
 #include "headers.h"
 #include "reader.h"
-#include "tailoring.h"
+
+/* An nginx may be built without these. */
+extern ngx_module_t ngx_http_ssi_filter_module __attribute__((weak));
+extern ngx_module_t ngx_http_addition_filter_module __attribute__((weak));
+
+/* How those modules' private settings begin. */
+typedef struct {
+    ngx_flag_t enable, silent_errors, ignore_recycled_buffers, last_modified;
+    ngx_hash_t types;
+} ssi_conf_t;
+
+typedef struct {
+    ngx_str_t before_body, after_body;
+    ngx_hash_t types;
+} addition_conf_t;
 
 static ngx_http_output_header_filter_pt next_header_filter;
 
@@ -18,26 +30,30 @@ static bool is_date_misleading(ngx_http_request_t *r) {
                                      value_of(first_line(reply, "Date")));
 }
 
-static ngx_int_t filter_page(ngx_http_request_t *r) {
-    /* A page's validators say nothing of its fragments, nor of what is filled in. */
-    if (ngx_larkspur_has_ssi(r) || ngx_larkspur_has_addition(r) || (ngx_larkspur_child(r) && ngx_larkspur_fills_in_body(r))) {
-        ngx_http_clear_etag(r);
-        ngx_http_clear_last_modified(r);
-    } else if (is_date_misleading(r)) {
-        r->disable_not_modified = 1;
-    }
-    /* reply_filter.c takes this for the mark of a filter that assembles, but `mirror` and background updates set it too. */
-    bool was_preserved = r->preserve_body;
-    r->preserve_body = 0;
-    ngx_int_t outcome = next_header_filter(r);
-    r->preserve_body |= was_preserved;
-    return outcome;
+static void *settings_of(ngx_http_request_t *r, const ngx_module_t *module) {
+    return module ? r->loc_conf[module->ctx_index] : NULL;
+}
+
+static bool will_be_assembled(ngx_http_request_t *r) {
+    ssi_conf_t *ssi = settings_of(r, &ngx_http_ssi_filter_module);
+    addition_conf_t *addition = settings_of(r, &ngx_http_addition_filter_module);
+    return (ssi && ssi->enable && ngx_http_test_content_type(r, &ssi->types)) ||
+           (addition && (addition->before_body.len || addition->after_body.len) && ngx_http_test_content_type(r, &addition->types));
 }
 
 static ngx_int_t filter_header(ngx_http_request_t *r) {
     if (r != r->main)
         return next_header_filter(r);
-    return ngx_larkspur_leaves_ssi_to_child(r) ? ngx_larkspur_without_ssi(r, filter_page) : filter_page(r);
+    /* A page's validators say nothing of its fragments, and those may come from a cache. */
+    if (will_be_assembled(r)) {
+        ngx_http_clear_etag(r);
+        ngx_http_clear_last_modified(r);
+        if (main_conf_of(r)->has_cache && ngx_larkspur_note_lookup(r) != NGX_OK)
+            return NGX_ERROR;
+    } else if (is_date_misleading(r)) {
+        r->disable_not_modified = 1;
+    }
+    return next_header_filter(r);
 }
 
 static ngx_int_t add_filter(ngx_conf_t *cf) {

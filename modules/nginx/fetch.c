@@ -1,11 +1,8 @@
 /* A request to the origin or a shield: what it may ask, and whether its reply is stored. */
 
-#include "assembly.h"
-#include "demand.h"
 #include "headers.h"
-#include "names.h"
 #include "no_cache.h"
-#include "shields.h"
+#include "shield.h"
 
 #define TROUBLE_LOG_INTERVAL_S 10
 
@@ -31,7 +28,7 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     ngx_larkspur_judge(r, reader);
     larkspur_fetch_replaces(reader->fetch->call, reader->note.stamp);
     ngx_str_t head = {ngx_min(c->body_start, (size_t)(c->buf->last - c->buf->pos)), c->buf->pos};
-    larkspur_validators validators = larkspur_validators_to_send(reader->finding, text(head));
+    larkspur_validators validators = larkspur_validators_to_send(reader->finding, text(head), 0);
     if (reader->is_refused && reader->finding.verdict == LARKSPUR_SERVE)
         reader->finding = earlier;
     if (reader->finding.verdict != LARKSPUR_SERVE) {
@@ -76,29 +73,25 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     ngx_larkspur_unmute(r, reader);
     log_trouble(r);
     fetch_t *fetch = ngx_pcalloc(r->pool, sizeof *fetch);
-    const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
-    bool needs_draft = location->asks_shield && !is_default_key(r->cache);
-    if (!fetch || (needs_draft && ngx_larkspur_draft_request(r, reader, &fetch->sent) != NGX_OK) ||
-        at_end(r->pool, end_fetch, reader) != NGX_OK)
+    if (!fetch || at_end(r->pool, end_fetch, reader) != NGX_OK)
         return NGX_ERROR;
     reader->fetch = fetch;
     fetch->call = larkspur_fetch_begin(gate_of(r), &reader->request);
     larkspur_fetch_name_page(fetch->call, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
     fetch->began = larkspur_now();
     fetch->is_for_cache = r->upstream->cacheable;
-    fetch->has_passed_shield = ngx_larkspur_has_passed_other_shield(r);
     bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
-    ngx_int_t outcome = has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
-    if (outcome == NGX_OK && fetch->asks_shield)
-        ngx_larkspur_finish_demand(r, fetch);
-    return outcome;
+    return has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
 }
 
 /* The reply's headers ----------------------------------------------------- */
 
-static bool is_intercepted(ngx_http_request_t *r) {
-    const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
-    return r->upstream->conf->intercept_errors && error_page_for(core, r->upstream->headers_in.status_n);
+bool ngx_larkspur_is_intercepted(ngx_http_request_t *r) {
+    const ngx_array_t *pages = ((ngx_http_core_loc_conf_t *)ngx_http_get_module_loc_conf(r, ngx_http_core_module))->error_pages;
+    for (ngx_uint_t place = 0; r->upstream->conf->intercept_errors && pages && place < pages->nelts; place++)
+        if (((ngx_http_err_page_t *)pages->elts)[place].status == (ngx_int_t)r->upstream->headers_in.status_n)
+            return true;
+    return false;
 }
 
 /* It says nothing of the page. */
@@ -128,19 +121,18 @@ bool ngx_larkspur_would_store(ngx_http_request_t *r) {
     return has_lifetime && !forbids_storing(u) && (is_renewal(u) || !ngx_larkspur_is_exempt(r));
 }
 
-/* nginx ignores Age, so a page would live once at the shield and then again here. Expires is a date, and needs none. */
-static time_t age_at_shield(ngx_http_request_t *r, const fetch_t *fetch) {
-    ngx_table_elt_t *expires = r->upstream->headers_in.expires;
-    if (!r->cache->valid_sec || (expires && ngx_parse_http_time(expires->value.data, expires->value.len) == r->cache->valid_sec))
-        return 0;
-    return ngx_min(fetch->age, r->cache->valid_sec - 1);
+void ngx_larkspur_give_headers(ngx_http_request_t *r, const fetch_t *fetch) {
+    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
+    for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
+        larkspur_fetch_header(fetch->call, text(line->key), text(line->value));
 }
 
-static void note_life(ngx_http_request_t *r, fetch_t *fetch) {
-    const ngx_table_elt_t *age = fetch->asks_shield ? first_line(&r->upstream->headers_in.headers, "Age") : NULL;
-    larkspur_life life = fetch->asks_shield ? larkspur_fetch_life(fetch->call) : (larkspur_life){0};
-    fetch->age = age ? ngx_max(ngx_atotm(age->value.data, age->value.len), 0) : 0;
-    fetch->shields_expiry = life.lifetime_s ? ngx_time() + life.lifetime_s - life.age_s : 0;
+static larkspur_text stamp_reply(ngx_http_request_t *r, reader_t *reader) {
+    fetch_t *fetch = reader->fetch;
+    if (fetch->stamp.length)
+        return fetch->stamp;
+    ngx_larkspur_give_headers(r, fetch);
+    return fetch->stamp = larkspur_fetch_stamp(fetch->call, fetch->renewal ? &reader->note.stamp : NULL, fetch->has_etag);
 }
 
 /* nginx is about to forget these headers, and parse the stored ones. */
@@ -150,12 +142,13 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     if (!(fetch->renewal = ngx_palloc(r->pool, sizeof *fetch->renewal)))
         return NGX_ERROR;
     *fetch->renewal = u->headers_in.headers;
-    ngx_larkspur_stamp_reply(r, reader);
+    stamp_reply(r, reader);
     if (forbids_storing(u) || !larkspur_fetch_may_store(fetch->call))
         ngx_larkspur_delete_copy(r->cache);
     else
         fetch->may_store_renewal = true;
-    r->cache->valid_sec -= age_at_shield(r, fetch);
+    if (r->cache->valid_sec)
+        r->cache->valid_sec = ngx_larkspur_backdate(r, fetch, r->cache->valid_sec);
     fetch->renewed_lifetime = take_lifetime(r->cache);
     /*
      * After sending a copy for a 304, nginx uses r->cache, which is gone if a filter has redirected the request. Its way
@@ -181,54 +174,35 @@ static void mind_variants(const ngx_http_cache_t *c, const reader_t *reader) {
 ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
-    if (fetch->asks_shield && !ngx_larkspur_accept_shields_reply(r, fetch))
+    if (!ngx_larkspur_accept_reply(r, reader))
         return NGX_HTTP_UPSTREAM_INVALID_HEADER;
-    if (fetch->has_passed_shield)
-        larkspur_fetch_pass_over(fetch->call);
-    u->cacheable &= fetch->is_for_cache;
-    note_life(r, fetch);
     ngx_uint_t status = u->headers_in.status_n;
     if (is_renewal(u))
         return take_renewal(r, reader);
     if (!is_passing_failure(status))
         mind_variants(r->cache, reader);
     /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
-    if (reader->is_refused && !reader->is_anothers && !is_passing_failure(status))
+    if (reader->is_refused && !is_passing_failure(status))
         ngx_larkspur_delete_copy(r->cache);
     /* nginx would keep an intercepted status in shared memory, and send an HTTP/0.9 copy unparsed. Neither is judged. */
-    bool intercepts = is_intercepted(r);
-    if (intercepts || r->http_version == NGX_HTTP_VERSION_9)
+    if (ngx_larkspur_is_intercepted(r) || r->http_version == NGX_HTTP_VERSION_9)
         u->cacheable = 0;
     /* This one answers the reader's own validators, and is no page. */
     if (status == NGX_HTTP_NOT_MODIFIED)
         u->cacheable = 0;
     /* A download's later slices are judged by the stamp of its first, stored or not. */
     if (ngx_larkspur_would_store(r) || ngx_larkspur_slice_range(r).length)
-        ngx_larkspur_stamp_reply(r, reader);
+        stamp_reply(r, reader);
     u->cacheable &= larkspur_fetch_may_store(fetch->call);
     if (!is_passing_failure(status) && fetch->is_for_cache)
         ngx_larkspur_note_keeping(r->cache, larkspur_fetch_may_store(fetch->call));
-    bool goes_on = intercepts || u->headers_in.x_accel_redirect;
-    return goes_on && fetch->asks_shield ? ngx_larkspur_note_fetch(r, fetch->call) : NGX_OK;
+    return NGX_OK;
 }
 
 void ngx_larkspur_forget_reply(reader_t *reader) {
     take_lifetime(reader->cache);
-    if (reader->fetch->renewal)
-        return;
-    reader->fetch->stamp = (larkspur_text){0};
-    reader->upstream->cacheable |= reader->fetch->asks_shield;
-}
-
-larkspur_text ngx_larkspur_stamp_reply(ngx_http_request_t *r, reader_t *reader) {
-    fetch_t *fetch = reader->fetch;
-    if (fetch->stamp.length)
-        return fetch->stamp;
-    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
-    for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
-        larkspur_fetch_header(fetch->call, text(line->key), text(line->value));
-    const larkspur_text *renewed = fetch->renewal ? &reader->note.stamp : NULL;
-    return fetch->stamp = larkspur_fetch_stamp(fetch->call, renewed, fetch->has_etag);
+    if (!reader->fetch->renewal)
+        reader->fetch->stamp = (larkspur_text){0};
 }
 
 /* Storing ----------------------------------------------------------------- */
@@ -243,7 +217,7 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
     ngx_http_cache_t *c = r->cache;
     if (!u->buffering || !u->cacheable || !u->pipe->buf_to_file)
         return reader->input_filter_init(r);
-    ngx_buf_t *head = ngx_larkspur_add_note(r->pool, u->pipe->buf_to_file, ngx_larkspur_stamp_reply(r, reader));
+    ngx_buf_t *head = ngx_larkspur_add_note(r->pool, u->pipe->buf_to_file, stamp_reply(r, reader));
     /* So that nginx deletes a file that is not put in place, even after a bypass. */
     c->temp_file = 1;
     if (!head) {
@@ -252,8 +226,9 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
         return reader->input_filter_init(r);
     }
     c->body_start = head->last - head->pos;
-    c->valid_sec = within_shields_life(reader->fetch, c->valid_sec - age_at_shield(r, reader->fetch));
-    ((ngx_http_file_cache_header_t *)head->pos)->valid_sec = c->valid_sec;
+    ngx_http_file_cache_header_t *header = (ngx_http_file_cache_header_t *)head->pos;
+    header->valid_sec = c->valid_sec = ngx_larkspur_backdate(r, reader->fetch, c->valid_sec);
+    header->date = c->date -= reader->fetch->held_s;
     u->pipe->buf_to_file = head;
     /* nginx would put the file in place over any newer copy. It does nothing while this is set. */
     c->updated = reader->fetch->is_storing = true;
@@ -274,32 +249,15 @@ static bool is_whole(const ngx_http_upstream_t *u, const ngx_http_cache_t *c) {
     return u->pipe->upstream_done || length == -1 || length == u->pipe->temp_file->offset - (off_t)c->body_start;
 }
 
-/* Whether the shield might have made a page of the body that has just been written. */
-static bool may_be_template(ngx_http_request_t *r, const reader_t *reader) {
-    if (!reader->fetch->has_passed_shield)
-        return false;
-    const ngx_temp_file_t *file = reader->upstream->pipe->temp_file;
-    size_t body_start = reader->cache->body_start;
-    const char *bytes = mmap(NULL, file->offset, PROT_READ, MAP_PRIVATE, file->file.fd, 0);
-    if (bytes == MAP_FAILED)
-        return true;
-    larkspur_fetch_body(reader->fetch->call, (larkspur_text){bytes + body_start, file->offset - body_start});
-    munmap((void *)bytes, file->offset);
-    return !larkspur_fetch_end_body(reader->fetch->call, ngx_larkspur_has_ssi(r) ? LARKSPUR_SSI : LARKSPUR_NO_MARKUP);
-}
-
 static void finish_fetch(ngx_http_request_t *r, reader_t *reader, ngx_int_t outcome) {
     ngx_http_upstream_t *u = reader->upstream;
     bool has_file = reader->fetch->is_storing && outcome == NGX_OK && is_whole(u, reader->cache);
     stop_storing(reader);
-    if (has_file && !ngx_larkspur_is_superseded(r, reader) && !may_be_template(r, reader))
+    if (has_file && !ngx_larkspur_is_superseded(r, reader))
         ngx_http_file_cache_update(r, u->pipe->temp_file);
     /* nginx would keep its own error in shared memory, where no purge finds it. */
-    if (outcome == NGX_HTTP_BAD_GATEWAY || outcome == NGX_HTTP_GATEWAY_TIME_OUT) {
+    if (outcome == NGX_HTTP_BAD_GATEWAY || outcome == NGX_HTTP_GATEWAY_TIME_OUT)
         u->cacheable = 0;
-        if (reader->fetch->asks_shield && !u->header_sent)
-            ngx_larkspur_leave_shield(r);
-    }
 }
 
 void ngx_larkspur_finalize_request(ngx_http_request_t *r, ngx_int_t outcome) {

@@ -4,7 +4,7 @@
 
 #include "module.h"
 
-#define CAPABILITY_HEADER "Surrogate-Capability"
+#define DEMAND_HEADER "Larkspur-Demand"
 
 static inline bool has_name(const ngx_table_elt_t *line, const char *name) {
     return line->key.len == ngx_strlen(name) && !ngx_strncasecmp(line->key.data, (u_char *)name, line->key.len);
@@ -35,14 +35,6 @@ static inline ngx_table_elt_t *next_line(ngx_list_part_t *rest, const char *name
 static inline ngx_table_elt_t *first_line(const ngx_list_t *lines, const char *name) {
     ngx_list_part_t rest = lines->part;
     return next_line(&rest, name);
-}
-
-static inline bool has_line(const ngx_list_t *lines, const char *name, ngx_str_t value) {
-    ngx_list_part_t rest = lines->part;
-    for (ngx_table_elt_t *line; (line = next_line(&rest, name));)
-        if (is_same_text(line->value, value))
-            return true;
-    return false;
 }
 
 /* A line cannot be taken out of a request, so it becomes one that no proxy passes on. */

@@ -15,6 +15,9 @@ ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf);
 /* reply_filter.c */
 void ngx_larkspur_add_reply_filter(void);
 
+/* answer.c: a handler for the first phase. */
+ngx_int_t ngx_larkspur_answer(ngx_http_request_t *r);
+
 /* purges.c: a handler for the first phase. */
 ngx_int_t ngx_larkspur_divert_purge(ngx_http_request_t *r);
 

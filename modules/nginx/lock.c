@@ -1,6 +1,6 @@
 /*
  * Extends proxy_cache_lock to copies that the gate refuses. nginx itself takes that lock only where it has no file.
- * It also lifts the lock from pages that a shield does not let this cache keep.
+ * It also lifts the lock from pages that the module does not let this cache keep.
  */
 
 #include "reader.h"

@@ -1,33 +1,17 @@
 /* Judges each copy that nginx is about to use. */
 
 #include "bare_url.h"
-#include "cache_rules.h"
-#include "children.h"
 #include "headers.h"
 #include "names.h"
-#include "no_cache.h"
 #include "reader.h"
-#include "shields.h"
-#include "vary.h"
 
 #include <ngx_md5.h>
-
-static bool is_anothers_part(ngx_http_request_t *r, const reader_t *reader) {
-    const larkspur_child *child = reader->request.child;
-    if (!child || is_clone(r))
-        return false;
-    /* A child that found fault with this copy would ask again, and so repeat the fetch that has led here. */
-    if (r == r->main)
-        return ngx_larkspur_follows_fetch(r) && larkspur_child_is_stricter(child, ngx_larkspur_plain_rules(r));
-    return r->main->preserve_body && larkspur_child_might_withhold(child, ngx_larkspur_plain_rules(r), reader->note.stamp);
-}
 
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_cache_t *c = r->cache;
     reader->note = ngx_larkspur_read_note(c);
     reader->joint = ngx_larkspur_check_joint(r, (slice_t){true, reader->note.stamp, c->etag, c->last_modified});
-    reader->is_anothers = is_anothers_part(r, reader);
-    larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND && !reader->is_anothers ? reader->note.stamp : (larkspur_text){0};
+    larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND ? reader->note.stamp : (larkspur_text){0};
     reader->finding = larkspur_check(gate_of(r), &reader->request, stamp);
     reader->is_judged = true;
 }
@@ -41,11 +25,46 @@ void ngx_larkspur_unmute(ngx_http_request_t *r, reader_t *reader) {
 /* nginx goes to the origin if a copy's headers are invalid, and leaves the request to us if they are "done". */
 static ngx_int_t refuse_copy(ngx_http_request_t *r, reader_t *reader) {
     reader->is_refused = true;
-    bool waits = !reader->fetch && !reader->is_anothers && ngx_larkspur_wait_for_fetch(r, reader);
+    bool waits = !reader->fetch && ngx_larkspur_wait_for_fetch(r, reader);
     /* Either way it would log the file as corrupt. */
     reader->log_level = r->connection->log->log_level;
     r->connection->log->log_level = 0;
     return waits ? NGX_DONE : NGX_HTTP_UPSTREAM_INVALID_HEADER;
+}
+
+/* The upstream module may replace its parser in any of its callbacks. The one that wraps it stays in place. */
+static ngx_int_t call_with_own_parser(ngx_http_request_t *r, reader_t *reader, ngx_http_handler_pt callback) {
+    ngx_http_upstream_t *u = r->upstream;
+    ngx_http_handler_pt wrapper = u->process_header;
+    u->process_header = reader->process_header;
+    ngx_int_t outcome = callback(r);
+    reader->process_header = u->process_header;
+    u->process_header = wrapper;
+    return outcome;
+}
+
+/* Has a reply stored by all of its Vary lines. Before 1.23, nginx goes by the last. */
+static ngx_int_t take_vary(ngx_http_request_t *r) {
+    ngx_http_cache_t *c = r->cache;
+    if (r->cached) {
+        /* A renewal writes this back to the file. */
+        ngx_http_file_cache_header_t *stored = (ngx_http_file_cache_header_t *)c->buf->pos;
+        c->vary = (ngx_str_t){stored->vary_len, stored->vary};
+        return NGX_OK;
+    }
+    if (r->upstream->conf->ignore_headers & NGX_HTTP_UPSTREAM_IGN_VARY)
+        return NGX_OK;
+    c->vary.len = 0;
+    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
+    for (const ngx_table_elt_t *line; (line = next_line(&rest, "Vary"));) {
+        char *joined = ngx_pnalloc(r->pool, LARKSPUR_VARY_ROOM(c->vary.len + line->value.len));
+        if (!joined)
+            return NGX_ERROR;
+        c->vary = (ngx_str_t){larkspur_join_vary(text(c->vary), text(line->value), joined), (u_char *)joined};
+    }
+    if (c->vary.len > NGX_HTTP_CACHE_VARY_LEN || (c->vary.len && memchr(c->vary.data, '*', c->vary.len)))
+        r->upstream->cacheable = 0;
+    return NGX_OK;
 }
 
 /* Every use of a copy parses its headers first: a hit, a stale fallback and a 304 alike. So does a new reply. */
@@ -62,10 +81,10 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
         if (reader->finding.verdict != LARKSPUR_SERVE && !reader->finding.is_newer)
             return refuse_copy(r, reader);
     }
-    ngx_int_t outcome = call_with_own_parser(r, &reader->process_header, reader->process_header);
+    ngx_int_t outcome = call_with_own_parser(r, reader, reader->process_header);
     if (outcome != NGX_OK)
         return outcome;
-    if (ngx_larkspur_take_vary(r, reader) != NGX_OK)
+    if (take_vary(r) != NGX_OK)
         return NGX_ERROR;
     if (r->cached)
         return is_renewed ? ngx_larkspur_renew(r, reader) : ngx_larkspur_apply_changes(r, reader);
@@ -83,7 +102,7 @@ static ngx_int_t reinit_request(ngx_http_request_t *r) {
     if (!reader)
         return NGX_ERROR;
     ngx_larkspur_forget_reply(reader);
-    return call_with_own_parser(r, &reader->process_header, reader->reinit_request);
+    return call_with_own_parser(r, reader, reader->reinit_request);
 }
 
 /* An origin may answer it with a template, and no Vary. */
@@ -93,16 +112,22 @@ static ngx_int_t add_capabilities_to_key(ngx_http_request_t *r) {
     ngx_md5_t md5;
     ngx_md5_init(&md5);
     ngx_list_part_t rest = r->headers_in.headers.part;
-    for (ngx_table_elt_t *line; (line = next_line(&rest, CAPABILITY_HEADER));) {
-        has_any |= !larkspur_is_own_capability(text(line->value));
+    for (ngx_table_elt_t *line; (line = next_line(&rest, "Surrogate-Capability"));) {
+        has_any = true;
         ngx_md5_update(&md5, line->value.data, line->value.len);
     }
     if (!has_any)
         return NGX_OK;
-    u_char digest[16], digits[2 * sizeof digest];
+    u_char digest[16];
     ngx_md5_final(digest, &md5);
-    ngx_hex_dump(digits, digest, sizeof digest);
-    return extend_key(r, r->cache->keys.nelts - 1, (ngx_str_t){sizeof digits, digits});
+    /* It goes into the last part, since the count of parts has a meaning. */
+    ngx_str_t *part = (ngx_str_t *)r->cache->keys.elts + r->cache->keys.nelts - 1;
+    u_char *longer = ngx_pnalloc(r->pool, part->len + 1 + 2 * sizeof digest);
+    if (!longer)
+        return NGX_ERROR;
+    *part = (ngx_str_t){ngx_hex_dump(ngx_sprintf(longer, "%V ", part), digest, sizeof digest) - longer, longer};
+    ngx_http_file_cache_create_key(r);
+    return NGX_OK;
 }
 
 ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
@@ -110,7 +135,6 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
     reader_t *reader = ngx_palloc(r->pool, sizeof *reader);
     if (!reader)
         return NGX_ERROR;
-    larkspur_child *child = ngx_larkspur_child(r);
     *reader = (reader_t){
         .upstream = u,
         .cache = r->cache,
@@ -119,17 +143,11 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         .process_header = u->process_header,
         .input_filter_init = u->input_filter_init,
         .finalize_request = u->finalize_request,
-        .request = {.arrived = child ? ngx_larkspur_visit(r)->arrived : larkspur_now(), .child = child},
+        .request = {.arrived = larkspur_now()},
     };
     if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_add_bare_urls(r, &reader->request) != NGX_OK ||
-        ngx_larkspur_note_slice(r) != NGX_OK)
-        return NGX_ERROR;
-    if (ngx_larkspur_join_locations(r) != NGX_OK || (child && ngx_larkspur_keep_hosts_apart(r) != NGX_OK) ||
-        add_capabilities_to_key(r) != NGX_OK)
-        return NGX_ERROR;
-    if (child && (ngx_larkspur_keep_variants_for_child(r) != NGX_OK || ngx_larkspur_partition(r, child) != NGX_OK))
-        return NGX_ERROR;
-    if (ngx_larkspur_lift_needless_lock(r) != NGX_OK)
+        ngx_larkspur_note_slice(r) != NGX_OK || ngx_larkspur_note_lookup(r) != NGX_OK || add_capabilities_to_key(r) != NGX_OK ||
+        ngx_larkspur_lift_needless_lock(r) != NGX_OK)
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

@@ -13,7 +13,6 @@ typedef struct trail {
     /* The last that were noted. */
     const u_char *uri;
     const ngx_http_upstream_t *upstream;
-    const larkspur_fetch *fetch;
 } trail_t;
 
 static trail_t *trail_of(ngx_http_request_t *r) {
@@ -53,7 +52,6 @@ static trail_t *begin_trail(ngx_http_request_t *r) {
         if (append(&trail->urls, &inherited->urls) != NGX_OK || append(&trail->headers, &inherited->headers) != NGX_OK)
             return NULL;
         trail->uri = inherited->uri;
-        trail->fetch = inherited->fetch;
     }
     trail->request = r;
     trail->next = visit->trails;
@@ -114,19 +112,6 @@ ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r) {
     return NGX_DECLINED;
 }
 
-ngx_int_t ngx_larkspur_note_fetch(ngx_http_request_t *r, const larkspur_fetch *fetch) {
-    trail_t *trail = begin_trail(r);
-    if (!trail)
-        return NGX_ERROR;
-    trail->fetch = fetch;
-    return NGX_OK;
-}
-
-bool ngx_larkspur_follows_fetch(ngx_http_request_t *r) {
-    const trail_t *trail = trail_of(r);
-    return trail && trail->upstream;
-}
-
 /* A host alone keeps the request's path. */
 static ngx_int_t add_operators_url(ngx_http_request_t *r, ngx_array_t *urls, ngx_http_complex_value_t *source) {
     ngx_str_t url;
@@ -156,7 +141,6 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
     if (trail) {
         request->headers = trail->headers.elts;
         request->header_count = trail->headers.nelts;
-        request->earlier = trail->fetch;
     }
     return NGX_OK;
 }

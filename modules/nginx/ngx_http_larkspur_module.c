@@ -3,18 +3,12 @@
  *
  * caches.c has each cached request call lookup.c, which wraps the callbacks of its upstream. names.c gives the
  * request's URLs, and cache_file.c the copy's stamp. A reader whose copy is refused waits for another's fetch in lock.c,
- * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shields.c, cache_rules.c, demand.c
- * and uncached.c have what is special to a child, and children.c, tailoring.c and directives.c to a shield.
+ * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shield.c sends a fetch to a shield first.
  */
 
-#include "assembly.h"
-#include "children.h"
-#include "directives.h"
 #include "hooks.h"
-#include "maps.h"
 #include "names.h"
-#include "shields.h"
-#include "tailoring.h"
+#include "shield.h"
 
 #define DEFAULT_GATE "/run/larkspur/gate"
 
@@ -24,7 +18,7 @@ static const struct {
     ngx_http_handler_pt handler;
 } hooks[] = {
     {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_divert_purge},
-    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_admit},
+    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_answer},
     {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_drop_odd_headers},
     {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
     {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
@@ -33,13 +27,7 @@ static const struct {
     {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_restore_slice},
     {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_note_step},
     {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_restore_slice},
-    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_reach_origin},
-    {NGX_HTTP_PRECONTENT_PHASE, ngx_larkspur_choose_route},
 };
-
-static ngx_int_t prepare(ngx_conf_t *cf) {
-    return ngx_larkspur_add_variables(cf) == NGX_OK ? ngx_larkspur_watch_directives(cf) : NGX_ERROR;
-}
 
 static ngx_int_t add_hooks(ngx_conf_t *cf) {
     ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
@@ -50,7 +38,7 @@ static ngx_int_t add_hooks(ngx_conf_t *cf) {
         *place = hooks[index].handler;
     }
     ngx_larkspur_add_reply_filter();
-    return ngx_larkspur_read_maps(cf);
+    return ngx_larkspur_install_shields(cf);
 }
 
 static void *create_main_conf(ngx_conf_t *cf) {
@@ -96,11 +84,6 @@ static void *create_location_conf(ngx_conf_t *cf) {
 /* Runs after the upstream modules' own merges, so that no location with a cache can be left out. */
 static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
-    ((location_conf_t *)child)->asks_shield = ngx_larkspur_asks_shield(cf);
-    ngx_larkspur_merge_tailoring(cf, parent, child);
-    if (ngx_larkspur_note_upstream(cf, parent, child) != NGX_OK)
-        return NGX_CONF_ERROR;
-    ngx_larkspur_note_internal(cf);
     ngx_larkspur_follow_rewrites(cf);
     ngx_larkspur_hurry_purges(cf);
     return ngx_larkspur_guard_location(cf);
@@ -113,11 +96,12 @@ static ngx_command_t commands[] = {
      ngx_conf_set_str_slot, NGX_HTTP_SRV_CONF_OFFSET, offsetof(server_conf_t, purge_location), NULL},
     {ngx_string("larkspur_url"), NGX_HTTP_MAIN_CONF | NGX_HTTP_SRV_CONF | NGX_HTTP_LOC_CONF | NGX_CONF_TAKE1,
      ngx_http_set_complex_value_slot, NGX_HTTP_LOC_CONF_OFFSET, offsetof(location_conf_t, url), NULL},
+    {ngx_string("larkspur_shield"), NGX_HTTP_UPS_CONF | NGX_CONF_TAKE123, ngx_larkspur_set_shield, NGX_HTTP_SRV_CONF_OFFSET, 0, NULL},
     ngx_null_command,
 };
 
 static ngx_http_module_t context = {
-    .preconfiguration = prepare,
+    .preconfiguration = ngx_larkspur_add_variables,
     .postconfiguration = add_hooks,
     .create_main_conf = create_main_conf,
     .init_main_conf = init_main_conf,

@@ -19,8 +19,6 @@ typedef struct {
     larkspur_finding finding;
     larkspur_joint joint;
     bool is_judged, is_refused;
-    /* The copy would be a part of a child's page, and the child might withhold it. */
-    bool is_anothers;
     /* The connection's log level while it is muted, and otherwise 0. */
     ngx_uint_t log_level;
     struct wait *wait;
@@ -33,24 +31,16 @@ typedef struct {
     time_t valid_sec, updating_sec, error_sec;
 } lifetime_t;
 
-/* What any shield goes by. Each is empty if it is not known. */
-typedef struct {
-    larkspur_text url, host, range;
-} sent_t;
-
 typedef struct fetch {
     larkspur_fetch *call;
     /* From larkspur_now(). */
     uint64_t began;
     /* Of the reply, once it has been made. */
     larkspur_text stamp;
-    /* The request has $larkspur_demand. */
-    bool asks_shield;
-    /* It goes to the origin in the place of a shield that is not this cache. */
-    bool has_passed_shield;
-    sent_t sent;
-    /* The config allows the expired copy if the origin fails, but not if only the shield does. */
-    bool has_stale_copy;
+    /* NULL unless the present try is at a shield. */
+    struct detour *detour;
+    /* For how long the shield had held the reply. */
+    time_t held_s;
     /* Whether nginx meant to store the reply, before it had seen it. */
     bool is_for_cache;
     /* The request has the copy's own ETag. */
@@ -61,15 +51,7 @@ typedef struct fetch {
     ngx_list_t *renewal;
     bool may_store_renewal;
     lifetime_t renewed_lifetime;
-    /* Of the reply, if it is a shield's. */
-    time_t age;
-    /* When the shield's copy expires, if its label says that. Otherwise 0. */
-    time_t shields_expiry;
 } fetch_t;
-
-static inline time_t within_shields_life(const fetch_t *fetch, time_t expiry) {
-    return fetch->shields_expiry ? ngx_min(expiry, fetch->shields_expiry) : expiry;
-}
 
 /* NULL unless the request's present upstream has a cache. */
 static inline reader_t *reader_of(ngx_http_request_t *r) {
@@ -138,9 +120,10 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r);
 ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader);
 /* Whether the reply's headers and the config let it be stored. nginx itself decides only after it has sent them. */
 bool ngx_larkspur_would_store(ngx_http_request_t *r);
+bool ngx_larkspur_is_intercepted(ngx_http_request_t *r);
 /* Call it before nginx goes on to another server, or to the copy. */
 void ngx_larkspur_forget_reply(reader_t *reader);
-larkspur_text ngx_larkspur_stamp_reply(ngx_http_request_t *r, reader_t *reader);
+void ngx_larkspur_give_headers(ngx_http_request_t *r, const fetch_t *fetch);
 ngx_int_t ngx_larkspur_input_filter_init(void *request);
 void ngx_larkspur_finalize_request(ngx_http_request_t *r, ngx_int_t outcome);
 /* Whether a fetch that began after this one has already stored or renewed the page. */

@@ -5,7 +5,7 @@
 
 #include "headers.h"
 #include "no_cache.h"
-#include "reader.h"
+#include "shield.h"
 
 /* These describe the stored bytes, or one connection, or are orders that nginx has taken as it parsed them. */
 static bool may_change(const ngx_table_elt_t *line) {
@@ -139,13 +139,12 @@ static void extend_life(ngx_http_request_t *r, const fetch_t *fetch) {
     if (!lifetime.valid_sec && !configured)
         return;
     c->valid_sec = lifetime.valid_sec ? lifetime.valid_sec : ngx_time() + configured;
-    /* The 304's own has been shortened already. */
+    /* The 304's own has been backdated already. */
     if (!is_from_304)
-        c->valid_sec -= ngx_min(fetch->age, c->valid_sec - 1);
-    c->valid_sec = within_shields_life(fetch, c->valid_sec);
+        c->valid_sec = ngx_larkspur_backdate(r, fetch, c->valid_sec);
     c->updating_sec = lifetime.updating_sec;
     c->error_sec = lifetime.error_sec;
-    c->date = ngx_time();
+    c->date = ngx_time() - fetch->held_s;
     ngx_http_file_cache_update_header(r);
 }
 

@@ -1,8 +1,5 @@
-#include "children.h"
-#include "demand.h"
 #include "hooks.h"
-#include "shields.h"
-#include "uncached.h"
+#include "reader.h"
 
 static ngx_int_t set(ngx_http_variable_value_t *value, larkspur_text to) {
     *value = (ngx_http_variable_value_t){.valid = 1, .data = (u_char *)to.data, .len = to.length};
@@ -12,22 +9,11 @@ static ngx_int_t set(ngx_http_variable_value_t *value, larkspur_text to) {
 static const larkspur_text EMPTY = {"", 0}, BYPASS = {"1", 1};
 
 static ngx_int_t guard_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
-    if (!r->upstream || !r->cache || reader_of(r))
+    if (!r->upstream || !r->cache || reader_of(r) || ngx_larkspur_guard(r) == NGX_OK)
         return set(value, EMPTY);
-    if (ngx_larkspur_guard(r) != NGX_OK) {
-        /* nginx ignores a variable's error, so bypass the cache and store nothing. */
-        r->upstream->cacheable = 0;
-        return set(value, BYPASS);
-    }
-    const larkspur_child *child = ngx_larkspur_child(r);
-    if (child && larkspur_child_is_uncached(child)) {
-        /* nginx then passes on the reader's range and validators too. */
-        r->upstream->cacheable = 0;
-        return set(value, BYPASS);
-    }
-    const detour_t *detour = ngx_larkspur_finished_detour(r);
-    bool bypasses = (child && larkspur_child_refuses_copies(child)) || (detour && detour->avoids_cache);
-    return set(value, bypasses ? BYPASS : EMPTY);
+    /* nginx ignores a variable's error, so bypass the cache and store nothing. */
+    r->upstream->cacheable = 0;
+    return set(value, BYPASS);
 }
 
 static const char *fate_of_reply(ngx_http_request_t *r, const fetch_t *fetch) {
@@ -39,14 +25,11 @@ static const char *fate_of_reply(ngx_http_request_t *r, const fetch_t *fetch) {
 }
 
 static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
-    if (ngx_larkspur_child(r))
-        return set(value, EMPTY);
     const reader_t *reader = reader_of(r);
     const char *status = "larkspur; fwd=bypass", *ending = "";
     if (reader && !reader->fetch && !reader->finding.is_newer) {
         status = larkspur_hit_status(reader->finding);
-        /* After its shield has failed a request looks again, and may now find a copy that it can use. */
-        ending = (r->error_page || ngx_larkspur_has_passed_shield(r)) && r->upstream_states ? "; detail=after-error" : "";
+        ending = r->error_page && r->upstream_states ? "; detail=after-error" : "";
     } else if (reader) {
         status = larkspur_forward_status(reader->finding);
         ending = fate_of_reply(r, reader->fetch);
@@ -57,15 +40,6 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
         return NGX_ERROR;
     strcpy(stpcpy(whole, status), ending);
     return set(value, (larkspur_text){whole, length});
-}
-
-/* An unsafe request has none. If it has no other way to the origin, the shield takes it for a reader's. */
-static ngx_int_t demand_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
-    const reader_t *reader = reader_of(r);
-    ngx_larkspur_forbid_repeat(r);
-    if (!reader)
-        return set(value, ngx_larkspur_demand_uncached(r));
-    return set(value, reader->fetch ? ngx_larkspur_demand(r, reader->fetch) : EMPTY);
 }
 
 static ngx_int_t sender_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
@@ -85,7 +59,6 @@ ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf) {
     static ngx_http_variable_t variables[] = {
         {.name = ngx_string("larkspur_guard"), .get_handler = guard_variable},
         {.name = ngx_string("larkspur_cache_status"), .get_handler = status_variable},
-        {.name = ngx_string("larkspur_demand"), .get_handler = demand_variable},
         {.name = ngx_string("larkspur_sender"), .get_handler = sender_variable},
         {.name = ngx_string("larkspur_visit"), .get_handler = visit_variable},
     };
@@ -99,10 +72,5 @@ ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf) {
     conf->visit_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("larkspur_visit"));
     conf->etag_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("upstream_cache_etag"));
     conf->last_modified_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("upstream_cache_last_modified"));
-    conf->demand_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("larkspur_demand"));
-    conf->host_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("host"));
-    conf->host_line_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("http_host"));
-    bool has_all = conf->visit_index >= 0 && conf->etag_index >= 0 && conf->last_modified_index >= 0 &&
-                   conf->demand_index >= 0 && conf->host_index >= 0 && conf->host_line_index >= 0;
-    return has_all ? NGX_OK : NGX_ERROR;
+    return conf->visit_index >= 0 && conf->etag_index >= 0 && conf->last_modified_index >= 0 ? NGX_OK : NGX_ERROR;
 }

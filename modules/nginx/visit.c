@@ -16,3 +16,10 @@ visit_t *ngx_larkspur_begin_visit(ngx_http_request_t *r) {
         slot->data = ngx_pcalloc(r->pool, sizeof(visit_t));
     return (visit_t *)slot->data;
 }
+
+ngx_int_t ngx_larkspur_note_lookup(ngx_http_request_t *r) {
+    visit_t *visit = ngx_larkspur_begin_visit(r);
+    if (visit)
+        visit->has_looked_up = true;
+    return visit ? NGX_OK : NGX_ERROR;
+}

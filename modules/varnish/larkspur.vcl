@@ -1,11 +1,15 @@
 # Makes Varnish obey a Larkspur agent. Include it above your own subroutines, so that these run first.
 import larkspur;
 
+sub larkspur_answer {
+    if (larkspur.own_status() > 0) {
+        return (synth(larkspur.own_status()));
+    }
+}
+
 sub vcl_recv {
     larkspur.arrive();
-    if (req.http.Larkspur-Demand && larkspur.refusal() > 0) {
-        return (synth(larkspur.refusal()));
-    }
+    call larkspur_answer;
     if (larkspur.takes_purge()) {
         set req.http.Larkspur-Sender = larkspur.sender(client.ip);
         return (pass);
@@ -22,25 +26,27 @@ sub vcl_hit {
     }
 }
 
-sub larkspur_hold_purge {
+# A vcl_recv above the include may have returned.
+sub larkspur_keep_from_origin {
+    call larkspur_answer;
     if (larkspur.misses_intake()) {
         return (synth(503, "Include larkspur.vcl above vcl_recv"));
     }
 }
 
 sub vcl_miss {
-    call larkspur_hold_purge;
+    call larkspur_keep_from_origin;
     if (!larkspur.prepare_fetch()) {
         return (pass);
     }
 }
 
 sub vcl_pipe {
-    call larkspur_hold_purge;
+    call larkspur_keep_from_origin;
 }
 
 sub vcl_pass {
-    call larkspur_hold_purge;
+    call larkspur_keep_from_origin;
     if (larkspur.is_relay()) {
         return (fetch);
     }
@@ -83,8 +89,10 @@ sub vcl_deliver {
 }
 
 sub vcl_synth {
-    larkspur.synth();
     if (larkspur.is_final()) {
+        set resp.http.Content-Type = "text/plain";
+        set resp.http.Cache-Control = "no-store";
+        set resp.body = larkspur.own_text();
         return (deliver);
     }
 }

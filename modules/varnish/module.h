@@ -29,18 +29,21 @@
  */
 #define H_ASKED NAME("\017Larkspur-Asked:")
 #define H_FRONT NAME("\017Larkspur-Front:")
+/* The request wants a newer copy than the cache would otherwise give. */
+#define H_FORCED NAME("\020Larkspur-Forced:")
 
 #define HASH_SALT "L"
+/* H_STAMP begins with the size that the object's other headers had before any 304, in this many hexadecimal digits. */
+#define SIZE_DIGITS 6
 
 /* One for each VCL that imports the module. */
 struct config {
     larkspur_gate *gate;
     const struct vcl *vcl;
     larkspur_vcl *reading;
+    const VCL_BACKEND *default_backend;
     VCL_BACKEND *intakes;
     unsigned intake_count;
-    /* A fetch through a shield has come back to this very VCL. */
-    _Atomic bool is_own_shield;
     VTAILQ_ENTRY(config) warm;
 };
 
@@ -84,7 +87,8 @@ static inline bool is_same_url(larkspur_url one, larkspur_url other) {
 }
 
 static inline larkspur_text stamp_of(struct worker *worker, struct objcore *object) {
-    return text(HTTP_GetHdrPack(worker, object, H_STAMP));
+    const char *value = HTTP_GetHdrPack(worker, object, H_STAMP);
+    return text(value && strnlen(value, SIZE_DIGITS) == SIZE_DIGITS ? value + SIZE_DIGITS : NULL);
 }
 
 static inline const struct config *config_of(const struct vmod_priv *priv) {

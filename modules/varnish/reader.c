@@ -4,19 +4,11 @@
 #include <stdio.h>
 
 #include "module.h"
-#include "vsha256.h"
-#include "vtim.h"
 
 #define H_FORWARDED_HOST NAME("\021X-Forwarded-Host:")
 #define H_CACHE_STATUS NAME("\015Cache-Status:")
 #define H_CAPABILITY NAME("\025Surrogate-Capability:")
 #define CACHE_LINE_BYTES 64
-/* After this, a child gets the body as it arrives, and may not keep it. */
-#define BODY_PATIENCE_S 1
-
-/* Varnish exports these, but installs no header for them. */
-struct boc *HSH_RefBoc(const struct objcore *object);
-void HSH_DerefBoc(struct worker *worker, struct objcore *object);
 
 struct reader {
     struct req *req;
@@ -27,36 +19,29 @@ struct reader {
     larkspur_url urls[SPELLINGS];
     /* The newest object that this lookup has refused. Valid only while the lookup holds its lock. */
     struct objcore *refused;
-    /* This lookup has passed over a part of a child's page, which the child might withhold. */
-    bool has_met_anothers;
     /* If not, even a hit may begin a fetch. */
     bool has_fresh_object;
-    /* Those of the VCL. */
-    larkspur_rules rules;
-    /* A lookup has allowed an object that the child might withhold. */
-    bool has_doubtful_object;
     /* On the object that was served or is being replaced. */
     larkspur_finding finding;
     /* The true req->t_req while that is put forward, and otherwise 0. */
     vtim_real t_req;
-    /* If this Varnish is the reader's shield: its demand, and the status with which it is refused or 0. */
-    const char *demand;
-    int refusal;
-    /* No restart has followed a lookup or a reply, so nothing else has had a part in this one. */
-    bool is_first_lookup;
-    /* Varnish runs vcl_hash even for a restart from vcl_recv, so only a lookup or a reply shows this. */
-    bool has_met_object;
+    /* What the module itself answers, if anything. It is decided once. */
+    larkspur_answer answer;
+    bool has_decided;
 };
 
 static void unset_handover(struct http *request) {
     http_Unset(request, H_ASKED);
     http_Unset(request, H_FRONT);
+    http_Unset(request, H_FORCED);
 }
 
 static bool hand_over(const struct reader *reader, struct http *request) {
     char *asked = write_urls(reader->urls);
     larkspur_text front = reader->request.front_host;
     bool fits = add_header(request, H_ASKED, text(asked)) && (!front.length || add_header(request, H_FRONT, front));
+    if (reader->req->hash_always_miss || reader->req->d_ttl >= 0)
+        fits &= add_header(request, H_FORCED, text("1"));
     free(asked);
     return fits;
 }
@@ -73,7 +58,6 @@ static void end_read(VRT_CTX, void *state) {
     /* A pass never reaches the lookup, which would otherwise clear the filter. */
     if (reader->req->vcf == &reader->filter)
         reader->req->vcf = NULL;
-    larkspur_child_free(reader->request.child);
 }
 
 static const struct vmod_priv_methods READER = {VMOD_PRIV_METHODS_MAGIC, "larkspur reader", end_read};
@@ -127,24 +111,6 @@ static void prefetch_headers(struct worker *worker, struct objcore *object) {
         __builtin_prefetch(headers + offset);
 }
 
-static bool is_anothers_part(const struct reader *reader, struct objcore *object) {
-    const struct req *req = reader->req;
-    const larkspur_child *child = reader->request.child;
-    if (!child || object->flags & OC_F_HFP)
-        return false;
-    /* A child that found fault with this object would ask again, and so repeat the fetch that has led here. */
-    if (!req->esi_level)
-        return !reader->is_first_lookup && larkspur_child_is_stricter(child, reader->rules);
-    return larkspur_child_might_withhold(child, reader->rules, stamp_of(req->wrk, object));
-}
-
-/* The object may lead to another reply, which will not have its headers. */
-static void note_use(struct reader *reader, struct objcore *object) {
-    const larkspur_child *child = reader->request.child;
-    reader->has_doubtful_object |=
-        child && larkspur_child_might_withhold(child, reader->rules, stamp_of(reader->req->wrk, object));
-}
-
 /* A lookup meets only its own reader's variants. The others that a purged object has hidden would come back. */
 static void discard_hidden(struct worker *worker, struct objcore *purged) {
     larkspur_text vary = text(HTTP_GetHdrPack(worker, purged, H_Vary));
@@ -159,14 +125,6 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
     if ((object->flags & (OC_F_HFM | OC_F_HFP)) == OC_F_HFM)
         return VCF_DEFAULT;
     prefetch_headers(reader->req->wrk, object);
-    if (reader->has_met_anothers)
-        return discard(object);
-    /* It stays until a lookup finds it behind a newer one. With no object to meet, readers would queue for each fetch. */
-    if (is_anothers_part(reader, object)) {
-        reader->has_met_anothers = true;
-        reader->req->hash_ignore_busy = 1;
-        return VCF_CONTINUE;
-    }
     larkspur_finding finding = larkspur_check(reader->gate, request_of(reader), stamp_of(reader->req->wrk, object));
     bool is_allowed = finding.verdict == LARKSPUR_SERVE || finding.is_newer;
     /* This one would keep the page out of the cache, long after the reason for it was purged. */
@@ -176,7 +134,6 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
     bool is_replaced = reader->refused && !(reader->finding.began && reader->finding.began < finding.began);
     if (finding.is_newer || (is_allowed && !is_replaced)) {
         reader->finding = finding;
-        note_use(reader, object);
         return VCF_DEFAULT;
     }
     /* Doubt alone is no reason to drop it: the newer object may be an error that lasts a second. */
@@ -198,7 +155,6 @@ enum { EACH_OBJECT, AFTER_OBJECTS, AFTER_LOOKUP };
 static const struct vcf_return *filter(struct req *req, struct objcore **object, struct objcore **stale,
                                        int step) {
     struct reader *reader = req->vcf->priv;
-    reader->has_met_object = true;
     if (reader->t_req) {
         req->t_req = reader->t_req;
         reader->t_req = 0;
@@ -217,35 +173,30 @@ static const struct vcf_return *filter(struct req *req, struct objcore **object,
         req->t_req = INFINITY;
     }
     reader->refused = NULL;
-    reader->has_met_anothers = false;
     return VCF_DEFAULT;
 }
 
-VCL_INT vmod_refusal(VRT_CTX, struct vmod_priv *priv) {
-    struct reader *reader = reader_of(ctx, VCL_MET_RECV, "refusal");
-    if (!reader)
+VCL_INT vmod_own_status(VRT_CTX, struct vmod_priv *priv) {
+    struct reader *reader = reader_of(ctx, VCL_MET_TASK_C, "own_status");
+    if (!reader || ctx->req->esi_level)
         return 0;
-    const larkspur_gate *gate = config_of(priv)->gate;
-    if (!reader->request.child && (reader->demand = header(ctx->http_req, H_DEMAND))) {
-        reader->request.child = larkspur_child_admit(gate, text(reader->demand));
-        while ((reader->refusal = larkspur_child_standing(gate, reader->request.child)) < 0)
-            VTIM_sleep(-reader->refusal / 1e3);
-        double gather_s = reader->refusal ? 0 : larkspur_gather_s(gate, reader->urls[AS_SENT].host);
-        if (gather_s > 0)
-            VTIM_sleep(gather_s);
+    if (!reader->has_decided) {
+        const struct http *sent = ctx->req->http0;
+        reader->answer = larkspur_own_answer(config_of(priv)->gate, field(sent, HTTP_HDR_METHOD), reader->urls[AS_SENT],
+                                             reader->request.front_host, header(sent, H_DEMAND));
+        reader->has_decided = true;
     }
-    http_Unset(ctx->http_req, H_DEMAND);
-    return reader->refusal;
+    return reader->answer.status;
+}
+
+VCL_STRING vmod_own_text(VRT_CTX) {
+    struct reader *reader = reader_of(ctx, VCL_MET_SYNTH, "own_text");
+    return reader && reader->answer.status ? reader->answer.body : "";
 }
 
 VCL_VOID vmod_arrive(VRT_CTX) {
-    struct reader *reader = reader_of(ctx, VCL_MET_RECV, "arrive");
-    if (!reader)
-        return;
-    reader->is_first_lookup = !ctx->req->restarts || (reader->is_first_lookup && !reader->has_met_object);
-    reader->request.hides_copy |= reader->has_doubtful_object;
     /* A request that is piped after a restart would take these to the origin. */
-    if (ctx->req->restarts)
+    if (reader_of(ctx, VCL_MET_RECV, "arrive") && ctx->req->restarts)
         unset_handover(ctx->http_req);
 }
 
@@ -255,23 +206,11 @@ VCL_VOID vmod_share_across_publishers(VRT_CTX) {
         reader->request.is_last_url_canonical = true;
 }
 
-VCL_BOOL vmod_is_child(VRT_CTX) {
-    struct reader *reader = reader_of(ctx, VCL_MET_TASK_C, "is_child");
-    return reader && reader->request.child && !reader->refusal;
-}
-
-/* VCL 4.1 can switch ESI off only in vcl_deliver, which is after the label. */
-VCL_VOID vmod_leave_esi_to_child(VRT_CTX) {
-    if (is_in(ctx, VCL_MET_RECV, "leave_esi_to_child") && vmod_is_child(ctx))
-        ctx->req->disable_esi = 1;
-}
-
 /* An origin may answer it with a template, and no Vary. */
 static void hash_capabilities(VRT_CTX) {
     const struct http *sent = ctx->req->http0;
     for (unsigned line = HTTP_HDR_FIRST; line < sent->nhd; line++)
-        if (http_IsHdr(&sent->hd[line], H_CAPABILITY) &&
-            !larkspur_is_own_capability(text(sent->hd[line].b + strlen(TEXT_OF(H_CAPABILITY)))))
+        if (http_IsHdr(&sent->hd[line], H_CAPABILITY))
             VRT_hashdata(ctx, TOSTRAND(sent->hd[line].b));
 }
 
@@ -284,19 +223,12 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
         return;
     }
     reader->gate = config_of(priv)->gate;
-    reader->rules = larkspur_vcl_rules(config_of(priv)->reading);
     reader->finding = (larkspur_finding){.verdict = LARKSPUR_SERVE};
     reader->filter = (struct vcf){.magic = VCF_MAGIC, .func = filter, .priv = reader};
     ctx->req->vcf = &reader->filter;
     /* So a lookup that skips this call cannot find a stamped object. */
     VRT_hashdata(ctx, TOSTRAND(HASH_SALT));
     hash_capabilities(ctx);
-    if (!reader->request.child)
-        return;
-    ctx->req->hash_ignore_busy |= larkspur_child_refuses_copies(reader->request.child);
-    larkspur_text partition = larkspur_child_partition(reader->request.child);
-    if (partition.length)
-        VSHA256_Update(ctx->specific, partition.data, partition.length);
 }
 
 VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
@@ -309,110 +241,15 @@ VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
     unset_handover(request);
     if (!reader->gate)
         return true;
-    /* No lookup has this hash again, so a marker would only fill memory. A pass keeps the reader's range too. */
-    if (reader->request.child && larkspur_child_is_uncached(reader->request.child))
-        return false;
-    bool fits = hand_over(reader, request) && (!reader->request.child || add_header(request, H_DEMAND, text(reader->demand)));
+    bool fits = hand_over(reader, request);
     if (!fits)
         VSLb(ctx->vsl, SLT_Error, "larkspur: no room to cache this request: raise http_max_hdr or workspace_client");
     return fits;
 }
 
-static void label(VRT_CTX, const larkspur_gate *gate, struct reader *reader, larkspur_text stamp, bool is_own) {
-    reader->request.has_fetched = is_own;
-    /* With no label, the child asks the origin. */
-    larkspur_text value = larkspur_child_label(gate, request_of(reader), stamp);
-    if (value.length)
-        add_header(ctx->http_resp, H_LABEL, value);
-}
-
-VCL_VOID vmod_synth(VRT_CTX, struct vmod_priv *priv) {
-    struct reader *reader = reader_of(ctx, VCL_MET_SYNTH, "synth");
-    if (!reader)
-        return;
-    /* A pass whose fetch was abandoned shows only here. */
-    reader->has_met_object = true;
-    reader->request.hides_copy |= reader->has_doubtful_object;
-    reader->request.is_template = false;
-    if (reader->request.child)
-        label(ctx, config_of(priv)->gate, reader, text(NULL), true);
-}
-
 VCL_BOOL vmod_is_final(VRT_CTX, struct vmod_priv *priv) {
     struct reader *reader = reader_of(ctx, VCL_MET_DELIVER | VCL_MET_SYNTH, "is_final");
-    return reader && (reader->refusal || is_for_intake(ctx, config_of(priv)));
-}
-
-static bool is_arriving(struct worker *worker, struct objcore *object) {
-    bool has_fetch = HSH_RefBoc(object);
-    if (has_fetch)
-        HSH_DerefBoc(worker, object);
-    return has_fetch;
-}
-
-static bool awaits_end(struct worker *worker, struct objcore *object) {
-    for (vtim_mono until = VTIM_mono() + BODY_PATIENCE_S; is_arriving(worker, object); VTIM_sleep(1e-3))
-        if (VTIM_mono() > until)
-            return false;
-    return true;
-}
-
-/* Varnish rounds a copy's age down, so the page would live up to a second too long over both tiers. */
-static void tell_life(VRT_CTX, const larkspur_vcl *reading, struct reader *reader) {
-    const struct objcore *object = ctx->req->objcore;
-    double age = fmin(fmax(VTIM_real() - object->t_origin, 0), UINT32_MAX);
-    if (ctx->req->is_hit && !reader->finding.is_newer) {
-        char digits[32];
-        bprintf(digits, "%.0f", age = ceil(age));
-        http_Unset(ctx->http_resp, H_Age);
-        add_header(ctx->http_resp, H_Age, text(digits));
-    }
-    if (larkspur_vcl_hides_life(reading))
-        reader->request.life = (larkspur_life){age, fmin(fmax(round(object->ttl), 1), UINT32_MAX)};
-}
-
-static bool may_be_personal(const struct reader *reader) {
-    const struct http *reply = reader->req->resp;
-    larkspur_sharing sharing = LARKSPUR_SHARING_UNSTATED;
-    for (unsigned line = HTTP_HDR_FIRST; line < reply->nhd; line++)
-        sharing = larkspur_add_sharing(sharing, name_in(reply, line), value_in(reply, line));
-    return larkspur_may_be_personal(sharing, !reader->is_first_lookup, header(reader->req->http, H_Authorization));
-}
-
-/* Whether the rest of vcl_deliver may make the reply unfit for the child's other readers. */
-static bool will_be_tailored(const struct req *req, const larkspur_vcl *reading) {
-    for (unsigned line = HTTP_HDR_FIRST; line < req->http->nhd; line++)
-        if (larkspur_vcl_tailors_to(reading, name_in(req->http, line), value_in(req->http, line)))
-            return true;
-    return larkspur_vcl_tailors(reading, header(req->resp, H_Vary));
-}
-
-/*
- * A child may keep a body of unstated length only once it is whole. In HTTP/1.0 a break looks like the end, and Varnish
- * ends even a chunked body in good order if its fetch fails just before delivery begins.
- */
-static void label_object(VRT_CTX, const struct config *config, struct reader *reader, bool is_assembled) {
-    struct req *req = ctx->req;
-    struct objcore *object = req->objcore;
-    reader->request.is_composed = is_assembled || !reader->is_first_lookup;
-    bool is_own = !req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object));
-    is_own |= reader->request.is_composed && !may_be_personal(reader) &&
-              !larkspur_child_is_stricter(reader->request.child, reader->rules);
-    /* Only a filter adds that name, and none runs after a 304. This cache unzips for each reader, but a child may not. */
-    if (ObjCheckFlag(req->wrk, object, OF_GZIPED))
-        RFC2616_Vary_AE(req->resp);
-    bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
-    bool may_keep = is_stored && !reader->request.is_composed && !will_be_tailored(req, config->reading);
-    bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);
-    if (!header(req->resp, H_Content_Length) || is_unzipped) {
-        bool has_ended = may_keep ? awaits_end(req->wrk, object) : !is_arriving(req->wrk, object);
-        if (object->flags & OC_F_FAILED || (!has_ended && req->http0->protover < 11))
-            return;
-        may_keep &= has_ended;
-    }
-    if (may_keep)
-        tell_life(ctx, config->reading, reader);
-    label(ctx, config->gate, reader, may_keep ? stamp_of(req->wrk, object) : text(NULL), is_own);
+    return reader && (reader->answer.status || is_for_intake(ctx, config_of(priv)));
 }
 
 /* Varnish answers 304 after vcl_deliver, by rules under which a reader could keep a version that was purged. */
@@ -430,13 +267,13 @@ static void limit_conditions(struct req *req, bool is_assembled) {
         http_Unset(req->http, H_If_Modified_Since);
 }
 
-/* In one pass, since each http_Unset() compares every line, for over 1% of a hit. */
-static void hide_lines(struct http *reply, bool keeps_tags) {
+/* Returns whether there were tags. It takes one pass, since each http_Unset() compares every line, for over 1% of a hit. */
+static bool hide_lines(struct http *reply) {
     unsigned kept = HTTP_HDR_FIRST;
     bool has_hidden_tags = false;
     for (unsigned line = HTTP_HDR_FIRST; line < reply->nhd; line++) {
         larkspur_text name = name_in(reply, line);
-        bool hides_tags = !keeps_tags && larkspur_is_tag_header(name);
+        bool hides_tags = larkspur_is_tag_header(name);
         has_hidden_tags |= hides_tags;
         if (hides_tags || !strncmp(name.data, TEXT_OF(H_STAMP), name.length + 1)) {
             VSLbt(reply->vsl, SLT_RespUnset, reply->hd[line]);
@@ -446,8 +283,7 @@ static void hide_lines(struct http *reply, bool keeps_tags) {
         reply->hdf[kept++] = reply->hdf[line];
     }
     reply->nhd = kept;
-    if (has_hidden_tags)
-        http_SetHeader(reply, "Larkspur-Tags: hidden");
+    return has_hidden_tags;
 }
 
 static void add_status(VRT_CTX, const struct reader *reader) {
@@ -464,7 +300,7 @@ static void add_status(VRT_CTX, const struct reader *reader) {
     add_header(ctx->http_resp, H_CACHE_STATUS, text(status));
 }
 
-VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
+VCL_VOID vmod_deliver(VRT_CTX) {
     struct reader *reader = reader_of(ctx, VCL_MET_DELIVER, "deliver");
     if (!reader)
         return;
@@ -473,19 +309,12 @@ VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
         VRT_fail(ctx, "larkspur: this hit was not checked: include larkspur.vcl above your own vcl_hash");
         return;
     }
-    reader->has_met_object = true;
-    hide_lines(ctx->http_resp, reader->request.child);
-    if (reader->request.child && !larkspur_child_takes_esi(reader->request.child))
-        req->disable_esi = 0;
-    if (reader->request.child && larkspur_child_wants_esi(reader->request.child, config_of(priv)->reading))
-        req->disable_esi = 1;
-    bool has_esi = ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA), is_assembled = has_esi && !req->disable_esi;
-    reader->request.is_template = has_esi && !is_assembled;
+    bool is_assembled = ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA) && !req->disable_esi;
+    /* A Larkspur cache in front must keep no reply that lacks its tags, or that a copy may have had a part in. */
+    if (hide_lines(ctx->http_resp) || !(req->objcore->flags & OC_F_PRIVATE) || is_assembled || req->restarts)
+        http_SetHeader(ctx->http_resp, "Larkspur-Tags: hidden");
     limit_conditions(req, is_assembled);
-    if (reader->request.child)
-        label_object(ctx, config_of(priv), reader, is_assembled);
-    else
-        add_status(ctx, reader);
+    add_status(ctx, reader);
     char name[LARKSPUR_NAME_BYTES];
     size_t length = reader->gate ? larkspur_name(reader->gate, name, sizeof name) : 0;
     if (length)

@@ -56,7 +56,7 @@ static void free_config(VRT_CTX, void *untyped) {
 static const struct vmod_priv_methods CONFIG = {VMOD_PRIV_METHODS_MAGIC, "larkspur config", free_config};
 
 /* A VCL is a shared object, which has its source and the module's private slot. */
-static larkspur_vcl *read_source(const struct vmod_priv *priv) {
+static const struct VCL_conf *compiled_vcl(const struct vmod_priv *priv) {
     Dl_info place;
     AN(dladdr(priv, &place));
     void *object = dlopen(place.dli_fname, RTLD_NOW | RTLD_NOLOAD);
@@ -64,14 +64,20 @@ static larkspur_vcl *read_source(const struct vmod_priv *priv) {
     const struct VCL_conf *compiled = dlsym(object, "VCL_conf");
     CHECK_OBJ_NOTNULL(compiled, VCL_CONF_MAGIC);
     AZ(dlclose(object));
-    return larkspur_vcl_read(compiled->srcbody, compiled->nsrc);
+    return compiled;
 }
 
 int vmod_event(VRT_CTX, struct vmod_priv *priv, enum vcl_event_e event) {
     if (event == VCL_EVENT_LOAD) {
         struct config *config = priv->priv = malloc(sizeof *config);
         AN(config);
-        *config = (struct config){.gate = larkspur_open(text(DEFAULT_GATE)), .vcl = ctx->vcl, .reading = read_source(priv)};
+        const struct VCL_conf *compiled = compiled_vcl(priv);
+        *config = (struct config){
+            .gate = larkspur_open(text(DEFAULT_GATE)),
+            .vcl = ctx->vcl,
+            .reading = larkspur_vcl_read(compiled->srcbody, compiled->nsrc),
+            .default_backend = compiled->default_director,
+        };
         priv->methods = &CONFIG;
     } else if (event == VCL_EVENT_WARM)
         watch(priv->priv);

@@ -173,6 +173,28 @@ class Contract(unittest.TestCase):
         self.cluster.purge(urls=["p0.example/explained"])
         self.assertIn("revalidated after", finding()["reason"])
 
+    def test_a_health_check_is_answered_truthfully_and_reaches_no_origin(self) -> None:
+        def check() -> tuple[int, bytes]:
+            reply = self.get("/readyz?from=balancer", "192.0.2.1")
+            return reply.status, reply.body
+
+        PAGES["/readyz"].requests.clear()
+        for fault in "partition", "kill":
+            with self.subTest(fault):
+                eventually("it is ready", lambda: check() == (200, b"larkspur ready\n"))
+                self.cluster.fault(fault, 13)
+                eventually("it is not", lambda: check() == (503, b"unconfirmed\n"))
+        eventually("it is ready", lambda: send(self.port, "HEAD", "/readyz", {}).status == 200)
+        self.assertEqual(PAGES["/readyz"].requests, [])
+        self.assertEqual(self.get("/readyz").body, b"1", "a publisher's site keeps that path")
+        self.assertEqual(self.get("/readyz", "app.internal", X_Forwarded_Host="p0.example").body, b"1")
+
+    def test_a_demand_is_refused_and_reaches_no_origin(self) -> None:
+        self.warm("/demanded")
+        for path in "/demanded", "/demanded/cold":
+            self.assertEqual(self.get(path, Larkspur_Demand="any").status, 501)
+        self.assertEqual(PAGES["/demanded/cold"].requests, [])
+
     def test_typo3_bans_a_page_by_its_number(self) -> None:
         for number in "7", "70":
             PAGES[f"/typo3/{number}"].headers["TYPO3-Pid"] = number
@@ -352,6 +374,7 @@ class Contract(unittest.TestCase):
         for version in range(1, 4):
             PAGES["/alone"].version = version
             self.assertEqual(int(self.get("/alone").body), version)
+        self.assertEqual(self.get("/readyz", "192.0.2.1").status, 503)
         PAGES["/alone"].version = 9
         (folder / "gate").symlink_to(self.cluster.gate)
         self.warm("/alone")

@@ -23,13 +23,12 @@ class Errors(ConfigTest):
         self.change("/slow")
         self.assertEqual(site.get("/slow").body, b"2")
 
-    def test_a_failed_shield_is_asked_again_and_its_error_hides_no_copy(self) -> None:
+    def test_the_error_of_a_failed_upstream_hides_no_copy_of_its_fallbacks(self) -> None:
         site = self.nginx(
             f"""proxy_cache_valid any 10m;
             proxy_cache_key $host$uri;
             location / {{
                 proxy_pass http://127.0.0.1:{free_port()};
-                proxy_set_header Larkspur-Demand $larkspur_demand;
                 error_page 502 504 = @origin;
             }}
             location @origin {{ proxy_pass http://origin; }}"""

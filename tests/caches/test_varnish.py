@@ -390,6 +390,28 @@ class Varnish(contract.Contract):
         self.assertEqual(PAGES["/piled"].requests[-1]["If-None-Match"], '"1"')
         self.assertEqual(lines, lines[:1] * 3)
 
+    def test_nothing_that_vcl_appends_grows_without_end_over_304s(self) -> None:
+        self.use("""sub vcl_backend_response {
+            if (beresp.http.Vary) { set beresp.http.Vary += ", Scheme"; } else { set beresp.http.Vary = "Scheme"; }
+            set beresp.http.Link += ", </some/rather/long/path/to/a/style/sheet.css>; rel=preload; as=style";
+        }""")
+        self.warm("/appended")
+        for _ in range(24):
+            self.cluster.purge(urls=["p0.example/appended"], soft=True)
+            headers = self.get("/appended").headers
+            self.assertIn(headers["Vary"], ("Scheme", "Scheme, Scheme"))
+            self.assertLess(len(headers["Link"]), 700)
+        renewals = [request for request in PAGES["/appended"].requests if request["If-None-Match"]]
+        self.assertGreaterEqual(len(renewals), 20)
+
+    def test_a_health_check_reaches_no_origin_past_a_vcl_recv_above_the_include(self) -> None:
+        PAGES["/readyz"].requests.clear()
+        for action in "hash", "pass", "pipe":
+            with self.subTest(action):
+                self.use(above=f"sub vcl_recv {{ return ({action}); }}")
+                eventually("it is ready", lambda: self.get("/readyz", "192.0.2.1").status == 200)
+                self.assertEqual(PAGES["/readyz"].requests, [])
+
     def test_a_purge_uncovers_no_object_that_a_forced_miss_has_replaced(self) -> None:
         self.use("sub vcl_recv { if (req.http.Refresh) { set req.hash_always_miss = true; } }")
         self.warm("/refreshed")
@@ -452,6 +474,7 @@ class Varnish(contract.Contract):
                 eventually("the agent knows", lambda: self.get("/early") and self.fault())
                 self.assertIn("include larkspur.vcl", self.fault() or "")
                 self.assertEqual(self.explain("p0.example/early"), "unguarded")
+                self.assertNotEqual(self.get("/readyz", "192.0.2.1").body, b"larkspur ready\n")
                 eventually("a receipt waits for it", self.is_one_server_pending)
                 self.doCleanups()
         self.change("/guarded")

@@ -91,13 +91,7 @@ sub vcl_backend_fetch {{ larkspur.try_shield(shield); }}
         return [*words, "-p", f"vmod_path={self.modules}", "-p", "clock_step=7200"]
 
     def nginx(self) -> list[str | Path]:
-        to_origin = f"proxy_pass http://{self.origin};"
-        to_shield = f"""proxy_pass http://{self.shield};
-            proxy_set_header Host $host;
-            proxy_set_header Larkspur-Demand $larkspur_demand;
-            proxy_connect_timeout 2s;
-            proxy_read_timeout 5s;
-            error_page 502 504 = @origin;"""
+        to_shield = f"larkspur_shield http://{self.shield};" if self.shield else ""
         config = f"""load_module {self.modules}/ngx_http_larkspur_module.so;
 daemon off;
 user root;
@@ -109,6 +103,7 @@ http {{
     access_log off;
     client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
     proxy_cache_path {self.data}/cache keys_zone=pages:16m inactive=1d use_temp_path=off;
+    upstream origin {{ server {self.origin}; {to_shield} }}
     server {{
         listen {address(self.node)};
         proxy_set_header Host $host;
@@ -116,10 +111,7 @@ http {{
         proxy_cache_key $host$request_uri;
         proxy_cache_lock on;
         add_header Cache-Status $larkspur_cache_status always;
-        location / {{
-            {to_shield if self.shield else to_origin}
-        }}
-        location @origin {{ {to_origin} }}
+        location / {{ proxy_pass http://origin; }}
     }}
 }}
 """

@@ -115,8 +115,29 @@ uint64_t larkspur_now(void);
 /* Call it before every use of a copy. A missing or malformed stamp reads as purged. */
 larkspur_finding larkspur_check(const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
 
-/* Which of a copy's validators to send. `head` holds its stored header lines, each name followed by a colon or a zero. */
-larkspur_validators larkspur_validators_to_send(larkspur_finding finding, larkspur_text head);
+/*
+ * Which of a copy's validators to send. `head` holds its stored header lines, each name followed by a colon or a zero.
+ * `growth` is how many bytes 304s have added to those.
+ */
+larkspur_validators larkspur_validators_to_send(larkspur_finding finding, larkspur_text head, ptrdiff_t growth);
+
+/* Writes each name of two Vary lists once, and returns the length. The buffer must have room for their lengths together. */
+#define LARKSPUR_VARY_ROOM(length) (2 * (length) + 2)
+size_t larkspur_join_vary(larkspur_text first, larkspur_text second, char *buffer);
+
+/* Whether a Vary list has a name that an earlier one lacks. */
+bool larkspur_vary_adds(larkspur_text list, larkspur_text earlier);
+
+typedef struct {
+    /* Zero if the request is the config's to answer. */
+    uint16_t status;
+    /* Plain text, which lasts for ever. */
+    const char *body;
+} larkspur_answer;
+
+/* Call it before any rule of the config, with the request as it was sent. It answers health checks, and refuses demands. */
+larkspur_answer larkspur_own_answer(const larkspur_gate *gate, larkspur_text method, larkspur_url url,
+                                    larkspur_text forwarded_host, bool has_demand);
 
 typedef enum {
     LARKSPUR_JOINT_SOUND = 0,

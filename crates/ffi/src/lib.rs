@@ -2,8 +2,10 @@
 #![expect(clippy::missing_safety_doc, reason = "the header states what a caller must do")]
 
 mod handles;
+mod own_answer;
 mod renewal;
 mod tier;
+mod vary;
 
 use std::ffi::{OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;

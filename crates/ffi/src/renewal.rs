@@ -6,6 +6,8 @@ use crate::Finding;
 use crate::handles::Text;
 
 const COOKIE: &[u8] = b"set-cookie";
+/// A config that appends to a header does so again at each 304. A whole fetch begins anew.
+const MOST_GROWTH_BYTES: isize = 512;
 
 /// A stamp shows the cookies of the reply that brought the body. It does not show one that a config has put on a 304,
 /// and the stamps of earlier releases show none.
@@ -15,6 +17,10 @@ fn holds_cookie(head: &[u8]) -> bool {
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_validators_to_send(finding: Finding, head: Text) -> Usable {
-    if holds_cookie(unsafe { head.bytes() }) { Usable::None } else { finding.validators }
+pub unsafe extern "C" fn larkspur_validators_to_send(finding: Finding, head: Text, growth: isize) -> Usable {
+    if growth > MOST_GROWTH_BYTES || holds_cookie(unsafe { head.bytes() }) {
+        Usable::None
+    } else {
+        finding.validators
+    }
 }

@@ -42,9 +42,13 @@ impl Fault {
         self.until.store((boot_time() + FAULT_LASTS).as_nanos(), Release);
     }
 
+    pub fn is_current(&self) -> bool {
+        boot_time().as_nanos() < self.until.load(Acquire)
+    }
+
     /// `gate` is the agent's own handle on the file.
     pub fn attendance(&self, gate: &File) -> Attendance {
-        if boot_time().as_nanos() < self.until.load(Acquire) {
+        if self.is_current() {
             return Attendance::Unguarded(self.text.to_string());
         }
         match gate.try_lock().map(|()| gate.unlock()) {

@@ -126,16 +126,10 @@ fn nginx(Site { module, folder, listen, origin, shields, intakes, .. }: &Site) -
         addresses.iter().map(|address| format!("server {address} fail_timeout=1s; ")).collect()
     };
     let (shields, first_try) = match servers(shields) {
-        none if none.is_empty() => (none, "proxy_pass http://origin;"),
+        none if none.is_empty() => (none, ""),
         servers => (
             format!("upstream shields {{ hash $host$request_uri consistent; {servers} keepalive 32; }}"),
-            r#"proxy_pass http://shields;
-            proxy_set_header Connection "";
-            proxy_set_header Host $host;
-            proxy_set_header Larkspur-Demand $larkspur_demand;
-            proxy_next_upstream off;
-            proxy_read_timeout 5s;
-            error_page 502 504 = @origin;"#,
+            "larkspur_shield http://shields;",
         ),
     };
     // One process, since a killed master would leave its workers behind.
@@ -151,7 +145,7 @@ http {{
     access_log off;
     client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
     proxy_cache_path cache keys_zone=pages:8m use_temp_path=off;
-    upstream origin {{ server {origin} max_fails=0; keepalive 32; }}
+    upstream origin {{ server {origin} max_fails=0; keepalive 32; {first_try} }}
     upstream intakes {{ {intakes} }}
     {shields}
     server {{
@@ -164,10 +158,7 @@ http {{
         proxy_cache_lock on;
         add_header Cache-Status $larkspur_cache_status always;
         larkspur_purge_location @intakes;
-        location / {{
-            {first_try}
-        }}
-        location @origin {{ proxy_pass http://origin; }}
+        location / {{ proxy_pass http://origin; }}
         location @intakes {{
             proxy_pass http://intakes;
             proxy_next_upstream error timeout http_503;

@@ -1,0 +1,54 @@
+//! The requests that a module answers itself, and that no operator's rule and no origin sees.
+
+use std::ffi::{CStr, c_char};
+
+use larkspur_shm::{Gate, Readiness, Request, Spelling};
+
+use crate::handles::Text;
+
+#[repr(C)]
+pub struct Answer {
+    status: u16,
+    body: *const c_char,
+}
+
+#[repr(C)]
+pub struct Target {
+    host: Text,
+    path_and_query: Text,
+}
+
+fn is_health_check(method: &[u8], target: &[u8]) -> bool {
+    matches!(target.strip_prefix(b"/readyz"), Some([] | [b'?', ..])) && matches!(method, b"GET" | b"HEAD")
+}
+
+/// No origin would say these words, so a balancer that expects them also finds out a cache that lacks the module.
+fn answer_for(readiness: Readiness) -> (u16, &'static CStr) {
+    match readiness {
+        Readiness::Ready => (200, c"larkspur ready\n"),
+        Readiness::Unconfirmed => (503, c"unconfirmed\n"),
+        Readiness::Unguarded => (503, c"unguarded\n"),
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_own_answer(
+    gate: &Gate,
+    method: Text,
+    url: Target,
+    forwarded_host: Text,
+    has_demand: bool,
+) -> Answer {
+    let [method, host, target, front_host] =
+        [method, url.host, url.path_and_query, forwarded_host].map(|text| unsafe { text.bytes() });
+    let answer = if has_demand {
+        Some((501, c"only the built-in edge can be a shield\n"))
+    } else if is_health_check(method, target) {
+        let request = Request { urls: &[Spelling { host, target }], front_host, ..Request::default() };
+        gate.readiness(&request).map(answer_for)
+    } else {
+        None
+    };
+    let (status, body) = answer.unwrap_or((0, c""));
+    Answer { status, body: body.as_ptr() }
+}

@@ -1,0 +1,32 @@
+//! What a cache tells a load balancer.
+
+use larkspur_clock::boot_time;
+
+use crate::gate::Gate;
+use crate::request::Request;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    Ready,
+    /// The agent is away, cut off or catching up, so every read goes to an origin.
+    Unconfirmed,
+    /// A cache of this agent says that some of its readers skip the gate.
+    Unguarded,
+}
+
+impl Gate {
+    /// `None` if the request is for a publisher's site, whose paths are all its own.
+    pub fn readiness(&self, request: &Request<'_>) -> Option<Readiness> {
+        let now = boot_time();
+        let region = self.region(now);
+        let Some(region) = region.as_deref() else { return Some(Readiness::Unconfirmed) };
+        let readiness = if region.header().fault.is_current() {
+            Readiness::Unguarded
+        } else if region.confirmed_for(now).is_zero() {
+            Readiness::Unconfirmed
+        } else {
+            Readiness::Ready
+        };
+        request.keys(region).owners().next().is_none().then_some(readiness)
+    }
+}

@@ -1,0 +1,228 @@
+/*
+ * nginx has made the request for the origin, by the one location that there is. The shield gets those very bytes and a
+ * demand. If its reply is of no use, nginx goes on to its "next server", and finds all as if it had asked no shield.
+ */
+
+#include "shield.h"
+#include "headers.h"
+#include "no_cache.h"
+
+#define CONNECT_TIMEOUT_MS 2000
+#define ANY_FAILURE (NGX_HTTP_UPSTREAM_FT_ERROR | NGX_HTTP_UPSTREAM_FT_TIMEOUT | NGX_HTTP_UPSTREAM_FT_INVALID_HEADER)
+
+/* A try at the shield. It lasts until the balancer is asked for another server. */
+typedef struct detour {
+    ngx_http_request_t *request;
+    fetch_t *fetch;
+    /* The upstream has these until the reply is accepted. */
+    ngx_http_upstream_conf_t settings;
+    ngx_peer_connection_t shield;
+    bool has_tried, has_replied;
+    /* What the origin is to have. */
+    ngx_peer_connection_t origin;
+    ngx_http_upstream_conf_t *origins_settings;
+    ngx_chain_t *origins_request;
+    bool origin_has_tls;
+} detour_t;
+
+static void use_tls(ngx_http_upstream_t *u, bool has_tls, ngx_str_t name) {
+    u->ssl = has_tls;
+#if (NGX_HTTP_SSL)
+    u->ssl_name = name;
+#endif
+}
+
+static void return_to_origin(ngx_http_request_t *r, fetch_t *fetch) {
+    ngx_http_upstream_t *u = r->upstream;
+    const detour_t *detour = fetch->detour;
+    fetch->detour = NULL;
+    fetch->held_s = 0;
+    larkspur_fetch_pass_over(fetch->call);
+    u->peer = detour->origin;
+    u->peer.start_time = ngx_current_msec;
+    u->conf = detour->origins_settings;
+    u->request_bufs = detour->origins_request;
+    /* Only such a request has a detour, and the shield's headers may have cleared these. */
+    u->cacheable = u->buffering = 1;
+    use_tls(u, detour->origin_has_tls, u->upstream->host);
+}
+
+static ngx_int_t get_peer(ngx_peer_connection_t *peer, void *data) {
+    detour_t *detour = data;
+    ngx_http_request_t *r = detour->request;
+    ngx_http_upstream_t *u = r->upstream;
+    if (!detour->has_tried) {
+        detour->has_tried = true;
+        ngx_int_t outcome = detour->shield.get(peer, detour->shield.data);
+        if (outcome != NGX_BUSY)
+            return outcome;
+    } else if (u->conf == &detour->settings) {
+        /* $upstream_status and its kin are not to list that try, since a config may go by them. */
+        u->state[-1] = *u->state;
+        u->state--;
+        r->upstream_states->nelts--;
+    }
+    return_to_origin(r, detour->fetch);
+    return peer->get(peer, peer->data);
+}
+
+/* A shield that replies is well, whatever becomes of its reply. */
+static void free_peer(ngx_peer_connection_t *peer, void *data, ngx_uint_t state) {
+    const detour_t *detour = data;
+    detour->shield.free(peer, detour->shield.data, state && detour->has_replied ? NGX_PEER_NEXT : state);
+    peer->tries = detour->origin.tries;
+}
+
+#if (NGX_HTTP_SSL)
+static ngx_int_t set_session(ngx_peer_connection_t *peer, void *data) {
+    return ((detour_t *)data)->shield.set_session(peer, ((detour_t *)data)->shield.data);
+}
+
+static void save_session(ngx_peer_connection_t *peer, void *data) {
+    ((detour_t *)data)->shield.save_session(peer, ((detour_t *)data)->shield.data);
+}
+#endif
+
+static void wrap_peer(ngx_peer_connection_t *peer, detour_t *detour) {
+    detour->shield = *peer;
+    peer->data = detour;
+    peer->tries = detour->origin.tries;
+    peer->get = get_peer;
+    peer->free = free_peer;
+    peer->notify = NULL;
+#if (NGX_HTTP_SSL)
+    peer->set_session = set_session;
+    peer->save_session = save_session;
+#endif
+}
+
+/* NULL unless it is a GET in HTTP/1 with no body. Otherwise it points to the end of the request line. */
+static u_char *end_of_first_line(ngx_http_request_t *r) {
+    static const char version[] = " HTTP/1.";
+    const ngx_chain_t *request = r->upstream->request_bufs;
+    const ngx_buf_t *head = request->buf;
+    u_char *end = ngx_strlchr(head->pos, head->last, CR);
+    bool has_body = request->next || r->request_body_no_buffering;
+    return !has_body && end && begins((ngx_str_t){end - head->pos, head->pos}, "GET /") &&
+                   end - head->pos > (ssize_t)sizeof version && !ngx_memcmp(end - sizeof version, version, sizeof version - 1)
+               ? end
+               : NULL;
+}
+
+static bool is_for_shield(ngx_http_request_t *r) {
+    const ngx_http_upstream_t *u = r->upstream;
+    return u->cacheable && u->buffering && u->cache_status != NGX_HTTP_CACHE_BYPASS && end_of_first_line(r) &&
+           ngx_larkspur_goes_by_reply_alone(r);
+}
+
+/* NULL for want of memory. */
+static ngx_chain_t *request_with_demand(ngx_http_request_t *r, const fetch_t *fetch) {
+    larkspur_fetch_keep_apart(fetch->call, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
+    larkspur_fetch_keep_apart(fetch->call, text(r->cache->file_cache->shm_zone->shm.name));
+    if (ngx_larkspur_has_file_changed(r))
+        larkspur_fetch_insist(fetch->call);
+    larkspur_text demand = larkspur_fetch_demand(gate_of(r), fetch->call);
+    const ngx_buf_t *head = r->upstream->request_bufs->buf;
+    const u_char *end = end_of_first_line(r);
+    ngx_chain_t *request = ngx_alloc_chain_link(r->pool);
+    ngx_buf_t *longer = ngx_create_temp_buf(r->pool, head->last - head->pos + sizeof CRLF DEMAND_HEADER ": " + demand.length);
+    if (!request || !longer)
+        return NULL;
+    /* In HTTP/1.0 a body that breaks off may look whole. */
+    longer->last = ngx_sprintf(longer->pos, "%*s1" CRLF DEMAND_HEADER ": %*s%*s", (size_t)(end - 1 - head->pos), head->pos,
+                               demand.length, demand.data, (size_t)(head->last - end), end);
+    longer->flush = 1;
+    *request = (ngx_chain_t){.buf = longer};
+    return request;
+}
+
+static ngx_http_upstream_conf_t settings_for(const shield_t *shield, ngx_http_upstream_conf_t settings) {
+    settings.connect_timeout = ngx_min(shield->timeout, CONNECT_TIMEOUT_MS);
+    settings.read_timeout = settings.send_timeout = shield->timeout;
+    settings.next_upstream = ANY_FAILURE;
+    settings.next_upstream_timeout = settings.next_upstream_tries = 0;
+#if (NGX_HTTP_SSL)
+    settings.ssl = shield->tls;
+    settings.ssl_verify = settings.ssl_server_name = settings.ssl_session_reuse = 1;
+    settings.ssl_name = settings.ssl_certificate = NULL;
+#endif
+    return settings;
+}
+
+ngx_int_t ngx_larkspur_init_peer(ngx_http_request_t *r, ngx_http_upstream_srv_conf_t *origin) {
+    const shield_t *shield = ((server_conf_t *)ngx_http_conf_upstream_srv_conf(origin, ngx_http_larkspur_module))->shield;
+    ngx_http_upstream_t *u = r->upstream;
+    const reader_t *reader = reader_of(r);
+    ngx_int_t outcome = shield->init_origin(r, origin);
+    if (outcome != NGX_OK || !reader || !reader->fetch)
+        return outcome;
+    if (!is_for_shield(r)) {
+        larkspur_fetch_pass_over(reader->fetch->call);
+        return NGX_OK;
+    }
+    if (u->conf->next_upstream_tries)
+        u->peer.tries = ngx_min(u->peer.tries, u->conf->next_upstream_tries);
+    detour_t *detour = ngx_palloc(r->pool, sizeof *detour);
+    ngx_chain_t *request = detour ? request_with_demand(r, reader->fetch) : NULL;
+    if (!request)
+        return NGX_ERROR;
+    *detour = (detour_t){
+        .request = r,
+        .fetch = reader->fetch,
+        .settings = settings_for(shield, *u->conf),
+        .origin = u->peer,
+        .origins_settings = u->conf,
+        .origins_request = u->request_bufs,
+        .origin_has_tls = u->ssl,
+    };
+    u->peer.data = NULL;
+    if (shield->servers->peer.init(r, shield->servers) != NGX_OK)
+        return NGX_ERROR;
+    wrap_peer(&u->peer, reader->fetch->detour = detour);
+    u->conf = &detour->settings;
+    u->request_bufs = request;
+    use_tls(u, shield->tls, shield->servers->host);
+    return NGX_OK;
+}
+
+time_t ngx_larkspur_backdate(ngx_http_request_t *r, const fetch_t *fetch, time_t expiry) {
+    const ngx_table_elt_t *date = fetch->held_s ? r->upstream->headers_in.expires : NULL;
+    return date && ngx_parse_http_time(date->value.data, date->value.len) == expiry ? expiry : expiry - fetch->held_s;
+}
+
+/* Whether the config would not have kept the reply, or not until now. */
+static bool is_withheld(ngx_http_request_t *r, const reader_t *reader) {
+    const ngx_http_upstream_t *u = r->upstream;
+    if (!ngx_larkspur_would_store(r) || ngx_larkspur_is_intercepted(r) || u->headers_in.x_accel_redirect || !u->buffering)
+        return true;
+    time_t expiry = r->cache->valid_sec;
+    if (!expiry && u->headers_in.status_n == NGX_HTTP_NOT_MODIFIED && reader->is_judged) {
+        const ngx_http_file_cache_header_t *old = (ngx_http_file_cache_header_t *)r->cache->buf->pos;
+        expiry = ngx_time() + old->valid_sec - old->date;
+    } else if (!expiry) {
+        expiry = ngx_time() + ngx_http_file_cache_valid(u->conf->cache_valid, u->headers_in.status_n);
+    }
+    return ngx_larkspur_backdate(r, reader->fetch, expiry) < ngx_time();
+}
+
+bool ngx_larkspur_accept_reply(ngx_http_request_t *r, reader_t *reader) {
+    ngx_http_upstream_t *u = r->upstream;
+    fetch_t *fetch = reader->fetch;
+    detour_t *detour = fetch->detour;
+    if (!detour)
+        return true;
+    detour->has_replied = true;
+    u->conf = detour->origins_settings;
+    if (larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
+        fetch->held_s = larkspur_fetch_held_s(fetch->call);
+        ngx_larkspur_give_headers(r, fetch);
+        if (!larkspur_fetch_may_be_anothers(fetch->call, is_withheld(r, reader)))
+            return true;
+    } else {
+        ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no label that fits",
+                      u->headers_in.status_n);
+    }
+    u->conf = &detour->settings;
+    u->keepalive = 0;
+    return false;
+}

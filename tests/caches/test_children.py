@@ -1,0 +1,231 @@
+"""What Varnish and nginx do as children: which fetches go to the shield, and what follows if it is of no use."""
+
+import contextlib
+import subprocess
+import threading
+import time
+import unittest
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler
+from typing import ClassVar
+
+import sites
+from nginx_case import without_module
+from rig import PAGES, Cluster, OriginServer, Page, free_port, port_of, send
+from sites import Site
+
+
+class Refuser(BaseHTTPRequestHandler):
+    """A shield that gives no label."""
+
+    asked: ClassVar[list[str]] = []
+
+    def do_GET(self) -> None:
+        self.asked.append(self.path)
+        if self.path.endswith("/frozen"):
+            time.sleep(3)
+        with contextlib.suppress(ConnectionError):
+            self.send_response(200)
+            self.send_header("Cache-Control", "private")
+            self.send_header("X-Accel-Buffering", "no")
+            self.end_headers()
+            self.wfile.write(b"unlabelled")
+
+    def do_POST(self) -> None:
+        self.do_GET()
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+def setUpModule() -> None:
+    stack = unittest.enterModuleContext(contextlib.ExitStack())
+    Children.cluster = cluster = Cluster(stack, "mixed")
+    cluster.gate = cluster.gate_of(next(edge for edge in cluster.edges if edge.get("cache")))
+    Children.shield = next(port_of(edge) for edge in cluster.edges if not edge.get("cache"))
+    refuser = stack.enter_context(OriginServer(("127.0.0.1", 0), Refuser))
+    threading.Thread(target=refuser.serve_forever, daemon=True).start()
+    stack.callback(refuser.shutdown)
+    Children.refuser = refuser.server_port
+
+
+class Children(unittest.TestCase):
+    cluster: ClassVar[Cluster]
+    shield: ClassVar[int]
+    refuser: ClassVar[int]
+    # Lines of a config, by what they do.
+    lines: ClassVar[dict[str, str]]
+
+    def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
+        raise NotImplementedError
+
+    def setUp(self) -> None:
+        self.path = f"/{self.id()}"
+        self.page = PAGES[self.path]
+
+    def child(self, rule: str = "", shield: int = 0) -> Site:
+        return self.enterContext(self.start(shield or self.shield, self.lines[rule] if rule else ""))
+
+    def test_children_share_one_fetch_and_no_header_of_the_tiers_gets_out(self) -> None:
+        self.page.headers = {"Cache-Tag": "shared"}
+        children = [self.child(), self.child()]
+        for version in 1, 2:
+            for child in children * 2:
+                reply = child.get(self.path)
+                self.assertEqual(int(reply.body), version)
+                self.assertEqual(
+                    [reply.headers[name] for name in ("Larkspur-Label", "Cache-Tag")], [None] * 2
+                )
+            self.assertTrue(reply.is_hit)
+            self.assertEqual([it["Larkspur-Demand"] for it in self.page.requests], [None] * version)
+            self.page.version += 1
+            self.cluster.purge(tags=["shared"])
+
+    def test_a_shield_that_is_of_no_use_leaves_no_trace(self) -> None:
+        for name, shield in ("dead", free_port()), ("refusing", self.refuser), ("frozen", self.refuser):
+            with self.subTest(name):
+                child, page = self.child("rewrites", shield), PAGES[f"/app{self.path}/{name}"]
+                replies = [child.get(f"{self.path}/{name}") for _ in range(2)]
+                self.assertEqual([(it.status, it.body) for it in replies], [(200, b"1")] * 2)
+                self.assertEqual(replies[0].headers["Tries"], "first")
+                self.assertTrue(replies[1].is_hit)
+                self.assertEqual([request["Larkspur-Demand"] for request in page.requests], [None])
+        self.assertIn(f"/app{self.path}/frozen", Refuser.asked)
+
+    def test_only_a_fetch_that_may_be_stored_goes_to_the_shield(self) -> None:
+        child = self.child("skips", self.refuser)
+        for way in "Pass", "Refresh", "Elsewhere":
+            self.assertEqual(child.get(f"{self.path}/{way}", **{way: "1"}).body, b"1")
+        send(child.port, "POST", f"{self.path}/posted", {"Host": "p0.example"}, "body")
+        child.get(f"{self.path}/plain")
+        self.assertEqual([it for it in Refuser.asked if it.startswith(self.path)], [f"{self.path}/plain"])
+
+    def test_a_reply_that_the_config_withholds_goes_to_no_other_reader(self) -> None:
+        self.page.is_personal, self.page.headers = True, {"Mine": "1"}
+        for rule in "withholds", "withholds_by_agent":
+            child = self.child(rule)
+            for reader in "alice", "bob":
+                self.page.requests.clear()
+                child.get(self.path, User_Agent=reader)
+                self.assertEqual([request["User-Agent"] for request in self.page.requests], [reader], rule)
+
+    def test_a_page_lives_once_over_both_tiers(self) -> None:
+        for rule, lifetime in ("no_grace", "max-age=4"), ("four_seconds", "max-age=3600"):
+            with self.subTest(rule):
+                page = PAGES[path := f"{self.path}/{rule}"] = Page(headers={"Cache-Control": lifetime})
+                first, second = self.child(rule), self.child(rule)
+                first.get(path)
+                fetched, page.version = time.monotonic(), 2
+                time.sleep(2)
+                self.assertEqual(second.get(path).body, b"1")
+                time.sleep(fetched + 5.5 - time.monotonic())
+                self.assertEqual(second.get(path).body, b"2")
+
+
+class Varnish(Children):
+    lines: ClassVar[dict[str, str]] = {
+        "rewrites": """sub vcl_backend_fetch { set bereq.url = "/app" + bereq.url; }
+            sub vcl_backend_response { if (bereq.retries == 0) { set beresp.http.Tries = "first"; } }""",
+        "skips": """sub vcl_recv {
+                if (req.http.Pass) { return (pass); }
+                if (req.http.Refresh) { set req.hash_always_miss = true; }
+                if (req.http.Elsewhere) { set req.backend_hint = other; }
+            }""",
+        "withholds": "sub vcl_backend_response { if (beresp.http.Mine) { set beresp.uncacheable = true; } }",
+        "withholds_by_agent": """sub vcl_backend_response {
+                if (bereq.http.User-Agent == "alice") { set beresp.uncacheable = true; }
+            }""",
+        "no_grace": "sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }",
+        "four_seconds": "sub vcl_backend_response { set beresp.ttl = 4s; set beresp.grace = 0s; set beresp.keep = 1h; }",
+        "retries": """sub vcl_backend_response {
+                if (beresp.status == 503 && bereq.retries == 0) { set bereq.backend = other; return (retry); }
+                set beresp.http.Backend = bereq.backend;
+            }""",
+    }
+
+    def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
+        backends = f"""backend other {{ .host = "127.0.0.1:{self.cluster.origin_port}"; }}
+            backend shield {{ .host = "127.0.0.1:{shield}"; .first_byte_timeout = 1s; }}"""
+        last = "sub vcl_backend_fetch { larkspur.try_shield(shield); }"
+        return sites.varnish(sites.beside(self.cluster), f"{backends} {lines} {last}")
+
+    def test_vcl_sees_the_origin_as_its_backend_and_may_retry_at_another(self) -> None:
+        child = self.child("retries")
+        self.assertEqual(child.get(self.path).headers["Backend"], "origin")
+        PAGES[f"{self.path}/failing"].status = 503
+        self.assertEqual(child.get(f"{self.path}/failing").headers["Backend"], "other")
+
+    def test_a_304_from_the_shields_copy_renews_no_page_beyond_its_ttl(self) -> None:
+        child = self.child("four_seconds")
+        child.get(self.path)
+        time.sleep(4.5)
+        child.get(self.path)
+        self.assertEqual([request["If-None-Match"] for request in self.page.requests], [None, '"1"'])
+
+
+class Nginx(Children):
+    lines: ClassVar[dict[str, str]] = {
+        "rewrites": "rewrite ^ /app$uri break; add_header Tries $tries; add_header Cache-Status $larkspur_cache_status;",
+        "skips": """proxy_no_cache $http_pass; proxy_cache_bypass $http_refresh;
+            if ($http_elsewhere) { proxy_pass http://origin; }""",
+        "withholds": "proxy_no_cache $upstream_http_mine;",
+        "withholds_by_agent": "proxy_no_cache $alices;",
+        "no_grace": "proxy_cache_revalidate on;",
+        "four_seconds": "proxy_cache_revalidate on; proxy_ignore_headers Cache-Control; proxy_cache_valid 4s;",
+    }
+    MAPS = """map $upstream_status $tries { 200 first; default $upstream_status; }
+        map $http_user_agent $is_alice { alice 1; } map $upstream_http_mine $alices { 1 $is_alice; }"""
+
+    def site(self, url: str, lines: str = "", http: str = "") -> contextlib.AbstractContextManager[Site]:
+        upstream = (
+            f"upstream shielded {{ server 127.0.0.1:{self.cluster.origin_port}; larkspur_shield {url}; }}"
+        )
+        server = f"location / {{ proxy_pass http://shielded; proxy_set_header Host $host; {lines} }}"
+        return sites.nginx(sites.beside(self.cluster), server, f"{self.MAPS} {upstream} {http}")
+
+    def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
+        return self.site(f"http://127.0.0.1:{shield} timeout=1s", lines)
+
+    def test_a_refusal_does_not_count_against_a_shield_but_its_death_does(self) -> None:
+        dead = free_port()
+        shields = (
+            f"upstream shields {{ server 127.0.0.1:{dead}; server 127.0.0.1:{self.refuser}; keepalive 2; }}"
+        )
+        child = self.enterContext(self.site("http://shields", http=shields))
+        self.assertEqual({child.get(f"{self.path}/{number}").body for number in range(6)}, {b"1"})
+        self.assertEqual(len([it for it in Refuser.asked if it.startswith(self.path)]), 5)
+
+    @contextlib.contextmanager
+    def tls_front(self) -> Iterator[tuple[int, str]]:
+        """Its port, and its certificate for shield.test."""
+        port, site = free_port(), sites.write_nginx(sites.beside(self.cluster), "")
+        key, certificate = site.folder / "key", site.folder / "certificate"
+        make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=shield.test -addext subjectAltName=DNS:shield.test"
+        subprocess.check_output(
+            [*make.split(), "-keyout", key, "-out", certificate], stderr=subprocess.STDOUT
+        )
+        server = f"""server {{
+            listen 127.0.0.1:{port} ssl; ssl_certificate {certificate}; ssl_certificate_key {key}; proxy_cache off;
+            location / {{ proxy_pass http://127.0.0.1:{self.shield}; proxy_set_header Host $host; }}
+        }} server {{"""
+        config = site.folder / "nginx.conf"
+        config.write_text(without_module(config.read_text()).replace("server {", server, 1))
+        with site.running(*sites.nginx_command(site)):
+            yield port, str(certificate)
+
+    @unittest.skipUnless(sites.nginx_has("http_ssl_module"), "this nginx has no TLS")
+    def test_a_shield_is_asked_over_tls_only_if_its_certificate_fits(self) -> None:
+        port, certificate = self.enterContext(self.tls_front())
+        for name, fetches in ("shield.test", 1), ("other.test", 2):
+            url, shields = (
+                f"https://{name} trusted={certificate}",
+                f"upstream {name} {{ server 127.0.0.1:{port}; }}",
+            )
+            for _ in range(2):
+                with self.site(url, http=shields) as child:
+                    self.assertEqual(child.get(f"{self.path}/{name}").body, b"1")
+            self.assertEqual(len(PAGES[f"{self.path}/{name}"].requests), fetches, name)
+
+
+def load_tests(loader: unittest.TestLoader, *_: object) -> unittest.TestSuite:
+    return unittest.TestSuite(map(loader.loadTestsFromTestCase, (Varnish, Nginx)))
