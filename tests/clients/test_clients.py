@@ -69,6 +69,10 @@ class PythonFastly(unittest.TestCase):
         for url, path in [
             ("p0.example/plain", "/plain"),
             ("https://p0.example/search?q=a+b&next=/x", "/search?next=/x&q=a+b"),
+            ("p0.example/story?amp", "/story?amp"),
+            ("p0.example/find?q=a%20b&all", "/find?q=a%20b&all"),
+            ("p0.example/api?populate=*", "/api?populate=*"),
+            ("p0.example/full/198,/0/a.jpg", "/full/198,/0/a.jpg"),
             ("p0.example/café/menu", "/caf%C3%A9/menu"),
             ("p0.example/a b/%E2%82%ac", "/a%20b/%E2%82%AC"),
         ]:
@@ -81,6 +85,8 @@ class PythonFastly(unittest.TestCase):
             ("a+b", "/a+b/1"),
             ("thé", "/th%C3%A9/1"),
             ("x/y", "/x%2Fy/1"),
+            ("all-*", "/all-*/1"),
+            ("news", "/;pages;news;/1"),
         ]:
             with self.subTest(tag), purging(path):
                 self.assertEqual(
@@ -126,7 +132,7 @@ class PythonCloudflare(unittest.TestCase):
             ({"files": [{"url": "https://p0.example/object", "headers": {"Origin": "x"}}]}, "/object"),
             ({"tags": ["NEWS"]}, "/news/1"),
             ({"prefixes": ["p0.example/images/2027"]}, "/images/2027/a.png"),
-            ({"prefixes": ["p0.example/img/hero"]}, "/img/hero-1.jpg"),
+            ({"prefixes": ["p0.example/top-page"]}, "/top-page?a=1"),
         ]:
             with self.subTest(keys), purging(path):
                 self.assertEqual(len(self.call("purge", **keys)["id"]), 32)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use http::StatusCode;
 use larkspur_protocol::Refusal;
 
-use crate::meaning::Unclear;
+use crate::meaning::{MAX_READINGS, MAX_READINGS_BYTES, Unclear};
 use crate::settings::MAX_BODY_BYTES;
 
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +30,11 @@ pub enum Failure {
     BodyTooLarge,
     #[error("the request names more than the limit of {limit} keys; split it")]
     TooManyKeys { limit: usize },
+    #[error(
+        "with every way to read them, the keys are over the limit of {MAX_READINGS} readings or {MAX_READINGS_BYTES} \
+         bytes; split the request"
+    )]
+    TooManyReadings,
     #[error("this publisher is over its limit, which is now {purges_per_s} purges a second")]
     OverRate { retry_after: Duration, purges_per_s: u32 },
     #[error("this publisher has too many large requests in progress")]
@@ -75,7 +80,9 @@ impl Failure {
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
             Self::SlowBody(_) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
-            Self::BodyTooLarge | Self::TooManyKeys { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Self::BodyTooLarge | Self::TooManyKeys { .. } | Self::TooManyReadings => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
+            }
             Self::OverRate { .. } | Self::TooManyUploads | Self::TooManyQuestions => {
                 (StatusCode::TOO_MANY_REQUESTS, "rate_limited")
             }

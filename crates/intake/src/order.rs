@@ -9,7 +9,7 @@ use larkspur_publishers::{Publisher, Publishers};
 use larkspur_types::{Fingerprint, Purge};
 
 use crate::failure::{Failure, quote};
-use crate::meaning::{self, Key, Kind};
+use crate::meaning::{self, Key, Kind, MAX_READINGS, MAX_READINGS_BYTES, Unclear};
 
 /// Some tens of microseconds of work, after which a large batch lets other requests run.
 const KEYS_PER_TURN: usize = 256;
@@ -22,24 +22,39 @@ pub struct Purges {
 }
 
 pub struct Order<'a> {
-    keys: Vec<Key<'a>>,
+    readings: Vec<Reading<'a>>,
     /// How many keys the sender wrote. One of them can have several readings.
     written: usize,
+    text_bytes: usize,
     soft: bool,
-    /// Folders with pages that the sender may or may not mean.
-    doubtful: Vec<Key<'static>>,
 }
 
-/// How many purges an intake will make of one key, or why it will refuse the key whoever sends it.
+struct Reading<'a> {
+    kind: Kind,
+    text: Cow<'a, [u8]>,
+    /// Any reading of a key but its first. If it cannot be purged it was not meant, and it refuses nothing.
+    is_guess: bool,
+}
+
+/// How many purges Larkspur's own API will make of one key, or why it will refuse the key whoever sends it.
 pub fn count_readings(kind: Kind, text: &[u8]) -> anyhow::Result<usize> {
+    if kind == Kind::Tag {
+        refuse_tag_pattern(text)?;
+    }
     let order = Order::new(false).with(kind, [text])?.within(1)?;
-    order.check_form()?;
+    Parsed::new(order.readings[0].kind, &order.readings[0].text)?;
     Ok(order.size())
+}
+
+/// For Larkspur's own API, whose callers may hope for wildcards. Code that was written for another API has none.
+pub fn refuse_tag_pattern(tag: &[u8]) -> Result<(), Failure> {
+    let refusal = |sign| Failure::BadKey { kind: "tag", key: quote(tag), cause: Unclear::TagPattern(sign) };
+    meaning::sign_in_tag(tag).map(refusal).map_or(Ok(()), Err)
 }
 
 impl<'a> Order<'a> {
     pub fn new(soft: bool) -> Self {
-        Self { keys: Vec::new(), written: 0, soft, doubtful: Vec::new() }
+        Self { readings: Vec::new(), written: 0, text_bytes: 0, soft }
     }
 
     /// Adds all that a sender may mean by these keys. It stops once there are enough to refuse the request.
@@ -49,60 +64,49 @@ impl<'a> Order<'a> {
         keys: impl IntoIterator<Item: Into<Cow<'a, [u8]>>>,
     ) -> Result<Self, Failure> {
         for key in keys {
-            if self.size() > MAX_REQUEST_PURGES {
+            if self.written > MAX_REQUEST_PURGES || self.is_overfull() {
                 break;
             }
             let key = key.into();
             if meaning::is_plain(kind, &key) {
-                self.keys.push((kind, key));
+                self.push([(kind, key)]);
             } else {
                 let refusal = |cause| Failure::BadKey { kind: kind.name(), key: quote(&key), cause };
-                self.keys.extend(meaning::readings(kind, &key).map_err(refusal)?);
+                self.push(meaning::readings(kind, &key).map_err(refusal)?);
             }
-            self.written += 1;
         }
         Ok(self)
     }
 
     pub fn with_literal(mut self, keys: impl IntoIterator<Item = (Kind, Vec<u8>)>) -> Self {
-        for (kind, key) in keys.into_iter().take((MAX_REQUEST_PURGES + 1).saturating_sub(self.size())) {
-            self.keys.push((kind, key.into()));
-            self.written += 1;
+        for (kind, key) in keys.into_iter().take((MAX_REQUEST_PURGES + 1).saturating_sub(self.written)) {
+            self.push([(kind, key.into())]);
         }
         self
     }
 
-    /// For an API where the prefix `/img/hero` may also mean `/img/hero-1.jpg`. Copies carry only whole segments,
-    /// so the smallest key that reaches that page is `/img/`.
-    pub fn with_open_prefixes(mut self) -> Self {
-        let prefixes = self.keys.iter().filter(|(kind, _)| *kind == Kind::Prefix);
-        for url in prefixes.filter_map(|(_, prefix)| Url::parse(prefix).ok()) {
-            let path = url.path();
-            if let Some(slash) = memchr::memrchr(b'/', path).filter(|&slash| slash + 1 < path.len()) {
-                // It is parsed again, and this is the one sign that its spelling leaves bare.
-                let folder = String::from_utf8_lossy(&path[..=slash]).replace('#', "%23");
-                self.doubtful.push((Kind::Prefix, format!("{}{folder}", url.host()).into_bytes().into()));
-            }
+    /// Adds the readings of one key.
+    fn push(&mut self, readings: impl IntoIterator<Item = Key<'a>>) {
+        for (index, (kind, text)) in readings.into_iter().enumerate() {
+            self.text_bytes += text.len();
+            self.readings.push(Reading { kind, text, is_guess: index > 0 });
         }
-        self.doubtful.sort_unstable();
-        self.doubtful.dedup();
-        self
+        self.written += 1;
     }
 
-    /// A soft order for the pages that may be meant. They keep their bodies, and are checked with the origin once.
-    pub fn take_doubtful(&mut self) -> Option<Order<'static>> {
-        let keys = std::mem::take(&mut self.doubtful);
-        (!keys.is_empty()).then(|| Order { keys, ..Order::new(true) })
+    fn is_overfull(&self) -> bool {
+        self.size() > MAX_READINGS || self.text_bytes > MAX_READINGS_BYTES
     }
 
     pub fn with_everything(mut self, wanted: bool) -> Self {
-        self.keys.extend(wanted.then_some((Kind::Everything, Cow::Borrowed(&b""[..]))));
-        self.written += usize::from(wanted);
+        if wanted {
+            self.push([(Kind::Everything, Cow::Borrowed(&b""[..]))]);
+        }
         self
     }
 
     pub fn size(&self) -> usize {
-        self.keys.len()
+        self.readings.len()
     }
 
     /// `limit` is the API's own, on the keys as written.
@@ -110,25 +114,20 @@ impl<'a> Order<'a> {
         match self.size() {
             0 => Err(Failure::BadRequest("the request names nothing to purge".into())),
             _ if self.written > limit => Err(Failure::TooManyKeys { limit }),
-            size if size > MAX_REQUEST_PURGES => Err(Failure::TooManyKeys { limit: MAX_REQUEST_PURGES }),
+            _ if self.is_overfull() => Err(Failure::TooManyReadings),
             _ => Ok(self),
         }
     }
 
     /// The most purges that it becomes for this publisher.
     pub fn cost(&self, publisher: &Publisher) -> usize {
-        let on_a_host = self.keys.iter().filter(|(kind, _)| !matches!(kind, Kind::Tag | Kind::Everything));
+        let on_a_host = self.readings.iter().filter(|one| !matches!(one.kind, Kind::Tag | Kind::Everything));
         self.size() + if publisher.www_alias { on_a_host.count() } else { 0 }
     }
 
     /// A pattern of hosts can make it far more than the request had.
     pub fn text_bytes(&self) -> usize {
-        self.keys.iter().map(|(_, key)| key.len()).sum()
-    }
-
-    /// As much of [`Self::purges`] as a client can check, with no cluster key and no list of hosts.
-    pub fn check_form(&self) -> Result<(), Failure> {
-        self.keys.iter().try_for_each(|(kind, key)| Parsed::new(*kind, key).map(drop))
+        self.text_bytes
     }
 
     /// Fails as a whole if any key could never match a copy of this publisher's.
@@ -142,11 +141,15 @@ impl<'a> Order<'a> {
         let mut purges = Vec::with_capacity(self.size());
         // A batch nearly always has one host.
         let mut owned = None;
-        for (index, (kind, key)) in self.keys.iter().enumerate() {
+        for (index, Reading { kind, text: key, is_guess }) in self.readings.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
                 tokio::task::yield_now().await;
             }
-            let (parsed, before) = (Parsed::new(*kind, key)?, purges.len());
+            let parsed = match Parsed::new(*kind, key) {
+                Err(_) if *is_guess => continue,
+                parsed => parsed?,
+            };
+            let before = purges.len();
             let mut push = |key: &Parsed| {
                 if let Some(host) = key.host()
                     && owned.as_ref() != Some(host)
@@ -164,7 +167,7 @@ impl<'a> Order<'a> {
             {
                 push(&twin);
             }
-            if purges.len() == before {
+            if purges.len() == before && !is_guess {
                 let (kind, key, id) = (kind.name(), quote(key), &publisher.id);
                 let message = format!("cannot purge the {kind} {key}: its host is not one of {id}'s");
                 return Err(Failure::Forbidden(message));

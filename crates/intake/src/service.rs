@@ -54,13 +54,6 @@ pub struct Acknowledged {
     pub understood: Understood,
 }
 
-struct Admitted {
-    purges: Purges,
-    /// See [`Order::take_doubtful`].
-    doubtful: Option<Box<Purges>>,
-    verdict: Verdict,
-}
-
 /// Each HTTP thread has one. All but `outcomes` is shared with the other threads.
 pub struct Service {
     pub limits: Limits,
@@ -155,17 +148,13 @@ impl Service {
                 return Err(flood.refuse(&self.capacity).await);
             }
         };
-        let Admitted { purges, doubtful, verdict } = self.admit(publisher, body, translate).await?;
+        let (purges, verdict) = self.admit(publisher, body, translate).await?;
         let (count, soft, admitted) = (purges.fingerprints.len(), purges.soft, self.clock.now());
-        // A stream is applied in order, so the last ID speaks for all the parts of a request.
-        if let Some(doubtful) = doubtful {
-            let request = publisher.request(api, true, doubtful.text);
-            Box::pin(self.save(publisher, doubtful.fingerprints, Some(request), &verdict)).await?;
-        }
         let (request, mut purges) = (publisher.request(api, soft, purges.text), purges.fingerprints);
-        if purges.len() > MAX_REQUEST_PURGES {
-            // Aliases can double a request.
-            Box::pin(self.save(publisher, purges.split_off(MAX_REQUEST_PURGES), None, &verdict)).await?;
+        // Readings and aliases can multiply a request. A stream is applied in order, so the last ID speaks for all parts.
+        while purges.len() > MAX_REQUEST_PURGES {
+            let part = purges.split_off(MAX_REQUEST_PURGES.max(purges.len() - MAX_REQUEST_PURGES));
+            Box::pin(self.save(publisher, part, None, &verdict)).await?;
         }
         let (id, request) = self.save(publisher, purges, Some(request), &verdict).await?;
         tally.saved = count;
@@ -210,20 +199,15 @@ impl Service {
         publisher: &Caller,
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
-    ) -> Result<Admitted, Failure> {
+    ) -> Result<(Purges, Verdict), Failure> {
         let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
         let order = translate(&bytes);
         let (cost, text) = order.as_ref().map_or((1, 0), |order| (order.cost(publisher), order.text_bytes()));
         let verdict =
             self.admission.charge(publisher, cost.max(bytes.len().max(text) / BODY_BYTES_PER_PURGE))?;
         let keys = self.fingerprinter.publisher(&publisher.id);
-        let (mut order, table) = (order?, self.publishers.current());
-        let purges = order.purges(publisher, &table, keys).await?;
-        let doubtful = match order.take_doubtful() {
-            Some(order) => Some(Box::new(Box::pin(order.purges(publisher, &table, keys)).await?)),
-            None => None,
-        };
-        Ok(Admitted { purges, doubtful, verdict })
+        let (order, table) = (order?, self.publishers.current());
+        Ok((order.purges(publisher, &table, keys).await?, verdict))
     }
 
     /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.

@@ -99,63 +99,8 @@ impl Prefix {
     }
 }
 
-/// One tag, of any length. Letter case and surrounding blanks make no difference.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Tag(pub(crate) Buffer);
-
-impl Tag {
-    pub fn parse(tag: impl AsRef<[u8]>) -> Result<Self, KeyError> {
-        let tag = tag.as_ref().trim_ascii();
-        if tag.is_empty() {
-            return Err(KeyError::EmptyTag);
-        }
-        refuse_controls(tag)?;
-        if !tag.is_ascii() {
-            return Ok(Self(Buffer::from_slice(spelling::text(tag).to_lowercase().as_bytes())));
-        }
-        let mut lower = Buffer::from_slice(tag);
-        lower.make_ascii_lowercase();
-        Ok(Self(lower))
-    }
-
-    /// In its one spelling, which is UTF-8.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
-    }
-
-    /// Whether a header of this lower-case name lists tags. Every cache and framework has a name of its own.
-    pub fn is_header(name: &str) -> bool {
-        let name = name.strip_prefix("x-").unwrap_or(name);
-        let singular = name.strip_suffix('s').unwrap_or(name);
-        singular.ends_with("cache-tag")
-            || singular.ends_with("surrogate-key")
-            || matches!(singular, "xkey" | "ykey" | "cdn-tag" | "magento-tag" | "litespeed-tag")
-            || matches!(name, "cache-groups" | "typo3-pid")
-    }
-
-    /// TYPO3's Varnish extension names a page by its number. This is TYPO3's own tag for that page.
-    pub fn of_typo3_page(number: &[u8]) -> Vec<u8> {
-        [b"pageId_", number.trim_ascii()].concat()
-    }
-
-    /// The tags in an origin's header, or in a purge. People mix up blanks and commas, so both separate.
-    /// A word in quotes counts both with and without them.
-    pub fn split(list: &[u8]) -> impl Iterator<Item = &[u8]> {
-        let words = list.split(|byte| *byte == b',' || byte.is_ascii_whitespace());
-        words.flat_map(|word| [Some(word), unquoted(word)]).flatten().filter(|word| !word.is_empty())
-    }
-}
-
-/// Brackets go too, since an array printed as text has them beside its first and last quotes.
-fn unquoted(word: &[u8]) -> Option<&[u8]> {
-    let is_text = |byte: &u8| !b"\"'[]".contains(byte);
-    let (start, end) = (word.iter().position(is_text)?, word.iter().rposition(is_text)? + 1);
-    let is_quoted = word[..start].iter().chain(&word[end..]).any(|byte| b"\"'".contains(byte));
-    is_quoted.then(|| &word[start..end])
-}
-
 /// Refuses what HTTP cannot carry. A header can carry a tab.
-fn refuse_controls(bytes: &[u8]) -> Result<(), KeyError> {
+pub fn refuse_controls(bytes: &[u8]) -> Result<(), KeyError> {
     let found = bytes.iter().fold(false, |found, &byte| found | (byte.is_ascii_control() & (byte != b'\t')));
     if found { Err(KeyError::ControlCharacter) } else { Ok(()) }
 }

@@ -1,5 +1,6 @@
 //! The one spelling of each URL, prefix, host and tag, and how it becomes a fingerprint.
 
+mod escapes;
 mod fingerprinter;
 mod host;
 mod key;
@@ -7,12 +8,15 @@ mod limits;
 mod method;
 mod sender;
 mod spelling;
+mod tag;
 mod tag_header;
 
+pub use escapes::Escape;
 pub use fingerprinter::{Digest, Fingerprinter, PublisherKeys};
 pub use host::Host;
-pub use key::{Prefix, Tag, Url};
+pub use key::{Prefix, Url, refuse_controls};
 pub use limits::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES};
 pub use method::is_purge_method;
 pub use sender::{SENDER_HEADER, SenderKey};
-pub use tag_header::MAX_TAGS;
+pub use spelling::{is_blank, is_invisible, text};
+pub use tag::{MAX_TAGS, Tag};

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 pub(crate) type Buffer = SmallVec<[u8; 128]>;
 
 /// Reads bytes as UTF-8, and any that are not as Latin-1, which is what JavaScript clients send.
-pub(crate) fn text(bytes: &[u8]) -> Cow<'_, str> {
+pub fn text(bytes: &[u8]) -> Cow<'_, str> {
     if let Ok(valid) = std::str::from_utf8(bytes) {
         return Cow::Borrowed(valid);
     }
@@ -18,6 +18,16 @@ pub(crate) fn text(bytes: &[u8]) -> Cow<'_, str> {
         text.extend(chunk.invalid().iter().map(|&byte| char::from(byte)));
     }
     Cow::Owned(text)
+}
+
+/// Whether it is a space of any kind, even one with no width.
+pub fn is_blank(letter: char) -> bool {
+    letter.is_whitespace() || matches!(letter, '\u{200b}' | '\u{feff}')
+}
+
+/// Whether it is a blank, or one of the marks that copying from a document leaves at either end of a key.
+pub fn is_invisible(letter: char) -> bool {
+    is_blank(letter) || matches!(letter, '\u{200c}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}')
 }
 
 /// Appends `raw` with its escapes decoded. An escaped delimiter stays escaped, since it is data.

@@ -75,7 +75,7 @@ pub fn batches(mut keys: &[Key], mut all: bool, soft: bool) -> impl Iterator<Ite
         let (mut size, mut readings, mut bytes) = (usize::from(all), usize::from(all), 0);
         // Escaping can double a key's length, and the last key may run over.
         while let [key, rest @ ..] = keys
-            && readings + key.readings <= MAX_REQUEST_PURGES
+            && (size == 0 || readings + key.readings <= MAX_REQUEST_PURGES)
             && bytes < MAX_BODY_BYTES / 4
         {
             lists.entry(key.kind.field()).or_default().push(&key.text);
@@ -213,10 +213,17 @@ mod tests {
     }
 
     #[test]
+    fn a_key_with_more_readings_than_a_batch_goes_by_itself() {
+        let many: String = (0..=MAX_REQUEST_PURGES).map(|number| format!("{number} ")).collect();
+        let keys = ["a", &many, "b"].map(|text| Key::checked(Kind::Tag, text).unwrap());
+        assert_eq!(batches(&keys, false, false).map(|(_, size)| size).collect::<Vec<_>>(), [1, 1, 1]);
+    }
+
+    #[test]
     fn batches_keep_within_both_limits_and_lose_nothing() {
         for (count, length) in [(25_000, 5), (3_000, 3_000)] {
             let keys: Vec<_> =
-                (0..count).map(|_| Key::checked(Kind::Tag, &"\"".repeat(length)).unwrap()).collect();
+                (0..count).map(|_| Key::checked(Kind::Tag, &"\"a".repeat(length / 2)).unwrap()).collect();
             let batches: Vec<_> = batches(&keys, true, false).collect();
             assert!(
                 batches

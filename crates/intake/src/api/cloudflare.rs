@@ -105,7 +105,6 @@ fn translate(body: &[u8], soft: bool) -> Result<Order<'_>, Failure> {
         .with(Kind::Tag, request.tags.0)?
         .with(Kind::Host, request.hosts.0)?
         .with(Kind::Prefix, request.prefixes.0)?
-        .with_open_prefixes()
         .with_everything(request.purge_everything == Some(true))
         .within(MAX_ITEMS)
 }

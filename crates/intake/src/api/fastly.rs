@@ -131,7 +131,7 @@ async fn purge_batch(
     let order = new_order(head)?;
     headers::refuse_selectors(head, &["surrogate-key"])?;
     let lines = head.headers.get_all("surrogate-key").into_iter();
-    let mut tags: Vec<_> = lines.flat_map(|line| Tag::split(line.as_bytes())).map(<[u8]>::to_vec).collect();
+    let mut tags: Vec<_> = lines.flat_map(|line| Tag::words(line.as_bytes())).map(<[u8]>::to_vec).collect();
     let saved = service
         .purge(publisher, Api::Fastly, body, |body| {
             if !is_blank(body) {

@@ -17,7 +17,7 @@ use crate::body::Body;
 use crate::failure::{Failure, quote};
 use crate::head::Head;
 use crate::meaning::Kind;
-use crate::order::Order;
+use crate::order::{Order, refuse_tag_pattern};
 use crate::service::{Acknowledged, Service};
 
 /// Long enough for a cut-off server to be barred, which takes ten seconds.
@@ -112,6 +112,7 @@ pub fn word(failure: &Failure) -> serde_json::Value {
 
 fn translate(body: &[u8]) -> Result<Order<'_>, Failure> {
     let request: Request = parse_object(body)?;
+    request.tags.0.iter().try_for_each(|tag| refuse_tag_pattern(tag.0.as_bytes()))?;
     Order::new(request.soft == Some(true))
         .with(Kind::Url, request.urls.0)?
         .with(Kind::Tag, request.tags.0)?

@@ -16,6 +16,7 @@ use super::listing::parse_url;
 use super::messages::{EdgeReport, Explanation, Ticket};
 use crate::caller::Caller;
 use crate::failure::{Failure, quote};
+use crate::meaning::{self, Kind};
 
 const EDGE_PATIENCE: Duration = Duration::from_secs(2);
 const EDGES_AT_ONCE: usize = 128;
@@ -28,6 +29,12 @@ impl History {
     /// `asker` is a publisher, or `None` for an operator.
     pub async fn explain(&self, ticket: Ticket, asker: Option<&Caller>) -> Result<Explanation, Failure> {
         let url = parse_url(&ticket.url)?;
+        if meaning::ends_in_wildcard(ticket.url.trim().as_bytes()) {
+            return Err(Failure::BadRequest(format!(
+                "{} stands for many pages, and only one can be explained; give the URL that a reader asks for",
+                quote(&ticket.url)
+            )));
+        }
         let publisher = self.owner_of(&url).filter(|owner| asker.is_none_or(|asker| asker.id == *owner));
         let publisher = publisher.ok_or_else(|| {
             Failure::Forbidden(format!(
@@ -60,6 +67,12 @@ impl History {
                 warnings.push(format!("{silent} of {} edges did not answer", silent + views.len()))
             }
             _ => {}
+        }
+        if !views
+            .iter()
+            .any(|(.., view)| matches!(&view.holding, Holding::Copies(copies) if !copies.is_empty()))
+        {
+            warnings.extend(unexamined_readings(&ticket.url, &url));
         }
 
         let tags = carried_tags(views.iter().map(|(.., view)| view));
@@ -134,6 +147,24 @@ impl History {
         );
         Ok(edges)
     }
+}
+
+/// Edges look copies up by one exact spelling, so "no copy" says nothing of the other pages that a purge of this text reaches.
+fn unexamined_readings(text: &str, examined: &Url) -> Option<String> {
+    let readings = meaning::readings(Kind::Url, text.as_bytes()).ok()?;
+    let (kind, other) = readings.iter().rev().find(|(kind, key)| match kind {
+        Kind::Url => Url::parse(key).is_ok_and(|url| url != *examined && url.host() == examined.host()),
+        _ => true,
+    })?;
+    let pages = match kind {
+        Kind::Queries => "every query of ",
+        Kind::Prefix => "all under ",
+        _ => "",
+    };
+    Some(format!(
+        "only the URL as it is spelt was looked for, but a purge of it also reaches {pages}{}",
+        quote(other)
+    ))
 }
 
 /// Copies are stored by a request's exact spelling. A client escapes only what a request line cannot carry.

@@ -1,14 +1,13 @@
-//! A key as it was sent: its kind, how it is trimmed, and why it may be refused.
+//! A key as it was sent: its kind, and why it may be refused.
 
 use std::borrow::Cow;
 
 use larkspur_keys::KeyError;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// An edge takes no reply with more bytes of headers.
 pub const MAX_TAG_BYTES: usize = 400 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Kind {
     Url,
     /// A URL's path with any query.
@@ -40,26 +39,14 @@ pub enum Unclear {
     #[error(transparent)]
     Malformed(#[from] KeyError),
     #[error(
-        "it looks like a pattern, and the only ones supported are a final /*, for everything under a path, \
-         and a final ?*, for a page with every query; \
-         if the {0} is really part of it, write %{code:02X}",
+        "it looks like a pattern that only a purge of the whole host would cover; purge the host or a folder such as \
+         /images/*, or if the {0} is really part of it, write %{code:02X}",
         code = u32::from(*.0)
     )]
     UrlPattern(char),
     #[error(
-        "it looks like several keys in one; send each by itself, or if the {0:?} is really part of it, \
-         write {escape}",
-        escape = utf8_percent_encode(&.0.to_string(), NON_ALPHANUMERIC)
-    )]
-    Several(char),
-    #[error(
-        "it looks like two URLs with nothing between them; send each by itself, or if the second is really \
-         part of the path, write its colon as %3A"
-    )]
-    Glued,
-    #[error(
-        "it looks like a pattern; list the tags or purge everything, or if the {0} is really part of it, \
-         write %{code:02X}",
+        "it looks like a pattern, and tags have none; list the tags or purge everything, or if the {0} is really part \
+         of it, write %{code:02X}",
         code = u32::from(*.0)
     )]
     TagPattern(char),
@@ -75,15 +62,6 @@ pub enum Unclear {
     NotPaths,
     #[error("a pattern must spell out whole hosts, as ^(a.example|b.example)$ does, or be .*")]
     NotHosts,
-}
-
-/// Without the blanks and invisible marks that copying from a document leaves at either end.
-pub fn visible(text: &[u8]) -> &[u8] {
-    let is_invisible = |letter: char| {
-        letter.is_whitespace()
-            || matches!(letter, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
-    };
-    str::from_utf8(text).map_or(text.trim_ascii(), |text| text.trim_matches(is_invisible).as_bytes())
 }
 
 /// What comes before a ` # comment`.

@@ -1,36 +1,66 @@
 //! What a sender means by a key. A key that is taken too literally gets a 200 and purges nothing.
 //!
-//! If a key can be read in several ways, every reading is purged: a needless one costs only a fetch.
-//! If a likely reading is something that a purge cannot express, the key is refused.
+//! If a key can be read in several ways, every reading is purged: a needless one costs only a fetch. The one
+//! exception is a pattern that nothing less than a whole site would cover. That is refused.
 
 mod key;
 pub mod pattern;
-mod tags;
+mod query;
+mod several;
 mod urls;
+mod wildcards;
+
+use std::collections::HashSet;
 
 use key::MAX_TAG_BYTES;
 pub use key::{Key, Kind, Unclear, without_comment};
+use larkspur_keys::{KeyError, Tag, refuse_controls};
+use larkspur_protocol::MAX_REQUEST_PURGES;
+pub use wildcards::{ends_in_wildcard, sign_in_tag};
+
+use crate::settings::MAX_BODY_BYTES;
+
+/// A request's limits are on the keys as they were written. These leave a full one four readings of each.
+pub const MAX_READINGS: usize = 4 * MAX_REQUEST_PURGES;
+pub const MAX_READINGS_BYTES: usize = 4 * MAX_BODY_BYTES;
 
 /// Whether a key has only its literal reading. Nearly every key does, so this is quick.
 pub fn is_plain(kind: Kind, text: &[u8]) -> bool {
-    let is_ordinary = |byte: u8| byte.is_ascii_alphanumeric() | matches!(byte, b'-'..=b':' | b'_' | b'=');
-    let all =
-        |also: fn(u8) -> bool| text.iter().fold(true, |all, &byte| all & (is_ordinary(byte) | also(byte)));
     match kind {
-        Kind::Tag => text.len() <= MAX_TAG_BYTES && all(|_| false),
-        Kind::Url | Kind::Prefix => {
-            all(|byte| matches!(byte, b'?' | b'&' | b'%' | b'~')) && !urls::is_glued(text)
-        }
+        Kind::Tag => text.len() <= MAX_TAG_BYTES && Tag::is_plain(text),
+        Kind::Url | Kind::Prefix => urls::is_plain(text),
         Kind::Queries | Kind::Host | Kind::Everything => true,
     }
 }
 
-/// All that a key may mean. It stops once that is more than a request can hold.
+/// All that a key may mean, with the likeliest reading first. There is at least one.
 pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
+    let mut found = Distinct::default();
     match kind {
-        Kind::Tag => tags::readings(text),
-        Kind::Url | Kind::Prefix => urls::readings(kind, text),
-        Kind::Queries | Kind::Host | Kind::Everything => Ok(vec![(kind, text.to_vec().into())]),
+        Kind::Tag if text.len() > MAX_TAG_BYTES => return Err(Unclear::LongTag),
+        Kind::Tag => {
+            Tag::words(text).try_for_each(refuse_controls)?;
+            Tag::readings(text, |tag| found.add(kind, tag.as_bytes()));
+        }
+        Kind::Url | Kind::Prefix => urls::read(kind, text, &mut found)?,
+        Kind::Queries | Kind::Host | Kind::Everything => found.add(kind, text),
+    }
+    if found.keys.is_empty() { Err(KeyError::EmptyTag.into()) } else { Ok(found.keys) }
+}
+
+/// A key's readings in order, each once. It stops growing once it has enough to refuse the request.
+#[derive(Default)]
+struct Distinct {
+    keys: Vec<Key<'static>>,
+    seen: HashSet<Key<'static>>,
+}
+
+impl Distinct {
+    fn add(&mut self, kind: Kind, text: &[u8]) {
+        let key: Key = (kind, text.to_vec().into());
+        if self.keys.len() <= MAX_READINGS && self.seen.insert(key.clone()) {
+            self.keys.push(key);
+        }
     }
 }
 

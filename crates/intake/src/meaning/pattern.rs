@@ -6,6 +6,7 @@ use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{AssertionKind, Ast, ClassPerlKind, ClassSet, ClassSetItem, RepetitionKind};
 
 use super::key::{Kind, Unclear};
+use super::wildcards::{any_query, sign, under};
 
 const MAX_DEPTH: u32 = 16;
 /// `(^|,)a(,|$)` spells each tag in four ways.
@@ -81,62 +82,6 @@ fn with_dots(spelling: &str) -> Option<String> {
     let begins_a_name =
         |rest: &str| rest.starts_with(|letter: char| letter.is_alphanumeric() || "-_%".contains(letter));
     spelling.split(ANY_LETTER).skip(1).all(begins_a_name).then(|| spelling.replace(ANY_LETTER, "."))
-}
-
-/// The prefix, if a URL ends in a wildcard for everything under it.
-pub fn under(url: &[u8]) -> Option<&[u8]> {
-    let start = memchr::memrchr(b'/', url)? + 1;
-    let is_wildcard = matches!(&url[start..], b"*" | b"**" | b".*" | b".*$" | b".+" | b"(.*)" | b"(.+)");
-    (is_wildcard && memchr::memchr2(b'?', b'#', url).is_none()).then(|| &url[..start])
-}
-
-/// The page, if a URL's whole query is a wildcard.
-pub fn any_query(url: &[u8]) -> Option<&[u8]> {
-    let (page, query) = url.split_at(memchr::memchr2(b'?', b'#', url)?);
-    matches!(query, b"?*" | b"?.*").then_some(page)
-}
-
-/// The page, if its query has a `.+` that may be a wildcard. It may as well be a full stop and a space.
-pub fn open_query(url: &[u8]) -> Option<&[u8]> {
-    let url = &url[..memchr::memchr(b'#', url).unwrap_or(url.len())];
-    let (page, query) = url.split_at(memchr::memchr(b'?', url)?);
-    let is_wildcard = |at: usize| {
-        b"?=(&".contains(&query[at - 1]) || query.get(at + 2).is_none_or(|next| b"&$)".contains(next))
-    };
-    memchr::memmem::find_iter(query, b".+").any(is_wildcard).then_some(page)
-}
-
-/// A character that makes a URL look like a pattern. Real URLs are full of brackets, bars, dollars and
-/// plus signs, so those count only in the company that they keep in patterns.
-pub fn sign(url: &[u8]) -> Option<u8> {
-    let url = &url[..memchr::memchr(b'#', url).unwrap_or(url.len())];
-    let path = &url[..memchr::memchr(b'?', url).unwrap_or(url.len())];
-    if url.contains(&b'*') {
-        return Some(b'*');
-    }
-    // Query strings copied from JSON have `\u0026` for `&`.
-    if memchr::memmem::find(url, br"\u00").is_some() {
-        return Some(b'\\');
-    }
-    let mut open = None;
-    (0..path.len()).find_map(|at| {
-        match (open, &path[at..]) {
-            (_, [sign @ (b'\\' | b'^' | b'{'), ..]) | (Some(b'('), [sign @ b'|', ..]) => return Some(*sign),
-            // In a real path, as in `/Dr.+Dre`, a word ends before it and another follows.
-            (_, [b'/' | b'(' | b'-' | b'_', b'.', b'+', ..] | [b'.', b'+'])
-            | (_, [b'.', b'+', b'/' | b'.' | b'$' | b')', ..]) => return Some(b'+'),
-            (
-                Some(b'['),
-                [b'0' | b'1', b'-', b'1'..=b'9', ..] | [b'a' | b'A', b'-', b'f' | b'z' | b'F' | b'Z', ..],
-            ) => {
-                return Some(b'[');
-            }
-            (_, [bracket @ (b'(' | b'['), ..]) => open = Some(*bracket),
-            (_, [b')' | b']', ..]) => open = None,
-            _ => {}
-        }
-        None
-    })
 }
 
 /// As [`tags`], with an outer `None` for a pattern that names no list.

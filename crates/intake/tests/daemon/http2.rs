@@ -54,11 +54,11 @@ fn purge_takes_its_host_from_the_authority_and_refuses_another_beside_it() {
         let sender = connect(&intake).await;
         let purge = |url| Request::builder().method("PURGE").uri(url);
         let requests =
-            [purge("https://p1.example/a?b"), purge("http://p1.example/c").header("host", "p0.example")];
+            [purge("https://p1.example/a?b=1"), purge("http://p1.example/c").header("host", "p0.example")];
         join_all(requests.map(|request| status(&sender, request, String::new()))).await
     });
     assert_eq!(statuses, [200, 400]);
-    assert_eq!(intake.saved(), hard([intake.url(1, "p1.example/a?b")]));
+    assert_eq!(intake.saved(), hard([intake.url(1, "p1.example/a?b=1")]));
 }
 
 #[test]

@@ -27,13 +27,15 @@ fn every_reading_of_a_key_is_purged() {
         ("prefixes", "p0.example/w/*", &["prefix:p0.example/w"]),
         ("prefixes", "p0.example/l&#39;a/", &["prefix:p0.example/l'a"]),
         ("urls", "p0.example/w/%2A", &["url:p0.example/w/*"]),
-        ("urls", "p0.example/a%2Chttps://b/", &["url:p0.example/a,https://b/"]),
+        ("urls", "p0.example/a%2C/b", &["url:p0.example/a,/b"]),
         ("urls", "p0.example/p?a=1&#038;b=2", &["url:p0.example/p?a=1", "url:p0.example/p?a=1&b=2"]),
         (
             "urls",
-            "p0.example/p?a&amp;amp;b",
-            &["url:p0.example/p?a&amp;amp;b", "url:p0.example/p?a&amp;b", "url:p0.example/p?a&b"],
+            "p0.example/p?a=1&amp;amp;b=2",
+            &["url:p0.example/p?a=1&amp;amp;b=2", "url:p0.example/p?a=1&amp;b=2", "url:p0.example/p?a=1&b=2"],
         ),
+        ("urls", r"https:\/\/p0.example\/a?b=1\u0026c=2", &["url:p0.example/a?b=1&c=2"]),
+        ("urls", "<https://p0.example/a>", &["url:p0.example/a"]),
         ("urls", "p0.example/a # see *.jpg", &["url:p0.example/a"]),
         ("urls", "p0.example/a #why", &["url:p0.example/a", "url:p0.example/a%20"]),
         ("urls", "p0.example/a\",", &["url:p0.example/a", "url:p0.example/a\","]),
@@ -41,8 +43,11 @@ fn every_reading_of_a_key_is_purged() {
         ("urls", "\u{feff}https://p0.example/a", &["url:p0.example/a"]),
         ("tags", "big hat", &["tag:big", "tag:hat"]),
         ("tags", "a,b\tc\nd", &["tag:a", "tag:b", "tag:c", "tag:d"]),
-        ("tags", "a|b;c", &["tag:a|b;c", "tag:a", "tag:b", "tag:c"]),
+        ("tags", "a|b c;d", &["tag:a|b", "tag:a", "tag:b", "tag:c;d", "tag:c", "tag:d"]),
         ("tags", "['a', 'b']", &["tag:['a'", "tag:'b']", "tag:a", "tag:b"]),
+        ("tags", ";news;", &["tag:;news;", "tag:news"]),
+        ("tags", "auth0%7C17", &["tag:auth0%7C17", "tag:auth0|17"]),
+        ("tags", "/dist/*", &["tag:/dist/*"]),
         ("tags", "a\u{a0}", &["tag:a\u{a0}", "tag:a"]),
         ("tags", "a\u{a0}b", &["tag:a\u{a0}b", "tag:a", "tag:b"]),
         ("urls", "p0.example/ahttps%3A//b/", &["url:p0.example/ahttps://b/"]),
@@ -55,6 +60,115 @@ fn every_reading_of_a_key_is_purged() {
 }
 
 #[test]
+fn a_url_that_may_be_a_pattern_purges_the_least_that_covers_both_readings() {
+    let intake = Fixture::start();
+    for path in [
+        "*.jpg",
+        "a*",
+        "*/a/*",
+        "(a|b)",
+        "(a/b|c)/d",
+        "[0-9]+",
+        "[^/]",
+        ".+.jpg",
+        "x.+",
+        "x.+$",
+        "x.+?a=1",
+        "x.+/*",
+        "x-.+-amp",
+        "x(.+b)",
+        "{a,b}.jpg",
+        "${slug}",
+        r"\d+",
+        "v[12]/a*",
+        "a+/b*",
+    ] {
+        for request in requests(&intake, "urls", &format!("p0.example/w/{path}")) {
+            intake.assert_purges(&request, &["prefix:p0.example/w"]);
+        }
+    }
+    for query in ["populate=*", "b=/*", "a&b&c&d"] {
+        for request in requests(&intake, "urls", &format!("p0.example/a?{query}")) {
+            intake.assert_purges(&request, &["url:p0.example/a", "queries:p0.example/a"]);
+        }
+    }
+}
+
+#[test]
+fn a_url_that_may_be_several_is_purged_whole_and_in_parts() {
+    let intake = Fixture::start();
+    let cases: &[(&str, &[&str])] = &[
+        ("/a https://p0.example/b", &["/a", "/b"]),
+        ("/a?x=1,https://p0.example/b", &["/a?x=1", "/b"]),
+        ("/a;p0.example/b", &["/a", "/b"]),
+        ("/a|/b", &["/a", "/b"]),
+        ("/a\u{a0}https://p0.example/b", &["/a", "/b"]),
+        ("/ahttps://p0.example/b", &["/a", "/b"]),
+        ("/caf%C3%A9https://p0.example/b", &["/café", "/b"]),
+        ("/?p=1http://p0.example/?p=2", &["/?p=1", "/?p=2"]),
+        ("/a/https://p0.example/b", &["/a/", "/b"]),
+        ("/iiif/a.jpg/full/198,/0/default.jpg", &["/iiif/a.jpg/full/198", "/0/default.jpg"]),
+        // A part on a host that is not the publisher's was not meant as a key.
+        ("/hls/clip_,360,.mp4.urlset/master.m3u8", &["/hls/clip_,360"]),
+        ("/w_9/https://p1.example/a.jpg", &["/w_9/"]),
+    ];
+    for (whole, parts) in cases {
+        let wanted: Vec<_> =
+            parts.iter().chain([whole]).map(|path| format!("url:p0.example{path}")).collect();
+        for request in requests(&intake, "urls", &format!("https://p0.example{whole}")) {
+            intake.assert_purges(&request, &wanted.iter().map(String::as_str).collect::<Vec<_>>());
+        }
+    }
+    let prefixes = |key| requests(&intake, "prefixes", key)[0].clone();
+    let both = ["prefix:p0.example/a,p0.example/b", "prefix:p0.example/a", "prefix:p0.example/b"];
+    intake.assert_purges(&prefixes("p0.example/a,p0.example/b"), &both);
+    intake.assert_purges(
+        &prefixes("p0.example/img/https://p0.example/"),
+        &["prefix:p0.example/img/https://p0.example"],
+    );
+    intake.purge(0, json!({"urls": ["p1.example/a/https://p0.example/b"]})).expect(403, "not one of p0's");
+}
+
+#[test]
+fn a_query_is_purged_in_each_spelling_that_a_client_may_have_given_it() {
+    let intake = Fixture::start();
+    let families: &[&[&str]] = &[
+        &["amp", "amp="],
+        &["a&b=1&c=", "a=&b=1&c=", "a&b=1&c", "a=&b=1&c"],
+        &["q=a+b", "q=a%20b"],
+        &["q=a+b&c", "q=a+b&c=", "q=a%20b&c", "q=a%20b&c="],
+        &["q=Dr.+Dre", "q=Dr.%20Dre"],
+        &["token=abc="],
+    ];
+    for family in families {
+        let wanted: Vec<_> = family.iter().map(|query| format!("url:p0.example/a?{query}")).collect();
+        for sent in *family {
+            let [native, _] = requests(&intake, "urls", &format!("p0.example/a?{sent}"));
+            intake.assert_purges(&native, &wanted.iter().map(String::as_str).collect::<Vec<_>>());
+        }
+    }
+}
+
+#[test]
+fn readings_do_not_count_against_a_full_batch() {
+    let intake = Fixture::start();
+    let urls: Vec<_> = (0..10_000).map(|page| format!("p0.example/{page}?a&b")).collect();
+    intake.purge(0, json!({"urls": urls})).expect(200, "id");
+    assert_eq!(intake.saved().len(), 40_000);
+}
+
+#[test]
+fn a_star_in_a_tag_is_text_unless_the_caller_may_hope_for_a_wildcard() {
+    let intake = Fixture::start();
+    for (tag, escaped) in [("*", "%2A"), ("article-*", "%2A"), ("^a$", "%5E")] {
+        let [native, cloudflare] = requests(&intake, "tags", tag);
+        intake.wire().send(native).reply().expect(400, escaped);
+        intake.assert_purges(&cloudflare, &[&format!("tag:{tag}")]);
+    }
+    intake.purge(0, json!({"tags": ["(a|b)"]})).expect(400, "%28");
+}
+
+#[test]
 fn real_urls_with_odd_characters_are_taken_literally() {
     let intake = Fixture::start();
     for path in [
@@ -62,18 +176,14 @@ fn real_urls_with_odd_characters_are_taken_literally() {
         "/wiki/US$",
         "/music/Dr.+Dre",
         "/music/Dinosaur+Jr.+-+Bug+(Vol.+2)/R.E.M./+wiki",
-        "/search?q=Dr.+Dre&by=Mr.+%22T%22",
         "/chunks/[slug].js",
         "/w_100,ar_1.5/a.jpg",
         "/@51.5,-0.1,15z/data",
         "/css?family=A|B&a[]=1&q={x}&copy=1",
+        "/iiif/a.jpg/full/^max/0/default.jpg",
         "/combo?files=/a.js,/b.js",
         "/login?next=https://p0.example/a",
-        "/2020/https://p0.example/a",
-        "/share?text=seehttps://p0.example/a",
-        "/see%20https://p0.example/a",
         "/prix\u{a0}net.pdf",
-        "/title\u{200b}/amp",
         "/a;v=1",
         "/annual report.pdf",
         "/a#*",
@@ -88,43 +198,21 @@ fn a_key_that_cannot_be_honoured_is_refused_with_the_way_to_write_it() {
     let intake = Fixture::start();
     let long = "x".repeat(500_000);
     for (field, key, advice) in [
-        ("urls", "p0.example/w/*.jpg", "%2A"),
+        ("urls", "p0.example/*.jpg", "%2A"),
         ("urls", "p0.example/w*", "%2A"),
         ("urls", "p0.example/*/a/*", "%2A"),
-        ("urls", "p0.example/a?b=*", "%2A"),
-        ("urls", "p0.example/a?b=/*", "%2A"),
+        ("urls", "p0.example/a/../*.jpg", "%2A"),
         ("urls", "p0.example/(a|b)", "%7C"),
         ("urls", "p0.example/[0-9]+", "%5B"),
-        ("urls", "p0.example/.+.jpg", "%2B"),
         ("urls", "p0.example/x.+", "%2B"),
-        ("urls", "p0.example/x.+$", "%2B"),
-        ("urls", "p0.example/x.+?a=1", "%2B"),
-        ("urls", "p0.example/x.+/*", "%2B"),
-        ("urls", "p0.example/x.+.jpg", "%2B"),
-        ("urls", "p0.example/x-.+-amp", "%2B"),
-        ("urls", "p0.example/x(.+b)", "%2B"),
-        ("prefixes", "p0.example/x.+", "%2B"),
-        ("urls", "p0.example/{a,b}.jpg", "%7B"),
         ("urls", "p0.example/${slug}", "%7B"),
         ("urls", r"p0.example/a\.jpg", "%5C"),
-        ("urls", r"p0.example/a?b\u0026c", "%5C"),
-        ("urls", "https://p0.example/a https://p0.example/b", "%20"),
-        ("urls", "https://p0.example/a#x, https://p0.example/b", "several"),
-        ("urls", "https://p0.example/a?x,https://p0.example/b", "%2C"),
-        ("urls", "p0.example/a;p0.example/b", "%3B"),
-        ("urls", "p0.example/a|/b", "%7C"),
-        ("urls", "https://p0.example/a\u{a0}https://p0.example/b", "%C2%A0"),
-        ("urls", "https://p0.example/a/\u{feff}https://p0.example/b", "%EF%BB%BF"),
-        ("urls", "https://p0.example/ahttps://p0.example/b", "%3A"),
-        ("prefixes", "p0.example/ahttp://p0.example/b", "two URLs"),
-        ("urls", "p0.example/a\",\"p0.example/b", "several"),
-        ("prefixes", "p0.example/a,p0.example/b", "several"),
+        ("urls", "p0.example/w/a p0.example/*.jpg", "%2A"),
         ("prefixes", "p0.example/img*", "%2A"),
+        ("prefixes", "p0.example/a?b=1,/c", "query"),
+        ("prefixes", "p0.example/c#/intro", "fragment"),
         ("hosts", "p0.example p1.example", "not a valid name"),
-        ("tags", "*", "%2A"),
-        ("tags", "article-*", "%2A"),
-        ("tags", "^a$", "%5E"),
-        ("tags", "(a|b)", "%28"),
+        ("tags", "[]", "empty"),
         ("tags", " , ", "empty"),
         ("tags", "a b\0", "control character"),
         ("tags", &long, "no origin's header"),
@@ -133,7 +221,7 @@ fn a_key_that_cannot_be_honoured_is_refused_with_the_way_to_write_it() {
             intake.wire().send(request).reply().expect(400, advice);
         }
     }
-    intake.purge(0, json!({"tags": [tags(10_001).join(" ")]})).expect(413, "10000");
+    intake.purge(0, json!({"tags": [tags(40_001).join(" ")]})).expect(413, "40000");
     intake.assert_nothing_was_purged();
 }
 
@@ -145,7 +233,7 @@ fn keys_in_a_fastly_target_are_read_in_the_same_way() {
         ("POST /purge/p0.example?s=r%26d", &["url:p0.example/?s=r%26d"]),
         ("POST /purge/p0.example/w/*", &["prefix:p0.example/w"]),
         ("POST /purge/p0.example%2Fw%2F%2A", &["prefix:p0.example/w"]),
-        ("POST /purge/p0.example/p?a&#038;b", &["url:p0.example/p?a", "url:p0.example/p?a&b"]),
+        ("POST /purge/p0.example/p?a=1&#038;b=2", &["url:p0.example/p?a=1", "url:p0.example/p?a=1&b=2"]),
         ("POST /purge/p0.example/p?wait=%61pplied", &["url:p0.example/p?wait=applied"]),
         ("POST /service/p0/purge/big%20hat", &["tag:big%20hat", "tag:big", "tag:hat"]),
         ("POST /service/p0/purge/news/", &["tag:news/", "tag:news"]),

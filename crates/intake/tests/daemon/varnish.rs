@@ -22,7 +22,7 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
         ("PURGE /a?.*\nX-Purge-Method: regex", &["url:p0.example/a", "queries:p0.example/a"]),
         ("BAN /\nX-Url: ^/a(\\?.*)?$", &["url:p0.example/a", "queries:p0.example/a"]),
         ("BAN /\nX-Url: /?.*", &["prefix:p0.example", "url:p0.example/", "queries:p0.example/"]),
-        ("PURGE /a?b\nX-Purge-Method: default", &["url:p0.example/a?b"]),
+        ("PURGE /a?b=1\nX-Purge-Method: default", &["url:p0.example/a?b=1"]),
         (
             "PURGE /.*\nX-VC-Purge-Method: regex\nX-VC-Purge-Host: p0.example\nX-VC-Purge-Key: k",
             &["prefix:p0.example"],
@@ -47,6 +47,7 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
         ("BAN /\nVarnish-Ban-All: 1\nVarnish-Ban-TYPO3-Sitename: 5d41402a", &["all"]),
         ("BAN /\nVarnish-Ban-TYPO3-Pid: 7\nVarnish-Ban-TYPO3-Sitename: 5d41402a", &["tag:pageid_7"]),
         ("BAN /\nxkey-purge: tx_news_3\nVarnish-Ban-TYPO3-Sitename: 5d41402a", &["tag:tx_news_3"]),
+        ("BAN /\nX-Cache-Tags: ;tx_news;", &["tag:;tx_news;", "tag:tx_news"]),
         // FOSHttpCache
         (
             "BAN /\nX-Cache-Tags: (^|,)(a\\-1|b\\<c)(,|$)\nX-Host: .*\nX-Url: .*\nX-Content-Type: .*",
@@ -63,7 +64,7 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
         ("BAN /\nX-Url: ^/a\\*\\.jpg\\?v=1$", &["url:p0.example/a*.jpg?v=1"]),
         ("BAN /\nX-Host: p0\\.example", &["prefix:p0.example"]),
         ("PURGEKEYS /\nxkey-softpurge: a b", &["tag:a", "tag:b"]),
-        ("PURGETAGS /\nX-Cache-Tags: a+b,c(d)", &["tag:a+b", "tag:c(d)"]),
+        ("PURGETAGS /\nX-Cache-Tags: a+b,c(d)", &["tag:a+b", "tag:c(d)", "tag:c(d"]),
         ("PURGE /\nClear-Cache: true", &["all"]),
         // API Platform
         (
@@ -93,7 +94,7 @@ fn any_other_pattern_or_header_is_refused() {
     let doubling = format!("BAN /\nCache-Tags: {}", "(a|b)".repeat(60));
     let deep = format!("BAN /\nCache-Tags: {}a{}", "(".repeat(20_000), ")".repeat(20_000));
     for (head, words) in [
-        ("PURGE /w/*.jpg", "%2A"),
+        ("PURGE /*.jpg", "%2A"),
         ("PURGE /([a-z0-9_\\-]*?)sitemap([a-z0-9_\\-]*)?\\.xml", "pattern"),
         ("PURGE /news.+", "%2B"),
         ("PURGE /news.+\nX-Purge-Method: regex", "whole segments"),
@@ -116,6 +117,7 @@ fn any_other_pattern_or_header_is_refused() {
         ("BAN /\nCache-Tags: node:\\d+", "whole tags"),
         ("BAN /\nCache-Tags: node:", "whole tags"),
         ("BAN /\nCache-Tags: (^|,)cat", "whole tags"),
+        ("BAN /\nX-Cache-Tags: ;pageId{[0-9,]*,7,[0-9,]*};", "whole tags"),
         ("BAN /\nCache-Tags: .", "whole tags"),
         ("BAN /\nCache-Tags: (a", "whole tags"),
         ("BAN /\nCache-Tags: ", "whole tags"),

@@ -70,14 +70,15 @@ fn a_list_with_comments_columns_or_wildcards_purges_what_it_means() {
         ("url", "https://p0.example/g/https://p0.example/h/", page("/h/")),
         ("url", "https://p0.example/i\u{a0}200", page("/i")),
         ("url", "https://p0.example/w/*", page("/w/1")),
+        ("url", "p0.example/j p0.example/k", page("/k")),
+        ("url", "p0.example/l/p0.example/m", page("/m")),
         ("tag", "w x", page("/f").with("x-reply-surrogate-key", "x")),
     ] {
         site.check(&[purged], &[page("/other").with("x-reply-surrogate-key", "why")], || {
             expect(purge(&intakes, token, &["--wait", "--file", "-", "--kind", kind], line), 0, "done");
         });
     }
-    expect(purge(&intakes, token, &["p0.example/w/*.jpg"], ""), 2, "write %2A");
-    expect(purge(&intakes, token, &["--file", "-"], "p0.example/a p0.example/b"), 2, "line 1");
+    expect(purge(&intakes, token, &["p0.example/*.jpg"], ""), 2, "write %2A");
 }
 
 #[test]

@@ -33,8 +33,14 @@ fn explain_tells_why_an_edge_serves_a_copy_and_changes_nothing() {
     let url = "https://P0.example/story?b=2#comments";
 
     let copy = explain(url, "not_purged", None, "No purge in the history");
-    assert_eq!((&copy["tags"], &copy["etag"]), (&json!(["<b>", "story-7"]), &json!("\"v1\"")));
+    assert_eq!((&copy["tags"], &copy["etag"]), (&json!(["<b>", "b", "story-7"]), &json!("\"v1\"")));
     explain("p0.example/unread", "no_copy", None, "no copy");
+    for many in ["p0.example/story?*", "p0.example/*"] {
+        let (status, answer) = site.ask(1, 0, "/v1/explain", &[("url", many)]);
+        assert!(status == 400 && answer["error"].as_str().unwrap().contains("many pages"), "{answer}");
+    }
+    let (_, answer) = site.ask(1, 0, "/v1/explain", &[("url", "p0.example/story?b=*")]);
+    assert!(answer["warnings"][0].as_str().unwrap().contains("every query of"), "{answer}");
     for (body, words) in [
         (json!({"tags": ["story7"]}), "carries that tag"),
         (json!({"urls": ["p0.example/story"]}), "another query"),
@@ -53,7 +59,7 @@ fn explain_tells_why_an_edge_serves_a_copy_and_changes_nothing() {
     explain(url, "fetched_after_purge", Some(&hard), "the origin still sent it");
 
     let (status, text) = site.command(None, &["explain", url]);
-    assert!(status == 0 && text.contains("tags: <b> story-7") && text.contains(&hard), "{text}");
+    assert!(status == 0 && text.contains("tags: <b> b story-7") && text.contains(&hard), "{text}");
     assert!(site.manifest.edges().all(|edge| text.contains(&edge.name)), "{text}");
     let (_, text) = site.command(Some(0), &["explain", url, "--city", &edge.city]);
     assert!(

@@ -1,0 +1,58 @@
+//! A script that joins URLs sends several as one. Image and video servers have real URLs that look the same.
+
+use larkspur_keys::{Url, is_blank};
+
+/// The addresses that the text may be a list of, or none. A path among them is on the host of the address before it.
+pub fn parts(text: &str, is_prefix: bool) -> Vec<String> {
+    let query = text.find('?').unwrap_or(text.len());
+    let is_separator = |letter: char| is_blank(letter) || ",;|".contains(letter);
+    let separators = text.match_indices(is_separator).zip(text.split(is_separator).skip(1));
+    let after_separators = separators.filter_map(|((at, separator), next)| {
+        // Queries often list paths, as `?files=/a.js,/b.js` does.
+        let is_path = next.len() > 1 && next.starts_with('/') && (at < query || separator != ",");
+        (is_path || starts_url(next.trim_start_matches(['"', '\'', '<']))).then_some(at + separator.len())
+    });
+    // A needless URL costs one page, but the parts of the prefix `/img/https://a.example/` are whole folders.
+    let schemes = inner_schemes(text.as_bytes()).filter(|&at| !is_prefix || !text[..at].ends_with('/'));
+    let mut starts: Vec<_> = after_separators.chain(schemes).collect();
+    if starts.is_empty() {
+        return Vec::new();
+    }
+    starts.extend([0, text.len()]);
+    starts.sort_unstable();
+    let mut host = String::new();
+    let parts = starts.windows(2).map(|part| text[part[0]..part[1]].trim_matches(is_separator));
+    let on_a_host = parts.filter(|part| !part.is_empty()).map(|part| match Url::split(part.as_bytes()) {
+        Ok((own, ..)) => {
+            host = own.to_string();
+            part.to_owned()
+        }
+        Err(_) if part.starts_with('/') => format!("{host}{part}"),
+        Err(_) => part.to_owned(),
+    });
+    on_a_host.collect()
+}
+
+pub fn has_inner_scheme(url: &[u8]) -> bool {
+    inner_schemes(url).next().is_some()
+}
+
+/// Where a second URL may begin with no separator. After `=` it is a parameter's value.
+fn inner_schemes(url: &[u8]) -> impl Iterator<Item = usize> {
+    memchr::memchr_iter(b':', url).filter(|&colon| url[colon..].starts_with(b"://")).filter_map(|colon| {
+        let before = url[..colon].strip_suffix(b"https").or(url[..colon].strip_suffix(b"http"))?;
+        (before.contains(&b'/') && !matches!(before, [.., b'=' | b'"' | b'\'' | b'<']))
+            .then_some(before.len())
+    })
+}
+
+/// Whether it starts with a scheme, or with a host and a slash.
+fn starts_url(text: &str) -> bool {
+    let Some((first, _)) = text.split_once('/') else { return false };
+    let last_label = first.rsplit_once('.').map_or("", |(_, label)| label);
+    first.eq_ignore_ascii_case("http:")
+        || first.eq_ignore_ascii_case("https:")
+        || first.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-.".contains(&byte))
+            && last_label.len() > 1
+            && last_label.starts_with(|letter: char| letter.is_ascii_alphabetic())
+}

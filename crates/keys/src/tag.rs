@@ -1,0 +1,98 @@
+//! Tags, and the one function that finds them both in an origin's header and in a purge.
+
+use crate::key::refuse_controls;
+use crate::spelling::{self, Buffer, is_blank, is_invisible};
+use crate::{Escape, KeyError};
+
+/// Every hit reads one word of memory for each tag. A reply with more is not cached.
+pub const MAX_TAGS: usize = 16_384;
+
+const ESCAPES: [Escape; 3] = [Escape::Html, Escape::Percent, Escape::Backslash];
+
+/// One tag, of any length. Letter case and surrounding blanks make no difference.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Tag(pub(crate) Buffer);
+
+impl Tag {
+    /// Takes the text as one tag. Text from an origin or a publisher goes through [`Self::readings`].
+    pub fn parse(tag: impl AsRef<[u8]>) -> Result<Self, KeyError> {
+        let tag = tag.as_ref().trim_ascii();
+        if tag.is_empty() {
+            return Err(KeyError::EmptyTag);
+        }
+        refuse_controls(tag)?;
+        if !tag.is_ascii() {
+            return Ok(Self(Buffer::from_slice(spelling::text(tag).to_lowercase().as_bytes())));
+        }
+        let mut lower = Buffer::from_slice(tag);
+        lower.make_ascii_lowercase();
+        Ok(Self(lower))
+    }
+
+    /// In its one spelling, which is UTF-8.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Gives every tag that `list` may name, some of them twice. A copy carries all the readings of its headers and
+    /// a purge names all of its own, so the two meet however each side has joined, quoted or escaped a tag.
+    ///
+    /// Blanks and commas always separate tags. A semicolon, bar, quote, bracket or escape may be part of a tag or
+    /// not, so a word counts both ways.
+    pub fn readings(list: &[u8], mut found: impl FnMut(Self)) {
+        for word in Self::words(list) {
+            if Self::is_plain(word) {
+                found(Self::parse(word).expect("a plain word has no control character"));
+                continue;
+            }
+            // Bars are cut before escapes are undone. So `auth0%7C17` names one user, and not all who have `auth0`.
+            for part in whole_and_parts(&spelling::text(word), |letter| letter == '|') {
+                for layer in Escape::layers(&ESCAPES, part.as_bytes()) {
+                    Self::words(&layer).for_each(|word| read_word(&spelling::text(word), &mut found));
+                }
+            }
+        }
+    }
+
+    pub fn words(list: &[u8]) -> impl Iterator<Item = &[u8]> {
+        list.split(|byte| *byte == b',' || byte.is_ascii_whitespace()).filter(|word| !word.is_empty())
+    }
+
+    /// Whether the text is its own only reading. Nearly every tag is, and one pass with no early exit shows it.
+    pub fn is_plain(text: &[u8]) -> bool {
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() | matches!(byte, b'-'..=b':' | b'_' | b'=');
+        text.iter().fold(true, |all, &byte| all & is_plain(byte))
+    }
+}
+
+fn read_word(word: &str, found: &mut impl FnMut(Tag)) {
+    // The semicolon of `&amp;` and the quote of `\"` separate nothing. The next layer has the word without them.
+    let has = |escape: Escape| escape.undo(word.as_bytes()).is_some();
+    let (has_html, has_backslash) = (has(Escape::Html), has(Escape::Backslash));
+    let parts = whole_and_parts(word, is_wide_blank)
+        .flat_map(|part| whole_and_parts(part, |letter| letter == ';' && !has_html))
+        .flat_map(|part| whole_and_parts(part, |letter| letter == '"' && !has_backslash));
+    for part in parts {
+        let bare = part.trim_matches(is_wrapper);
+        // If a lone bracket were a tag, every list that is printed as an array would match every other.
+        if !bare.is_empty() {
+            let unquoted = part.trim_matches(['"', '\'', '[', ']']);
+            [part, unquoted, bare].into_iter().flat_map(Tag::parse).for_each(&mut *found);
+        }
+    }
+}
+
+/// The text, and then its parts if it has a separator.
+fn whole_and_parts(text: &str, is_separator: impl Fn(char) -> bool) -> impl Iterator<Item = &str> {
+    [text].into_iter().chain(text.split(is_separator).filter(|part| part.len() < text.len()))
+}
+
+/// A no-break space may be inside an origin's tag, or between two that were copied from a page.
+fn is_wide_blank(letter: char) -> bool {
+    !letter.is_ascii() && is_blank(letter)
+}
+
+/// What a printed list or a pasted document leaves at the ends of a tag.
+fn is_wrapper(letter: char) -> bool {
+    "\"'`[](){}<>;|\\‘’“”".contains(letter) || !letter.is_ascii() && is_invisible(letter)
+}
