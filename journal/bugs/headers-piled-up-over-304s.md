@@ -1,0 +1,18 @@
+# Headers that VCL appends to piled up over 304s
+
+**Found** by a model tester of caches. While the agent was away each read was a 304, and `Vary` grew by one name each time. After about 200 reads a proxy in front answered 502.
+
+**Cause.** Varnish merges the stored headers into a 304, and runs `vcl_backend_response` on the result. So VCL runs on its own output, for any header. The earlier fix took
+each name of `Vary` once only if the 304 had left one out.
+
+**Fix.** Each name of `Vary` always comes once. The stamp's header also has the size of the object's first headers. An object that has grown by 512 bytes is fetched whole, which is the room that nginx's copies have too.
+
+| Option | Why not |
+|---|---|
+| Show VCL the origin's own headers again at a 304 | VCL that returns early on `beresp.was_304`, as is usual against this very problem, would store them without its changes. It could lose a `Vary` |
+| Skip VCL at a 304 | The 304's own lines would undo VCL's changes |
+| Fetch whole after a count of 304s | Costs every page, and bounds no size |
+
+**Cost.** A header can still hold its addition several times, as in Varnish alone.
+
+**Test.** `test_nothing_that_vcl_appends_grows_without_end_over_304s`.
