@@ -104,9 +104,14 @@ groups:
       - alert: LarkspurFileNotReloaded
         expr: larkspur_broken_files > 0
         for: 1m
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} ignores an edit of its publishers or secrets; `larkspur status` says why"
+          summary: "{{ $labels.instance }} refuses an edit of its publishers or secrets, so a token that it took out may work; `larkspur status` says why"
+      - alert: LarkspurPublishersAwaitApproval
+        expr: larkspur_publishers_await_approval > 0
+        labels: { severity: page }
+        annotations:
+          summary: "No purge is taken after a restore; repeat the revocations, and run `larkspur publisher approve`"
       - alert: LarkspurPublishersChangesLost
         expr: larkspur_publishers_changes_lost > 0
         labels: { severity: page }

@@ -1,4 +1,4 @@
-//! Answers an intake's questions for `larkspur explain`, and about revoked tokens.
+//! Answers an intake's questions for `larkspur explain`.
 
 use std::sync::Arc;
 
@@ -9,13 +9,10 @@ use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
 pub type Look = Arc<dyn Fn(&Page) -> Holding + Send + Sync>;
 
 pub fn answer(node: &Node, look: Option<Look>) {
-    let (own, publishers) = (node.name.clone(), node.publishers.clone());
+    let own = node.name.clone();
     node.questions.answer_with(move |question| {
-        let (own, look, publishers) = (own.clone(), look.clone(), publishers.clone());
+        let (own, look) = (own.clone(), look.clone());
         async move {
-            if let Ok(question) = serde_json::from_slice(&question) {
-                return serde_json::to_vec(&publishers.revoked_tokens(question)).unwrap_or_default();
-            }
             let answer = serde_json::from_slice(&question).and_then(|Inquiry { page, name }| {
                 let is_meant = name.is_none_or(|name| name.eq_ignore_ascii_case(&own));
                 let view = look.filter(|_| is_meant).map(|look| EdgeView { name: own, holding: look(&page) });

@@ -64,9 +64,14 @@ impl Intakes {
 
     /// The latest table with its version, or `None` if no network is running.
     pub fn read(&self) -> Result<Option<(u64, PublishersFile)>> {
-        let Some(reply) = self.send(READ_PATH, Vec::new())? else { return Ok(None) };
-        let (version, text) = str::from_utf8(&reply)?.split_once('\n').context("the reply is cut short")?;
-        Ok(Some((version.parse()?, PublishersFile::parse(text.as_bytes())?)))
+        self.pull(false)
+    }
+
+    /// Likewise. `is_watched` says that it will be written over the file that these intakes watch.
+    pub fn pull(&self, is_watched: bool) -> Result<Option<(u64, PublishersFile)>> {
+        let Some(text) = self.send(READ_PATH, serde_json::to_vec(&is_watched)?)? else { return Ok(None) };
+        let file = PublishersFile::parse(&text)?;
+        Ok(Some((file.revision.context("the reply is cut short")?.version, file)))
     }
 
     /// Saves a change on a majority. `None` means that no network is running, and nothing was sent.
@@ -93,9 +98,12 @@ impl Intakes {
         self.await_status(patience, |status| status.table_done >= version)
     }
 
-    /// Also waits for each edge that is out of touch, which would go on asking a former origin.
-    pub fn await_reroute(&self, version: u64, patience: Duration) -> Outcome {
-        self.await_status(patience, |status| status.table_done.min(status.routes_done) >= version)
+    /// Also waits for each edge that is out of touch, and would go on asking a former origin.
+    pub fn await_saved(&self, saved: &Saved, patience: Duration) -> Outcome {
+        let is_everywhere = |status: &IntakeStatus| {
+            status.table_done >= saved.version && status.routes_done >= saved.rerouted_at
+        };
+        self.await_status(patience, is_everywhere)
     }
 
     fn await_status(&self, patience: Duration, is_everywhere: impl Fn(&IntakeStatus) -> bool) -> Outcome {

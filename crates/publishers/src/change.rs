@@ -1,13 +1,13 @@
 //! What an operator asks for, and the step from one version of the table to the next.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::history::TakenFile;
+use crate::former::{FormerHost, FormerPublisher};
+use crate::provenance::Descent;
 use crate::{Publisher, RevokedEdges, TokenHash};
 
 /// A publisher's id, and its whole new record. With no record, it is removed.
@@ -36,6 +36,8 @@ pub enum Operation {
     RevokeEdges {
         names: Vec<String>,
     },
+    /// An operator's word that the table lacks no revocation. See [`crate::Publishers::awaits_approval`].
+    Approve,
 }
 
 /// The fields to replace.
@@ -47,6 +49,7 @@ pub struct Fields {
     /// Zero restores the intake's default.
     pub purges_per_s: Option<u32>,
     pub purge_from: Option<Vec<IpNet>>,
+    pub purge_at_edges: Option<bool>,
     pub staleness_bound_s: Option<u32>,
     pub www_alias: Option<bool>,
 }
@@ -65,44 +68,37 @@ impl Fields {
         if let Some(networks) = &self.purge_from {
             publisher.purge_from.clone_from(networks);
         }
+        publisher.purge_at_edges = self.purge_at_edges.unwrap_or(publisher.purge_at_edges);
         publisher.staleness_bound_s = self.staleness_bound_s.or(publisher.staleness_bound_s);
         publisher.www_alias = self.www_alias.unwrap_or(publisher.www_alias);
     }
 }
 
 /// The step from one version to the next. It is valid only on the version that it was planned on.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Change {
-    /// A random number, by which a retry finds that it has already been made.
-    pub(crate) request: u64,
-    /// Further requests that it makes. See [`crate::Publishers::carry`].
-    pub(crate) carried: Vec<u64>,
-    pub(crate) is_takeover: bool,
+    /// Random numbers, by which a retry finds that it has already been made. See [`crate::Publishers::carry`].
+    pub(crate) requests: Vec<u64>,
     pub(crate) updates: Vec<Update>,
     /// Tokens that can never be added again.
     pub(crate) revoked: Vec<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
-    /// An operator vouches for the table, in spite of [`crate::Publishers::lost_after`].
-    pub(crate) settles_loss: bool,
-    /// The file that it takes up.
-    pub(crate) file: Option<TakenFile>,
-    /// See [`crate::Publishers::dated`].
-    pub(crate) former: BTreeMap<String, u64>,
+    /// What a file or a clock adds to the table's own record of former publishers.
+    pub(crate) former_publishers: Vec<FormerPublisher>,
+    pub(crate) former_hosts: Vec<FormerHost>,
+    /// Publishers whose change of origin was still waited for when the backup that this restores was made.
+    pub(crate) rerouted: Vec<String>,
+    /// The fingerprint of the file that it takes.
+    pub(crate) file: Option<u64>,
+    pub(crate) descent: Option<Descent>,
+    pub(crate) is_approval: bool,
+    /// A release up to 0.4.0 made it.
+    pub(crate) is_legacy: bool,
 }
 
 impl Change {
     pub(crate) fn new(request: u64, updates: Vec<Update>) -> Self {
-        Self {
-            request,
-            carried: Vec::new(),
-            is_takeover: false,
-            updates,
-            revoked: Vec::new(),
-            revoked_edges: RevokedEdges::default(),
-            settles_loss: false,
-            file: None,
-            former: BTreeMap::new(),
-        }
+        Self { requests: vec![request], updates, ..Self::default() }
     }
 
     /// Whether the table already is as it was asked to be.
@@ -110,12 +106,20 @@ impl Change {
         self.updates.is_empty()
             && self.revoked.is_empty()
             && self.revoked_edges.is_empty()
-            && !self.settles_loss
-            && self.file.is_none()
-            && self.former.is_empty()
+            && self.former_publishers.is_empty()
+            && self.former_hosts.is_empty()
+            && !self.is_approval
     }
 
     pub fn updates(&self) -> &[Update] {
         &self.updates
+    }
+
+    pub fn revoked_tokens(&self) -> &[TokenHash] {
+        &self.revoked
+    }
+
+    pub fn revoked_edges(&self) -> &RevokedEdges {
+        &self.revoked_edges
     }
 }

@@ -1,26 +1,35 @@
-//! Changes and snapshots as bytes. Intakes store them, so every later release must read this format.
+//! Changes and snapshots as bytes. Intakes store and sign them, so every later release must read this format.
 //!
-//! Each has a public part, which is all that an edge needs, and a secret part for intakes. Both are
-//! a byte for the format followed by Postcard, and they list the same publishers in the same order.
-//! What later releases added follows the first release's fields, where that release passes over it.
+//! Each has a public part, which is all that an edge needs, and a secret part for intakes. A part is a byte for the
+//! format, and then items in Postcard up to its end. Both list the same publishers in the same order.
+//!
+//! To add to the format, append a variant to one of the enums below, and write it only where it differs from the
+//! default. Stored bytes and digests then stay as they are. A node that meets a variant which it does not know refuses
+//! the table, and so never goes by a token or a publisher whose terms it has read only in part.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use larkspur_types::reports_loss;
+use anyhow::{Context, Result, bail, ensure};
+use aws_lc_rs::digest;
+use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::history::{History, Step, TakenFile};
-use crate::patch::Patch;
-use crate::record::{self, Public, Secret, public, read, secret, take, write};
-use crate::{Change, Entry, Publisher, Publishers, RevokedEdges, TokenHash, Update};
+use crate::former::{FormerHost, FormerPublisher};
+use crate::provenance::Descent;
+use crate::snapshot::{Dates, Snapshot};
+use crate::{Change, Publisher, Publishers, TokenHash, legacy};
 
-/// The most that publishers and revocations take in a snapshot. The history comes on top.
-pub const MAX_TABLE_BYTES: usize = 256 << 20;
-const SMALL_REVOCATION_BYTES: usize = 64 << 10;
+const FORMAT: u8 = 2;
+const UNREADABLE: &str = "the publishers are damaged, or use something of a later release: upgrade this node";
+/// The most that a version takes, with its tag.
+const VERSION_BYTES: usize = 11;
+/// What a host takes once it is given up, beyond its name and its owner's ID.
+const FORMER_HOST_BYTES: usize = 15;
+/// No name under `.invalid` ever resolves.
+const UNREADABLE_ORIGIN: &str = "http://unreadable.invalid/";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Encoded {
@@ -29,321 +38,283 @@ pub struct Encoded {
     pub secret: Vec<u8>,
 }
 
-type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
-
-/// Among a change's carried requests, it says that its `file` and `former` follow.
-const MORE_FOLLOWS: [u8; 8] = *b"\0\0\0\0more";
-
-/// The numbers of any requests that the change carries follow it, to the end of the part or [`MORE_FOLLOWS`].
-#[derive(Default, Serialize, Deserialize)]
-struct SecretChange<'a> {
-    request: u64,
-    is_takeover: bool,
-    /// One for each update that is not a removal.
-    records: Vec<Secret<'a>>,
-    revoked: Vec<[u8; 32]>,
-    settles_loss: bool,
+#[derive(Serialize, Deserialize)]
+enum Public<'a> {
+    Publisher { id: &'a str, hosts: Cow<'a, [String]>, origin: &'a str, fields: Vec<PublicField> },
+    Removed(&'a str),
+    RevokedEdge(&'a str),
 }
 
 #[derive(Serialize, Deserialize)]
-struct PublicEntry<'a> {
-    id: &'a str,
-    #[serde(borrow)]
-    record: Public<'a>,
-    generations: Vec<u64>,
-    since: u64,
-    bound_since: u64,
-}
-
-/// A [`Recollection`] follows it, except from releases that kept whole records in `steps`.
-#[derive(Default, Serialize, Deserialize)]
-struct SecretSnapshot<'a> {
-    records: Vec<Secret<'a>>,
-    revoked: Vec<[u8; 32]>,
-    #[serde(borrow)]
-    steps: Vec<StoredStep<'a>>,
-    earliest: u64,
-    table_id: u64,
-    is_edited: bool,
-    lost_after: Option<u64>,
+enum PublicField {
+    /// In snapshots.
+    Dates(Dates),
+    StalenessBoundS(u32),
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredStep<'a> {
-    version: u64,
-    request: u64,
-    former_digest: u64,
-    #[serde(borrow)]
-    former: PublicUpdates<'a>,
-    records: Vec<Secret<'a>>,
+enum Secret<'a> {
+    Publisher(Vec<SecretField<'a>>),
+    RevokedToken([u8; 32]),
+    FormerPublisher(Cow<'a, FormerPublisher>),
+    FormerHost(Cow<'a, FormerHost>),
+    Descent(Descent),
+    // In changes.
+    Request(u64),
+    File(u64),
+    Approval,
+    Rerouted(&'a str),
+    // In snapshots.
+    Table { id: u64, changed_at: u64, is_edited: bool },
+    MadeRequest { request: u64, version: u64 },
+    LastFile { fingerprint: u64, version: u64 },
+    LostAfter(u64),
+    ReroutedAt(&'a str, u64),
 }
 
-/// The earliest version that is remembered, the steps, the files, the former publishers and the rerouted ones.
-type Recollection<Step, File> = (u64, Vec<Step>, Vec<File>, [Arc<BTreeMap<String, u64>>; 2]);
-
-/// It may follow the [`Recollection`]. A loss before the first version says as much.
-const FOLLOWS_LOST_TABLE: &[u8] = &[1];
-
-fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
-    (
-        updates.iter().map(|(id, publisher)| (&**id, publisher.as_deref().map(public))).collect(),
-        updates.iter().filter_map(|(_, publisher)| publisher.as_deref().map(secret)).collect(),
-    )
+#[derive(Serialize, Deserialize)]
+enum SecretField<'a> {
+    Token([u8; 32], Vec<TokenField>),
+    PurgesPerS(u32),
+    PurgeFrom(Cow<'a, [IpNet]>),
+    PurgeAtEdges,
+    WwwAlias,
 }
 
-/// Revoked edges, and then revoked tokens, end the public part. An empty list at the end takes no bytes, which keeps
-/// the format that was stored before there were any.
-fn with_revocations(mut public: Vec<u8>, edges: &RevokedEdges, tokens: &[TokenHash]) -> Vec<u8> {
-    if !edges.is_empty() || !tokens.is_empty() {
-        public = postcard::to_extend(&edges.names(), public).expect("memory takes any value");
-    }
-    public.extend(tokens.iter().flat_map(|token| token.0));
-    public
+/// Whatever narrows or describes a token goes here. A token with none may purge all that its publisher has.
+#[derive(Serialize, Deserialize)]
+enum TokenField {}
+
+fn public_of<'a>(publisher: &'a Publisher, dates: Option<Dates>) -> Public<'a> {
+    let bound = publisher.staleness_bound_s.map(PublicField::StalenessBoundS);
+    let fields = dates.map(PublicField::Dates).into_iter().chain(bound).collect();
+    let Publisher { id, hosts, origin, .. } = publisher;
+    Public::Publisher { id, hosts: hosts.into(), origin: origin.as_str(), fields }
 }
 
-fn revocations(mut rest: &[u8]) -> Result<(RevokedEdges, Vec<TokenHash>)> {
-    let (mut edges, mut names) = (RevokedEdges::default(), Vec::<&str>::new());
-    if !rest.is_empty() {
-        (names, rest) = postcard::take_from_bytes(rest).context("the revoked edges are damaged")?;
-    }
-    edges.extend(names);
-    Ok((edges, rest.as_chunks().0.iter().copied().map(TokenHash).collect()))
+fn secret_of(publisher: &Publisher) -> Secret<'_> {
+    let Publisher { tokens, purges_per_s, purge_from, purge_at_edges, www_alias, .. } = publisher;
+    let tokens = tokens.iter().map(|token| SecretField::Token(token.0, Vec::new()));
+    let others = [
+        purges_per_s.map(SecretField::PurgesPerS),
+        (!purge_from.is_empty()).then(|| SecretField::PurgeFrom(purge_from.into())),
+        purge_at_edges.then_some(SecretField::PurgeAtEdges),
+        www_alias.then_some(SecretField::WwwAlias),
+    ];
+    Secret::Publisher(tokens.chain(others.into_iter().flatten()).collect())
 }
 
-/// Puts the two parts of each publisher together. Publishers with the same origin share one copy of it.
+fn append(part: Vec<u8>, item: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(item, part).expect("memory takes any value")
+}
+
+fn part(items: impl Iterator<Item = impl Serialize>) -> Vec<u8> {
+    items.fold(vec![FORMAT], |part, item| append(part, &item))
+}
+
+fn items<'a, T: Deserialize<'a>>(part: &'a [u8]) -> Result<impl Iterator<Item = Result<T>>> {
+    ensure!(part.first().is_none_or(|&format| format == FORMAT), UNREADABLE);
+    let mut rest = part.get(1..).unwrap_or_default();
+    Ok(std::iter::from_fn(move || {
+        let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest))?;
+        rest = taken.as_ref().map_or(&[], |taken| taken.1);
+        Some(taken.map(|(item, _)| item).context(UNREADABLE))
+    }))
+}
+
+/// Part of the value's SHA-256.
+pub(crate) fn checksum(value: &impl Serialize) -> u64 {
+    checksum_of(&append(Vec::new(), value))
+}
+
+fn checksum_of(bytes: &[u8]) -> u64 {
+    let hash = digest::digest(&digest::SHA256, bytes);
+    u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+}
+
+/// Of an item that holds this value.
+pub(crate) fn stored_bytes(value: &impl Serialize) -> usize {
+    1 + append(Vec::new(), value).len()
+}
+
+/// One publisher's share of [`Publishers::digest`], and the most that it takes in a snapshot, now or once removed.
+pub(crate) fn measure(publisher: &Publisher) -> (u64, usize) {
+    let bytes = append(Vec::new(), &(public_of(publisher, None), secret_of(publisher)));
+    let for_hosts = publisher.hosts.len() * (FORMER_HOST_BYTES + publisher.id.len());
+    (checksum_of(&bytes), bytes.len() + for_hosts + 3 * VERSION_BYTES)
+}
+
+/// Lets publishers with the same origin share one copy of it.
 #[derive(Default)]
-struct Joiner<'a>(FxHashMap<&'a str, Arc<Url>>);
+pub(crate) struct Origins<'a>(FxHashMap<&'a str, Arc<Url>>);
 
-impl<'a> Joiner<'a> {
-    fn publisher(&mut self, id: &str, public: Public<'a>, secret: Option<Secret>) -> Arc<Publisher> {
-        let origin = self.0.entry(public.origin).or_insert_with(|| record::origin(public.origin));
-        let secret = secret.unwrap_or_default();
-        Arc::new(Publisher {
-            id: id.to_owned(),
-            hosts: public.hosts.into_owned(),
-            origin: Arc::clone(origin),
-            tokens: secret.tokens.into_iter().map(TokenHash).collect(),
-            purges_per_s: secret.purges_per_s,
-            purge_from: secret.purge_from.into_owned(),
-            staleness_bound_s: public.staleness_bound_s,
-            www_alias: secret.www_alias,
-        })
+impl<'a> Origins<'a> {
+    /// Earlier releases could save an origin that cannot be read back. That must cost its publisher alone.
+    pub fn get(&mut self, text: &'a str) -> Arc<Url> {
+        let parse = || text.parse().or_else(|_| UNREADABLE_ORIGIN.parse()).expect("the stand-in is a URL");
+        Arc::clone(self.0.entry(text).or_insert_with(|| Arc::new(parse())))
+    }
+}
+
+/// Stores hashes as bytes, where a file has them in hexadecimal.
+pub(crate) mod raw_hashes {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::TokenHash;
+
+    pub fn serialize<S: Serializer>(hashes: &[TokenHash], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(hashes.iter().map(|hash| hash.0))
     }
 
-    fn updates(&mut self, public: PublicUpdates<'a>, secrets: Vec<Secret>) -> Vec<Update> {
-        let mut secrets = secrets.into_iter();
-        let update = |(id, record): (&str, Option<Public<'a>>)| {
-            (id.to_owned(), record.map(|record| self.publisher(id, record, secrets.next())))
-        };
-        public.into_iter().map(update).collect()
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TokenHash>, D::Error> {
+        Ok(Vec::deserialize(deserializer)?.into_iter().map(TokenHash).collect())
     }
 }
 
 impl Change {
     pub fn encode(&self) -> Encoded {
-        let (public, records) = split(&self.updates);
-        let revoked = self.revoked.iter().map(|token| token.0).collect();
-        let Self { request, is_takeover, settles_loss, .. } = *self;
-        let secret = SecretChange { request, is_takeover, records, revoked, settles_loss };
-        let mut secret = write(&secret);
-        secret.extend(self.carried.iter().flat_map(|request| request.to_le_bytes()));
-        if self.file.is_some() || !self.former.is_empty() {
-            secret.extend(MORE_FOLLOWS.into_iter().chain(write(&(&self.file, &self.former))));
-        }
-        Encoded { public: with_revocations(write(&public), &self.revoked_edges, &self.revoked), secret }
-    }
-
-    pub(crate) fn decode(public: &[u8], secret: &[u8]) -> Result<Self> {
-        let (SecretChange { request, is_takeover, records, revoked, settles_loss }, rest) = match secret {
-            [] => Default::default(),
-            secret => take(secret)?,
-        };
-        let numbers = rest.as_chunks().0;
-        let count = numbers.iter().position(|&number| number == MORE_FOLLOWS);
-        let carried =
-            numbers[..count.unwrap_or(numbers.len())].iter().copied().map(u64::from_le_bytes).collect();
-        let more = count.map(|count| read(&rest[size_of_val(&numbers[..=count])..])).transpose()?;
-        let (file, former) = more.unwrap_or_default();
-        let (updates, rest) = take(public)?;
-        let (updates, (revoked_edges, public_revoked)) =
-            (Joiner::default().updates(updates, records), revocations(rest)?);
-        let revoked =
-            if secret.is_empty() { public_revoked } else { revoked.into_iter().map(TokenHash).collect() };
-        Ok(Self {
-            request,
-            carried,
-            is_takeover,
-            updates,
-            revoked,
-            revoked_edges,
-            settles_loss,
-            file,
-            former,
-        })
+        let updates = self.updates.iter().map(|(id, publisher)| match publisher {
+            Some(publisher) => public_of(publisher, None),
+            None => Public::Removed(id),
+        });
+        let secrets = (self.updates.iter().flat_map(|(_, publisher)| publisher).map(|it| secret_of(it)))
+            .chain(self.revoked.iter().map(|token| Secret::RevokedToken(token.0)))
+            .chain(self.former_publishers.iter().map(|it| Secret::FormerPublisher(Cow::Borrowed(it))))
+            .chain(self.former_hosts.iter().map(|it| Secret::FormerHost(Cow::Borrowed(it))))
+            .chain(self.descent.map(Secret::Descent))
+            .chain(self.requests.iter().copied().map(Secret::Request))
+            .chain(self.file.map(Secret::File))
+            .chain(self.is_approval.then_some(Secret::Approval))
+            .chain(self.rerouted.iter().map(|id| Secret::Rerouted(id)));
+        let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
+        Encoded { public: part(updates.chain(edges)), secret: part(secrets) }
     }
 }
 
 impl Publishers {
-    /// Encodes a change to this version, having made sure that every node can read it back and apply it, and that the
-    /// table can then still be copied. A full table can still be revoked from and removed from.
-    pub fn encode_checked(&self, change: &Change) -> Result<Encoded> {
-        let (encoded, unreadable) = (change.encode(), "nodes could not read this change back");
-        let read = Change::decode(&encoded.public, &encoded.secret).context(unreadable)?;
-        ensure!(read == *change, unreadable);
-        let next = self.updated(self.version + 1, &read).context(unreadable)?;
-        let grows = next.record_bytes > self.record_bytes
-            || next.revoked_bytes() > self.revoked_bytes() + SMALL_REVOCATION_BYTES;
-        ensure!(
-            !grows || next.record_bytes + next.revoked_bytes() <= MAX_TABLE_BYTES,
-            "the table of publishers would be larger than its limit of {} MiB",
-            MAX_TABLE_BYTES >> 20
-        );
-        Ok(encoded)
-    }
-
-    /// The most that a snapshot of an intake's table takes.
-    pub fn snapshot_bytes(&self) -> usize {
-        size_of::<SecretSnapshot>() + self.record_bytes + self.revoked_bytes() + self.history.bytes()
-    }
-
-    fn revoked_bytes(&self) -> usize {
-        let former: usize =
-            self.former.keys().chain(self.rerouted.keys()).map(|id| id.len() + 2 * size_of::<u64>()).sum();
-        let edges = with_revocations(Vec::new(), &self.revoked_edges, &[]).len();
-        // Each part has every revoked token.
-        former + edges + 2 * self.revoked.len() * size_of::<TokenHash>()
-    }
-
     /// Moves on to `version` by an encoded change. On an edge `secret` is empty. If `public` is empty
     /// too, only the version rises.
     pub fn apply(&mut self, version: u64, public: &[u8], secret: &[u8]) -> Result<()> {
-        let lost_after = self.lost_after().or(reports_loss(self.version, version).then_some(self.version));
-        self.history.follows_lost_table |= reports_loss(self.version, version) && !self.history.is_edited;
+        self.provenance.note_step(self.version, version);
         if public.is_empty() {
-            (self.version, self.history.lost_after) = (version, lost_after);
+            self.version = version;
             return Ok(());
         }
         self.is_public |= secret.is_empty();
-        let change = Change::decode(public, secret)?;
-        *self = self.after(version, &change)?;
-        self.history.lost_after = lost_after.filter(|_| !change.settles_loss);
+        *self = self.after(version, &self.decode(public, secret)?)?;
         Ok(())
     }
 
     /// The public part at version zero, whose generations no table of a network has.
     pub fn stand_in(&self) -> Result<Self> {
         let mut table = Self::default();
-        table.apply(0, &write(&split(&self.updates_since(&table)).0), &[]).map(|()| table)
+        table.apply(0, &Change::new(0, self.updates_since(&table)).encode().public, &[]).map(|()| table)
     }
 
-    pub fn snapshot(&self) -> Encoded {
-        let entries = self.entries();
-        let public_entries: Vec<_> = entries.iter().map(|entry| self.public_entry(entry)).collect();
-        let secret = if self.is_public { Vec::new() } else { self.secret_snapshot(&entries) };
-        Encoded {
-            public: with_revocations(write(&public_entries), &self.revoked_edges, &self.revoked_tokens()),
-            secret,
+    /// Reads a change to this version.
+    pub(crate) fn decode(&self, public: &[u8], secret: &[u8]) -> Result<Change> {
+        match public.first() {
+            Some(&legacy::FORMAT) => legacy::change(self, public, secret),
+            _ => Ok(read(public, secret)?.content),
         }
-    }
-
-    fn public_entry<'a>(&self, entry: &'a Entry) -> PublicEntry<'a> {
-        let Entry { publisher, since, bound_since, .. } = entry;
-        let sites = publisher.hosts.iter().filter_map(|host| self.listed(host));
-        PublicEntry {
-            id: &publisher.id,
-            record: public(publisher),
-            generations: sites.map(|site| site.generation).collect(),
-            since: *since,
-            bound_since: *bound_since,
-        }
-    }
-
-    fn secret_snapshot(&self, entries: &[&Entry]) -> Vec<u8> {
-        let history @ &History { earliest, table_id, is_edited, lost_after, .. } = &self.history;
-        // Releases that read no further take the table's id from the next change unless there is a step.
-        let last = history.steps().next_back().map(|&Step { version, request, former_digest, .. }| {
-            StoredStep { version, request, former_digest, former: Vec::new(), records: Vec::new() }
-        });
-        let snapshot = SecretSnapshot {
-            records: entries.iter().map(|entry| secret(&entry.publisher)).collect(),
-            revoked: self.revoked_tokens().into_iter().map(|token| token.0).collect(),
-            steps: last.into_iter().collect(),
-            earliest: self.version,
-            table_id,
-            is_edited,
-            lost_after,
-        };
-        let recollection: Recollection<_, _> = (
-            earliest,
-            history.steps().collect(),
-            history.files().collect(),
-            [&self.former, &self.rerouted].map(Arc::clone),
-        );
-        let ending =
-            if history.follows_lost_table && lost_after != Some(0) { FOLLOWS_LOST_TABLE } else { &[] };
-        [&write(&snapshot), &write(&recollection), ending].concat()
     }
 
     /// On an edge `secret` is empty. If `public` is empty too, so is the table.
     pub fn from_snapshot(version: u64, public: &[u8], secret: &[u8]) -> Result<Self> {
-        let mut table = Self { version, ..Self::default() };
-        if public.is_empty() {
-            return Ok(table);
-        }
-        table.is_public = secret.is_empty();
-        let stored = (!table.is_public).then(|| take::<SecretSnapshot>(secret)).transpose()?;
-        let (mut snapshot, recollection) = stored.unwrap_or_default();
-        let (mut joiner, mut secrets) =
-            (Joiner::default(), std::mem::take(&mut snapshot.records).into_iter());
-        snapshot.revoked.iter().for_each(|&token| table.revoke(TokenHash(token)));
-        let (entries, rest) = take::<Vec<_>>(public)?;
-        let (edges, tokens) = revocations(rest)?;
-        table.revoked_edges = edges;
-        tokens.into_iter().for_each(|token| table.revoke(token));
-        for PublicEntry { id, record, generations, since, bound_since } in entries {
-            let publisher = joiner.publisher(id, record, secrets.next());
-            table.index(
-                Entry { publisher, since, bound_since, place: table.added },
-                generations.into_iter(),
-            )?;
-            table.added += 1;
-        }
-        let (earliest, steps, files, by_id): Recollection<Step, TakenFile> = match recollection {
-            [] => (
-                snapshot.earliest,
-                table.patched_steps(snapshot.steps, &mut joiner),
-                Vec::new(),
-                Default::default(),
-            ),
-            bytes => {
-                let (recollection, ending) = take(bytes)?;
-                table.history.follows_lost_table =
-                    ending.starts_with(FOLLOWS_LOST_TABLE) || snapshot.lost_after == Some(0);
-                recollection
-            }
+        let snapshot = match public.first() {
+            Some(&legacy::FORMAT) => legacy::snapshot(public, secret)?,
+            _ => read(public, secret)?,
         };
-        [table.former, table.rerouted] = by_id;
-        let history = &mut table.history;
-        (history.earliest, history.table_id) = (earliest, snapshot.table_id);
-        (history.is_edited, history.lost_after) = (snapshot.is_edited, snapshot.lost_after);
-        steps.into_iter().for_each(|step| history.push(step));
-        files.into_iter().for_each(|file| history.push_file(file));
-        Ok(table)
+        snapshot.into_table(version, secret.is_empty() && !public.is_empty())
     }
 
-    /// Turns the whole records that earlier releases kept of each step into patches.
-    fn patched_steps<'a>(&self, stored: Vec<StoredStep<'a>>, joiner: &mut Joiner<'a>) -> Vec<Step> {
-        let mut later: FxHashMap<String, Option<Arc<Publisher>>> = FxHashMap::default();
-        let mut patch = |(id, former): Update| {
-            let next = later.insert(id.clone(), former.clone()).unwrap_or_else(|| self.by_id(&id).cloned());
-            (id, former.map(|former| Patch::between(next.as_deref(), &former)))
-        };
-        let step = |StoredStep { version, request, former_digest, former, records }| {
-            let undo = joiner.updates(former, records).into_iter().map(&mut patch).collect();
-            Step { version, request, former_digest, undo }
-        };
-        let mut steps: Vec<_> = stored.into_iter().rev().map(step).collect();
-        steps.reverse();
-        steps
+    pub fn snapshot(&self) -> Encoded {
+        let (entries, provenance) = (self.entries(), &self.provenance);
+        let publishers = entries.iter().map(|entry| public_of(&entry.publisher, Some(self.dates(entry))));
+        let public = part(publishers.chain(self.revoked_edges.names().into_iter().map(Public::RevokedEdge)));
+        if self.is_public {
+            return Encoded { public, secret: Vec::new() };
+        }
+        let (id, changed_at, is_edited) = (provenance.id, provenance.changed_at, provenance.is_edited);
+        let secrets = (entries.iter().map(|entry| secret_of(&entry.publisher)))
+            .chain(self.revoked.sorted().into_iter().map(|token| Secret::RevokedToken(token.0)))
+            .chain(
+                self.former_publishers.sorted().into_iter().map(Cow::Borrowed).map(Secret::FormerPublisher),
+            )
+            .chain(self.former_hosts.sorted().into_iter().map(Cow::Borrowed).map(Secret::FormerHost))
+            .chain([Secret::Descent(provenance.descent), Secret::Table { id, changed_at, is_edited }])
+            .chain(
+                provenance
+                    .requests
+                    .iter()
+                    .map(|&(request, version)| Secret::MadeRequest { request, version }),
+            )
+            .chain(
+                provenance.last_file.map(|(fingerprint, version)| Secret::LastFile { fingerprint, version }),
+            )
+            .chain(provenance.lost_after.map(Secret::LostAfter))
+            .chain(self.rerouted.iter().map(|(id, &version)| Secret::ReroutedAt(id, version)));
+        Encoded { public, secret: part(secrets) }
     }
+}
+
+/// A change reads as a snapshot that has only its content.
+fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
+    let (mut snapshot, mut origins) = (Snapshot::default(), Origins::default());
+    let Snapshot { content, dates, provenance, rerouted } = &mut snapshot;
+    for item in items(public)? {
+        match item? {
+            Public::Publisher { id, hosts, origin, fields } => {
+                let mut publisher = Publisher::sharing(id, hosts.into_owned(), origins.get(origin));
+                for field in fields {
+                    match field {
+                        PublicField::Dates(own) => dates.push(own),
+                        PublicField::StalenessBoundS(seconds) => publisher.staleness_bound_s = Some(seconds),
+                    }
+                }
+                content.updates.push((id.into(), Some(Arc::new(publisher))));
+            }
+            Public::Removed(id) => content.updates.push((id.into(), None)),
+            Public::RevokedEdge(name) => content.revoked_edges.extend([name]),
+        }
+    }
+    let mut publishers = content.updates.iter_mut().flat_map(|(_, publisher)| publisher).map(Arc::make_mut);
+    for item in items(secret)? {
+        match item? {
+            Secret::Publisher(fields) => match publishers.next() {
+                Some(publisher) => fill_in(publisher, fields),
+                None => bail!(UNREADABLE),
+            },
+            Secret::RevokedToken(hash) => content.revoked.push(TokenHash(hash)),
+            Secret::FormerPublisher(former) => content.former_publishers.push(former.into_owned()),
+            Secret::FormerHost(former) => content.former_hosts.push(former.into_owned()),
+            Secret::Descent(descent) => content.descent = Some(descent),
+            Secret::Request(request) => content.requests.push(request),
+            Secret::File(fingerprint) => content.file = Some(fingerprint),
+            Secret::Approval => content.is_approval = true,
+            Secret::Rerouted(id) => content.rerouted.push(id.into()),
+            Secret::Table { id, changed_at, is_edited } => {
+                (provenance.id, provenance.changed_at, provenance.is_edited) = (id, changed_at, is_edited);
+            }
+            Secret::MadeRequest { request, version } => provenance.requests.push_back((request, version)),
+            Secret::LastFile { fingerprint, version } => provenance.last_file = Some((fingerprint, version)),
+            Secret::LostAfter(version) => provenance.lost_after = Some(version),
+            Secret::ReroutedAt(id, version) => _ = rerouted.insert(id.into(), version),
+        }
+    }
+    ensure!(secret.is_empty() || publishers.next().is_none(), UNREADABLE);
+    Ok(snapshot)
+}
+
+fn fill_in(publisher: &mut Publisher, fields: Vec<SecretField>) {
+    for field in fields {
+        match field {
+            SecretField::Token(hash, _) => publisher.tokens.push(TokenHash(hash)),
+            SecretField::PurgesPerS(rate) => publisher.purges_per_s = Some(rate),
+            SecretField::PurgeFrom(networks) => publisher.purge_from = networks.into_owned(),
+            SecretField::PurgeAtEdges => publisher.purge_at_edges = true,
+            SecretField::WwwAlias => publisher.www_alias = true,
+        }
+    }
+    publisher.tokens.shrink_to_fit();
 }

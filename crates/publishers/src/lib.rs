@@ -18,33 +18,29 @@
 //! # anyhow::Ok(())
 //! ```
 
-mod accidents;
-mod baseline;
 mod change;
 mod encoding;
 mod file;
-mod history;
-mod merge;
+mod former;
+mod import;
+mod legacy;
+mod limits;
 mod offer;
-mod patch;
 mod plan;
+mod provenance;
 mod publisher;
-mod recall;
-mod record;
 mod reroutes;
 mod revision;
 mod revoked_edges;
 mod shards;
+mod snapshot;
 mod sources;
 mod table;
-mod tenures;
-mod three_way;
 
-pub use baseline::Baseline;
 pub use change::{Change, Fields, Operation, Update};
-pub use encoding::{Encoded, MAX_TABLE_BYTES};
+pub use encoding::Encoded;
 pub use file::PublishersFile;
-pub use merge::Merge;
+pub use limits::{MAX_HOSTS, MAX_TABLE_BYTES};
 pub use publisher::{Publisher, TokenHash};
 pub use revision::Revision;
 pub use revoked_edges::{RevokedEdges, check_edge_name};

@@ -21,12 +21,12 @@ struct Offer {
 
 impl Publishers {
     /// The request as bytes for [`Self::carry`], unless this version refuses it or has no need of it.
-    /// One that must be [dated](Self::dated) is left to its own intake too.
+    /// An approval, and a change that must be [dated](Self::dated), are left to their own intake too.
     pub fn offer(&self, request: u64, operations: &[Operation]) -> Option<Vec<u8>> {
         let change = self
             .plan(request, operations)
             .ok()
-            .filter(|it| !it.is_empty() && self.reusers(it).next().is_none())?;
+            .filter(|it| !it.is_empty() && !it.is_approval && self.reusers(it).next().is_none())?;
         let offer =
             Offer { base: self.version, request, operations: operations.to_vec(), revoked: change.revoked };
         serde_json::to_vec(&offer).ok()
@@ -41,10 +41,10 @@ impl Publishers {
         secret: &[u8],
         offers: &[impl AsRef<[u8]>],
     ) -> Option<Encoded> {
-        // A file is recorded by its differences from the version that it makes, so nothing else may go into that.
+        // A file is taken whole, so the version that it makes has nothing else.
         let mut change =
-            Change::decode(public, secret).ok().filter(|it| base == self.version && it.file.is_none())?;
-        let mut next = self.after(self.version + 1, &change).ok()?;
+            self.decode(public, secret).ok().filter(|it| base == self.version && it.file.is_none())?;
+        let (mut next, own) = (self.after(self.version + 1, &change).ok()?, change.requests.len());
         for offer in offers.iter().filter_map(|offer| serde_json::from_slice::<Offer>(offer.as_ref()).ok()) {
             let is_open = (offer.base..=offer.base.saturating_add(1)).contains(&self.version)
                 && next.version_made_by(offer.request).is_none()
@@ -58,7 +58,7 @@ impl Publishers {
                 change.append(step);
             }
         }
-        (!change.carried.is_empty()).then(|| self.encode_checked(&change).ok())?
+        (change.requests.len() > own).then(|| self.encode_checked(&change).ok())?
     }
 }
 
@@ -74,10 +74,8 @@ impl Change {
         let replaced: BTreeSet<_> = later.updates.iter().map(|(id, _)| id).collect();
         self.updates.retain(|(id, _)| !replaced.contains(id));
         self.updates.extend(later.updates);
-        self.former.extend(later.former);
         self.revoked.extend(later.revoked);
         self.revoked_edges.extend(later.revoked_edges.names());
-        self.carried.push(later.request);
-        self.is_takeover = false;
+        self.requests.extend(later.requests);
     }
 }

@@ -15,7 +15,7 @@ impl Publishers {
     }
 
     /// If `candidates` are given, a token's ID is looked up among them alone.
-    pub fn plan_among(
+    pub(crate) fn plan_among(
         &self,
         request: u64,
         operations: &[Operation],
@@ -27,6 +27,7 @@ impl Publishers {
             touched: BTreeMap::new(),
             revoked: Vec::new(),
             revoked_edges: RevokedEdges::default(),
+            is_approval: false,
         };
         operations.iter().try_for_each(|operation| draft.apply(operation))?;
         let mut touched: Vec<_> = draft.touched.into_iter().collect();
@@ -35,55 +36,14 @@ impl Publishers {
             publisher.as_mut().map(Publisher::normalise).transpose()?;
             Ok((id, publisher.map(Arc::new)))
         });
-        let change = self.plan_revoking(request, updates.collect::<Result<_>>()?, draft.revoked)?;
-        Ok(Change { revoked_edges: draft.revoked_edges.without(&self.revoked_edges), ..change })
+        let change = self.plan_updates(request, updates.collect::<Result<_>>()?, draft.revoked)?;
+        let change = Change { revoked_edges: draft.revoked_edges.without(&self.revoked_edges), ..change };
+        Ok(if draft.is_approval { self.provenance.approving(change) } else { change })
     }
 
-    /// Extends a change by every revocation and former publisher that `file` has and this table lacks.
-    pub(crate) fn also_revoking_as(&self, mut change: Change, file: &Self) -> Result<Change> {
-        change.revoked_edges = file.revoked_edges.without(&self.revoked_edges);
-        change.former.extend(self.former_lacked(file).map(|(id, &began_ms)| (id.clone(), began_ms)));
-        let tokens: Vec<_> = file.revoked.iter().filter(|token| !self.is_revoked(token)).collect();
-        if tokens.is_empty() {
-            return Ok(change);
-        }
-        let next = self.updated(self.version + 1, &change)?;
-        let owners: BTreeMap<_, _> = tokens
-            .iter()
-            .filter_map(|token| next.by_token_hash(token))
-            .map(|owner| (&owner.id, owner))
-            .collect();
-        change.updates.retain(|(id, _)| !owners.contains_key(id));
-        for mut owner in owners.into_values().cloned() {
-            Arc::make_mut(&mut owner).tokens.retain(|token| !file.is_revoked(token));
-            change.updates.push((owner.id.clone(), Some(owner)));
-        }
-        change.revoked.extend(tokens);
-        change.revoked.sort_unstable();
-        change.revoked.dedup();
-        Ok(change)
-    }
-
-    /// The change that makes this table equal to `wanted`, except that revoked tokens and edges stay revoked.
-    pub fn plan_replacement(&self, request: u64, wanted: &Self) -> Result<Change> {
-        let mut updates = wanted.updates_since(self);
-        for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
-            if publisher.tokens.iter().any(|token| self.is_revoked(token)) {
-                Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(token));
-            }
-        }
-        let change =
-            Change { settles_loss: self.lost_after().is_some(), ..self.plan_updates(request, updates)? };
-        self.also_revoking_as(change, wanted)
-    }
-
-    /// `updates` are normalised, and name each publisher once. A token that is taken from a publisher is
-    /// revoked. Those of a publisher that is removed are not, since a line can go missing by accident.
-    pub fn plan_updates(&self, request: u64, updates: Vec<Update>) -> Result<Change> {
-        self.plan_revoking(request, updates, Vec::new())
-    }
-
-    fn plan_revoking(
+    /// `updates` are normalised, and name each publisher once. A token that is taken from a publisher is revoked too.
+    /// Those of a publisher that is removed are only stopped, since a line can go missing by accident.
+    pub(crate) fn plan_updates(
         &self,
         request: u64,
         mut updates: Vec<Update>,
@@ -92,15 +52,13 @@ impl Publishers {
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
         let change = Change::new(request, updates);
         let next = self.updated(self.version + 1, &change)?;
-        let kept = change.updates.iter().filter_map(|(id, new)| new.as_ref().and(self.by_id(id)));
-        revoked.extend(kept.flat_map(|old| &old.tokens));
+        for (id, _) in change.updates.iter().filter(|(_, new)| new.is_some()) {
+            revoked.extend(self.by_id(id).map_or_else(|| self.stopped_tokens(id), |old| &old.tokens));
+        }
         revoked.retain(|token| next.by_token_hash(token).is_none() && !self.is_revoked(token));
-        revoked.sort_unstable_by_key(|token| token.0);
+        revoked.sort_unstable();
         revoked.dedup();
-        let removed =
-            change.updates.iter().filter(|(id, new)| new.is_none() && !self.former.contains_key(id));
-        let former = removed.map(|(id, _)| (id.clone(), 0)).collect();
-        Ok(Change { revoked, former, ..change })
+        Ok(Change { revoked, ..change })
     }
 }
 
@@ -111,6 +69,7 @@ struct Draft<'a> {
     touched: BTreeMap<String, (usize, Option<Publisher>)>,
     revoked: Vec<TokenHash>,
     revoked_edges: RevokedEdges,
+    is_approval: bool,
 }
 
 impl Draft<'_> {
@@ -133,6 +92,7 @@ impl Draft<'_> {
                 names.iter().try_for_each(|name| crate::check_edge_name(name))?;
                 self.revoked_edges.extend(names);
             }
+            Operation::Approve => self.is_approval = true,
         }
         Ok(())
     }
@@ -142,12 +102,10 @@ impl Draft<'_> {
         let (table, prefix) = (self.table, TokenHash::parse_id(token_id));
         let is_named = |token: &TokenHash| prefix.is_some_and(|prefix| token.0.starts_with(&prefix));
         // The token of a publisher that a file removed could come back with it.
-        let undone = table.history.since(0).flat_map(|step| &step.undo).flat_map(|(_, patch)| patch);
+        let stopped = table.former_publishers.iter().flat_map(|former| &former.stopped_tokens);
         let named: Vec<_> = match self.candidates {
             Some(candidates) => candidates.iter().copied().filter(is_named).collect(),
-            None => {
-                table.tokens().copied().chain(undone.flat_map(|it| it.tokens())).filter(is_named).collect()
-            }
+            None => table.tokens().chain(stopped).copied().filter(is_named).collect(),
         };
         ensure!(
             !named.is_empty() || table.revoked.iter().any(is_named),

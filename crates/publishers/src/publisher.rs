@@ -29,6 +29,9 @@ pub struct Publisher {
     /// Source addresses that may send `PURGE` with no token.
     #[serde(default, deserialize_with = "networks", skip_serializing_if = "Vec::is_empty")]
     pub purge_from: Vec<IpNet>,
+    /// Whether `purge_from` also holds for a `PURGE` that a reader sends to an edge, which a stolen edge could forge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub purge_at_edges: bool,
     /// Its own staleness bound, if that is below everyone's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub staleness_bound_s: Option<u32>,
@@ -65,13 +68,18 @@ impl TokenHash {
 
 impl Publisher {
     pub fn new(id: impl Into<String>, hosts: Vec<String>, origin: Url) -> Self {
+        Self::sharing(id, hosts, Arc::new(origin))
+    }
+
+    pub(crate) fn sharing(id: impl Into<String>, hosts: Vec<String>, origin: Arc<Url>) -> Self {
         Self {
             id: id.into(),
             hosts,
-            origin: Arc::new(origin),
+            origin,
             tokens: Vec::new(),
             purges_per_s: None,
             purge_from: Vec::new(),
+            purge_at_edges: false,
             staleness_bound_s: None,
             www_alias: false,
         }
@@ -120,6 +128,10 @@ impl Publisher {
             "the staleness bound of {id} must be from {} to {} seconds",
             LEAST_STALENESS_BOUND.as_secs(),
             STALENESS_BOUND.as_secs()
+        );
+        ensure!(
+            !self.purge_at_edges || !self.purge_from.is_empty(),
+            "`purge_at_edges` of {id} needs a `purge_from`: give one, or turn it off"
         );
         ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
         for host in &mut self.hosts {

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_keys::Host;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
+use crate::encoding::checksum;
+use crate::former::FormerHost;
 use crate::{Change, Publishers};
 
 impl Publishers {
@@ -20,87 +22,60 @@ impl Publishers {
         self.rerouted.values().copied().max().unwrap_or(0)
     }
 
-    /// The publishers for which it is later than in `old`.
-    pub fn rerouted_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = &'a String> {
-        let later = self.rerouted.iter().filter(|&(id, &version)| version > old.rerouted_at(id));
+    /// The publishers for which it is later than this version.
+    pub fn rerouted_after(&self, version: u64) -> impl Iterator<Item = &String> {
+        let later = self.rerouted.iter().filter(move |&(_, &at)| at > version);
         later.map(|(id, _)| id).filter(|id| self.by_id(id).is_some())
     }
 
-    /// Whether a remembered change took this host, or a wildcard over it, from that publisher. One that still has the
-    /// wildcard had the host until another listed it.
-    pub fn may_have_had(&self, id: &str, host: &Host) -> bool {
-        let names = Vec::from_iter(host.wildcards().chain([host.clone()]));
-        let patches = self.history.steps().flat_map(|step| &step.undo).filter(|(former, _)| former == id);
-        let routes = patches.flat_map(|(_, patch)| patch).flat_map(|patch| patch.routes());
-        let present = self.by_id(id).into_iter().flat_map(|record| &record.hosts);
-        let mut held = routes.map(|(name, _)| name).chain(present);
-        held.any(|held| names.iter().any(|name| name.as_str() == held))
-    }
-
-    /// `change` has made this version out of `old`.
+    /// `change` has made this version out of `old`. No edge of an earlier release can still be in the network.
     pub(crate) fn note_reroutes(&mut self, old: &Self, change: &Change) {
-        let is_routed_anew = |id: &str| self.entry(id).is_none_or(|entry| entry.since == self.version);
-        let ids: Vec<_> = change.updates.iter().map(|(id, _)| id).filter(|id| is_routed_anew(id)).collect();
-        if ids.is_empty() {
+        if change.is_legacy {
             return;
         }
-        let records = || ids.iter().flat_map(|id| [old.by_id(id), self.by_id(id)]).flatten();
-        let hosts = || records().flat_map(|record| &record.hosts);
-        let present = hosts().filter_map(|host| {
-            let former = old.by_host(host)?.publisher;
-            Some((host, &former.id, &*former.origin))
-        });
+        let is_routed_anew = |id: &str| self.entry(id).is_none_or(|entry| entry.since == self.version);
+        let ids = change.updates.iter().map(|(id, _)| id).filter(|id| is_routed_anew(id));
+        let records = ids.flat_map(|id| [old.by_id(id), self.by_id(id)]).flatten();
+        // Each is a host, with a publisher that had it and the checksum of that one's origin.
+        let (mut routes, mut added) = (Vec::new(), Vec::new());
+        for host in records.flat_map(|record| &record.hosts) {
+            match old.by_host(host).map(|site| site.publisher) {
+                Some(owner) => routes.push((host, &owner.id, Some(checksum(&owner.origin.as_str())))),
+                None => added.push(host),
+            }
+        }
         // A host moves in two steps, between which it has no origin.
-        let added = Added::new(hosts().filter(|host| old.by_host(host).is_none()));
-        let steps = old.history.steps().filter(|_| !added.by_name.is_empty());
-        let patches = steps.flat_map(|step| &step.undo).filter_map(|(id, patch)| Some((id, patch.as_ref()?)));
-        let routes =
-            patches.flat_map(|(id, patch)| patch.routes().map(move |(name, origin)| (name, id, origin)));
-        let past = routes
-            .flat_map(|(name, id, origin)| {
-                added.sharing_readers_with(name).map(move |host| (host, id, origin))
-            })
-            .filter(|(host, ..)| old.by_host(host).is_none());
-        let versions = present.chain(past).filter_map(|(host, former_owner, former_origin)| {
+        let former = old.former_hosts_overlapping(&added).filter(|(host, _)| old.by_host(host).is_none());
+        routes.extend(former.filter_map(|(host, former)| Some((host, former.owners.last()?, former.origin))));
+        let versions = routes.into_iter().filter_map(|(host, former_owner, former_origin)| {
             let owner = self.by_host(host)?.publisher;
+            let is_same_origin = former_origin == Some(checksum(&owner.origin.as_str()));
             // An edge may not even have had the former owner's last change.
-            let version =
-                if *owner.origin == *former_origin { old.rerouted_at(former_owner) } else { self.version };
+            let version = if is_same_origin { old.rerouted_at(former_owner) } else { self.version };
             (version > self.rerouted_at(&owner.id)).then(|| (version, owner.id.clone()))
         });
-        for (version, id) in BTreeSet::from_iter(versions) {
+        let restored = change.rerouted.iter().map(|id| (self.version, id.clone()));
+        for (version, id) in BTreeSet::from_iter(versions.chain(restored)) {
             Arc::make_mut(&mut self.rerouted).insert(id, version);
         }
     }
-}
 
-/// The hosts and wildcards that a change gives an origin, where they had none. Every host that was ever dropped is held
-/// against them, also when a start replays a thousand changes, so that must take no parsing.
-struct Added<'a> {
-    /// Each under its own name, and under every wildcard that covers it.
-    by_name: FxHashMap<String, Vec<&'a String>>,
-    /// What follows the star of each wildcard.
-    suffixes: FxHashSet<&'a str>,
-}
-
-impl<'a> Added<'a> {
-    fn new(hosts: impl Iterator<Item = &'a String>) -> Self {
-        let mut added = Self { by_name: FxHashMap::default(), suffixes: FxHashSet::default() };
-        for host in hosts {
-            let parsed = Host::parse_pattern(host);
-            let wildcards = parsed.iter().flat_map(Host::wildcards).map(|it| it.as_str().to_owned());
-            wildcards
-                .chain([host.clone()])
-                .for_each(|name| added.by_name.entry(name).or_default().push(host));
-            added.suffixes.extend(host.strip_prefix('*'));
-        }
-        added
-    }
-
-    /// The narrower of `name` and each added one that overlaps it.
-    fn sharing_readers_with(&self, name: &'a String) -> impl Iterator<Item = &'a String> {
-        let is_beneath = !self.suffixes.is_empty()
-            && name.match_indices('.').any(|(at, _)| self.suffixes.contains(&name[at..]));
-        self.by_name.get(name).into_iter().flatten().copied().chain(is_beneath.then_some(name))
+    /// Each former host that shares readers with one of these, and the narrower name of the two.
+    fn former_hosts_overlapping<'a>(
+        &'a self,
+        hosts: &[&'a String],
+    ) -> impl Iterator<Item = (&'a String, &'a FormerHost)> {
+        let is_any = self.former_hosts.len() > 0;
+        let over = hosts.iter().filter(move |_| is_any).flat_map(move |&host| {
+            let wildcards = Vec::from_iter(Host::parse_pattern(host).iter().flat_map(Host::wildcards));
+            let wider = wildcards.into_iter().filter_map(|name| self.former_hosts.get(name.as_str()));
+            wider.chain(self.former_hosts.get(host)).map(move |former| (host, former))
+        });
+        // Only a new wildcard costs a pass over every former host.
+        let suffixes = FxHashSet::from_iter(hosts.iter().filter_map(|host| host.strip_prefix('*')));
+        let beneath = self.former_hosts.iter().take(if suffixes.is_empty() { 0 } else { usize::MAX });
+        let beneath = beneath
+            .filter(move |it| it.name.match_indices('.').any(|(at, _)| suffixes.contains(&it.name[at..])));
+        over.chain(beneath.map(|former| (&former.name, former)))
     }
 }

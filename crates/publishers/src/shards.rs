@@ -48,6 +48,13 @@ impl<T: Keyed> Shards<T> {
         self.shards[shard_of(hash)].find(hash, |item| item.key() == key)
     }
 
+    /// Returns the item that it replaces.
+    pub fn replace(&mut self, item: T) -> Option<T> {
+        let old = self.remove(item.key());
+        self.insert(item);
+        old
+    }
+
     /// The key must not be present.
     pub fn insert(&mut self, item: T) {
         let own = hash(item.key());
@@ -65,6 +72,16 @@ impl<T: Keyed> Shards<T> {
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.shards.iter().flat_map(|shard| shard.iter())
+    }
+
+    /// In the order of their keys, so that equal sets are written alike.
+    pub fn sorted(&self) -> Vec<&T>
+    where
+        T::Key: Ord,
+    {
+        let mut items = Vec::from_iter(self.iter());
+        items.sort_unstable_by(|one, other| one.key().cmp(other.key()));
+        items
     }
 
     /// Every item that `other` may lack or hold differently. Shards that the two share are skipped.

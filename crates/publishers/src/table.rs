@@ -7,11 +7,12 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail, ensure};
 use larkspur_keys::Host;
 
-use crate::history::{History, Step, TakenFile};
-use crate::patch::{Patch, Patches};
+use crate::encoding::measure;
+use crate::former::{FormerHost, FormerPublisher};
+use crate::provenance::Provenance;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
-use crate::{Change, Publisher, RevokedEdges, TokenHash, Update, record};
+use crate::{Change, Publisher, RevokedEdges, TokenHash, Update};
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
 #[derive(Clone, Default)]
@@ -22,20 +23,20 @@ pub struct Publishers {
     pub(crate) tokens: Shards<TokenEntry>,
     /// How many publishers have ever been added.
     pub(crate) added: u64,
-    /// Made from public parts alone, as on an edge. It then has no working tokens, digest or history.
+    /// Made from public parts alone, as on an edge. It then has no tokens, digest or record of the past.
     pub(crate) is_public: bool,
     pub(crate) digest: u64,
-    /// The most that its publishers take in a snapshot.
+    /// The most that its publishers, present and former, take in a snapshot.
     pub(crate) record_bytes: usize,
     pub(crate) revoked: Shards<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
-    /// Each ID whose publisher was once removed, with the time at which another got it, or zero.
-    pub(crate) former: Arc<BTreeMap<String, u64>>,
+    pub(crate) former_publishers: Shards<FormerPublisher>,
+    pub(crate) former_hosts: Shards<FormerHost>,
     /// See [`Self::rerouted_at`].
     pub(crate) rerouted: Arc<BTreeMap<String, u64>>,
     /// See [`Site::lineage`]. It is not stored.
     pub(crate) lineage: u64,
-    pub(crate) history: History,
+    pub(crate) provenance: Provenance,
     /// Built when first needed.
     pub(crate) sources: Arc<OnceLock<Sources>>,
 }
@@ -193,7 +194,7 @@ impl Publishers {
         self.tokens.iter().map(Keyed::key)
     }
 
-    /// Adds a publisher to a table that is being read, and has no history.
+    /// Adds a publisher to a table that is being read from a file.
     pub(crate) fn add(&mut self, mut publisher: Publisher) -> Result<()> {
         publisher.normalise()?;
         ensure!(self.entry(&publisher.id).is_none(), "there is already a publisher {}", publisher.id);
@@ -203,27 +204,15 @@ impl Publishers {
     /// The table after `change`. It fails if two publishers would share a host or a token.
     pub fn after(&self, version: u64, change: &Change) -> Result<Self> {
         let mut next = self.updated(version, change)?;
-        if self.is_public {
-            return Ok(next);
-        }
-        let (undo, former_digest) = (next.undo_of(change, self), self.digest);
-        next.note_reroutes(self, change);
-        let history = &mut next.history;
-        if history.steps().next().is_none() {
-            history.table_id = change.request;
-        }
-        history.is_edited |= !change.is_takeover;
-        history.push(Step { version, request: change.request, former_digest, undo });
-        for &request in &change.carried {
-            history.push(Step { version, request, former_digest, undo: Vec::new() });
-        }
-        if let Some(file) = &change.file {
-            history.push_file(TakenFile { version, ..file.clone() });
+        if !self.is_public {
+            next.note_reroutes(self, change);
+            next.note_departures(self, change);
+            next.provenance.note(version, change, self.is_unused());
         }
         Ok(next)
     }
 
-    /// As [`Self::after`], but it adds nothing to the history.
+    /// As [`Self::after`], but it records nothing of what the change replaces.
     pub(crate) fn updated(&self, version: u64, change: &Change) -> Result<Self> {
         let mut next = Self { version, sources: Arc::default(), ..self.clone() };
         // All go before any comes, so that a host or a token can move in one change.
@@ -236,14 +225,9 @@ impl Publishers {
         former_hosts.for_each(|host| next.hand_to_wildcard(host));
         next.revoked_edges.extend(change.revoked_edges.names());
         change.revoked.iter().for_each(|&token| next.revoke(token));
-        change.former.iter().for_each(|(id, &began_ms)| next.note_former(id, began_ms));
+        change.former_publishers.iter().for_each(|former| next.note_former_publisher(former.clone()));
+        change.former_hosts.iter().for_each(|former| next.note_former_host(former.clone()));
         Ok(next)
-    }
-
-    /// What turns each of these publishers into its record in `other`.
-    pub(crate) fn patches_to<'a>(&self, other: &Self, ids: impl Iterator<Item = &'a String>) -> Patches {
-        let patch = |id| Some(Patch::between(self.by_id(id).map(Arc::as_ref), other.by_id(id)?));
-        ids.map(|id| (id.clone(), patch(id))).collect()
     }
 
     /// A host that is no longer listed falls to the wildcard over it. Edges may still hold copies from that
@@ -295,7 +279,7 @@ impl Publishers {
             self.tokens.insert(TokenEntry { publisher: Arc::clone(publisher), index });
         }
         if !self.is_public {
-            let (digest, bytes) = record::measure(publisher);
+            let (digest, bytes) = measure(publisher);
             (self.digest, self.record_bytes) = (self.digest.wrapping_add(digest), self.record_bytes + bytes);
         }
         self.ids.insert(entry);
@@ -307,7 +291,7 @@ impl Publishers {
         publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
         publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(token));
         if !self.is_public {
-            let (digest, bytes) = record::measure(&publisher);
+            let (digest, bytes) = measure(&publisher);
             (self.digest, self.record_bytes) = (self.digest.wrapping_sub(digest), self.record_bytes - bytes);
         }
     }
@@ -317,14 +301,7 @@ impl Publishers {
     }
 
     pub fn revoked_tokens(&self) -> Vec<TokenHash> {
-        let mut tokens: Vec<_> = self.revoked.iter().copied().collect();
-        tokens.sort_unstable();
-        tokens
-    }
-
-    /// The revoked tokens that `old` lacks.
-    pub fn revoked_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = &'a TokenHash> {
-        self.revoked.unshared(&old.revoked).filter(|token| !old.is_revoked(token))
+        self.revoked.sorted().into_iter().copied().collect()
     }
 
     pub(crate) fn revoke(&mut self, token: TokenHash) {

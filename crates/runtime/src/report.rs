@@ -40,7 +40,7 @@ impl Report {
             },
             Self::Intake(intake) => match intake.state {
                 IntakeState::Accepting if intake.is_asking_edges => {
-                    Some("recovering: asking the edges for revoked tokens")
+                    Some("the publishers await `larkspur publisher approve`")
                 }
                 IntakeState::Accepting => {
                     intake.is_timing_out.then_some("too few intakes' disks save a purge in time")

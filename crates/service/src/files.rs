@@ -14,7 +14,7 @@ pub const PRIVATE: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;
 const SETTLING_TIME: Duration = Duration::from_millis(100);
 /// Twice the largest table of publishers, whose text is the longest of all inputs.
-const MAX_INPUT_MIB: usize = 512;
+pub const MAX_INPUT_MIB: usize = 512;
 
 /// Refuses an endless input, such as a device or a runaway pipe, before it takes all the memory.
 pub fn read_all(input: impl Read) -> Result<Vec<u8>> {

@@ -32,7 +32,7 @@ pub use intake_entry::{IntakeEntry, is_dns_name};
 pub use logging::Log;
 pub use node::{Node, city_in_name};
 pub use per_publisher::PerPublisher;
-pub use publishers::{Installer, LivePublishers, RevokedTokens, file as publishers_file, table_content};
+pub use publishers::{Installer, LivePublishers, file as publishers_file, table_content};
 pub use questions::Questions;
 pub use redact::redact;
 pub use rekeying::KeysInForce;

@@ -103,10 +103,6 @@ impl Node {
         };
         let reloader = Reloader { file: secrets_file, keys: keys.clone(), error: watch::Sender::default() };
         let publishers = LivePublishers::default();
-        if let Some(folder) = config.role.data_folder().filter(|_| secrets.credentials.intake().is_none()) {
-            let path = folder.join(format!("{}-revoked-tokens.json", S::SECTION));
-            tokio::spawn(shutdown.clone().run_until_cancelled_owned(publishers.keep_revoked_tokens(path)));
-        }
         let rekeying = rekeying::Parts {
             address: config.address,
             memory,

@@ -39,12 +39,12 @@ fn update(blueprint: &Blueprint) -> Result<()> {
     }
     // As a replacement, which takes any number of publishers in one text.
     let wanted = saved.after(version + 1, &saved.plan(0, &operations)?)?;
-    let text = String::from_utf8(PublishersFile::new(wanted, None).to_text())?;
+    let text = PublishersFile::new(wanted).to_text();
     if let Err(error) = intakes.change(Action::Replace { text, version }, None) {
         // Intakes that have just started make changes of their own, and a replacement is for one version only.
         return if read()?.0 == version { Err(error) } else { update(blueprint) };
     }
-    let (version, table) = read()?;
+    let (version, table) = intakes.pull(true)?.context("the intakes have stopped")?;
     publishers_file::write(&blueprint.publishers_path(), &table)?;
     ensure!(intakes.await_version(version, PATIENCE).is_everywhere, "some nodes do not take them up");
     Ok(())

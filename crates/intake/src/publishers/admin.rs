@@ -7,9 +7,8 @@ use axum::extract::{Request, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use http::StatusCode;
-use larkspur_protocol::MAX_TABLE_BYTES;
-use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile, Revision, Update};
-use larkspur_service::Verifier;
+use larkspur_publishers::{Change, Publishers, PublishersFile, Revision};
+use larkspur_service::{Verifier, files};
 use tokio::task::spawn_blocking;
 
 use super::editor::{CHANGE_PATIENCE, EditError};
@@ -21,6 +20,8 @@ use crate::machine::IntakeMachine;
 
 /// An intake that has not heard from a majority for this long leaves commands to the others.
 const SILENCE: Duration = Duration::from_millis(1500);
+/// Quoting a file's text in JSON can double it.
+const MAX_REQUEST_BYTES: usize = 2 * (files::MAX_INPUT_MIB << 20);
 
 pub struct Port {
     pub editor: Arc<Editor>,
@@ -54,62 +55,55 @@ impl Port {
         Json(Challenge { challenge: port.verifier.challenge(), standing })
     }
 
-    async fn read(State(port): State<Arc<Self>>, signed: Request) -> Result<Vec<u8>, Failure> {
-        port.verifier.signed_body(signed, MAX_TABLE_BYTES).await?;
+    /// The body says whether the reply will be written over the file that this intake watches.
+    async fn read(State(port): State<Arc<Self>>, signed: Request) -> Result<String, Failure> {
+        let is_watched = port.verifier.signed_json(signed).await?;
         port.watcher.catch_up().await?;
-        let table = port.editor.latest().await?;
-        blocking(move || {
-            [format!("{}\n", table.version()).into_bytes(), PublishersFile::of(&table).to_text()].concat()
-        })
-        .await
+        port.export(port.editor.latest().await?, is_watched).await
     }
 
     async fn change(State(port): State<Arc<Self>>, signed: Request) -> Result<Json<Saved>, Failure> {
         let deadline = port.editor.clock.now() + CHANGE_PATIENCE;
         let ChangeRequest { request, action, file } =
-            serde_json::from_slice(&port.verifier.signed_body(signed, MAX_TABLE_BYTES).await?)
+            serde_json::from_slice(&port.verifier.signed_body(signed, MAX_REQUEST_BYTES).await?)
                 .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
         // An edit by hand that came just before the command must come before it here too.
-        let baseline = port.watcher.catch_up().await?;
+        let settled = port.watcher.catch_up().await?;
         port.editor.require_before(deadline)?;
         // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
         let work = tokio::spawn(async move {
             if let Action::Apply(operations) = &action {
                 port.editor.offer(request, operations.clone()).await;
             }
-            let (named, before) = (action.publishers_set(), port.editor.table());
+            let (action, before) = (Arc::new(action), port.editor.table());
+            let planned = Arc::clone(&action);
             let table =
-                port.editor.commit_by(deadline, request, move |table| plan(table, request, &action)).await?;
+                port.editor.commit_by(deadline, request, move |table| plan(table, request, &planned)).await?;
             if let Some(version) = table.version_made_by(request) {
                 tracing::info!(version, "saved a command's change to the publishers");
             }
-            // A command that is repeated changes nothing, and waits for the same edges. A wildcard's owner can inherit
-            // a host, and with it a wait.
-            let named: Vec<_> = match named {
-                Some(named) => table.rerouted_since(&before).cloned().chain(named).collect(),
-                None => table.iter().map(|publisher| publisher.id.clone()).collect(),
+            let (version, rerouted_at) = (table.version(), action.rerouted_at(&before, &table));
+            let is_pushed = !matches!(*action, Action::Apply(_));
+            let text = match file.filter(|file| is_pushed || has_no_edits(file, &table, settled)) {
+                Some(file) => Some(port.export(table, file.is_watched).await?),
+                None => None,
             };
-            let is_waiting =
-                move |machine: &mut IntakeMachine, _| named.iter().any(|id| machine.is_misrouted(id));
-            let reroutes = table.version_made_by(request) == Some(table.last_rerouted_at())
-                || port.editor.protocol.call(is_waiting).await == Some(true);
-            blocking(move || {
-                let file_updates = file.and_then(|file| file_updates(&table, &file, baseline.as_deref()));
-                let revoked_edges = table.revoked_edges().names().into_iter().map(String::from).collect();
-                let (version, table_id, preamble) =
-                    (table.version(), table.id(), PublishersFile::preamble(&table));
-                Json(Saved {
-                    version,
-                    table_id,
-                    file_updates,
-                    revoked_edges,
-                    preamble: Some(preamble),
-                    reroutes,
-                })
-            })
-            .await
+            Ok(Json(Saved { version, text, rerouted_at }))
         });
         work.await.map_err(|_| EditError::Unavailable)?
+    }
+
+    async fn export(&self, table: Arc<Publishers>, is_watched: bool) -> Result<String, Failure> {
+        let mut rerouted = Vec::from_iter(table.rerouted_after(0).cloned());
+        let still_waiting = move |machine: &mut IntakeMachine, _| {
+            rerouted.retain(|id| machine.is_misrouted(id));
+            rerouted
+        };
+        let rerouted = self.editor.protocol.call(still_waiting).await.ok_or(EditError::Unavailable)?;
+        if is_watched {
+            self.watcher.expect_copy_of(table.version());
+        }
+        blocking(move || PublishersFile { rerouted, ..PublishersFile::of(&table) }.to_text()).await
     }
 }
 
@@ -120,20 +114,19 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
 fn plan(table: &Publishers, request: u64, action: &Action) -> anyhow::Result<Change> {
     match action {
         Action::Apply(operations) => table.plan(request, operations),
+        Action::Push(text) => table.plan_file(request, &PublishersFile::parse(text.as_bytes())?, false),
         Action::Replace { text, version } => {
             anyhow::ensure!(table.version() == *version, "another change came first: run this again");
-            table.plan_push(request, &PublishersFile::parse(text.as_bytes())?)
+            table.plan_file(request, &PublishersFile::parse(text.as_bytes())?, true)
         }
     }
 }
 
-/// `None` if the file may have edits that the table has not had.
-fn file_updates(table: &Publishers, file: &FileState, baseline: Option<&Baseline>) -> Option<Vec<Update>> {
-    let revision: Revision = file.revision.as_deref().map(str::parse).transpose().ok()?.unwrap_or_default();
-    let own = baseline
-        .map(|it| &it.file)
-        .filter(|it| it.publishers.digest() == file.digest && it.mark() == revision);
-    let publishers =
-        own.map(|own| own.publishers.clone()).or_else(|| table.recall_file(&revision, file.digest))?;
-    Some(table.updates_since(&publishers))
+/// Whether nothing is lost if the table is written over the file. `settled` is the fingerprint of this intake's own,
+/// unless that is refused.
+fn has_no_edits(file: &FileState, table: &Publishers, settled: Option<u64>) -> bool {
+    let revision = file.unedited.as_deref().and_then(|text| text.parse::<Revision>().ok());
+    revision.is_some_and(|revision| revision.is_of(table))
+        || settled == Some(file.fingerprint)
+        || table.version_made_by_file(file.fingerprint).is_some()
 }

@@ -5,10 +5,8 @@
 
 pub(crate) mod admin;
 mod editor;
-mod last_file;
 pub mod messages;
-mod quarantine;
-mod salvage;
+mod note;
 mod watcher;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -19,12 +17,25 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use editor::Editor;
-pub(crate) use quarantine::Quarantine;
-pub(crate) use salvage::salvage_revocations;
 pub(crate) use watcher::Watcher;
 
-pub const LOSS_ADVICE: &str = "the network may have had a newer table of publishers than the intakes now hold, so \
-    revoked tokens may work again. Repeat the missing changes, and then run `larkspur publisher pull` and `push`";
+/// Holds purges while the table awaits an operator's approval.
+pub(crate) struct Quarantine;
+
+impl Quarantine {
+    pub fn new(_has_table: bool, _is_on_copy: bool) -> Self {
+        Self
+    }
+
+    pub fn holds(&self, table: &larkspur_publishers::Publishers) -> bool {
+        table.awaits_approval()
+    }
+}
+
+pub(crate) async fn salvage_revocations(_: std::sync::Arc<Editor>, _: larkspur_service::Questions) {}
+
+pub const APPROVAL_ADVICE: &str = "the table of publishers may lack changes that were confirmed before a restore or a \
+    loss of disks. Repeat them, revocations first, and then run `larkspur publisher approve`";
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The time as of which a majority has shown that this intake's table lacks no change.
@@ -34,7 +45,6 @@ pub(crate) struct Confirmation {
     void_through: AtomicU64,
     freezes: FreezeWatch,
     clock: Clock,
-    /// No majority can show the changes that were lost with its disks.
     pub quarantine: Quarantine,
     /// None comes until the intake hears more of the servers. It only words a refusal.
     pub awaits_servers: AtomicBool,

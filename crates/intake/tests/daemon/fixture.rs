@@ -2,11 +2,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
+use larkspur_client::publishers::{Action, Endpoint, Intakes};
 use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
 use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_protocol::{Position, Read, Span};
-use larkspur_publishers::Publisher;
+use larkspur_publishers::{Publisher, Publishers, PublishersFile};
 use larkspur_runtime::Seams;
 use larkspur_service::{Config, IntakeEntry, Secrets, new_token, publishers_file};
 use larkspur_types::{Fingerprint, Purge, Time};
@@ -121,6 +122,17 @@ impl Fixture {
 
     pub fn call(&self, start: impl AsRef<[u8]>, headers: &[&str], body: impl AsRef<[u8]>) -> Reply {
         self.wire().send(request(start, headers, body)).reply()
+    }
+
+    /// Makes [`Self::publishers`] the table.
+    pub fn push_publishers(&self) {
+        let (admin, secrets) =
+            (format!("http://{}", self.config.admin), Secrets::load(&self.config.secrets).unwrap());
+        let commands = Intakes::new(vec![Endpoint { admin, secrets }]).unwrap();
+        let text = PublishersFile::new(Publishers::new(self.publishers.clone()).unwrap()).to_text();
+        commands
+            .change(Action::Replace { text, version: commands.read().unwrap().unwrap().0 }, None)
+            .unwrap();
     }
 
     pub fn bearer(&self, publisher: usize) -> String {

@@ -7,7 +7,7 @@ use larkspur_client::purge;
 use larkspur_intake::{Daemon, Limits, ROSTER_PATH, Settings};
 use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_protocol::PeerStatus;
-use larkspur_service::{Config, Secrets, TlsFiles, publishers_file};
+use larkspur_service::{Config, Secrets, TlsFiles};
 use larkspur_types::Time;
 use serde_json::json;
 
@@ -186,7 +186,7 @@ fn tokens_are_added_and_revoked_without_a_restart() {
     let mut intake = Fixture::start();
     intake.publishers[0].tokens.clear();
     let new = format!("Authorization: Bearer {}", issue_token(&mut intake.publishers[0]));
-    publishers_file::generate(&intake.config.publishers, intake.publishers.clone()).unwrap();
+    intake.push_publishers();
     eventually("the old token is refused", || intake.purge(0, json!({"all": true})).status == 401);
     intake.call("POST /v1/purges", &[&new], r#"{"all": true}"#).expect(200, "id");
 }
@@ -199,7 +199,7 @@ fn a_request_whose_token_is_revoked_while_its_body_arrives_purges_nothing() {
     let mut wire = intake.wire().send(head);
     assert_eq!(wire.reply().status, 100);
     intake.publishers[0].tokens.clear();
-    publishers_file::generate(&intake.config.publishers, intake.publishers.clone()).unwrap();
+    intake.push_publishers();
     eventually("the token is refused", || intake.purge(0, json!({})).status == 401);
     wire.send(body).reply().expect(503, "tokens changed");
     intake.assert_nothing_was_purged();

@@ -9,6 +9,7 @@ mod late_commands;
 mod lifecycle;
 mod meaning;
 mod native;
+mod old_tables;
 mod openapi;
 mod stolen_edge;
 mod varnish;

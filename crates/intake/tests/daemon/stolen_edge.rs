@@ -1,7 +1,7 @@
 //! Purges that a thief sends from its own address, with an edge's word that they come from a publisher's.
 
 use larkspur_protocol::EdgeId;
-use larkspur_service::{Secrets, publishers_file, sender_key};
+use larkspur_service::{Secrets, sender_key};
 use serde_json::json;
 
 use crate::fixture::{Fixture, eventually, tags};
@@ -22,7 +22,7 @@ fn purge_as(intake: &Fixture, publisher: usize, tags: &[String]) -> Reply {
 fn they_do_not_use_up_the_rate_of_the_publishers_own() {
     let mut intake = Fixture::start();
     intake.publishers[2].purge_from = intake.publishers[0].purge_from.clone();
-    publishers_file::generate(&intake.config.publishers, intake.publishers.clone()).unwrap();
+    intake.push_publishers();
     eventually("the thief is over the rate", || purge_as(&intake, 2, &tags(1000)).status == 429);
     intake.purge(2, json!({"all": true})).expect(200, "id");
 }

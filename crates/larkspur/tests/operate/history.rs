@@ -55,7 +55,14 @@ impl Site {
         (0..3).for_each(|machine| self.wipe(machine));
         fs::create_dir_all(&history).unwrap();
         fs::rename(&backup, &history).unwrap();
-        let daemons = self.start_all();
+        self.restore()
+    }
+
+    /// The guide's last steps.
+    fn restore(&self) -> Vec<Daemon> {
+        let daemons = NODES.map(|name| self.start(name)).into();
+        eventually("it is approved", || self.run("publisher approve --no-wait").status.success());
+        (0..4).for_each(|machine| self.await_status(machine, |status| status["ready"] == true));
         (0..3).for_each(|machine| self.await_refill(machine));
         daemons
     }
@@ -151,8 +158,7 @@ fn a_search_owns_up_to_the_tags_and_purges_of_everything_of_a_hosts_former_owner
 }
 
 #[test]
-#[should_panic(expected = "the purge is left out unsaid")]
-fn known_issue_a_restore_forgets_a_hosts_former_owner_and_so_its_purge_of_everything() {
+fn a_restore_keeps_a_hosts_former_owner_and_so_its_purge_of_everything() {
     let site = Site::init();
     let token = site.add_publisher();
     let daemons = site.start_all();
@@ -248,8 +254,8 @@ fn ids_from_before_and_after_a_restore_with_the_history_are_both_found() {
     }
 }
 
-/// Loses every intake's folder after one purge, and starts them again on the publishers file.
-fn restore_without_the_history(site: &Site, back_up: impl Fn()) -> Vec<Daemon> {
+/// Loses every intake's folder after one purge, and leaves them stopped.
+fn lose_the_history(site: &Site, back_up: impl Fn()) {
     let token = site.add_publisher();
     let daemons = site.start_all();
     let id = site.take(0, &token, json!({"tags": ["lost"]}));
@@ -257,15 +263,13 @@ fn restore_without_the_history(site: &Site, back_up: impl Fn()) -> Vec<Daemon> {
     back_up();
     drop(daemons);
     (0..3).for_each(|machine| site.wipe(machine));
-    let daemons = site.start_all();
-    (0..3).for_each(|machine| site.await_refill(machine));
-    daemons
 }
 
 #[test]
 fn a_search_of_the_time_before_a_restore_without_the_history_is_not_complete() {
     let site = Site::init();
-    let _daemons = restore_without_the_history(&site, || drop(site.ok("publisher pull")));
+    lose_the_history(&site, || drop(site.ok("publisher pull")));
+    let _daemons = site.restore();
     let (status, text) = site.history("--since 1h");
     assert!(status == Some(1) && text.contains("restored from a backup"), "{text}");
     eventually("a search of the time since then is complete", || site.history("--since 1s").0 == Some(0));
@@ -276,7 +280,7 @@ fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled() {
     let site = Site::init();
     let [file, memory] =
         ["publishers.jsonl", "data/edge-lima-1/edge-memory.json"].map(|it| site.path().join(it));
-    let _daemons = restore_without_the_history(&site, || {
+    lose_the_history(&site, || {
         let first = fs::read(&file).unwrap();
         site.ok("token add news");
         eventually("the edge remembers a table", || {
@@ -285,21 +289,23 @@ fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled() {
         });
         fs::write(&file, first).unwrap();
     });
+    let _daemons = NODES.map(|name| site.start(name));
     let is_incomplete =
         || matches!(site.history("--since 1h"), (Some(1), text) if text.contains("restored from a backup"));
     eventually("the search is incomplete", is_incomplete);
-    site.ok("publisher push");
+    site.await_status(0, |status| status["publishers_await_approval"] == true);
+    site.ok("publisher approve");
     assert!(is_incomplete(), "once the loss is settled");
 }
 
 /// No edge claims a table that has never changed.
 #[test]
-#[should_panic(expected = "a search that lacks a purge is called complete")]
-fn known_issue_a_restore_from_a_file_that_was_never_pulled_passes_for_a_new_network() {
+fn so_does_the_operators_approval() {
     let site = Site::init();
-    let _daemons = restore_without_the_history(&site, || ());
+    lose_the_history(&site, || ());
+    let _daemons = site.restore();
     let (status, text) = site.history("--since 1h");
-    assert!(status != Some(0), "a search that lacks a purge is called complete: {text}");
+    assert!(status == Some(1) && text.contains("restored from a backup"), "{text}");
 }
 
 /// The exit status of `larkspur explain`, and all that it printed.

@@ -65,6 +65,25 @@ impl Machines {
             .for_each(|&machine| self.site.await_status(machine, |status| status["ready"] == true));
     }
 
+    /// Starts the intakes on a backup, and approves it.
+    pub fn restore(&mut self) {
+        self.start_intakes();
+        self.approve();
+    }
+
+    pub fn start_intakes(&mut self) {
+        for (intake, name) in NODES[..EDGE].iter().enumerate() {
+            self.daemons[intake] = Some(self.site.start(&format!("{name}/{name}")));
+        }
+    }
+
+    pub fn approve(&self) {
+        eventually("it is approved", || {
+            self.site.run(&self.on(0, "publisher approve --no-wait")).status.success()
+        });
+        (0..EDGE).for_each(|intake| self.site.await_status(intake, |status| status["ready"] == true));
+    }
+
     pub fn signal(&self, machine: usize, signal: Signal) {
         kill_process(Pid::from_child(&self.daemons[machine].as_ref().unwrap().0), signal).unwrap();
     }

@@ -1,5 +1,6 @@
 //! The operator's guide, followed on loopback: no emulator, and only the commands that it names.
 
+mod approval;
 mod census;
 #[path = "../common/mod.rs"]
 mod common;
@@ -12,7 +13,6 @@ mod publishers;
 mod reroutes;
 mod restore;
 mod revocation;
-mod salvage;
 mod site;
 mod stolen_edge;
 mod thief;

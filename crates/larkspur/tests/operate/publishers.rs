@@ -6,6 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use larkspur_harness::{Signal, Testbed};
+use larkspur_publishers::TokenHash;
 
 use crate::common::{LARKSPUR, client, eventually};
 use crate::machines::{EDGE, Machines};
@@ -14,6 +15,15 @@ use crate::site::{NODES, Site};
 fn stderr(machines: &Machines, machine: usize, command: &str) -> (Option<i32>, String) {
     let output = machines.site.run(&machines.on(machine, command));
     (output.status.code(), String::from_utf8(output.stderr).unwrap())
+}
+
+fn without_hash_of(token: &str, text: &str) -> String {
+    let hash = serde_json::to_string(&TokenHash::of(token.as_bytes())).unwrap();
+    text.replace(&format!(",{hash}"), "").replace(&hash, "")
+}
+
+fn await_no_file_error(machines: &Machines, machine: usize) {
+    machines.site.await_status(machine, |status| status["reload_errors"][0].is_null());
 }
 
 #[test]
@@ -77,52 +87,6 @@ fn a_command_beside_an_empty_intake_with_no_majority_changes_nothing() {
     assert_eq!(machines.file(0), before);
 }
 
-/// Every node dies, and the intakes start from a backup that lacks a revocation. The edge stays off.
-fn restore_from_before_a_revocation() -> Machines {
-    let mut machines = Machines::start();
-    let backup = machines.file(0);
-    machines.run(0, &format!("token revoke {}", machines.tokens[0]));
-    let data = machines.site.path().join(NODES[EDGE]).join("data").join(NODES[EDGE]);
-    eventually("the edge has kept the revocation and its version", || {
-        let memory = fs::read(data.join("edge-memory.json")).unwrap_or_default();
-        let memory: serde_json::Value = serde_json::from_slice(&memory).unwrap_or_default();
-        !memory["table"].is_null() && data.join("edge-revoked-tokens.json").exists()
-    });
-    machines.daemons.fill_with(|| None);
-    for name in &NODES[..3] {
-        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
-    }
-    machines.put_file(0, &backup);
-    machines.restart(&[0, 1, 2]);
-    machines
-}
-
-#[test]
-fn a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarted() {
-    let mut machines = restore_from_before_a_revocation();
-    machines.restart(&[EDGE]);
-    machines.purge(0, &machines.tokens[1], "b.example");
-    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[0]) == 401);
-}
-
-#[test]
-fn an_edge_that_returns_after_the_restored_table_has_passed_its_version_still_brings_the_revocation() {
-    let mut machines = restore_from_before_a_revocation();
-    for rate in 5..8 {
-        machines.run(1, &format!("publisher set b --purges-per-s {rate} --no-wait"));
-    }
-    machines.restart(&[EDGE]);
-    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[0]) == 401);
-}
-
-#[test]
-#[should_panic(expected = "the revoked token works again")]
-fn known_issue_a_restore_from_an_older_backup_revives_a_token_until_an_edge_is_reached() {
-    let machines = restore_from_before_a_revocation();
-    machines.purge(0, &machines.tokens[1], "b.example");
-    assert_eq!(machines.site.purge(0, &machines.tokens[0]), 401, "the revoked token works again");
-}
-
 #[test]
 fn a_revoked_token_works_nowhere_and_an_old_file_does_not_bring_it_back() {
     let mut machines = Machines::start();
@@ -135,7 +99,7 @@ fn a_revoked_token_works_nowhere_and_an_old_file_does_not_bring_it_back() {
     // Listing also has the intake read its file now, so the old one that follows is news to it.
     assert_eq!(machines.run(0, "token list a").lines().count(), 1);
     machines.put_file(0, &old);
-    machines.await_file_error(0, "old");
+    machines.await_file_error(0, "revoked for good");
     machines.daemons[1] = None;
     fs::remove_dir_all(machines.site.path().join(NODES[1]).join("data")).unwrap();
     machines.restart(&[0, 1, 2]);
@@ -145,15 +109,11 @@ fn a_revoked_token_works_nowhere_and_an_old_file_does_not_bring_it_back() {
 }
 
 #[test]
-fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
+fn a_file_cut_short_drops_nobody() {
     let machines = Machines::start();
-    let short: String = machines.file(0).split_inclusive('\n').take(10).collect();
+    machines.run(0, "publisher pull");
+    let short: String = machines.file(0).split_inclusive('\n').take(11).collect();
     (0..4).for_each(|machine| machines.put_file(machine, &short));
-    machines
-        .site
-        .await_status(0, |status| status["publishers"] == 10 || status["reload_errors"][0].is_string());
-    machines.site.await_status(EDGE, |status| status["publishers"] == 22);
-    machines.await_file_error(0, "remove 12 publishers");
     machines.await_file_error(0, "cut short");
     assert!(machines.read("p19.example").is_ok());
 
@@ -166,50 +126,71 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
     assert_eq!(machines.file(0), short);
 
     machines.run(1, "publisher pull");
-    assert_eq!(machines.file(1).lines().filter(|line| !line.contains("revoked_token")).count(), 22);
+    assert_eq!(machines.file(1).lines().filter(|line| line.contains("hosts")).count(), 22);
     machines.site.await_status(1, |status| status["reload_errors"][0].is_null());
 
-    assert!(machines.site.refused(&machines.on(0, "publisher push")).contains("--force"));
+    assert!(machines.site.refused(&machines.on(0, "publisher push --force")).contains("cut short"));
     assert!(machines.read("p19.example").is_ok());
-    machines.run(0, "publisher push --force");
-    assert_eq!(machines.read("p19.example"), Err(421));
-    machines.site.await_status(0, |status| status["reload_errors"][0].is_null());
 }
 
 #[test]
-fn a_file_that_is_refused_still_revokes() {
+fn an_edit_that_takes_out_a_token_is_refused_loudly_if_the_table_has_moved_on() {
     let machines = Machines::start();
-    let site = &machines.site;
+    let (site, token) = (&machines.site, &machines.tokens[0]);
+    machines.run(0, "publisher pull");
     machines.run(1, "publisher set b --purges-per-s 5");
-    site.ok("publisher set b --purges-per-s 6 --file-only");
-    site.ok(&format!("token revoke {} --file-only", machines.tokens[0]));
-    machines.put_file(0, &fs::read_to_string(site.path().join("publishers.jsonl")).unwrap());
-    machines.await_file_error(0, "conflicts");
-    eventually("the token is refused", || site.purge(0, &machines.tokens[0]) == 401);
-    machines.run(2, "publisher pull");
-    assert!(machines.file(2).contains(r#""purges_per_s":5"#));
+    machines.put_file(0, &without_hash_of(token, &machines.file(0)).replace("p1.example", "edited.example"));
+    let warning =
+        format!("STILL WORK until `larkspur token revoke`: {}", TokenHash::of(token.as_bytes()).id());
+    machines.await_file_error(0, &warning);
+    let metrics = client().get(format!("http://{}/metrics", site.admin(0))).send().unwrap().text().unwrap();
+    assert!(metrics.contains("\nlarkspur_broken_files 1"));
+    assert!(site.refused(&machines.on(0, "publisher push")).contains(&warning));
+    assert!(machines.run(0, "publisher push --dry-run").contains("revoke"));
+    assert_eq!((site.purge(0, token), machines.read("edited.example")), (200, Err(421)));
+
+    assert!(stderr(&machines, 0, "publisher pull").1.contains(&warning));
+    await_no_file_error(&machines, 0);
+    machines.put_file(0, &without_hash_of(token, &machines.file(0)));
+    eventually("the token is refused", || site.purge(1, token) == 401);
+    assert!(machines.run(2, "publisher list").contains(" 5 "));
 }
 
 #[test]
-fn so_does_one_that_is_cut_short_or_cannot_be_read() {
-    let mut machines = Machines::start();
-    let master = machines.site.path().join("publishers.jsonl");
-    let revoked = |machines: &Machines, token: usize| {
-        machines.site.ok(&format!("token revoke {} --file-only", machines.tokens[token]));
-        fs::read_to_string(&master).unwrap()
-    };
-    machines.put_file(0, revoked(&machines, 0).trim_end().rsplit_once('\n').unwrap().0);
-    machines.await_file_error(0, "cut short");
-    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[0]) == 401);
+fn a_generators_file_is_refused_until_it_is_pushed_with_force() {
+    let machines = Machines::start();
+    let (generated, token) = (machines.file(0), machines.run(1, "token add a"));
+    // The same bytes again, from a program that never knew of the token or one that took it out.
+    for machine in [0, 2] {
+        machines.run(machine, "publisher list");
+        machines.put_file(machine, &generated);
+        machines.await_file_error(machine, &TokenHash::of(token.as_bytes()).id());
+    }
+    assert!(machines.site.refused(&machines.on(0, "publisher push")).contains("--force"));
+    machines.run(0, "publisher push --force");
+    assert_eq!([&token, &machines.tokens[0]].map(|token| machines.site.purge(1, token)), [401, 200]);
+    await_no_file_error(&machines, 0);
+}
 
-    // This one is cut inside a line, and is found at a start.
-    machines.daemons[0] = None;
-    let text = revoked(&machines, 1);
-    machines.put_file(0, &text[..text.len() - 20]);
-    machines.restart(&[0]);
-    machines.await_file_error(0, "EOF");
-    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[1]) == 401);
-    assert!(machines.run(1, "publisher list").contains("p19.example"));
+#[test]
+fn a_file_that_is_left_alone_is_never_reported() {
+    let mut machines = Machines::start();
+    machines.run(1, "publisher pull");
+    for rate in 5..8 {
+        machines.run(0, &format!("publisher set b --purges-per-s {rate}"));
+    }
+    for machine in [1, 2] {
+        for is_wiped in [false, true] {
+            machines.daemons[machine] = None;
+            if is_wiped {
+                fs::remove_dir_all(machines.site.path().join(NODES[machine]).join("data")).unwrap();
+            }
+            machines.restart(&[machine]);
+            // Listing has the intake look at its file now.
+            machines.run(machine, "publisher list");
+            assert!(machines.site.status(machine)["reload_errors"][0].is_null());
+        }
+    }
 }
 
 #[test]
@@ -230,12 +211,9 @@ fn a_file_with_no_bytes_is_refused_and_changes_nothing() {
 #[test]
 fn a_token_outlives_its_lines_absence_from_the_file_unless_it_is_revoked_meanwhile() {
     let machines = Machines::start();
+    machines.run(0, "publisher pull");
     let whole = machines.file(0);
-    machines.put_file(0, &whole.split_inclusive('\n').take(21).collect::<String>());
-    machines.await_file_error(0, "cut short");
-    assert!(machines.read("p19.example").is_ok());
-
-    machines.put_file(0, &whole.split_inclusive('\n').skip(2).collect::<String>());
+    machines.put_file(0, &String::from_iter(whole.split_inclusive('\n').filter(|it| !it.contains("tokens"))));
     eventually("the publishers are gone", || machines.read("a.example") == Err(421));
     machines.run(1, &format!("token revoke {}", machines.tokens[1]));
     machines.put_file(0, &whole);
@@ -246,49 +224,17 @@ fn a_token_outlives_its_lines_absence_from_the_file_unless_it_is_revoked_meanwhi
 #[test]
 fn a_revocation_that_reaches_only_the_file_is_no_success_unless_that_was_asked_for() {
     let mut machines = Machines::start();
+    machines.run(0, "publisher pull");
     machines.daemons[0] = None;
     let [first, second] = machines.tokens.clone();
-    for command in [&format!("token revoke {first}"), "publisher remove p0 --no-wait"] {
-        let (code, said) = stderr(&machines, 0, command);
-        assert!(code == Some(1) && said.contains("still takes"), "{said}");
-    }
+    let revoke = machines.on(0, &format!("token revoke {first}"));
+    assert!(machines.site.refused(&revoke).contains("nothing has changed"));
     assert_eq!(machines.site.run(&format!("token revoke {second}")).status.code(), Some(1));
-    machines.site.ok("publisher remove p1 --file-only");
-    assert!(!machines.site.ok("publisher list").contains("p1.example"));
+    machines.site.ok(&format!("{revoke} --file-only"));
     assert_eq!(machines.site.purge(1, &first), 200);
 
     machines.restart(&[0]);
     eventually("the file's edit is in force", || machines.site.purge(1, &first) == 401);
-}
-
-#[test]
-fn intakes_that_lost_a_revocation_say_so_until_the_operator_has_checked() {
-    let mut machines = Machines::start();
-    let (old, revoke) = (machines.file(0), format!("token revoke {}", machines.tokens[0]));
-    machines.run(0, &revoke);
-    let shows_loss = |machines: &Machines| {
-        let admin = machines.site.admin(1);
-        let metrics = client().get(format!("http://{admin}/metrics")).send().unwrap().text().unwrap();
-        let status = String::from_utf8(machines.site.run(&format!("status {admin}")).stdout).unwrap();
-        [metrics.contains("\nlarkspur_publishers_changes_lost 1"), status.contains("CHANGES LOST")]
-    };
-    assert_eq!(shows_loss(&machines), [false; 2]);
-    for (machine, name) in NODES[..3].iter().enumerate() {
-        machines.daemons[machine] = None;
-        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
-    }
-    machines.put_file(0, &old);
-    machines.restart(&[0, 1, 2]);
-    eventually("the loss is shown", || shows_loss(&machines) == [true; 2]);
-    eventually("the edge's word revokes it again", || machines.site.purge(1, &machines.tokens[0]) == 401);
-    assert_eq!(machines.site.purge(1, &machines.tokens[1]), 200);
-
-    machines.run(0, &revoke);
-    machines.restart(&[1]);
-    assert_eq!(shows_loss(&machines), [true; 2]);
-    machines.run(0, "publisher pull");
-    machines.run(0, "publisher push");
-    assert_eq!(shows_loss(&machines), [false; 2]);
 }
 
 #[test]
@@ -300,53 +246,21 @@ fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
     eventually("the edit is in force", || machines.read("edited.example").is_ok());
     machines.run(0, "publisher list");
     machines.put_file(0, &old);
-    machines.await_file_error(0, "older copy");
+    machines.await_file_error(0, "has changed since");
     assert!(machines.read("edited.example").is_ok());
-}
-
-#[test]
-fn a_file_that_loses_its_revision_and_a_token_just_after_a_pull_is_reported_through_a_restart() {
-    let mut machines = Machines::start();
-    let before = machines.file(0);
-    let token = machines.run(1, "token add a");
-    let id = larkspur_publishers::TokenHash::of(token.as_bytes()).id();
-    let mut file = larkspur_publishers::PublishersFile::parse(before.as_bytes()).unwrap();
-    file.revision = None;
-    let text = String::from_utf8(file.to_text()).unwrap().replace("p1.example", "edited.example");
-    // The intake has had a file of that kind, so this one is not refused.
-    machines.put_file(0, &text.replace("edited.example", "earlier.example"));
-    eventually("the first edit is in force", || machines.read("earlier.example").is_ok());
-    machines.run(0, "publisher pull");
-    machines.put_file(0, &text);
-    machines.await_file_error(0, &id);
-    eventually("its own edit is in force", || machines.read("edited.example").is_ok());
-    machines.restart(&[0]);
-    machines.await_file_error(0, &id);
-    machines.run(1, &format!("token revoke {id}"));
-    machines.site.await_status(0, |status| !status["reload_errors"].to_string().contains("publishers.jsonl"));
 }
 
 #[test]
 fn a_refused_file_stays_refused_through_a_restart_even_once_its_cause_has_passed() {
     let mut machines = Machines::start();
-    machines.run(0, "token add a");
-    fs::write(machines.site.path().join("publishers.jsonl"), machines.file(0)).unwrap();
-    machines.run(0, "token add a");
-    machines.run(0, "publisher list");
-    machines.site.ok("publisher set b --host edited.example");
-    machines.put_file(0, &fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap());
-    machines.await_file_error(0, "older copy");
-
+    machines.run(0, "publisher pull");
     machines.run(2, "publisher set p0 --purges-per-s 5");
-    machines.put_file(1, &machines.file(1).replace(r#""id":"p0""#, r#""id":"p0","purges_per_s":6"#));
-    machines.await_file_error(1, "conflicts");
+    machines.put_file(0, &machines.file(0).replace("p1.example", "edited.example"));
+    machines.await_file_error(0, "has changed since");
     machines.run(2, "publisher set p0 --purges-per-s 0");
-
-    let table = machines.run(2, "publisher list");
-    machines.restart(&[0, 1]);
-    machines.await_file_error(0, "older copy");
-    machines.await_file_error(1, "conflicts");
-    assert_eq!(machines.run(2, "publisher list"), table);
+    machines.restart(&[0]);
+    machines.await_file_error(0, "has changed since");
+    assert_eq!(machines.read("edited.example"), Err(421));
 }
 
 #[test]
@@ -366,25 +280,23 @@ fn a_confirmed_revocation_holds_at_an_intake_that_was_frozen_meanwhile() {
 }
 
 #[test]
-fn changes_made_at_once_on_every_intake_and_by_hand_are_all_kept() {
+fn changes_made_at_once_on_every_intake_just_after_one_by_hand_are_all_kept() {
     let machines = &Machines::start();
+    machines.run(2, "publisher pull");
+    let line = format!("{{\"id\":\"new\",\"hosts\":[\"new.example\"],\"origin\":\"{}\"}}\n", machines.origin);
+    machines.put_file(2, &(machines.file(2) + &line));
+    let first = machines.run(2, "token add new");
     let tokens: Vec<_> = std::thread::scope(|scope| {
         let adders: Vec<_> =
             (0..6).map(|n| scope.spawn(move || machines.run(n % 2, "token add a"))).collect();
-        let line =
-            format!("{{\"id\":\"new\",\"hosts\":[\"new.example\"],\"origin\":\"{}\"}}\n", machines.origin);
-        machines.put_file(2, &(machines.file(2) + &line));
-        let by_hand = machines.run(2, "token add new");
-        adders.into_iter().map(|adder| adder.join().unwrap()).chain([by_hand]).collect()
+        adders.into_iter().map(|adder| adder.join().unwrap()).chain([first]).collect()
     });
     for (index, token) in tokens.iter().enumerate() {
         assert_eq!(machines.site.purge(index % 3, token), 200);
     }
     assert_eq!(machines.run(0, "token list a").lines().skip(1).count(), 7);
     assert!(machines.read("new.example").is_ok());
-    (0..3).for_each(|machine| {
-        machines.site.await_status(machine, |status| status["reload_errors"][0].is_null())
-    });
+    (0..3).for_each(|machine| await_no_file_error(machines, machine));
 }
 
 #[test]
@@ -410,54 +322,25 @@ fn of_commands_given_at_once_every_revocation_holds_and_one_gets_the_host() {
 }
 
 #[test]
-fn a_master_copy_can_still_be_edited_and_copied_to_one_intake_or_all() {
-    let mut machines = Machines::start();
-    let copy = |machines: &Machines, to| {
-        machines.put_file(to, &fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap());
-    };
-    let output = machines.site.run("publisher set b --host b.example,new.example");
-    assert!(String::from_utf8_lossy(&output.stderr).contains("only publishers.jsonl has changed"));
-    assert!(machines.site.refused("publisher remove b --wait").contains("no running intake"));
-    copy(&machines, 0);
-    eventually("the host is served", || machines.read("new.example").is_ok());
+fn a_master_copy_is_pulled_edited_and_then_pushed_or_copied_to_every_intake() {
+    let machines = Machines::start();
+    let (site, admin) = (&machines.site, format!("--admin {}", machines.site.admin(1)));
+    assert!(site.refused("publisher remove b --wait").contains("no running intake"));
+    site.ok(&format!("publisher pull {admin}"));
+    site.ok("publisher set b --host b.example,new.example --file-only");
+    site.ok(&format!("publisher push {admin}"));
+    assert!(machines.read("new.example").is_ok());
 
-    // An edit that an intake finds when it starts counts too.
-    machines.site.ok("publisher set b --host b.example");
-    machines.daemons[0] = None;
-    copy(&machines, 0);
-    machines.restart(&[0]);
+    site.ok("publisher set b --host b.example --file-only");
+    let text = fs::read_to_string(site.path().join("publishers.jsonl")).unwrap();
+    (0..3).for_each(|machine| machines.put_file(machine, &text));
     eventually("the host is gone", || machines.read("new.example") == Err(421));
-    [1, 2].into_iter().for_each(|machine| copy(&machines, machine));
-
-    machines.site.ok(&format!("publisher remove p0 --admin {}", machines.site.admin(1)));
-    assert_eq!(machines.read("p0.example"), Err(421));
-    (0..3).for_each(|machine| {
-        machines.site.await_status(machine, |status| status["reload_errors"][0].is_null())
-    });
-}
-
-#[test]
-fn an_edit_can_be_undone_after_a_crash_that_came_just_after_it_was_saved() {
-    let mut machines = Machines::start();
-    // Listing has the intake take up its file now.
-    machines.run(0, "publisher list");
-    // A folder in its place leaves the intake's note of the file as such a crash would.
-    let note = machines.site.path().join(NODES[0]).join("data").join(NODES[0]).join("table/last-file");
-    let noted = fs::read(&note).unwrap();
-    fs::remove_file(&note).unwrap();
-    fs::create_dir(&note).unwrap();
-    machines.site.ok("publisher set b --host b.example,new.example");
-    let master = machines.site.path().join("publishers.jsonl");
-    machines.put_file(0, &fs::read_to_string(&master).unwrap());
-    eventually("the host is served", || machines.read("new.example").is_ok());
-    machines.daemons[0] = None;
-    fs::remove_dir(&note).unwrap();
-    fs::write(&note, noted).unwrap();
-
-    machines.site.ok("publisher set b --host b.example");
-    machines.put_file(0, &fs::read_to_string(&master).unwrap());
-    machines.restart(&[0]);
-    eventually("the host is gone", || machines.read("new.example") == Err(421));
+    site.ok(&format!("publisher remove p0 {admin}"));
+    assert!(!site.ok("publisher list --file-only").contains("p0.example"));
+    for machine in 0..3 {
+        machines.run(machine, "publisher list");
+        assert!(site.status(machine)["reload_errors"][0].is_null());
+    }
 }
 
 #[test]

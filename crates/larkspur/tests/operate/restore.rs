@@ -31,12 +31,6 @@ fn lose_every_intake() -> Machines {
     machines
 }
 
-fn start_intakes(machines: &mut Machines) {
-    for (intake, name) in NODES[..EDGE].iter().enumerate() {
-        machines.daemons[intake] = Some(machines.site.start(&format!("{name}/{name}")));
-    }
-}
-
 #[track_caller]
 fn assert_a_purge_reaches_the_edge(machines: &Machines, intake: usize) {
     machines.site.await_status(intake, |status| status["ready"] == true);
@@ -49,7 +43,7 @@ fn assert_a_purge_reaches_the_edge(machines: &Machines, intake: usize) {
 #[test]
 fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
     let mut machines = lose_every_intake();
-    start_intakes(&mut machines);
+    machines.restore();
     assert_a_purge_reaches_the_edge(&machines, 0);
 }
 
@@ -58,7 +52,6 @@ fn an_edge_joins_a_restore_on_new_addresses_from_a_backup_with_an_earlier_packet
     let mut machines = Machines::start();
     machines.run(0, "publisher pull");
     let backup = machines.file(0);
-    machines.run(0, &format!("token revoke {}", machines.tokens[1]));
     revoke_an_edge(&machines);
     machines.daemons[..EDGE].fill_with(|| None);
     let site = &machines.site;
@@ -69,9 +62,8 @@ fn an_edge_joins_a_restore_on_new_addresses_from_a_backup_with_an_earlier_packet
         let moved = fs::read_to_string(&path).unwrap().replace(":7400", ":7499");
         fs::write(path, format!("seeds = ['{}:7410']\n{moved}", site.ip(EDGE))).unwrap();
     }
-    start_intakes(&mut machines);
+    machines.restore();
     assert_a_purge_reaches_the_edge(&machines, 0);
-    eventually("the token is refused", || machines.site.purge(0, &machines.tokens[1]) == 401);
 }
 
 #[test]
@@ -99,7 +91,7 @@ fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_l
             let path = machines.site.path().join(format!("{name}/{name}.toml"));
             fs::write(&path, format!("index = {index}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
         }
-        start_intakes(&mut machines);
+        machines.restore();
         machines.restart(if is_edge_restarted { &[EDGE] } else { &[] });
         assert_a_purge_reaches_the_edge(&machines, 0);
     }
@@ -191,28 +183,6 @@ fn a_folder_is_marked_anew_before_its_vote_counts() {
         let renewed = marks().iter().zip(&before).filter(|(now, before)| now != before).count();
         assert!(renewed >= 2, "a change was confirmed before a majority had new marks");
     }
-}
-
-#[test]
-fn a_backup_that_comes_after_the_restore_revives_no_token_that_an_edge_saw_revoked() {
-    let mut machines = Machines::start();
-    let first = machines.file(0);
-    let [leaked, kept] = [(); 2].map(|()| machines.run(0, "token add a").trim().to_owned());
-    machines.run(0, "publisher pull");
-    let backup = machines.file(0);
-    machines.run(0, &format!("token revoke {leaked}"));
-    machines.daemons[..EDGE].fill_with(|| None);
-    for (intake, name) in NODES[..EDGE].iter().enumerate() {
-        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
-        machines.put_file(intake, &first);
-    }
-    start_intakes(&mut machines);
-    assert_a_purge_reaches_the_edge(&machines, 0);
-    // Nothing shows when the edge has been asked. A backup that came sooner would only make this test easier.
-    std::thread::sleep(Duration::from_secs(4));
-    machines.put_file(0, &backup);
-    eventually("the backup is in force", || machines.site.purge(0, &kept) == 200);
-    eventually("the token is refused", || machines.site.purge(0, &leaked) == 401);
 }
 
 #[test]

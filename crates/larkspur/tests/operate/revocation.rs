@@ -118,7 +118,10 @@ fn a_revoked_edge_is_barred_for_good_and_no_other_loses_a_hit() {
                 &fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap(),
             );
         }
-        machines.restart(&[0, 1, 2]);
+        match wipes {
+            true => machines.restore(),
+            false => machines.restart(&[0, 1, 2]),
+        }
         second = Some(add_edge(&machines, &format!("lima-{wipes}")));
         eventually("the first key is dropped again", || !is_heard(1));
         machines.site.await_status(EDGE, |status| status["ready"] == false);

@@ -159,23 +159,6 @@ fn a_replacement_leaves_revoked_tokens_out() {
 }
 
 #[test]
-fn a_skipped_version_marks_a_loss_until_the_table_is_replaced() {
-    let mut network = Network::with(&["a"]);
-    assert_eq!(network.intake.lost_after(), None);
-    network.intake.apply(5, &[], &[]).unwrap();
-    network.run(&[set_bound("a", 2)]).unwrap();
-    let snapshot = network.intake.snapshot();
-    network.intake = Publishers::from_snapshot(6, &snapshot.public, &snapshot.secret).unwrap();
-    assert_eq!(network.intake.lost_after(), Some(1));
-    network.commit(&network.intake.plan_replacement(1, &network.intake).unwrap());
-    assert_eq!(network.intake.lost_after(), None);
-
-    let change = network.intake.plan(2, &[revoke("a")]).unwrap().encode();
-    network.intake.apply(larkspur_types::VERSIONS_IN_AN_ERA + 1, &change.public, &change.secret).unwrap();
-    assert_eq!(network.intake.lost_after(), None);
-}
-
-#[test]
 fn one_change_to_a_large_table_is_small_and_leaves_the_old_version_to_its_readers() {
     let ids: Vec<_> = (0..20_000).map(|number| format!("p{number}")).collect();
     let mut network = Network::with(&ids.iter().map(String::as_str).collect::<Vec<_>>());
@@ -190,26 +173,7 @@ fn one_change_to_a_large_table_is_small_and_leaves_the_old_version_to_its_reader
     assert_eq!(network.intake.updates_since(&old), change.updates());
 }
 
-#[test]
-fn the_stored_format_is_fixed() {
-    let hash = "ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb";
-    let record = b"\x01\x09a.example\x16http://origin.example/\x00";
-    let change = Publishers::default().plan(7, &[Operation::Add(publisher("a"))]).unwrap().encode();
-    assert_eq!(change.public, [b"\x01\x01\x01a\x01", &record[..]].concat());
-    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}0000000000"));
-    let mut table = Publishers::default();
-    table.apply(3, &change.public, &change.secret).unwrap();
-    assert_eq!(table.snapshot().public, [b"\x01\x01\x01a", &record[..], b"\x01\x03\x03\x00"].concat());
-    let stored = format!("010101{hash}00000000010307000000030701010001000103070001016100000000");
-    assert_eq!(hex::encode(table.snapshot().secret), stored);
-    // As the releases up to 0.3.0 wrote it.
-    let released = hex::decode(format!("010101{hash}000000000103070001016100000007010100")).unwrap();
-    let read = Publishers::from_snapshot(3, &table.snapshot().public, &released).unwrap();
-    assert_eq!(read.snapshot(), table.snapshot());
-    assert!(table.apply(4, b"\x02", &[]).unwrap_err().to_string().contains("upgrade"));
-}
-
-fn operation() -> impl Strategy<Value = Operation> {
+pub fn operation() -> impl Strategy<Value = Operation> {
     (0..6, "[a-d]", "[a-h]", 2..=10u32).prop_map(|(kind, id, other, seconds)| match kind {
         0 => Operation::Add(larkspur_publishers::Publisher { tokens: Vec::new(), ..publisher(&id) }),
         1 => Operation::Remove { id },
@@ -236,12 +200,10 @@ proptest! {
             prop_assert_eq!(direct.intake.snapshot().public, restored.edge.snapshot().public);
             prop_assert!(direct.edge.snapshot().secret.is_empty());
             prop_assert!(direct.edge.iter().all(|publisher| publisher.tokens.is_empty()));
-            prop_assert_eq!(restored.edge.revoked_tokens(), direct.intake.revoked_tokens());
+            prop_assert!(restored.edge.revoked_tokens().is_empty());
             past.push(direct.intake.clone());
         }
         for old in past {
-            let recalled = restored.intake.as_of(old.version()).unwrap();
-            prop_assert_eq!((recalled.updates_since(&old), recalled.digest()), (vec![], old.digest()));
             for token in old.iter().flat_map(|publisher| &publisher.tokens) {
                 prop_assert_ne!(restored.intake.is_revoked(token), restored.intake.by_token_hash(token).is_some());
             }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use larkspur_publishers::{Fields, Operation, Publisher, Publishers};
+use larkspur_publishers::{Fields, MAX_HOSTS, Operation, Publisher, Publishers};
 
-use crate::{Network, publisher, revoke, set};
+use crate::{Network, publisher, remove, revoke, set};
 
 #[test]
 fn a_stored_origin_that_cannot_be_read_costs_only_its_publisher() {
@@ -36,52 +36,25 @@ fn a_table_at_its_limit_refuses_to_grow_and_can_still_be_revoked_from() {
 }
 
 #[test]
-fn changes_to_a_large_publisher_cost_the_history_only_what_they_change() {
-    let mut network = Network::with(&["a"]);
-    let mut hosts: Vec<_> = (0..2000).map(|number| format!("customer-{number}.example")).collect();
-    let mut versions = Vec::new();
-    for number in 0..100 {
-        hosts.insert(number * 7, format!("new-{number}.example"));
-        network.run(&[set("a", Fields { hosts: Some(hosts.clone()), ..Fields::default() })]).unwrap();
-        versions.push((network.intake.version(), network.intake.digest()));
-    }
-    assert!(network.intake.snapshot().secret.len() < 10_000);
-    network.reload();
-    for (version, digest) in versions.into_iter().step_by(9) {
-        assert_eq!(network.intake.as_of(version).unwrap().digest(), digest);
-    }
+fn a_table_with_the_most_hosts_takes_no_more_and_can_still_move_and_lose_them() {
+    let hosts = |id: &str, count| Vec::from_iter((0..count).map(|number| format!("{number}.{id}")));
+    let table =
+        Publishers::new([Publisher { hosts: hosts("a", MAX_HOSTS - 1), ..publisher("a") }, publisher("b")]);
+    let (table, set_hosts) =
+        (table.unwrap(), |hosts| set("b", Fields { hosts: Some(hosts), ..Fields::default() }));
+    let outcome = |operation| table.encode_checked(&table.plan(1, &[operation]).unwrap());
+    assert!(outcome(set_hosts(hosts("b", 2))).unwrap_err().to_string().contains("its limit is 3000000"));
+    outcome(set_hosts(hosts("b", 1))).unwrap();
+    outcome(remove("b")).unwrap();
 }
 
 #[test]
-fn the_history_is_bounded_in_bytes_and_still_knows_each_request() {
-    let mut network = Network::with(&["a"]);
-    let request = network.request();
-    for number in 0..40 {
-        let origin = format!("http://{number}{}", "x".repeat(1 << 20)).parse().ok();
-        network.run(&[set("a", Fields { origin, ..Fields::default() })]).unwrap();
-    }
-    network.reload();
-    assert!(network.intake.snapshot().secret.len() < 25 << 20);
-    assert!(network.intake.as_of(2).is_none() && network.intake.as_of(30).is_some());
-    assert_eq!(network.intake.version_made_by(request), Some(2));
-}
-
-/// It has 400 hosts of `platform`, to which each of the later versions added one.
-#[test]
-fn a_snapshot_of_0_3_0_opens_with_every_version_and_shrinks() {
-    let (public, secret) =
-        (include_bytes!("../snapshot-0.3.0/public"), include_bytes!("../snapshot-0.3.0/secret"));
-    let version = 18;
-    let mut network =
-        Network { intake: Publishers::from_snapshot(version, public, secret).unwrap(), ..Network::default() };
-    assert!(network.intake.snapshot().secret.len() * 4 < secret.len());
-    network.reload();
-    let table = &network.intake;
-    assert_eq!((table.len(), table.revoked_tokens().len(), table.as_of(5).unwrap().len()), (2, 1, 3));
-    for version in 6..=version {
-        let then = table.as_of(version).unwrap();
-        assert_eq!(then.by_id("platform").unwrap().hosts.len() as u64, 394 + version);
-        // The digests are those that 0.3.0 stored.
-        assert_eq!(table.version_with(then.digest()), Some(version));
-    }
+fn a_million_publishers_fit() {
+    let origin = |number| format!("https://origin.customer-{number}.example").parse().unwrap();
+    let customer = |number| {
+        let hosts = ["", "www."].map(|label| format!("{label}customer-{number}.example")).into();
+        let tokens = publisher(&format!("p{number}")).tokens;
+        Publisher { tokens, ..Publisher::new(format!("p{number}"), hosts, origin(number)) }
+    };
+    Publishers::new((0..1_000_000).map(customer)).unwrap().check_limits().unwrap();
 }

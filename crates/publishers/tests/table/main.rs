@@ -1,17 +1,14 @@
 mod changes;
-mod copies;
-mod edits;
-mod generators;
+mod files;
+mod formats;
 mod limits;
 mod offers;
 mod restores;
 mod revoked_edges;
 mod tenures;
 mod text;
-mod unmarked;
-mod watcher;
 
-use larkspur_publishers::{Change, Fields, Operation, Publisher, Publishers, TokenHash};
+use larkspur_publishers::{Change, Fields, Operation, Publisher, Publishers, PublishersFile, TokenHash};
 
 /// Owns `ID.example`, and has the token `ID`.
 fn publisher(id: &str) -> Publisher {
@@ -38,6 +35,19 @@ fn add_token(id: &str, token: &str) -> Operation {
 
 fn revoke(token: &str) -> Operation {
     Operation::RevokeToken { token_id: TokenHash::of(token.as_bytes()).id() }
+}
+
+fn remove(id: &str) -> Operation {
+    Operation::Remove { id: id.into() }
+}
+
+/// As it reads back from its text.
+fn saved(file: &PublishersFile) -> PublishersFile {
+    PublishersFile::parse(file.to_text().as_bytes()).unwrap()
+}
+
+fn edited(file: &PublishersFile, operation: Operation) -> PublishersFile {
+    saved(&file.edited(operation, 9000).unwrap())
 }
 
 /// An intake's table and an edge's, kept in step through the encoded changes.
@@ -67,10 +77,29 @@ impl Network {
         Ok(())
     }
 
+    fn pull(&self) -> PublishersFile {
+        saved(&PublishersFile::of(&self.intake))
+    }
+
+    fn push(&mut self, file: &PublishersFile, is_forced: bool) -> Result<(), String> {
+        let change =
+            self.intake.plan_file(self.request(), file, is_forced).map_err(|it| format!("{it:#}"))?;
+        if !change.is_empty() {
+            self.commit(&change);
+        }
+        Ok(())
+    }
+
+    /// A new network whose first file is this one.
+    fn founded_on(file: &PublishersFile) -> Self {
+        let mut network = Self::default();
+        network.commit(&network.intake.plan_file(7, file, false).unwrap());
+        network
+    }
+
     /// As when the intake restarts, or another copies its table.
     fn reload(&mut self) {
         let snapshot = self.intake.snapshot();
-        assert!(snapshot.public.len() + snapshot.secret.len() <= self.intake.snapshot_bytes());
         self.intake =
             Publishers::from_snapshot(self.intake.version(), &snapshot.public, &snapshot.secret).unwrap();
     }

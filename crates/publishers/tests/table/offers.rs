@@ -1,4 +1,4 @@
-use larkspur_publishers::{Operation, TokenHash};
+use larkspur_publishers::{Operation, Publishers, PublishersFile, TokenHash};
 
 use crate::{Network, add_token, publisher, revoke, set_bound, set_hosts};
 
@@ -34,15 +34,13 @@ fn one_version_makes_every_offer_that_fits_and_remembers_which() {
     ];
     network.run_carrying(set_bound("a", 2), &offers);
     let snapshot = network.intake.snapshot();
-    network.intake =
-        larkspur_publishers::Publishers::from_snapshot(2, &snapshot.public, &snapshot.secret).unwrap();
+    network.intake = Publishers::from_snapshot(2, &snapshot.public, &snapshot.secret).unwrap();
 
     assert_eq!(network.made([1, 2, 3, 4, 5]), [Some(2), Some(2), None, Some(2), Some(2)]);
     assert!([b"a", b"c"].iter().all(|token| network.intake.is_revoked(&TokenHash::of(*token))));
     assert_eq!(network.intake.by_id("a").unwrap().tokens, [TokenHash::of(b"new")]);
     let owner = network.edge.by_host("x.example").unwrap().publisher;
     assert_eq!((&*owner.id, owner.staleness_bound_s), ("a", Some(2)));
-    assert_eq!(network.intake.as_of(1).unwrap().digest(), Network::with(&["a", "b", "c"]).intake.digest());
 }
 
 #[test]
@@ -73,7 +71,7 @@ fn an_offer_that_its_own_intake_may_have_refused_or_found_needless_is_never_made
 #[test]
 fn a_carried_request_cannot_bring_back_a_token_that_the_change_revokes() {
     let mut network = Network::with(&["a", "b"]);
-    network.commit(&network.intake.plan_updates(9, vec![("a".into(), None)]).unwrap());
+    network.push(&PublishersFile::new(Publishers::new([publisher("b")]).unwrap()), true).unwrap();
     let offers = [network.offer(1, add_token("b", "a"))];
     network.run_carrying(revoke("a"), &offers);
     assert_eq!(network.made([1]), [None]);

@@ -1,47 +1,80 @@
-//! How a table shows that an earlier one came before it.
+//! A table that may lack a revocation takes no purge until an operator has approved it.
 
-use larkspur_publishers::PublishersFile;
+use larkspur_publishers::{Fields, Operation, Publishers, PublishersFile};
 
-use crate::watcher::{Watcher, by_command, by_offline_command, generated, start};
-use crate::{Network, add_token};
+use crate::{Network, publisher, revoke, saved, set, set_bound};
 
-/// As when an edge shows a version that the intakes lack.
-fn skip(network: &mut Network) {
-    network.intake.apply(network.intake.version() + 5, &[], &[]).unwrap();
+fn first_file() -> PublishersFile {
+    PublishersFile::new(Publishers::new(["a", "b"].map(publisher)).unwrap())
 }
 
-#[test]
-fn a_backup_shows_though_an_edge_or_an_empty_file_came_first() {
-    let backup = by_command(&mut Network::with(&["a"]), add_token("a", "second"));
-    for is_edge_first in [true, false] {
-        let mut restored = Network::default();
-        if is_edge_first {
-            skip(&mut restored);
-        } else {
-            restored
-                .commit(&restored.intake.merge(99, &PublishersFile::default(), None, true).unwrap().change);
-        }
-        Watcher::default().sees(&mut restored, &backup).unwrap();
-        assert!(restored.intake.is_restored() && restored.intake.by_token(b"second").is_some());
+impl Network {
+    /// The sign that an edge has shown a version which the intakes have lost.
+    fn skip_versions(&mut self) {
+        self.intake.apply(self.intake.version() + 5, &[], &[]).unwrap();
+        self.reload();
     }
 }
 
 #[test]
-fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled_for_good() {
-    let (mut network, ..) = start(&["a"]);
-    assert!(!network.intake.is_restored());
-    skip(&mut network);
-    network.commit(&network.intake.plan_replacement(1, &generated(&["a", "b"]).publishers).unwrap());
+fn a_backup_waits_for_an_approval_and_nothing_else_stands_in_for_one() {
+    let mut network = Network::founded_on(&Network::with(&["a", "b"]).pull());
+    network.run(&[revoke("a")]).unwrap();
+    network.push(&first_file(), true).unwrap();
     network.reload();
-    assert!(network.intake.lost_after().is_none() && network.intake.is_restored());
+    assert!(network.intake.awaits_approval() && network.intake.is_restored());
+    network.run(&[Operation::Approve]).unwrap();
+    network.reload();
+    assert!(!network.intake.awaits_approval() && network.intake.is_restored());
+    assert!(network.intake.plan(1, &[Operation::Approve]).unwrap().is_empty());
+
+    // An edge of the lost network returns.
+    network.skip_versions();
+    assert!(!network.intake.awaits_approval() && network.intake.lost_after().is_some());
 }
 
 #[test]
-fn neither_its_own_file_nor_a_lost_edit_passes_for_a_restore() {
+fn so_does_one_that_comes_after_the_intakes_began_with_no_file() {
+    let mut network = Network::founded_on(&PublishersFile::default());
+    assert!(!network.intake.awaits_approval());
+    network.push(&Network::with(&["a"]).pull(), false).unwrap();
+    assert!(network.intake.awaits_approval());
+}
+
+#[test]
+fn a_first_file_needs_no_approval_until_an_edge_shows_an_earlier_table() {
+    let mut network = Network::founded_on(&first_file());
+    assert!(!network.intake.awaits_approval() && !network.intake.is_restored());
+    network.skip_versions();
+    assert!(network.intake.awaits_approval() && network.intake.is_restored());
+}
+
+#[test]
+fn an_approval_says_that_a_file_which_was_never_pulled_was_a_backup() {
+    let mut network = Network::founded_on(&first_file());
+    network.run(&[Operation::Approve]).unwrap();
+    assert!(network.intake.is_restored());
+}
+
+#[test]
+fn each_loss_of_changes_waits_for_an_approval() {
     let mut network = Network::with(&["a"]);
-    let pulled = by_command(&mut network, add_token("a", "second"));
-    Watcher::default().sees(&mut network, &by_offline_command(&pulled, add_token("a", "third"))).unwrap();
-    skip(&mut network);
-    network.reload();
+    for seconds in [2, 3] {
+        let version = network.intake.version();
+        network.skip_versions();
+        network.run(&[set_bound("a", seconds)]).unwrap();
+        assert_eq!((network.intake.lost_after(), network.intake.awaits_approval()), (Some(version), true));
+        network.run(&[Operation::Approve]).unwrap();
+        assert_eq!((network.intake.lost_after(), network.intake.awaits_approval()), (None, false));
+    }
     assert!(!network.intake.is_restored());
+}
+
+#[test]
+fn a_restore_waits_for_just_the_changes_of_origin_that_its_backup_lists() {
+    let mut lost = Network::with(&["a", "b"]);
+    let origin = "http://new.example".parse().ok();
+    lost.run(&["a", "b"].map(|id| set(id, Fields { origin: origin.clone(), ..Fields::default() }))).unwrap();
+    let restored = Network::founded_on(&saved(&PublishersFile { rerouted: vec!["b".into()], ..lost.pull() }));
+    assert_eq!(["a", "b"].map(|id| restored.intake.rerouted_at(id)), [0, 1]);
 }

@@ -1,6 +1,6 @@
-use larkspur_publishers::{Operation, Publishers, PublishersFile, Revision};
+use larkspur_publishers::{PublishersFile, Revision};
 
-use crate::{Network, publisher, revoke};
+use crate::{Network, remove, revoke};
 
 const LINE: &str = r#"{"id": "a", "hosts": ["a.example"], "origin": "https://origin.example"}"#;
 
@@ -36,6 +36,8 @@ fn each_mistake_is_named_with_its_line() {
         (other.replace('}', r#", "purges_per_s": 0}"#), "above zero"),
         (other.replace('}', r#", "purges_per_s": "5"}"#), "a whole number"),
         (other.replace('}', r#", "staleness_bound_s": 1}"#), "from 2 to 10"),
+        (other.replace('}', r#", "purge_at_edges": true}"#), "needs a `purge_from`"),
+        (other.replace('}', r#", "serve_stale_s": 5}"#), "unknown field `serve_stale_s`"),
         (other.replace('}', r#", "tokens": ["lk_pasted"]}"#), "larkspur token add"),
         (r#"{"revoked_token": "lk_pasted"}"#.into(), "whole SHA-256"),
         (other.replace("origin.example", &unreadable_host()), "too long"),
@@ -50,29 +52,31 @@ fn each_mistake_is_named_with_its_line() {
 }
 
 #[test]
-fn a_written_file_keeps_its_order_and_revision_and_each_line_is_a_publisher() {
+fn a_written_file_keeps_its_order_and_revision() {
     let ids = ["z", "revision", "a"];
-    let revision = (0..40).fold(Revision::new(77, 5), |revision, digest| revision.edited(digest, digest + 1));
-    let text =
-        PublishersFile::new(Publishers::new(ids.map(publisher)).unwrap(), Some(revision.clone())).to_text();
-    let read = parse(&text).unwrap();
+    let network = Network::with(&ids);
+    let read = network.pull();
     assert_eq!(read.publishers.iter().map(|publisher| &*publisher.id).collect::<Vec<_>>(), ids);
-    assert_eq!(read.revision, Some(revision));
-    assert!(str::from_utf8(&text).unwrap().lines().all(|line| line.starts_with(r#"{"id":"#)));
+    assert!(read.revision == Some(Revision::of(&network.intake)) && read.is_unedited());
 }
 
 #[test]
-fn a_file_shows_every_cut_and_no_command_hides_one() {
+fn a_file_of_an_earlier_release_is_read() {
+    let other = LINE.replace("a.", "b.").replace("\"a\"", "\"b\"");
+    let [first, last] = [(LINE, "57@9c1f03ab+00e3+b2a1..."), (&other, "57@9c1f03ab+00e3+b2a1")]
+        .map(|(line, revision)| line.replace('}', &format!(", \"revision\": \"{revision}\"}}\n")));
+    let file = parse(first + &last).unwrap();
+    assert_eq!((file.publishers.len(), file.revision.unwrap().version, file.is_unedited()), (2, 57, false));
+}
+
+#[test]
+fn a_file_shows_every_cut() {
     let mut network = Network::with(&["a", "b", "c"]);
-    network.run(&[revoke("a"), revoke("b")]).unwrap();
-    let text = String::from_utf8(PublishersFile::of(&network.intake).to_text()).unwrap();
+    network.run(&[revoke("a"), revoke("b"), remove("c")]).unwrap();
+    let text = network.pull().to_text();
     assert_eq!(parse(&text).unwrap().publishers.revoked_tokens(), network.intake.revoked_tokens());
-    for lines in 1..5 {
-        let cut = parse(text.split_inclusive('\n').take(lines).collect::<String>()).unwrap();
-        let at_a_restore = Publishers::default().merge(1, &cut, None, true).err();
-        for error in [at_a_restore, cut.edited(Operation::Add(publisher("d")), 0).err()] {
-            assert!(error.unwrap().to_string().contains("cut short"));
-        }
+    for bytes in 1..text.trim_end().len() {
+        assert!(parse(&text[..bytes]).is_err(), "{}", &text[..bytes]);
     }
 }
 
@@ -81,6 +85,6 @@ fn a_line_from_another_file_does_not_pass_its_revision_on() {
     let other = LINE.replace("a.", "b.").replace("\"a\"", "\"b\"");
     let [own, pasted] = [(LINE, "7@1"), (&other, "9@1")]
         .map(|(line, revision)| line.replace('}', &format!(", \"revision\": \"{revision}\"}}\n")));
-    let error = parse(own + &pasted).unwrap().require_whole().unwrap_err();
-    assert!(error.to_string().contains("another file"));
+    let error = parse(own + &pasted).err().unwrap();
+    assert!(error.contains("another file"));
 }

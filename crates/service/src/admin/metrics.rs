@@ -32,8 +32,13 @@ impl Collector for Status {
         out.gauge("publishers_version", "The version of the publishers in force", node.table_version as f64)?;
         out.gauge(
             "publishers_changes_lost",
-            "1 on an intake if changes to the publishers may have been lost, until `larkspur publisher push`",
+            "1 on an intake if changes to the publishers may have been lost, until `larkspur publisher approve`",
             flag(self.publishers_lost_after.is_some()),
+        )?;
+        out.gauge(
+            "publishers_await_approval",
+            "1 on an intake that takes no purge until `larkspur publisher approve`",
+            flag(self.publishers_await_approval),
         )?;
         out.gauge(
             "broken_files",

@@ -162,6 +162,7 @@ impl<M: Machine> Port<M> {
             resident_bytes: status::resident_bytes(),
             publishers: publishers.len(),
             publishers_lost_after: publishers.lost_after().filter(|_| is_intake),
+            publishers_await_approval: is_intake && publishers.awaits_approval(),
             packet_keys: keys.packet_keys_id(),
             enrolled_as: keys.node.enrolled_as,
             reload_errors: (self.role.file_error)()

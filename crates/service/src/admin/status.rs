@@ -32,6 +32,9 @@ pub struct Status {
     /// On an intake: changes to the publishers that came after this version may have been lost.
     #[serde(default)]
     pub publishers_lost_after: Option<u64>,
+    /// On an intake: it takes no purge until `larkspur publisher approve`.
+    #[serde(default)]
+    pub publishers_await_approval: bool,
     /// The same on nodes that are at the same step of a key rotation.
     pub packet_keys: String,
     /// The name by which an edge is revoked.

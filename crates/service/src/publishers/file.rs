@@ -8,12 +8,6 @@ use larkspur_publishers::{Publisher, Publishers, PublishersFile};
 use crate::files;
 
 pub fn read(path: &Path) -> Result<PublishersFile> {
-    let file = read_as_it_is(path)?;
-    file.require_whole().with_context(|| format!("in {}", path.display())).map(|()| file)
-}
-
-/// Even if it shows that it is not whole.
-pub fn read_as_it_is(path: &Path) -> Result<PublishersFile> {
     let bytes = files::read(path)?;
     ensure!(
         !bytes.is_empty(),
@@ -24,10 +18,10 @@ pub fn read_as_it_is(path: &Path) -> Result<PublishersFile> {
 }
 
 pub fn write(path: &Path, file: &PublishersFile) -> Result<()> {
-    files::replace(path, &file.to_text(), files::PRIVATE)
+    files::replace(path, file.to_text().as_bytes(), files::PRIVATE)
 }
 
 /// Writes a file with no revision, as any program may.
 pub fn generate(path: &Path, publishers: impl IntoIterator<Item = Publisher>) -> Result<()> {
-    write(path, &PublishersFile::new(Publishers::new(publishers)?, None))
+    write(path, &PublishersFile::new(Publishers::new(publishers)?))
 }

@@ -54,11 +54,7 @@ impl Installer {
                 prepare(&table, &new);
                 live.replace(new.clone());
                 tracing::info!(version = new.version(), publishers = new.len(), "publishers in force");
-                // Earlier releases could store so long a history that no other intake could copy it.
-                let is_swollen = |entry: &TableEntry| entry.content.secret.len() > 2 * new.snapshot_bytes();
-                let wants_snapshot = update.wants_snapshot
-                    || update.entries.first().is_some_and(|it| it.is_snapshot() && is_swollen(it));
-                installed(wants_snapshot.then(|| table_content(new.snapshot())));
+                installed(update.wants_snapshot.then(|| table_content(new.snapshot())));
                 table = new;
             }
         };

@@ -2,26 +2,21 @@
 
 pub mod file;
 mod install;
-mod revocations;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
-use larkspur_publishers::{Publishers, TokenHash};
+use larkspur_publishers::Publishers;
 use tokio::sync::watch;
 
 pub(crate) use install::apply;
 pub use install::{Installer, table_content};
-use revocations::Revocations;
-pub use revocations::RevokedTokens;
 
 /// The table in force. Take it anew for each request.
 #[derive(Clone, Default)]
 pub struct LivePublishers {
     table: Arc<ArcSwap<Publishers>>,
     replaced: watch::Sender<()>,
-    revocations: Arc<Revocations>,
 }
 
 impl LivePublishers {
@@ -36,23 +31,8 @@ impl LivePublishers {
 
     pub fn replace(&self, mut table: Publishers) {
         table.succeed(&self.table.load());
-        self.revocations.note(&self.table.load(), &table);
         self.table.store(Arc::new(table));
         self.replaced.send_replace(());
-    }
-
-    /// Those of every table that has been in force here.
-    pub fn revoked_tokens(&self, question: RevokedTokens) -> Vec<TokenHash> {
-        self.revocations.page(question)
-    }
-
-    pub fn all_revoked_tokens(&self) -> Vec<TokenHash> {
-        self.revocations.all()
-    }
-
-    /// Takes up those of earlier processes, and returns the task that keeps them for later ones.
-    pub(crate) fn keep_revoked_tokens(&self, path: PathBuf) -> impl Future<Output = ()> + use<> {
-        Arc::clone(&self.revocations).keep_in(path, self.changes())
     }
 
     /// Wakes after each version from the network, and once at first.

@@ -26,6 +26,7 @@ fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) ->
     let keys = NodeKeys::of(&config)?;
     let enrolled = keys.enrolled_as.map(|name| format!(", enrolled as {name}")).unwrap_or_default();
     let file = config.publishers.exists().then(|| publishers_file::read(&config.publishers)).transpose()?;
+    file.iter().try_for_each(|file| file.publishers.check_limits())?;
     let publishers = file.map_or("from the network".into(), |file| file.publishers.len().to_string());
     config.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let Config { city, address, intakes, .. } = &config;

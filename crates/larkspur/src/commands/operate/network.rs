@@ -1,4 +1,4 @@
-//! Where `publisher`, `token` and `node revoke` act: on the running network, or on the file alone if there is none.
+//! Where `publisher`, `token` and `node revoke` act: on the running network, or on the file alone.
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::{MetadataExt, chown};
@@ -6,16 +6,18 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use larkspur_client::publishers::{Action, Endpoint, FileState, Intakes, Saved};
 use larkspur_intake::Settings;
 use larkspur_protocol::{CityStatus, IntakeStatus};
-use larkspur_publishers::{Operation, Publishers, PublishersFile, Revision};
+use larkspur_publishers::{Operation, Publishers, PublishersFile};
 use larkspur_service::files::{self, Watch};
 use larkspur_service::{Config, Secrets, publishers_file};
 
 /// Far longer than a connected node takes to report a change, and well short of a lease.
 const ABSENT_AFTER: Duration = Duration::from_secs(4);
+const UNTAKEN_EDITS: &str = "it has edits that are not in force. `larkspur publisher push --dry-run` shows them, and `pull` drops them";
+const PUSH_ADVICE: &str = ". Run `larkspur publisher pull` and make the edit again, or add --force to make all the changes that are listed";
 
 #[derive(clap::Args)]
 pub struct Network {
@@ -31,7 +33,7 @@ pub struct Network {
     /// Fail if no intake is running, instead of editing only the file
     #[arg(long, global = true)]
     wait: bool,
-    /// Edit only the file, as for a master copy or a network that has not started
+    /// Edit only the file, for a first start or a later `publisher push`
     #[arg(long, global = true, conflicts_with_all = ["wait", "no_wait", "admin"])]
     file_only: bool,
     /// Return once the change is saved, before it is in force everywhere
@@ -44,10 +46,8 @@ pub struct Network {
 
 /// A change that the network has saved, or that only the file has.
 pub struct Made {
-    saved: Option<(Intakes, u64, Instant)>,
+    saved: Option<(Intakes, Saved, Instant)>,
     revokes: bool,
-    /// It gives a host another origin.
-    reroutes: bool,
 }
 
 impl Network {
@@ -69,36 +69,34 @@ impl Network {
         let (intakes, began) = (self.intakes()?, Instant::now());
         let _lock = self.lock()?;
         let (mut watch, file) = (Watch::new(&self.file), publishers_file::read(&self.file));
-        let state = file.as_ref().ok().map(|file| FileState {
-            digest: file.publishers.digest(),
-            revision: file.revision.as_ref().map(Revision::to_string),
-        });
+        let state = file.as_ref().ok().map(|file| FileState::new(file, self.is_watched()));
         let revokes = matches!(
             operation,
             Operation::Remove { .. } | Operation::RevokeToken { .. } | Operation::RevokeEdges { .. }
         );
-        let Some(saved) = self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
+        let Some(mut saved) =
+            self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
         else {
-            let has_run = || intake_configs(&self.file).any(|config| config.role.data.exists());
-            let (file, sets) = (file?, matches!(operation, Operation::Set { .. }) && has_run());
-            let edited = file.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?;
-            // The network may have other values, and takes only what differs in a file.
-            ensure!(
-                !sets || self.file_only || edited.publishers.digest() != file.publishers.digest(),
-                "no intake is running here, and {} has those values already, so nothing has changed. To set them in \
-                 the network, run this beside a running intake or give --admin. If only the file is meant, give --file-only",
-                self.file.display()
-            );
-            publishers_file::write(&self.file, &edited)?;
-            return Ok(Made { saved: None, revokes, reroutes: false });
+            self.edit_file(&file?, operation)?;
+            return Ok(Made { saved: None, revokes });
         };
-        let Saved { version, reroutes, .. } = saved;
-        if self.file.exists()
-            && let Err(error) = file.and_then(|file| self.refresh_file(&file, saved, &mut watch))
-        {
-            eprintln!("warning: the change is saved, but the file is left as it was: {error:#}");
+        if self.file.exists() {
+            self.refresh_file(file.and(saved.text.take().context(UNTAKEN_EDITS)), &mut watch);
         }
-        Ok(Made { saved: Some((intakes, version, began)), revokes, reroutes })
+        Ok(Made { saved: Some((intakes, saved, began)), revokes })
+    }
+
+    /// Once a network has a table, a file's edit may be refused. So it must not pass for a command's success.
+    fn edit_file(&self, file: &PublishersFile, operation: Operation) -> Result<()> {
+        ensure!(!matches!(operation, Operation::Approve), self.no_intake());
+        let has_table = file.revision.is_some_and(|revision| revision.version > 0)
+            || intake_configs(&self.file).any(|config| config.role.data.join("table").exists());
+        ensure!(
+            self.file_only || !has_table,
+            "nothing has changed, since {}. To edit only the file, for a later `larkspur publisher push`, give --file-only",
+            self.no_intake()
+        );
+        publishers_file::write(&self.file, &file.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?)
     }
 
     /// Whether [`Self::follow`] waits for the network.
@@ -108,24 +106,22 @@ impl Network {
 
     /// Says how far the change has come, having waited for it unless told not to.
     pub fn follow(&self, made: Made) -> ExitCode {
-        let Some((intakes, version, began)) = made.saved else {
+        let Some((intakes, saved, began)) = made.saved else {
             return self.report_file_edit(made.revokes);
         };
+        let version = saved.version;
         if self.no_wait {
             eprintln!("Saved as version {version}. It may not be in force everywhere yet.");
             return ExitCode::SUCCESS;
         }
         let saved_at = Instant::now();
-        let wait = if made.reroutes { Intakes::await_reroute } else { Intakes::await_version };
-        let outcome = wait(&intakes, version, Duration::from_secs(self.timeout_s.into()));
+        let outcome = intakes.await_saved(&saved, Duration::from_secs(self.timeout_s.into()));
         if !outcome.is_everywhere {
-            let lagging = outcome
-                .status
-                .as_ref()
-                .map(|status| lagging(status, version, made.reroutes))
-                .unwrap_or_default();
+            let status = outcome.status.as_ref();
+            let reroutes = saved.rerouted_at > status.map_or(0, |status| status.routes_done);
+            let lagging = status.map(|status| lagging(status, version, reroutes)).unwrap_or_default();
             eprintln!("Saved as version {version}, but not yet known to be in force everywhere.{lagging}");
-            if made.reroutes {
+            if reroutes {
                 eprintln!(
                     "Edges that are out of touch or cannot write their `data` may go on asking the old origin, so that \
                      publisher's purges are not done until they return. Keep it current or shut it. If they are gone for \
@@ -153,7 +149,7 @@ impl Network {
     fn report_file_edit(&self, revokes: bool) -> ExitCode {
         let lead = if self.file_only { "Only" } else { "No intake is running here, so only" };
         eprintln!(
-            "{lead} {} has changed. What differs in it takes effect when an intake reads it.",
+            "{lead} {} has changed. A new network takes it at its first start, and a running one by `larkspur publisher push`.",
             self.file.display()
         );
         if revokes && !self.file_only {
@@ -170,7 +166,12 @@ impl Network {
     pub fn pull(&self) -> Result<()> {
         let _lock = self.lock()?;
         let intakes = self.intakes()?;
-        let (version, table) = intakes.read()?.with_context(|| self.no_intake())?;
+        let (version, table) = intakes.pull(self.is_watched())?.with_context(|| self.no_intake())?;
+        if let Some(old) = publishers_file::read(&self.file).ok().filter(|old| !old.is_unedited())
+            && let Some(tokens) = table.publishers.warn_of_tokens_lacked_by(&old.publishers)
+        {
+            eprintln!("warning: the file that this replaces differs from the table{tokens}");
+        }
         let is_new = !self.file.exists();
         publishers_file::write(&self.file, &table)?;
         // An intake must be able to read it, as it can its secrets, also when root has run this.
@@ -183,8 +184,6 @@ impl Network {
                     format!("cannot give {} the owner and mode of secrets.toml", self.file.display())
                 })?;
         }
-        // That makes the intake look at the file, before a script that edits it can drop its revision.
-        _ = intakes.read();
         eprintln!(
             "{} now has version {version}, with {} publishers.",
             self.file.display(),
@@ -193,60 +192,62 @@ impl Network {
         Ok(())
     }
 
+    /// Prints what a push would change.
+    pub fn compare(&self) -> Result<()> {
+        self.print_changes(&self.intakes()?, &publishers_file::read(&self.file)?).map(drop)
+    }
+
     /// Replaces the table with the file, after printing what that changes.
     pub fn push(&self, force: bool) -> Result<Made> {
         let (intakes, began) = (self.intakes()?, Instant::now());
         let _lock = self.lock()?;
-        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read_as_it_is(&self.file)?);
-        if let Err(flaw) = file.require_whole() {
-            eprintln!("warning: in {}: {flaw}", self.file.display());
-        }
-        let (version, table) = intakes.read()?.with_context(|| self.no_intake())?;
-        let updates = file.publishers.updates_since(&table.publishers);
-        let rows = updates.iter().map(|(id, new)| {
-            let effect = match (table.publishers.by_id(id), new) {
+        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read(&self.file)?);
+        let (version, text) = (self.print_changes(&intakes, &file)?, file.to_text());
+        let action = if force { Action::Replace { text, version } } else { Action::Push(text) };
+        let advice = if force { "" } else { PUSH_ADVICE };
+        let saved = (intakes.change(action, Some(FileState::new(&file, self.is_watched()))))
+            .map_err(|error| anyhow!("{} is not in force: {error:#}{advice}", self.file.display()))?;
+        let mut saved = saved.with_context(|| self.no_intake())?;
+        self.refresh_file(saved.text.take().context(UNTAKEN_EDITS), &mut watch);
+        Ok(Made { saved: Some((intakes, saved, began)), revokes: true })
+    }
+
+    /// Returns the version that it has compared the file with.
+    fn print_changes(&self, intakes: &Intakes, file: &PublishersFile) -> Result<u64> {
+        let (version, PublishersFile { publishers: table, .. }) =
+            intakes.read()?.with_context(|| self.no_intake())?;
+        let change = table.plan_replacement(0, &file.publishers)?;
+        let rows = change.updates().iter().map(|(id, new)| {
+            let effect = match (table.by_id(id), new) {
                 (None, _) => "add",
                 (_, None) => "remove",
                 _ => "change",
             };
             [id.clone(), effect.into()]
         });
-        let mut edges = file.publishers.revoked_edges().names();
-        edges.retain(|name| {
-            !table.publishers.revoked_edges().contains(larkspur_protocol::EdgeId::named(name))
-        });
-        let rows = rows.chain(edges.iter().map(|name| [format!("edge {name}"), "revoke".into()]));
-        let mut tokens = file.publishers.revoked_tokens();
-        tokens.retain(|token| !table.publishers.is_revoked(token));
-        let rows = rows.chain(tokens.iter().map(|token| [format!("token {}", token.id()), "revoke".into()]));
-        super::table::print(["PUBLISHER", "EFFECT"], rows)?;
-        ensure!(
-            force || (updates.is_empty() && edges.is_empty() && tokens.is_empty()),
-            "nothing has changed: add --force to make these changes"
-        );
-        let text = String::from_utf8(file.to_text())?;
-        let saved =
-            intakes.change(Action::Replace { text, version }, None)?.with_context(|| self.no_intake())?;
-        // Not the file itself, whose revoked tokens the table has left out.
-        if let Some((_, table)) = intakes.read()?.filter(|_| !watch.changed()) {
-            publishers_file::write(&self.file, &table)?;
-        }
-        Ok(Made { saved: Some((intakes, saved.version, began)), revokes: true, reroutes: saved.reroutes })
+        let edges = change.revoked_edges().names().into_iter().map(|name| format!("edge {name}"));
+        let tokens = change.revoked_tokens().iter().map(|token| format!("token {}", token.id()));
+        let rows = rows.chain(edges.chain(tokens).map(|revoked| [revoked, "revoke".into()]));
+        super::table::print(["PUBLISHER", "EFFECT"], rows).map(|()| version)
     }
 
     fn lock(&self) -> Result<Option<std::fs::File>> {
         self.file.exists().then(|| files::lock(&self.file)).transpose()
     }
 
-    fn refresh_file(&self, file: &PublishersFile, saved: Saved, watch: &mut Watch) -> Result<()> {
-        let Saved { version, table_id, file_updates, preamble, .. } = saved;
-        let preamble =
-            preamble.context("that intake runs an earlier release, so run `larkspur publisher pull`")?;
-        let new = file_updates
-            .filter(|_| !watch.changed())
-            .and_then(|updates| file.refreshed(Revision::new(table_id, version), updates, &preamble));
-        let advice = "it has edits that the network lacks. `larkspur publisher push` shows them, and `pull` drops them";
-        publishers_file::write(&self.file, &new.context(advice)?)
+    fn refresh_file(&self, text: Result<String>, watch: &mut Watch) {
+        let write = |text: String| {
+            ensure!(!watch.changed(), UNTAKEN_EDITS);
+            files::replace(&self.file, text.as_bytes(), files::PRIVATE)
+        };
+        if let Err(error) = text.and_then(write) {
+            eprintln!("warning: the change is saved, but the file is left as it was: {error:#}");
+        }
+    }
+
+    /// Whether the intakes that [`Self::intakes`] finds watch this very file.
+    fn is_watched(&self) -> bool {
+        self.admin.is_none() || intake_configs(&self.file).next().is_some()
     }
 
     fn needs_intake(&self) -> bool {

@@ -34,12 +34,17 @@ pub enum PublisherAction {
     Remove { id: String },
     /// Replace the file with the network's table
     Pull,
-    /// Show how the file differs from the network's table, and with --force replace the table
+    /// Replace the network's table with the file, if the table has not changed since the file was pulled
     Push {
-        /// Make the changes, however many they remove or undo. Revoked tokens stay revoked
+        /// Whatever the file was made from, and whatever that undoes. Revoked tokens stay revoked
         #[arg(long)]
         force: bool,
+        /// Only show how the file differs from the table
+        #[arg(long)]
+        dry_run: bool,
     },
+    /// After a restore or a loss of disks, say that every revocation has been repeated. Purges wait for this
+    Approve,
 }
 
 #[derive(clap::Args)]
@@ -58,6 +63,9 @@ pub struct FieldArgs {
     /// Addresses or networks that may send PURGE with no token. With no value, none may
     #[arg(long, value_name = "NETWORK", value_delimiter = ',', num_args = 0..=1, value_parser = Publisher::parse_network)]
     purge_from: Option<Vec<IpNet>>,
+    /// Trust --purge-from also for a PURGE that is sent to an edge. A stolen edge could then purge for it
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    purge_at_edges: Option<bool>,
     /// From 2 to 10, the default: the longest that an old copy can outlive its purge, or a receipt can take
     #[arg(long, value_name = "SECONDS")]
     staleness_bound_s: Option<u32>,
@@ -94,7 +102,9 @@ impl PublisherAction {
                 network.apply(Operation::Set { id, fields })?
             }
             Self::Remove { id } => network.apply(Operation::Remove { id })?,
-            Self::Push { force } => network.push(force)?,
+            Self::Push { dry_run: true, .. } => return network.compare().map(|()| ExitCode::SUCCESS),
+            Self::Push { force, .. } => network.push(force)?,
+            Self::Approve => network.apply(Operation::Approve)?,
             Self::Pull => return network.pull().map(|()| ExitCode::SUCCESS),
             Self::List => return list_publishers(network).map(|()| ExitCode::SUCCESS),
         };
@@ -104,9 +114,18 @@ impl PublisherAction {
 
 impl FieldArgs {
     fn split(self) -> (String, Fields) {
-        let Self { id, hosts, origin, purges_per_s, purge_from, staleness_bound_s, www_alias } = self;
+        let Self {
+            id,
+            hosts,
+            origin,
+            purges_per_s,
+            purge_from,
+            purge_at_edges,
+            staleness_bound_s,
+            www_alias,
+        } = self;
         let hosts = Some(hosts).filter(|hosts| !hosts.is_empty());
-        (id, Fields { hosts, origin, purges_per_s, purge_from, staleness_bound_s, www_alias })
+        (id, Fields { hosts, origin, purges_per_s, purge_from, purge_at_edges, staleness_bound_s, www_alias })
     }
 }
 
@@ -147,7 +166,8 @@ fn list_publishers(network: &Network) -> Result<()> {
                 publisher.origin.to_string(),
                 publisher.tokens.len().to_string(),
                 publisher.purges_per_s.map_or("default".into(), |rate| rate.to_string()),
-                joined(&publisher.purge_from),
+                joined(&publisher.purge_from)
+                    + if publisher.purge_at_edges { " (also at edges)" } else { "" },
                 format!("{} s", publisher.staleness_bound().as_secs()),
                 if publisher.www_alias { "yes" } else { "no" }.into(),
             ]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use larkspur_intake::Settings;
 use larkspur_intake::history::messages::ROWS_TO_REFILL;
-use larkspur_intake::publishers::LOSS_ADVICE;
+use larkspur_intake::publishers::APPROVAL_ADVICE;
 use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
 use larkspur_runtime::Report;
 use larkspur_service::{Config, Status};
@@ -168,7 +168,9 @@ fn print_node(status: &Status) {
         println!("{finding}");
     }
     if let Some(version) = status.publishers_lost_after {
-        println!("CHANGES LOST after version {version}: {LOSS_ADVICE}");
+        println!("CHANGES LOST after version {version}: {APPROVAL_ADVICE}");
+    } else if status.publishers_await_approval {
+        println!("RESTORED: {APPROVAL_ADVICE}");
     }
     for error in &status.reload_errors {
         println!("NOT RELOADED: {error}");

@@ -1,0 +1,89 @@
+//! Intakes come back without a revocation. They take no purge until an operator has approved their table.
+
+use std::fs;
+
+use crate::common::{client, eventually};
+use crate::machines::{EDGE, Machines};
+use crate::site::NODES;
+
+/// Revokes the first token, and leaves every intake stopped, with an empty disk and this file.
+fn lose_a_revocation(machines: &mut Machines, backup: &str) {
+    machines.run(0, &format!("token revoke {}", machines.tokens[0]));
+    machines.daemons[..EDGE].fill_with(|| None);
+    for (intake, name) in NODES[..EDGE].iter().enumerate() {
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+        machines.put_file(intake, backup);
+    }
+}
+
+fn await_the_alarm(machines: &Machines, heading: &str) {
+    (0..EDGE)
+        .for_each(|intake| machines.site.await_status(intake, |it| it["publishers_await_approval"] == true));
+    let admin = machines.site.admin(1);
+    let metrics = client().get(format!("http://{admin}/metrics")).send().unwrap().text().unwrap();
+    assert!(metrics.contains("\nlarkspur_publishers_await_approval 1"));
+    let status = machines.site.run(&format!("status {admin}"));
+    assert!(status.status.code() == Some(1) && String::from_utf8_lossy(&status.stdout).contains(heading));
+}
+
+fn repeat_the_revocation_and_approve(machines: &Machines) {
+    machines.run(0, &format!("token revoke {} --no-wait", machines.tokens[0]));
+    assert_eq!(machines.site.purge(0, &machines.tokens[1]), 503);
+    machines.approve();
+    machines.purge(1, &machines.tokens[1], "b.example");
+    assert_eq!(machines.site.purge(1, &machines.tokens[0]), 401);
+}
+
+#[test]
+fn a_token_that_was_revoked_after_the_backup_never_works_though_no_edge_is_left() {
+    let mut machines = Machines::start();
+    machines.run(0, "publisher pull");
+    let backup = machines.file(0);
+    lose_a_revocation(&mut machines, &backup);
+    machines.daemons[EDGE] = None;
+    machines.start_intakes();
+    // From before the intakes listen, without a pause.
+    for intake in 0..EDGE {
+        let (url, client) = (format!("http://{}:7402/v1/purges", machines.site.ip(intake)), client());
+        eventually("the refusal says what to do", || {
+            let request =
+                || client.post(&url).bearer_auth(&machines.tokens[0]).body(r#"{"all": true}"#).send();
+            let replies = Vec::from_iter((0..20).flat_map(|_| request()));
+            assert!(replies.iter().all(|reply| reply.status() == 503), "the revoked token works again");
+            replies.into_iter().any(|reply| reply.text().is_ok_and(|text| text.contains("restored")))
+        });
+    }
+    await_the_alarm(&machines, "RESTORED");
+    machines.daemons.fill_with(|| None);
+    machines.start_intakes();
+    await_the_alarm(&machines, "RESTORED");
+    repeat_the_revocation_and_approve(&machines);
+
+    // An edge of the lost network shows a change that the operator has already made up for.
+    machines.restart(&[EDGE]);
+    machines.site.await_status(0, |status| status["publishers_lost_after"].is_u64());
+    machines.purge(0, &machines.tokens[1], "b.example");
+}
+
+#[test]
+fn a_file_that_was_never_pulled_is_held_once_an_edge_has_shown_the_loss() {
+    let mut machines = Machines::start();
+    let first = machines.file(0);
+    lose_a_revocation(&mut machines, &first);
+    machines.start_intakes();
+    await_the_alarm(&machines, "CHANGES LOST");
+    repeat_the_revocation_and_approve(&machines);
+    assert!(machines.site.status(1)["publishers_lost_after"].is_null());
+}
+
+/// Nothing tells this from a network's first start, so the guide has the operator revoke in the file first.
+#[test]
+fn with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_hold() {
+    let mut machines = Machines::start();
+    machines.site.ok(&format!("token revoke {} --file-only", machines.tokens[0]));
+    let first = fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap();
+    lose_a_revocation(&mut machines, &first);
+    machines.daemons[EDGE] = None;
+    machines.restart(&[0, 1, 2]);
+    assert_eq!(machines.tokens.each_ref().map(|token| machines.site.purge(0, token)), [401, 200]);
+}

@@ -1,0 +1,85 @@
+//! Takes a publishers file whole, or refuses it. Nothing is merged, and nothing is guessed about what it was made from.
+//!
+//! A file can replace the version that its revision names, while that is still the table. It can also be a table's first
+//! content. Anything else takes an operator's word.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+
+use crate::provenance::Descent;
+use crate::{Change, Publishers, PublishersFile, TokenHash};
+
+const TOKENS_NAMED: usize = 10;
+
+impl Publishers {
+    /// The change that a file asks for. It is empty if the table is as the file has it. `is_forced` is an operator's
+    /// word that the file is meant to replace this version, whatever it was made from.
+    pub fn plan_file(&self, request: u64, file: &PublishersFile, is_forced: bool) -> Result<Change> {
+        let wanted = &file.publishers;
+        let change = Change { file: Some(file.fingerprint()), ..self.plan_replacement(request, wanted)? };
+        let revived = wanted.tokens().find(|token| self.is_revoked(token)).filter(|_| !is_forced);
+        let revision = file.revision.unwrap_or_default();
+        let cause = match revived {
+            None if self.is_unused() && revision.version > 0 && !revision.is_of(self) => {
+                let rerouted = file.rerouted.clone();
+                return Ok(Change { descent: Some(Descent::Backup), rerouted, ..change });
+            }
+            None if is_forced || self.is_unused() || change.is_empty() || revision.is_current_in(self) => {
+                return Ok(change);
+            }
+            Some(token) if revision.is_current_in(self) || change.is_empty() => {
+                format!("it has the token {}, which is revoked for good", token.id())
+            }
+            _ if revision.version == 0 => "it names no version of the table in a `revision`".into(),
+            _ if !revision.is_of(self) => "it was written from another network's table".into(),
+            _ if revision.checksum.is_none() => "it was written by an earlier release".into(),
+            _ => format!("it was written from version {}, and the table has changed since", revision.version),
+        };
+        bail!("{cause}{}", self.warn_of_tokens_lacked_by(wanted).unwrap_or_default())
+    }
+
+    /// The change that makes this table equal to `wanted`, except that what is revoked or former stays so.
+    pub fn plan_replacement(&self, request: u64, wanted: &Self) -> Result<Change> {
+        let mut updates = wanted.updates_since(self);
+        for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
+            if publisher.tokens.iter().any(|token| self.is_revoked(token)) {
+                Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(token));
+            }
+        }
+        let mut former_publishers = wanted.former_publishers.sorted();
+        former_publishers.retain(|new| {
+            self.former_publishers.get(&new.id).is_none_or(|old| old.reused_at_ms < new.reused_at_ms)
+        });
+        let mut former_hosts = wanted.former_hosts.sorted();
+        former_hosts.retain(|new| {
+            let old = self.former_hosts.get(&new.name);
+            old.is_none_or(|old| new.owners.iter().any(|owner| !old.owners.contains(owner)))
+        });
+        Ok(Change {
+            revoked_edges: wanted.revoked_edges.without(&self.revoked_edges),
+            former_publishers: former_publishers.into_iter().cloned().collect(),
+            former_hosts: former_hosts.into_iter().cloned().collect(),
+            ..self.plan_updates(request, updates, wanted.revoked_tokens())?
+        })
+    }
+
+    /// The version that this very file made, if it is the last that the table took.
+    pub fn version_made_by_file(&self, fingerprint: u64) -> Option<u64> {
+        self.provenance.last_file.filter(|last| last.0 == fingerprint).map(|last| last.1)
+    }
+
+    /// The end of a message about a file that is not taken. A token may have been taken out because it has leaked.
+    pub fn warn_of_tokens_lacked_by(&self, file: &Self) -> Option<String> {
+        let lacked = self.tokens().filter(|token| file.by_token_hash(token).is_none());
+        let owner = |token: &TokenHash| Some((*token, &self.by_token_hash(token)?.id));
+        let lacked = BTreeMap::from_iter(lacked.filter_map(owner));
+        let named = lacked.iter().take(TOKENS_NAMED).map(|(token, id)| format!("{} of {id}", token.id()));
+        let more = lacked.len().checked_sub(TOKENS_NAMED + 1).map(|more| format!("{} more", more + 1));
+        let named = Vec::from_iter(named.chain(more)).join(", ");
+        (!lacked.is_empty()).then(|| {
+            format!(". These tokens, which it lacks, STILL WORK until `larkspur token revoke`: {named}")
+        })
+    }
+}

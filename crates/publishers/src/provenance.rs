@@ -1,0 +1,111 @@
+//! Where a table came from, when it last changed, and whether it may lack changes that were once confirmed.
+
+use std::collections::VecDeque;
+
+use larkspur_types::reports_loss;
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Publishers};
+
+/// A retry comes within a minute, so this allows for dozens of requests a second.
+const REQUESTS_KEPT: usize = 4096;
+
+/// It is stored, so variants keep their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Descent {
+    #[default]
+    New,
+    /// It stands in for a lost table, whose last changes it may lack.
+    Backup,
+    /// Likewise, and an operator has approved it.
+    Restored,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Provenance {
+    /// The first change's request. It tells this table's versions from another network's.
+    pub id: u64,
+    /// The version that the last change made. Later ones, as for a new intake, have the same content.
+    pub changed_at: u64,
+    /// Whether any change has done more than take the first file.
+    pub is_edited: bool,
+    /// The fingerprint of the last file that was taken, and the version that it made.
+    pub last_file: Option<(u64, u64)>,
+    pub descent: Descent,
+    pub lost_after: Option<u64>,
+    /// The latest requests, oldest first, each with the version that made it.
+    pub requests: VecDeque<(u64, u64)>,
+}
+
+impl Provenance {
+    /// `was_unused` tells whether the table before the change [was unused](Publishers::is_unused).
+    pub fn note(&mut self, version: u64, change: &Change, was_unused: bool) {
+        if self.changed_at == 0 {
+            self.id = change.requests.first().copied().unwrap_or(0);
+        }
+        self.changed_at = version;
+        // Earlier releases marked each change that was no edit as a file's, whatever the table had.
+        self.is_edited |= change.file.is_none() || !(was_unused || change.is_legacy);
+        self.last_file = change.file.filter(|_| !change.is_legacy).map(|it| (it, version)).or(self.last_file);
+        self.descent = change.descent.unwrap_or(self.descent);
+        if change.is_approval {
+            self.lost_after = None;
+        }
+        self.requests.extend(change.requests.iter().map(|&request| (request, version)));
+        self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
+    }
+
+    /// Intakes skip versions to report that changes were lost. Before any edit, those were an earlier table's.
+    pub fn note_step(&mut self, from: u64, to: u64) {
+        if reports_loss(from, to) {
+            self.lost_after.get_or_insert(from);
+            if !self.is_edited && self.descent == Descent::New {
+                self.descent = Descent::Backup;
+            }
+        }
+    }
+
+    /// A file that was never pulled does not show that it is a backup. So an approval that settles no loss says so.
+    pub fn approving(&self, change: Change) -> Change {
+        let is_loss = self.lost_after.is_some();
+        let descent = if is_loss && self.descent == Descent::New { Descent::New } else { Descent::Restored };
+        Change { is_approval: is_loss || descent != self.descent, descent: Some(descent), ..change }
+    }
+}
+
+impl Publishers {
+    /// Tells this table's versions from those of another network.
+    pub fn id(&self) -> u64 {
+        self.provenance.id
+    }
+
+    /// Whether it has never had a publisher, and so waits for its first file.
+    pub fn is_unused(&self) -> bool {
+        self.is_empty() && !self.provenance.is_edited
+    }
+
+    /// Set once changes that came after this version may have been lost with intakes' disks, until an approval.
+    pub fn lost_after(&self) -> Option<u64> {
+        self.provenance.lost_after
+    }
+
+    /// Whether it stands in for an earlier network's table.
+    pub fn is_restored(&self) -> bool {
+        self.provenance.descent != Descent::New
+    }
+
+    /// Whether it may lack a revocation, so that no purge may be taken until [`crate::Operation::Approve`].
+    /// An approved restore has given up the earlier table's changes, so an edge that shows them later stops nothing.
+    pub fn awaits_approval(&self) -> bool {
+        match self.provenance.descent {
+            Descent::New => self.provenance.lost_after.is_some(),
+            Descent::Backup => true,
+            Descent::Restored => false,
+        }
+    }
+
+    /// The version that a recent request made, if it made one.
+    pub fn version_made_by(&self, request: u64) -> Option<u64> {
+        self.provenance.requests.iter().rfind(|made| made.0 == request).map(|made| made.1)
+    }
+}

@@ -1,0 +1,60 @@
+//! A whole table as it is stored, in whichever format.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::provenance::Provenance;
+use crate::{Change, Entry, Publishers};
+
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    /// What makes the table out of an empty one.
+    pub content: Change,
+    /// One for each of its publishers.
+    pub dates: Vec<Dates>,
+    pub provenance: Provenance,
+    pub rerouted: BTreeMap<String, u64>,
+}
+
+/// The versions in a publisher's [`Entry`], and its hosts' generations. It is stored.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Dates {
+    pub generations: Vec<u64>,
+    pub since: u64,
+    pub bound_since: u64,
+}
+
+impl Snapshot {
+    pub fn into_table(self, version: u64, is_public: bool) -> Result<Publishers> {
+        let Self { mut content, dates, mut provenance, rerouted } = self;
+        let publishers = std::mem::take(&mut content.updates);
+        ensure!(publishers.len() == dates.len(), "the snapshot's publishers are damaged");
+        provenance.descent = content.descent.unwrap_or_default();
+        let empty =
+            Publishers { is_public, provenance, rerouted: Arc::new(rerouted), ..Publishers::default() };
+        let mut table = empty.updated(version, &content)?;
+        for ((_, publisher), Dates { generations, since, bound_since }) in publishers.into_iter().zip(dates) {
+            let publisher = publisher.context("a snapshot removes a publisher")?;
+            table.index(
+                Entry { publisher, since, bound_since, place: table.added },
+                generations.into_iter(),
+            )?;
+            table.added += 1;
+        }
+        Ok(table)
+    }
+}
+
+impl Publishers {
+    pub(crate) fn dates(&self, Entry { publisher, since, bound_since, .. }: &Entry) -> Dates {
+        let sites = publisher.hosts.iter().filter_map(|host| self.listed(host));
+        Dates {
+            generations: sites.map(|site| site.generation).collect(),
+            since: *since,
+            bound_since: *bound_since,
+        }
+    }
+}
