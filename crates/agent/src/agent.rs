@@ -1,7 +1,6 @@
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use larkspur_gate::Gate;
@@ -13,7 +12,6 @@ use larkspur_service::{
     Admin, CacheKeys, CancellationToken, Config, Installer, KeysInForce, LivePublishers, Node, RoleSettings,
 };
 use larkspur_tier::{Holdings, Source};
-use larkspur_types::STALENESS_BOUND;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 
@@ -22,15 +20,15 @@ use crate::holdings::Holder;
 use crate::inquiries::{self, Look};
 use crate::late::LateEffects;
 use crate::machine::{Done, EdgeMachine, Effects};
-use crate::publishers;
-use crate::registration::Registration;
+use crate::origin_lease::OriginLease;
 use crate::sink::Sink;
 use crate::spool::Spool;
 use crate::vitals::{Bounds, Vitals};
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(20);
-/// An edge whose disk takes longer stops without a goodbye.
-const DISK_PATIENCE: Duration = Duration::from_secs(3);
+/// How long the first readers are kept waiting for an origin lease.
+const START_PATIENCE: Duration = Duration::from_secs(2);
+const START_POLL: Duration = Duration::from_millis(10);
 
 /// What a cache consults on each request.
 #[derive(Clone)]
@@ -41,9 +39,8 @@ pub struct Guard {
     pub clock: Clock,
     /// Says whose a host is.
     pub publishers: LivePublishers,
-    /// Unless the gate is confirmed, ask no origin by an older version of the publishers, since no receipt would wait
-    /// for that. It is zero once this process has been confirmed.
-    pub least_version: Arc<AtomicU64>,
+    /// Unless the gate is confirmed, ask no origin without it, since no change of origin would wait for that.
+    pub origin_lease: OriginLease,
     /// Turns a publisher's URLs and tags into the gate's keys.
     pub fingerprinter: Fingerprinter,
     /// Which purges the gate has applied, for a cache that has a shield or is one.
@@ -60,8 +57,7 @@ pub struct Agent {
     gate: Gate,
     holdings: Arc<Holdings>,
     keys: Arc<RwLock<CacheKeys>>,
-    registration: Arc<Registration>,
-    publishers_file: PathBuf,
+    origin_lease: OriginLease,
     spool_folder: PathBuf,
     look: Option<Look>,
 }
@@ -73,15 +69,12 @@ impl Agent {
         let keys = Arc::new(RwLock::new(cache_keys(&node.keys)));
         let current = Arc::clone(&keys);
         follow_keys(node.keys.clone(), move |new| *current.write() = new);
-        let path = config.role.data_folder().map(|folder| folder.join(format!("{}-routes.json", S::SECTION)));
-        let edge = publishers::edge_id(&node.keys.borrow());
         Ok(Self {
-            registration: Registration::open(path, edge).start()?,
+            origin_lease: OriginLease::default(),
             node,
             keys,
             gate: Gate::new(),
             holdings: Arc::default(),
-            publishers_file: config.publishers.clone(),
             spool_folder: config.spool.clone(),
             look: None,
         })
@@ -92,7 +85,7 @@ impl Agent {
             gate: self.gate.clone(),
             clock: self.node.clock.clone(),
             publishers: self.node.publishers.clone(),
-            least_version: Arc::clone(&self.registration.least_version),
+            origin_lease: self.origin_lease.clone(),
             fingerprinter: Fingerprinter::new(self.node.fingerprint_key),
             holdings: Arc::clone(&self.holdings),
             keys: Arc::clone(&self.keys),
@@ -119,17 +112,18 @@ impl Agent {
         self.node.shutdown.clone()
     }
 
-    /// Joins the network, and returns when the cache may take its first readers.
+    /// Joins the network for a cache that asks the origins in the table. Returns when that may take its first readers.
     pub async fn run(mut self, admin: Admin) -> Result<Running> {
-        let running = self.join(Arc::new(self.gate.clone()), self.holdings.clone(), admin)?;
-        let (registration, clock) = (Arc::clone(&self.registration), self.node.clock.clone());
-        tokio::spawn(publishers::register_when_confirmed(
-            registration,
-            self.node_keys(),
-            self.gate.clone(),
-            clock,
-        ));
-        publishers::await_first(&self.node, &self.registration, &self.publishers_file).await?;
+        let lease = self.origin_lease.clone();
+        let running =
+            self.join(Arc::new(self.gate.clone()), self.holdings.clone(), Some(lease.clone()), admin)?;
+        tokio::spawn(give_up_when_revoked(self.node_keys(), lease.clone()));
+        let first_lease = async {
+            while !lease.is_valid(self.node.clock.now()) {
+                tokio::time::sleep(START_POLL).await;
+            }
+        };
+        _ = tokio::time::timeout(START_PATIENCE, self.node.shutdown.run_until_cancelled(first_lease)).await;
         Ok(running)
     }
 
@@ -137,6 +131,7 @@ impl Agent {
         &mut self,
         gate: Arc<dyn Sink>,
         holder: Arc<dyn Holder>,
+        origin_lease: Option<OriginLease>,
         admin: Admin,
     ) -> Result<Running> {
         let (protocol, vitals) = (Protocol::new(), Vitals::default());
@@ -153,8 +148,11 @@ impl Agent {
             observer: observer.clone(),
         };
         self.node.chunk_host = Some(Box::new(late));
-        let effects = Effects { gate, holder, installer, observer };
+        let effects = Effects { gate, holder, installer, observer, origin_lease };
         let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
+        if effects.origin_lease.is_some() {
+            core.use_origins();
+        }
         if let Some(claim) = self.node.remembered_table {
             core.recall_table(claim);
         }
@@ -166,7 +164,6 @@ impl Agent {
             EdgeMachine {
                 shown: Default::default(),
                 vitals,
-                registration: Arc::clone(&self.registration),
                 core,
                 effects,
                 bulk: self.node.bulk.clone(),
@@ -175,7 +172,7 @@ impl Agent {
             admin,
         )?;
         inquiries::answer(&self.node, self.look.take());
-        Ok(Running { protocol, registration: Arc::clone(&self.registration) })
+        Ok(Running { protocol })
     }
 
     fn start_installer(
@@ -187,13 +184,11 @@ impl Agent {
     ) -> std::io::Result<Installer> {
         let Guard { clock, publishers: live, fingerprinter, .. } = self.guard();
         let (observer, expecting) = (self.node.observer.clone(), Arc::clone(&holder));
-        let registration = Arc::clone(&self.registration);
         Installer::start(
             live.clone(),
             move |old, new| {
                 expecting.update(&mut |holdings| holdings.expect_through(Source::Table, new.version()));
                 gate.prepare(&fingerprinter, old, new, clock.now());
-                registration.prepare(new);
                 Bounds::follow(&bounds, old, new);
                 if new.rewinds(old) {
                     gate.invalidate_all();
@@ -212,9 +207,17 @@ impl Agent {
     }
 }
 
+/// A revoked edge would otherwise serve through the origins for the rest of its lease.
+async fn give_up_when_revoked(mut keys: tokio::sync::watch::Receiver<KeysInForce>, lease: OriginLease) {
+    while keys.changed().await.is_ok() {
+        if keys.borrow_and_update().is_revoked {
+            lease.give_up();
+        }
+    }
+}
+
 pub struct Running {
     protocol: Protocol<EdgeMachine>,
-    registration: Arc<Registration>,
 }
 
 impl Running {
@@ -234,15 +237,6 @@ impl Running {
     /// serve no more copies. If the process just ends, receipts wait for its lease to run out, which is safe.
     pub async fn leave(self) {
         self.hand_over().await;
-        let age = self.protocol.call(|machine, now| machine.core.status(now).confirmation_age_ms).await;
-        let is_in_touch = age.flatten().is_some_and(|age| Duration::from_millis(age) < STALENESS_BOUND);
-        let deadline = Instant::now() + DISK_PATIENCE;
-        let is_leaving = self.registration.leave(is_in_touch);
-        while is_leaving && !self.registration.has_left() && Instant::now() < deadline {
-            tokio::time::sleep(HAND_OVER_POLL / 4).await;
-        }
-        if self.registration.has_left() {
-            self.protocol.stop().await;
-        }
+        self.protocol.stop().await;
     }
 }

@@ -2,8 +2,9 @@
 //! serves nobody, and so may be left out of receipts.
 //!
 //! A cache that attends names its listening sockets, and the agent remembers where they are. Once nobody attends, the
-//! cache counts as dead only if nothing listens there. In any doubt it counts as unguarded. So does a socket that nobody
-//! has named, at such a place, while another cache attends, and a cache on the [`Roll`] that runs without attending.
+//! cache counts as dead if nothing listens there, and otherwise as unguarded. So does a socket that nobody has named, at
+//! such a place, while another cache attends. A cache that has never attended, or listens elsewhere, is left to the load
+//! balancer's health check.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -17,7 +18,6 @@ use crate::cache_state::CacheState;
 use crate::list_file::ListFile;
 use crate::listeners::{self, Listener};
 use crate::place::Place;
-use crate::roll::Roll;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -33,31 +33,15 @@ pub struct CacheWatch {
     sockets: Vec<u64>,
     /// When the places were last looked at while a cache attended, and what that showed.
     last_look: Option<(Instant, CacheState)>,
-    roll: Roll,
-    last_attendance: Attendance,
 }
 
 impl CacheWatch {
-    /// Keeps [`Shared::cache`] current from now on. Its files lie beside `lasting`.
+    /// Keeps [`Shared::cache`] current from now on. Its file lies beside `lasting`.
     pub fn start(gate: &Arc<Shared>, lasting: &Path) -> io::Result<()> {
         let file = ListFile::open(lasting.with_added_extension("listeners"), "where the cache listens")?;
-        let roll = Roll::open(lasting.with_added_extension("caches"), gate.writer.lock().inode())?;
         let places = file.read().lines().filter_map(Place::parse).collect();
-        let mut watch = Self {
-            gate: Arc::clone(gate),
-            file,
-            places,
-            sockets: Vec::new(),
-            last_look: None,
-            roll,
-            last_attendance: Attendance::Absent,
-        };
+        let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None };
         watch.update();
-        // The agent's first word ends any hold that the last one left.
-        if let Some(wait) = watch.roll.doubt() {
-            thread::sleep(wait);
-            watch.update();
-        }
         let run = move || {
             loop {
                 thread::sleep(INTERVAL);
@@ -68,40 +52,21 @@ impl CacheWatch {
     }
 
     fn update(&mut self) {
-        let (attendance, is_outdated) = (self.attendance(), self.gate.writer.lock().has_outdated_cache());
-        if std::mem::replace(&mut self.last_attendance, attendance.clone()) != attendance {
-            self.roll.notice_change();
-        }
+        let attendance = self.attendance();
         let state = match &attendance {
             Attendance::Guarded => self.learn().and_then(|()| self.look_beside_cache()).map(|state| {
                 let is_frozen = state == CacheState::Guarded && self.gate.writer.lock().is_cache_frozen();
                 if is_frozen { CacheState::Down } else { state }
             }),
             Attendance::Unguarded(reason) => Ok(CacheState::Unguarded(reason.clone())),
-            Attendance::Absent if is_outdated => Ok(CacheState::Outdated),
             Attendance::Absent => self.look_for_impostor(),
         };
-        let state = state.and_then(|state| match state {
-            CacheState::Unguarded(_) | CacheState::Outdated => {
-                self.roll.notice_change();
-                Ok(state)
-            }
-            _ => self.call_roll(attendance == Attendance::Guarded, state),
-        });
         // Otherwise the cache came or went while its sockets were being read.
         if self.attendance() == attendance {
             *self.gate.cache.lock() = state.unwrap_or_else(|error| {
                 CacheState::Unguarded(format!("the agent cannot read /proc: {error}"))
             });
         }
-    }
-
-    /// A hold ends only once the roll is sure, since the cache may merely have moved.
-    fn call_roll(&mut self, is_attended: bool, otherwise: CacheState) -> io::Result<CacheState> {
-        let truant = self.roll.call(is_attended)?.map(CacheState::Unguarded);
-        let last = self.gate.cache.lock().clone();
-        let is_held = matches!(last, CacheState::Unguarded(_)) && self.roll.doubt().is_some();
-        Ok(truant.unwrap_or(if is_held { last } else { otherwise }))
     }
 
     fn attendance(&self) -> Attendance {
@@ -120,7 +85,6 @@ impl CacheWatch {
             return Ok(());
         }
         (self.sockets, self.last_look) = (sockets, None);
-        self.roll.notice_change();
         if places != self.places {
             self.file.save(&places);
             self.places = places;

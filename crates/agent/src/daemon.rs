@@ -102,7 +102,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     agent.registry().register_collector(Box::new(figures.clone()));
     let mut keeper =
         config.role.checkpoint().map(|path| Keeper::start(&gate, path, figures.saving())).transpose()?;
-    let running = agent.join(gate.clone(), gate.clone(), figures.admin())?;
+    let running = agent.join(gate.clone(), gate.clone(), None, figures.admin())?;
     let ends = gate.overflow.run_until_cancelled(deletion(&config.role.gate));
     let is_deleted = agent.shutdown().run_until_cancelled(ends).await.flatten().is_some();
     if !gate.overflow.is_cancelled() {
@@ -120,7 +120,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     if let Some(reason) = fault {
         tracing::warn!(
             reason,
-            "the cache serves on without the gate, so receipts will go on waiting for this server"
+            "the cache serves on without the gate, and no receipt waits for it until an agent runs here again"
         );
     } else {
         running.leave().await;

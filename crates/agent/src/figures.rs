@@ -12,7 +12,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-use crate::cache_state::{CacheState, NEVER_SEEN, OUTDATED};
+use crate::cache_state::{CacheState, NEVER_SEEN};
 use crate::checkpoints::Saving;
 use crate::shared::Shared;
 
@@ -38,7 +38,6 @@ impl Figures {
                 CacheState::Guarded => None,
                 CacheState::Unguarded(reason) => Some(reason),
                 CacheState::NeverSeen => Some(NEVER_SEEN.into()),
-                CacheState::Outdated => Some(OUTDATED.into()),
                 CacheState::Down => Some(Symptom::CacheDown.meaning().into()),
             };
             serde_json::json!({

@@ -8,7 +8,7 @@ use std::{io, thread};
 use larkspur_service::files;
 
 pub struct ListFile {
-    pub path: PathBuf,
+    path: PathBuf,
     writer: Sender<String>,
 }
 

@@ -13,7 +13,7 @@ use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
 use crate::holdings::{Editions, Holder};
-use crate::registration::Registration;
+use crate::origin_lease::OriginLease;
 use crate::sink::Sink;
 use crate::vitals::Vitals;
 
@@ -22,7 +22,6 @@ pub struct EdgeMachine {
     pub effects: Effects,
     pub bulk: Bulk,
     pub vitals: Vitals,
-    pub registration: Arc<Registration>,
     pub freezes: FreezeWatch,
     pub shown: Editions,
 }
@@ -39,6 +38,8 @@ pub struct Effects {
     pub holder: Arc<dyn Holder>,
     pub installer: Installer,
     pub observer: Option<Arc<dyn Observer>>,
+    /// `None` for a cache that has origins of its own.
+    pub origin_lease: Option<OriginLease>,
 }
 
 /// Work that another thread has finished.
@@ -77,7 +78,6 @@ impl Machine for EdgeMachine {
         self.watch_for_freeze(now, outbox);
         match done {
             Done::TableInstalled(snapshot) => {
-                self.core.set_routes_unrecorded(self.registration.is_behind());
                 self.core.handle_table_installed(now, snapshot, &mut Host(&self.effects, outbox));
             }
         }
@@ -85,7 +85,6 @@ impl Machine for EdgeMachine {
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         self.watch_for_freeze(now, outbox);
-        self.core.set_routes_unrecorded(self.registration.is_behind());
         self.vitals.check(now, &mut self.core, &*self.effects.gate);
         for note in self.bulk.take_notes() {
             self.core.handle_note(now, note, &mut Host(&self.effects, outbox));
@@ -162,5 +161,9 @@ impl EdgeHost for Host<'_> {
 
     fn withdraw_confirmation(&mut self) {
         self.0.gate.withdraw_confirmation();
+    }
+
+    fn lease_origins(&mut self, until: Time) {
+        self.0.origin_lease.iter().for_each(|lease| lease.set_end(until));
     }
 }

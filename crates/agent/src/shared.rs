@@ -126,8 +126,8 @@ impl Sink for Shared {
     fn cache_symptom(&self) -> Option<Symptom> {
         match *self.cache.lock() {
             CacheState::Guarded => None,
-            CacheState::Unguarded(_) | CacheState::NeverSeen => Some(Symptom::CacheUnguarded),
-            CacheState::Down | CacheState::Outdated => Some(Symptom::CacheDown),
+            CacheState::Unguarded(_) => Some(Symptom::CacheUnguarded),
+            CacheState::Down | CacheState::NeverSeen => Some(Symptom::CacheDown),
         }
     }
 

@@ -8,36 +8,19 @@ use larkspur_service::Questions;
 use postcard::to_stdvec;
 use tokio::sync::Mutex;
 
-use crate::census::counts::Census;
-use crate::census::routes::Routes;
 use crate::disk::DiskFailure;
 use crate::peers::Question;
 
 /// Searches take one core at most, and single purges another, so that purging keeps the rest.
 struct Answerer {
     recorder: Recorder,
-    census: Arc<Census>,
-    routes: Arc<Routes>,
     disk_failure: DiskFailure,
     searching: Mutex<()>,
     finding: Mutex<()>,
 }
 
-pub fn start(
-    questions: &Questions,
-    recorder: Recorder,
-    census: Arc<Census>,
-    routes: Arc<Routes>,
-    disk_failure: DiskFailure,
-) {
-    let answerer = Arc::new(Answerer {
-        recorder,
-        census,
-        routes,
-        disk_failure,
-        searching: ().into(),
-        finding: ().into(),
-    });
+pub fn start(questions: &Questions, recorder: Recorder, disk_failure: DiskFailure) {
+    let answerer = Arc::new(Answerer { recorder, disk_failure, searching: ().into(), finding: ().into() });
     questions.answer_with(move |question| {
         let answerer = Arc::clone(&answerer);
         async move { answerer.answer(&question).await.unwrap_or_default() }
@@ -49,8 +32,6 @@ impl Answerer {
         Ok(match postcard::from_bytes(question)? {
             Question::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
             Question::Holdings => to_stdvec(&self.recorder.holdings())?,
-            Question::Census => to_stdvec(&self.census.counts())?,
-            Question::Register { unless } => to_stdvec(&self.routes.register_unless(unless))?,
             Question::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
             Question::Search(query) => {
                 let _turn = self.searching.lock().await;

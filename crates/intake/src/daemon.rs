@@ -21,17 +21,15 @@ use serde_json::json;
 use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
-use crate::census::counts::Census;
-use crate::census::{keeper, registrar};
 use crate::disk::DiskFailure;
 use crate::health::disks;
 use crate::health::record::Health;
 use crate::history::messages::ROWS_TO_REFILL;
 use crate::history::{self, History};
-use crate::holds::HoldsFile;
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
 use crate::metrics::Metrics;
+use crate::origin_file::OriginFile;
 use crate::original::Mark;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
@@ -49,9 +47,7 @@ const THREAD_DESCRIPTORS: usize = 8;
 /// Inside the data folder.
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
-const CENSUS_FILE: &str = "census.json";
-const HOLDS_FILE: &str = "holds";
-const REGISTER_FILE: &str = "servers";
+const ORIGIN_LEASES_FILE: &str = "origin-leases";
 const SUCCESSION_FILE: &str = "succession.json";
 const BASELINE_FILE: &str = "last-file";
 
@@ -110,6 +106,7 @@ impl Daemon {
             trust_disks,
             wall_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             has_fresh_keys: config.lab.is_some(),
+            origin_lease: Duration::from_secs(settings.origin_lease_s.into()),
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config, seams)?;
@@ -137,24 +134,12 @@ impl Daemon {
         let quarantine = Quarantine::new(stored_table.version() > 0, mark.is_on_copy());
         let confirmation = Arc::new(Confirmation::new(node.clock.clone(), quarantine));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
-        let census = Arc::new(Census::open(settings.data.join(HISTORY_FOLDER).join(CENSUS_FILE)));
         let peers =
             Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
         let (failure, health) = (DiskFailure::default(), Arc::new(Health::new(intake_config.index)));
-        let reroutes =
-            registrar::start(settings.data.join(HISTORY_FOLDER).join(REGISTER_FILE), peers.clone());
-        answerer::start(
-            &node.questions,
-            recorder.clone(),
-            Arc::clone(&census),
-            Arc::clone(&reroutes),
-            Arc::clone(&failure),
-        );
+        answerer::start(&node.questions, recorder.clone(), Arc::clone(&failure));
         tokio::spawn(
             protocol.stopped().run_until_cancelled_owned(disks::watch(Arc::clone(&health), peers.clone())),
-        );
-        tokio::spawn(
-            protocol.stopped().run_until_cancelled_owned(keeper::keep(Arc::clone(&census), peers.clone())),
         );
         let history = History::start(recorder.clone(), &node, &peers);
         let (capacity, trouble, names) =
@@ -197,12 +182,16 @@ impl Daemon {
             protocol.clone(),
             Arc::clone(&failure),
         )?;
+        let results = protocol.clone();
+        let (origin_file, origin_leases) =
+            OriginFile::open(settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE), move || {
+                results.send(Command::OriginLeasesWritten)
+            })?;
         // The streams' clocks go on from the marks, and must not lose the time that this start has taken.
         stored.marks_age += node.clock.now() - log_opened;
         let mut intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
-        let holds = settings.data.join(HISTORY_FOLDER).join(HOLDS_FILE);
-        let holds = HoldsFile::open(holds, node.clock.now(), &mut intake);
+        intake.recall_origin_leases(origin_leases);
         if mark.is_on_copy() {
             tracing::info!("the data folder is a copy, so it counts as old until this intake has recovered");
             intake.distrust_disk();
@@ -223,12 +212,7 @@ impl Daemon {
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
         let admin = take_changes(config, intake_config, &node, service);
-        let routes = admin.routes.merge(keeper::routes(
-            Arc::clone(&census),
-            peers.clone(),
-            Arc::clone(&node.verifier),
-        ));
-        let routes = routes.merge(roster::routes(config, protocol.clone(), Arc::clone(&node.verifier)));
+        let routes = admin.routes.merge(roster::routes(config, protocol.clone(), Arc::clone(&node.verifier)));
         tokio::spawn(
             shutdown
                 .clone()
@@ -248,10 +232,8 @@ impl Daemon {
                     one_disk_trial: settings.one_disk_trial,
                     recorder: recorder.clone(),
                     bulk: node.bulk.clone(),
-                    census,
-                    routes: reroutes,
                     health,
-                    holds,
+                    origin_file,
                     roster,
                     succession,
                 },

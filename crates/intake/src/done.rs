@@ -1,79 +1,52 @@
-//! What is done for a publisher. Receipts and the history both ask here.
-//!
-//! The protocol knows of leases and of unguarded caches. What it cannot know is that an edge without a lease may be
-//! asking an origin which the publisher has left.
-
-use std::sync::Arc;
+//! Asks the protocol what is done for a publisher, under the terms and the origins that the table gives it. Receipts and
+//! the history both ask here.
 
 use larkspur_history::Exceptions;
-use larkspur_protocol::{Intake, Positions, PurgeId, Receipt, Terms};
+use larkspur_protocol::{Intake, IntakeStatus, Positions, PurgeId, Receipt, Terms};
 use larkspur_service::LivePublishers;
 use larkspur_types::Time;
 
-use crate::census::routes::Routes;
-
 pub struct Done {
     publishers: LivePublishers,
-    routes: Arc<Routes>,
-    /// With the versions of the table that it was worked out for: this intake's, the one that every server has had,
-    /// and the last change of origin.
-    misrouted: ([u64; 3], Exceptions),
+    /// With the version of the table that it was worked out for, and how far changes of origin were done.
+    misrouted: ([u64; 2], Exceptions),
 }
 
 impl Done {
-    pub fn new(publishers: LivePublishers, routes: Arc<Routes>) -> Self {
-        Self { publishers, routes, misrouted: Default::default() }
+    pub fn new(publishers: LivePublishers) -> Self {
+        Self { publishers, misrouted: Default::default() }
     }
 
     pub fn positions(&self, intake: &Intake, now: Time, publisher: &str) -> Positions {
-        match self.is_misrouted(publisher) {
-            true => Positions::default(),
-            false => intake.done_for_readers(now, self.terms(publisher)),
-        }
+        intake.done_for_readers(now, self.terms(publisher), self.rerouted_at(publisher))
     }
 
     pub fn receipt(&self, intake: &Intake, now: Time, publisher: &str, id: PurgeId) -> Receipt {
-        let mut receipt = intake.receipt(now, id, self.terms(publisher));
-        if self.is_misrouted(publisher) {
-            let misrouting = self.routes.lacking(self.rerouted_at(publisher));
-            (receipt.pending, receipt.barred) = (receipt.pending + receipt.barred, 0);
-            receipt.lagging.retain(|city| !misrouting.contains(city));
-            receipt.lagging.extend(misrouting);
-        }
-        Receipt { done: id.is_within(&self.positions(intake, now, publisher)), ..receipt }
+        intake.receipt(now, id, self.terms(publisher), self.rerouted_at(publisher))
     }
 
-    /// Whether an edge may still ask a former origin for the publisher's pages.
-    pub fn is_misrouted(&self, publisher: &str) -> bool {
-        let version = self.rerouted_at(publisher);
-        version > 0 && version > self.routes.everywhere()
+    pub fn rerouted_at(&self, publisher: &str) -> u64 {
+        self.publishers.current().rerouted_at(publisher)
     }
 
-    fn rerouted_at(&self, publisher: &str) -> u64 {
-        self.routes.rerouted_at(&self.publishers.current(), publisher)
-    }
-
-    /// The cities that are known to have an edge which may ask a former origin.
-    pub fn misrouting(&self) -> Vec<String> {
-        self.routes.lacking(self.routes.last_rerouted_at(&self.publishers.current()))
-    }
-
-    /// No edge asks an origin that this version of the table, or an earlier one, has replaced.
-    pub fn routes_done(&self) -> u64 {
-        let (table, everywhere) = (self.publishers.current(), self.routes.everywhere());
-        if everywhere < self.routes.last_rerouted_at(&table) { everywhere } else { table.version() }
-    }
-
-    /// Every publisher that [`Self::is_misrouted`].
-    pub fn misrouted(&mut self) -> &Exceptions {
+    /// Adds what the latest change of origin waits for.
+    pub fn add_to(&self, intake: &Intake, status: &mut IntakeStatus) {
         let table = self.publishers.current();
-        let everywhere = self.routes.everywhere().min(table.version());
-        let versions @ [.., last] = [table.version(), everywhere, self.routes.last_rerouted_at(&table)];
-        if self.misrouted.0 != versions {
-            let is_misrouted = |id: &&String| self.routes.rerouted_at(&table, id) > everywhere;
-            let all = (last > everywhere).then(|| table.iter().map(|it| &it.id));
-            let misrouted = all.into_iter().flatten().filter(is_misrouted).cloned().collect();
-            self.misrouted = (versions, misrouted);
+        let (places, wait) = intake.misrouting(table.last_rerouted_at());
+        (status.misrouting, status.misrouting_for_s) = (places, wait.as_secs());
+        // Later versions that change no origin have nothing to wait for.
+        if status.routes_done >= table.last_rerouted_at() {
+            status.routes_done = table.version();
+        }
+    }
+
+    /// Every publisher for whose pages an edge may still ask a former origin.
+    pub fn misrouted(&mut self, intake: &Intake) -> &Exceptions {
+        let (table, done) = (self.publishers.current(), intake.routes_done());
+        if self.misrouted.0 != [table.version(), done] {
+            let all = (table.last_rerouted_at() > done).then(|| table.iter().map(|it| &it.id));
+            let misrouted = all.into_iter().flatten().filter(|id| table.rerouted_at(id) > done);
+            self.misrouted = ([table.version(), done], misrouted.cloned().collect());
         }
         &self.misrouted.1
     }

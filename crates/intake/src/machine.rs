@@ -20,11 +20,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 
 use crate::admission::Allowance;
-use crate::census::counts::Census;
-use crate::census::routes::Routes;
 use crate::done::Done;
 use crate::health::record::Health;
-use crate::holds::HoldsFile;
+use crate::origin_file::OriginFile;
 use crate::outcomes::Ticket;
 use crate::publishers::Confirmation;
 use crate::succession::SuccessionFile;
@@ -33,8 +31,6 @@ use crate::waiters::Waiters;
 /// A healthy start waits a moment for its peers, which is no cause for a warning.
 const START_GRACE: Duration = Duration::from_secs(3);
 const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Between the early checks that new servers get, while a whole fleet starts.
-const ARRIVALS_INTERVAL: Duration = Duration::from_millis(50);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Once a load balancer has turned away, no purge comes to show that the disks are well again.
 const TIMEOUT_SHOWN_FOR: Duration = Duration::from_secs(5);
@@ -67,6 +63,7 @@ pub enum Command {
         edit: Vec<u8>,
     },
     TableSynced,
+    OriginLeasesWritten,
     TableInstalled {
         snapshot: Option<TableContent>,
     },
@@ -93,10 +90,8 @@ pub struct Table {
 pub struct Services {
     pub recorder: Recorder,
     pub bulk: Bulk,
-    pub census: Arc<Census>,
-    pub routes: Arc<Routes>,
     pub health: Arc<Health>,
-    pub holds: HoldsFile,
+    pub origin_file: OriginFile,
     pub roster: watch::Sender<Roster>,
     /// As in [`crate::Settings`].
     pub one_disk_trial: bool,
@@ -115,10 +110,8 @@ pub struct IntakeMachine {
     last_save: LastSave,
     waiters: Arc<Waiters>,
     allowance: Arc<Allowance>,
-    census: Arc<Census>,
-    routes: Arc<Routes>,
     health: Arc<Health>,
-    holds: HoldsFile,
+    origin_file: OriginFile,
     roster: watch::Sender<Roster>,
     succession: SuccessionFile,
     one_disk_trial: bool,
@@ -131,8 +124,6 @@ pub struct IntakeMachine {
     logged_state: Option<((IntakeState, bool), Time)>,
     started: Time,
     next_state_check: Time,
-    /// The arrivals of servers that have had an early check, and when the next may be.
-    checked_arrivals: (u64, Time),
 }
 
 /// Slow disks give no error and keep their majority. Only the purges that they fail show them.
@@ -157,7 +148,7 @@ impl IntakeMachine {
         mut intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, bulk, census, routes, health, holds, roster, succession, one_disk_trial }: Services,
+        Services { recorder, bulk, health, origin_file, roster, succession, one_disk_trial }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -166,7 +157,7 @@ impl IntakeMachine {
             intake.succeed(succession);
         }
         Self {
-            done: Done::new(table.publishers.clone(), Arc::clone(&routes)),
+            done: Done::new(table.publishers.clone()),
             intake,
             disk,
             table,
@@ -178,10 +169,8 @@ impl IntakeMachine {
             last_save: LastSave::Fine,
             waiters,
             allowance,
-            census,
-            routes,
             health,
-            holds,
+            origin_file,
             roster,
             succession,
             one_disk_trial,
@@ -191,7 +180,6 @@ impl IntakeMachine {
             logged_state: None,
             started: now,
             next_state_check: now,
-            checked_arrivals: (0, now),
         }
     }
 
@@ -204,29 +192,18 @@ impl IntakeMachine {
         &self.intake
     }
 
-    /// With the servers and cities that should be there too.
-    fn shown_status(&self, now: Time) -> IntakeStatus {
-        let status = self.status(now);
-        IntakeStatus { cities: self.census.show(status.cities), ..status }
-    }
-
     pub fn cities(&self, now: Time) -> Vec<CityStatus> {
-        self.shown_status(now).cities
+        self.intake.status(now).cities
     }
 
-    /// Each city, with the servers that it hears, and how many more may be running.
+    /// Each city, with the servers that it hears, and how many more have fallen silent.
     pub fn edges(&self, now: Time) -> Vec<(String, Vec<SocketAddr>, u32)> {
-        let mut unheard = self.routes.unheard(&self.intake, now, &self.census.counts());
-        self.cities(now).into_iter().for_each(|city| _ = unheard.entry(city.name).or_default());
-        let with_heard = |(city, unheard): (String, u32)| {
-            let heard = self.intake.edges_in(now, &city);
-            (city, heard, unheard)
+        let with_heard = |city: CityStatus| {
+            let heard = self.intake.edges_in(now, &city.name);
+            let silent = city.servers - heard.len() as u32;
+            (city.name, heard, silent)
         };
-        unheard
-            .into_iter()
-            .map(with_heard)
-            .filter(|(_, heard, unheard)| *unheard > 0 || !heard.is_empty())
-            .collect()
+        self.cities(now).into_iter().map(with_heard).collect()
     }
 
     pub fn claim(&self) -> Claim {
@@ -258,9 +235,9 @@ impl IntakeMachine {
         self.done.receipt(&self.intake, now, publisher, id)
     }
 
-    /// As in [`Done::is_misrouted`].
+    /// Whether an edge may still ask a former origin for the publisher's pages.
     pub fn is_misrouted(&self, publisher: &str) -> bool {
-        self.done.is_misrouted(publisher)
+        self.done.rerouted_at(publisher) > self.intake.routes_done()
     }
 
     fn free_waiters(&mut self, now: Time) {
@@ -271,9 +248,9 @@ impl IntakeMachine {
         }
         if has_risen || now >= self.next_own_bounds_check {
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
-            let done = self.intake.done_for_readers(now, None);
+            let done = self.intake.done_for_readers(now, None, 0);
             if !self.marked_done.covers(&done) {
-                self.recorder.note_done(&done, self.done.misrouted());
+                self.recorder.note_done(&done, self.done.misrouted(&self.intake));
                 self.marked_done = done;
             }
             self.waiters.raise_own(|publisher| match self.done.terms(publisher) {
@@ -341,12 +318,11 @@ impl Machine for IntakeMachine {
             }
             Command::Offer { edit } => self.intake.offer_edit(now, &edit, outbox),
             Command::TableSynced => self.intake.handle_table_synced(now),
+            Command::OriginLeasesWritten => self.intake.handle_origin_write(now),
             Command::TableInstalled { snapshot } => {
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.handle_table_installed(now, snapshot);
-                if self.routes.awaits_table() {
-                    self.next_state_check = now;
-                }
+                self.intake.notice_first_table();
             }
         }
     }
@@ -370,14 +346,9 @@ impl Machine for IntakeMachine {
         });
         self.recorder.note_claim(self.claim());
         self.bulk.brief(|| self.intake.take_brief());
-        self.holds.follow(now, &self.intake);
+        self.origin_file.follow(now, &mut self.intake);
         self.free_waiters(now);
         self.allowance.follow(&self.intake);
-        // A server asks its origins from its first confirmation on, so its name must be on disk by then.
-        if self.intake.arrivals() != self.checked_arrivals.0 && now >= self.checked_arrivals.1 {
-            self.checked_arrivals = (self.intake.arrivals(), now + ARRIVALS_INTERVAL);
-            self.next_state_check = now;
-        }
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
             *self.disk.spare.lock() = self.intake.spare_frames(now);
@@ -386,15 +357,6 @@ impl Machine for IntakeMachine {
                 .confirmation
                 .awaits_servers
                 .store(!status.awaited_cities.is_empty(), Ordering::Relaxed);
-            self.census.count(&status.cities);
-            let counts = self.census.counts();
-            let routes_done =
-                self.routes.count(&mut self.intake, now, &self.table.publishers.current(), &counts);
-            if routes_done > 0 {
-                let (intake, mut host) = self.with_host(outbox);
-                intake.share_routes_done(now, routes_done, &mut host);
-            }
-            self.intake.expect_servers(counts.servers());
             self.health.note_loss(now, &status.cities);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
@@ -408,10 +370,9 @@ impl Machine for IntakeMachine {
     }
 
     fn report(&self, now: Time) -> Report {
-        let mut status = self.shown_status(now);
+        let mut status = self.status(now);
         self.health.add_to(&mut status);
-        status.routes_done = self.done.routes_done();
-        status.misrouting = self.done.misrouting();
+        self.done.add_to(&self.intake, &mut status);
         status.is_timing_out = match self.last_save {
             LastSave::Fine => false,
             LastSave::JustRefused => true,

@@ -26,7 +26,6 @@ pub enum Question {
         publisher: String,
         id: Spot,
     },
-    Census,
     /// One purge, as a receipt shows it.
     Brief {
         publisher: String,
@@ -34,10 +33,6 @@ pub enum Question {
     },
     HasDiskFailed,
     Holdings,
-    /// Its register of servers, unless that has this digest.
-    Register {
-        unless: u64,
-    },
 }
 
 #[derive(Clone)]

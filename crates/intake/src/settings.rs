@@ -7,11 +7,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use larkspur_keys::Host;
 use larkspur_log::Options;
+use larkspur_protocol::IntakeConfig;
 use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Serialize};
 
 /// The largest request body that an intake takes.
 pub const MAX_BODY_BYTES: usize = 4 << 20;
+const USUAL_ORIGIN_LEASE_S: u32 = IntakeConfig::ORIGIN_LEASE.as_secs() as u32;
+
+fn is_usual_origin_lease(seconds: &u32) -> bool {
+    *seconds == USUAL_ORIGIN_LEASE_S
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -29,6 +35,9 @@ pub struct Settings {
     pub retention_s: u32,
     /// Past this, the log drops its oldest frames early.
     pub max_disk_mib: u32,
+    /// How long a built-in edge that is cut off goes on asking origins. A change of origin waits a third longer for it.
+    #[serde(skip_serializing_if = "is_usual_origin_lease")]
+    pub origin_lease_s: u32,
     /// Lets it be the network's only intake, whose replies then rest on one disk in one city.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub one_disk_trial: bool,
@@ -85,6 +94,7 @@ impl Settings {
             data: data.into(),
             retention_s: Options::DEFAULT_RETENTION.as_secs() as u32,
             max_disk_mib: (Options::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
+            origin_lease_s: USUAL_ORIGIN_LEASE_S,
             one_disk_trial: false,
             tls: None,
             limits: Limits::default(),
@@ -147,6 +157,7 @@ impl RoleSettings for Settings {
         let limits = &self.limits;
         for (name, value, least, most) in [
             ("retention_s", self.retention_s as usize, 1, 30 * 86_400),
+            ("origin_lease_s", self.origin_lease_s as usize, 10, 7 * 86_400),
             ("max_disk_mib", self.max_disk_mib as usize, 1, 1 << 24),
             ("history.retention_s", self.history.retention_s as usize, 1, 366 * 86_400),
             ("history.max_disk_mib", self.history.max_disk_mib as usize, 1, 1 << 24),

@@ -90,11 +90,21 @@ pub struct IntakeConfig {
     pub wall_time: Duration,
     /// The lab's word that these keys have served no earlier network, so that no edge holds a lease from one.
     pub has_fresh_keys: bool,
+    /// How long an edge that is cut off may go on asking origins.
+    pub origin_lease: Duration,
 }
 
 impl IntakeConfig {
+    pub const ORIGIN_LEASE: Duration = Duration::from_secs(3600);
+
     pub fn new(index: u8) -> Self {
-        Self { index, trust_disks: false, wall_time: Duration::ZERO, has_fresh_keys: false }
+        Self {
+            index,
+            trust_disks: false,
+            wall_time: Duration::ZERO,
+            has_fresh_keys: false,
+            origin_lease: Self::ORIGIN_LEASE,
+        }
     }
 }
 

@@ -1,42 +1,33 @@
 //! What an intake has heard from each server. It gives receipts their counts and the status page its rows, and
-//! never makes a purge `done`.
+//! never makes a purge `done`. Nothing is stored, and a server that stays silent is forgotten.
 
 mod hearing;
-mod hearsay;
-mod holds;
 mod lag;
-mod rival;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_credentials::EdgeId;
 use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
 use self::hearing::Hearing;
-use self::holds::Holds;
 use self::lag::Lag;
-use self::rival::Rival;
 use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
-use crate::status::{CityStatus, LiveServer, Receipt};
-use crate::symptom::{ROUTES_UNRECORDED, Symptom};
+use crate::status::{CityStatus, Receipt};
+use crate::symptom::Symptom;
 use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
 use crate::wire::{About, Nonce, Sighting};
 
 struct Server {
     /// Of its newest ask that had an `About`.
     nonce: Nonce,
-    /// Since when it has been live without a break.
-    arrived: Time,
     heard: Time,
     lag: Option<Lag>,
     progress: Progress,
     about: About,
-    rival: Rival,
 }
 
 impl Server {
@@ -47,12 +38,11 @@ impl Server {
     /// Whether what its gate has applied is what its readers get.
     fn obeys(&self) -> bool {
         let is_bypassed = [Symptom::CacheDown, Symptom::CacheUnguarded].map(|it| it.is_in(self.about.health));
-        self.about.is_confirmed && is_bypassed == [false; 2] && !self.is_unguarded()
+        self.about.is_confirmed && is_bypassed == [false; 2]
     }
 
-    /// No lease bars such a cache from serving old copies, so neither does silence.
-    fn is_unguarded(&self) -> bool {
-        self.about.unguarded_as.is_some()
+    fn is_unguarded(&self, now: Time) -> bool {
+        self.about.unguarded_as.is_some() && self.is_live(now)
     }
 }
 
@@ -71,72 +61,38 @@ pub(crate) struct Fleet {
     cities: BTreeMap<String, City>,
     homes: FxHashMap<EdgeId, String>,
     hearing: Hearing,
-    holds: Holds,
-    /// The process that said goodbye, of each edge that has not been heard since, and when it last asked.
-    departures: BTreeMap<EdgeId, (u64, Option<Time>)>,
-    /// How often it has heard a process that it did not hold.
-    pub arrivals: u64,
     /// When this process first had a majority, through which it hears of every server.
     in_touch_since: Option<Time>,
-    /// The most servers that this process has known of at once, in each city of the census.
-    most_known: BTreeMap<String, u32>,
-    /// The census of the cities in which it has never known so many. A restart forgets those that are silent.
-    incomplete: BTreeMap<String, u32>,
+    /// How many were live and obeyed purges at the last count.
+    pub sound_servers: u32,
+    /// The most that another intake has lately had, and when it said so.
+    others_count: (u32, Time),
 }
 
 impl Fleet {
-    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, about, .. }: Sighting) {
-        let held = self.server(edge);
-        let same = held.filter(|server| server.nonce.incarnation == nonce.incarnation);
+    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, mut about, .. }: Sighting) {
+        let same = self.server(edge).filter(|server| server.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
             // Its next process may have been heard already.
-            let is_last = same.is_some() || held.is_none();
-            let departure = (nonce.incarnation, same.map(|it| it.heard));
-            if same.is_some_and(Server::is_unguarded) {
-                self.holds.end(edge, nonce);
-            }
-            if is_last {
+            if same.is_some() {
                 self.remove(edge);
-                // A goodbye is repeated, and only the first finds the server.
-                if self.departures.get(&edge).is_none_or(|&(last, _)| last != nonce.incarnation) {
-                    self.departures.insert(edge, departure);
-                }
             }
             return;
         }
         // Asks come by several ways, and overtake each other.
-        if held.is_some_and(|server| nonce.is_up_to(server.nonce))
-            || about.unguarded_as.is_some() && self.holds.has_ended(edge, nonce)
-        {
+        if same.is_some_and(|server| nonce.sent <= server.nonce.sent) {
             return;
         }
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
-        if by_own_clock.is_none() {
-            let holding = self.server_mut(edge).filter(|server| server.is_unguarded());
-            if holding.is_some_and(|server| !server.rival.is_running(now, nonce)) {
-                return;
-            }
-            self.arrivals += 1;
-        }
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
-        let held = self.server(edge).filter(|it| it.is_live(heard) && it.about.city.name == about.city.name);
-        let arrived = held.map_or(heard, |it| it.arrived);
-        self.insert(
-            now,
-            edge,
-            Server { nonce, arrived, heard, lag, progress, about, rival: Rival::default() },
-        );
+        if !about.is_unguarded(edge) {
+            about.unguarded_as = None;
+        }
+        self.insert(now, edge, Server { nonce, heard, lag, progress, about });
     }
 
-    fn insert(&mut self, now: Time, edge: EdgeId, mut server: Server) {
-        // It stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
-        server.about.unguarded_as.take_if(|name| EdgeId::named(name) != edge);
-        match self.server(edge).filter(|last| last.is_unguarded()).map(|last| last.nonce) {
-            Some(last) if last.incarnation != server.nonce.incarnation => self.holds.end(edge, last),
-            Some(_) if !server.is_unguarded() => self.holds.end(edge, server.nonce),
-            _ => {}
-        }
+    fn insert(&mut self, now: Time, edge: EdgeId, server: Server) {
         let home = &server.about.city.name;
         if self.homes.get(&edge) != Some(home) {
             self.remove(edge);
@@ -144,11 +100,21 @@ impl Fleet {
             self.cities.entry(home.clone()).or_default();
         }
         let city = self.cities.get_mut(home).expect("a server's home has a row");
-        self.holds.set(edge, server.is_unguarded());
-        self.departures.remove(&edge);
         city.heard = city.heard.max(server.heard);
         city.is_sound &= server.obeys() && server.is_live(now);
         city.servers.insert(edge, server);
+    }
+
+    pub fn hear_count(&mut self, now: Time, sound_servers: u32) {
+        if sound_servers >= self.others_count.0 || now - self.others_count.1 > ABOUT_INTERVAL {
+            self.others_count = (sound_servers, now);
+        }
+    }
+
+    /// How many sound servers a new process has yet to hear of, by the other intakes' counts.
+    fn unheard(&self, now: Time) -> u32 {
+        let is_new = self.in_touch_since.is_none_or(|since| now - since < SERVER_SILENT_AFTER);
+        if is_new { self.others_count.0.saturating_sub(self.count() as u32) } else { 0 }
     }
 
     pub fn tick(&mut self, now: Time, has_majority: bool) {
@@ -156,23 +122,9 @@ impl Fleet {
         self.in_touch_since = self.in_touch_since.or(has_majority.then_some(now));
     }
 
-    /// Whether this process has listened for long enough to know of the unguarded caches that its predecessor knew.
-    /// The census may be new or too low, so a full count only shortens the wait.
-    pub fn has_met_servers(&self, now: Time) -> bool {
-        let is_full = || self.incomplete.iter().all(|(city, &expected)| self.known_in(city) >= expected);
-        self.in_touch_since.is_some_and(|since| {
-            now - since >= SERVER_SILENT_AFTER || now - since >= 2 * ABOUT_INTERVAL && is_full()
-        })
-    }
-
-    /// Whether it has been in touch for long enough to know of holds that began while it was stalled or cut off.
+    /// Whether it has been in touch for long enough to have heard of each unguarded cache.
     pub fn is_abreast(&self, now: Time) -> bool {
         self.hearing.has_lasted(now, ABOUT_INTERVAL)
-    }
-
-    /// Whether an unguarded cache keeps every receipt from being done.
-    pub fn is_holding(&self) -> bool {
-        !self.holds.is_empty()
     }
 
     /// Whether a message that is read now may have waited out a stall of this intake.
@@ -185,20 +137,6 @@ impl Fleet {
         self.hearing.has_lasted(now, SERVER_SILENT_AFTER)
     }
 
-    pub fn expect(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
-        self.incomplete.clear();
-        for (city, expected) in census {
-            let known = self.known_in(&city);
-            self.incomplete.extend((known < expected).then(|| (city.clone(), expected)));
-            self.most_known.insert(city, known);
-        }
-    }
-
-    fn known_in(&self, city: &str) -> u32 {
-        let present = self.cities.get(city).map_or(0, |city| city.servers.len() as u32);
-        self.most_known.get(city).map_or(present, |&most| most.max(present))
-    }
-
     pub fn count(&self) -> usize {
         self.homes.len()
     }
@@ -207,8 +145,8 @@ impl Fleet {
         self.cities.get(self.homes.get(&edge)?)?.servers.get(&edge)
     }
 
-    fn server_mut(&mut self, edge: EdgeId) -> Option<&mut Server> {
-        self.cities.get_mut(self.homes.get(&edge)?)?.servers.get_mut(&edge)
+    pub fn city_of(&self, edge: EdgeId) -> Option<&str> {
+        self.homes.get(&edge).map(String::as_str)
     }
 
     pub fn address_of(&self, edge: EdgeId) -> Option<SocketAddr> {
@@ -220,26 +158,8 @@ impl Fleet {
         servers.filter(move |server| server.is_live(now)).map(|server| server.about.address)
     }
 
-    pub fn live(&self, now: Time) -> impl Iterator<Item = LiveServer<'_>> {
-        let servers = self.cities.values().flat_map(|city| &city.servers);
-        servers.filter(move |(_, server)| server.is_live(now)).map(move |(&edge, server)| LiveServer {
-            edge,
-            incarnation: server.nonce.incarnation,
-            city: &server.about.city.name,
-            table_version: server.progress.table,
-            may_go_back: server.about.health & ROUTES_UNRECORDED != 0,
-            silent_for: now - server.heard,
-        })
-    }
-
-    pub fn take_departures(&mut self, now: Time) -> Vec<(EdgeId, u64, Option<Duration>)> {
-        let departures = std::mem::take(&mut self.departures).into_iter();
-        departures.map(|(edge, (incarnation, heard))| (edge, incarnation, heard.map(|at| now - at))).collect()
-    }
-
     pub fn remove(&mut self, edge: EdgeId) {
         let Some(name) = self.homes.remove(&edge) else { return };
-        self.holds.set(edge, false);
         if let Some(city) = self.cities.get_mut(&name) {
             city.servers.remove(&edge);
             if city.servers.is_empty() {
@@ -251,12 +171,14 @@ impl Fleet {
     /// A city that is cut off is remembered for longer than a server that is missing from its city.
     pub fn keep_house(&mut self, now: Time) {
         let mut forgotten = Vec::new();
+        self.sound_servers = 0;
         for city in self.cities.values_mut() {
-            city.is_sound = city.servers.values().all(|server| server.is_live(now) && server.obeys());
+            let sound = city.servers.values().filter(|server| server.is_live(now) && server.obeys()).count();
+            city.is_sound = sound == city.servers.len();
+            self.sound_servers += sound as u32;
             let is_gone = |server: &Server| {
-                let is_silent = city.heard - server.heard > SERVER_FORGOTTEN_AFTER
-                    || now - server.heard > CITY_FORGOTTEN_AFTER;
-                is_silent && !server.is_unguarded()
+                city.heard - server.heard > SERVER_FORGOTTEN_AFTER
+                    || now - server.heard > CITY_FORGOTTEN_AFTER
             };
             forgotten
                 .extend(city.servers.iter().filter(|(_, server)| is_gone(server)).map(|(&edge, _)| edge));
@@ -287,23 +209,16 @@ impl Fleet {
             };
             receipt.applied += applied;
             if applied < servers {
-                let is_pending = |server: &&Server| !done || server.is_unguarded();
+                let is_pending = |server: &&Server| !done || server.is_unguarded(now);
                 let pending =
                     city.servers.values().filter(|it| !has_applied(it)).filter(is_pending).count() as u32;
                 receipt.pending += pending;
-                receipt.unguarded += city.servers.values().filter(|it| it.is_unguarded()).count() as u32;
+                receipt.unguarded += city.servers.values().filter(|it| it.is_unguarded(now)).count() as u32;
                 receipt.barred += servers - applied - pending;
                 receipt.lagging.push(name.clone());
             }
         }
-        for (name, expected) in &self.incomplete {
-            let unheard = expected.saturating_sub(self.known_in(name));
-            *(if done { &mut receipt.barred } else { &mut receipt.pending }) += unheard;
-            if let (1.., Err(place)) = (unheard, receipt.lagging.binary_search(name)) {
-                receipt.lagging.insert(place, name.clone());
-            }
-        }
-        receipt.done &= !self.is_holding();
+        *(if is_done_for_all { &mut receipt.applied } else { &mut receipt.pending }) += self.unheard(now);
         receipt
     }
 
@@ -320,9 +235,6 @@ impl City {
             now - server.heard <= STALENESS_BOUND
                 && (server.about.is_confirmed || !server.is_live(self.heard))
         });
-        // One that has just died or changed its name still counts as live beside its successor.
-        let last_arrival = live().map(|server| server.arrived).max().unwrap_or_default();
-        let together = live().filter(|server| server.heard - last_arrival >= ABOUT_INTERVAL);
         let confirmed = || live().filter(|server| server.about.is_confirmed);
         let lag = |server: &Server| {
             receipts.lag(if server.is_live(now) { server.heard } else { now }, &server.progress.positions)
@@ -334,20 +246,24 @@ impl City {
         };
         let losses = Vec::from_iter(live().filter_map(|server| server.about.loss_percent));
         let mut symptoms = BTreeMap::<_, Vec<_>>::new();
-        for server in self.servers.values().filter(|it| it.is_live(self.heard) || it.is_unguarded()) {
+        for server in live() {
             for symptom in Symptom::all_in(server.about.health) {
                 symptoms.entry(symptom).or_default().push(server.about.address);
             }
         }
         CityStatus {
             symptoms,
-            unguarded: self.servers.values().filter_map(|it| it.about.unguarded_as.clone()).collect(),
+            unguarded: self
+                .servers
+                .values()
+                .filter(|it| it.is_live(now))
+                .filter_map(|it| it.about.unguarded_as.clone())
+                .collect(),
             has_heavy_loss: false,
             name: name.into(),
             location: live().find_map(|server| server.about.city.location),
             servers: self.servers.len() as u32,
             live: live().count() as u32,
-            together: together.count() as u32,
             confirmed: confirmed().filter(|server| now - server.heard <= STALENESS_BOUND).count() as u32,
             barred: (self.servers.len() - may_serve.count()) as u32,
             table_version: live().map(version).min().unwrap_or(0),

@@ -42,6 +42,10 @@ pub trait EdgeHost: TableHost {
 
     /// The clock has lost time, so no copy may be served unchecked until the next confirmation.
     fn withdraw_confirmation(&mut self);
+
+    /// While it is not confirmed, an edge that [uses origins](crate::Edge::use_origins) may ask them until this time, and
+    /// not a moment longer: changes of origin count on it. It replaces the last, and may be earlier.
+    fn lease_origins(&mut self, _until: Time) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -28,6 +28,7 @@ mod liar;
 mod multicast;
 mod network_id;
 mod node;
+mod origins;
 mod replication;
 mod roster;
 mod seats;
@@ -62,20 +63,20 @@ pub use lease::{Succession, Terms};
 #[cfg(feature = "liar")]
 pub use liar::Liar;
 pub use network_id::{InNetwork, NetworkId};
+pub use origins::StoredOriginLeases;
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use replication::Mileages;
 pub use roster::{Member, Roster, RosterChange, RosterRefusal, SignedRoster, Standing, Voters};
 pub use span::{Span, SpanSet};
 pub use start::Bookmark;
 pub use status::{
-    CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, LiveServer, NodeStatus, PeerStatus,
-    Receipt, Role,
+    CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,
 };
 pub use streams::{Dates, Holding, LinkedRun, MAX_LINKED_RUNS};
 pub use symptom::Symptom;
 pub use table::{
     MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
 };
-pub use timing::{BEAT, BULK_BURST, SERVER_SILENT_AFTER, next_beat};
+pub use timing::{BEAT, BULK_BURST, next_beat};
 pub use trailer::{Link, Tip};
-pub use wire::{FormerTable, Hold, LinkState};
+pub use wire::{FormerTable, LinkState};

@@ -153,25 +153,15 @@ pub struct IntakeStatus {
     /// The daemon sets it: its table came from a backup, and it has yet to ask the edges what was revoked since.
     #[serde(default)]
     pub is_asking_edges: bool,
-    /// The daemon sets it: every server that may be running has had the changes of origin up to this version.
+    /// No edge asks an origin that this version of the table, or an earlier one, has replaced.
     #[serde(default)]
     pub routes_done: u64,
-    /// The cities with a server that has not had the latest.
+    /// The daemon sets it: where edges may lack the latest change of origin.
     #[serde(default)]
     pub misrouting: Vec<String>,
-}
-
-/// What an intake last heard from one server.
-#[derive(Clone, Copy, Debug)]
-pub struct LiveServer<'a> {
-    pub edge: crate::EdgeId,
-    pub incarnation: u64,
-    pub city: &'a str,
-    /// The version of the table that it has in force, or zero if it has none yet.
-    pub table_version: u64,
-    /// A restart could take it back to origins that this version has replaced.
-    pub may_go_back: bool,
-    pub silent_for: Duration,
+    /// The daemon sets it, while that change is not done: about how long it can still take.
+    #[serde(default)]
+    pub misrouting_for_s: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -221,9 +211,6 @@ pub struct CityStatus {
     /// Servers that were in touch when the city was last heard.
     #[serde(default)]
     pub live: u32,
-    /// Those of them that have all been heard since the last of them came, and so were surely there at once.
-    #[serde(skip)]
-    pub together: u32,
     pub confirmed: u32,
     /// Servers that can no longer serve unchecked.
     pub barred: u32,
@@ -240,7 +227,7 @@ pub struct CityStatus {
     /// The live servers that have each.
     #[serde(default)]
     pub symptoms: BTreeMap<Symptom, Vec<SocketAddr>>,
-    /// The enrolled names of the servers, live or not, whose unguarded caches keep every receipt from being done.
+    /// The enrolled names of the live servers whose unguarded caches keep every receipt from being done.
     #[serde(default)]
     pub unguarded: BTreeSet<String>,
     pub repaired_frames_per_s: u32,

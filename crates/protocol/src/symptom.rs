@@ -2,10 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The bit beside the symptoms by which an edge says that a restart could take it back to former origins. It is no
-/// symptom, since every write of its record sets it for a moment.
-pub(crate) const ROUTES_UNRECORDED: u16 = 1 << 15;
-
 /// Each value is its bit on the wire, where one that a release does not know is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -2,7 +2,6 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Acquire;
 
 use futures_util::FutureExt;
 use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
@@ -51,7 +50,10 @@ impl Proxy {
 
     async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {
         // Reads that queued during a freeze may be handled before the protocol has run.
-        self.freezes.check(|| self.gate.withdraw_confirmation());
+        self.freezes.check(|| {
+            self.gate.withdraw_confirmation();
+            self.origin_lease.give_up();
+        });
         let (mut request, body) = request.into_parts();
         // The slow paths are boxed, so that a hit does not move their large futures about.
         let child = match request.headers.remove(&DEMAND) {
@@ -100,14 +102,13 @@ impl Proxy {
             return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
-        // Before the table is read, which is then no older than the confirmation.
-        let least_version = self.least_version.load(Acquire);
-        let is_known = least_version == 0 || self.gate.is_confirmed(self.clock.now());
-        let publishers = self.publishers.current();
-        if !is_known && (1..least_version).contains(&publishers.version()) {
-            let message = "this edge has yet to confirm that its origins are current";
+        // Before the table is read, which is then no older than the lease or the confirmation.
+        let now = self.clock.now();
+        if !self.origin_lease.is_valid(now) && !self.gate.is_confirmed(now) {
+            let message = "this edge cannot confirm that its origins are current";
             return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, message));
         }
+        let publishers = self.publishers.current();
         let site = publishers.by_host(aim.host.as_str()).ok_or_else(|| match publishers.version() {
             0 => Refusal(StatusCode::SERVICE_UNAVAILABLE, "this edge has no publishers yet"),
             _ => Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),
@@ -122,7 +123,6 @@ impl Proxy {
             && let Some(resource) = self.store.get(&aim.key(site, peer))
             && let Some(object) = resource.select(headers)
             && object.content().is_some()
-            && let now = self.clock.now()
             && object.is_hit(now)
             && object.is_fit_for(peer.child.map(Arc::as_ref))
             && let Some(response) = reply::from_object(object, method, headers, now, Some(reply::HIT))

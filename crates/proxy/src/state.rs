@@ -1,12 +1,11 @@
 //! What all of a cache's requests share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
 use http::HeaderValue;
 use ipnet::IpNet;
-use larkspur_agent::Guard;
+use larkspur_agent::{Guard, OriginLease};
 use larkspur_gate::Gate;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, FreezeWatch};
@@ -48,13 +47,13 @@ pub struct Proxy {
     pub(crate) trusted_proxies: Vec<IpNet>,
     pub(crate) purge_intakes: Vec<url::Url>,
     pub(crate) publishers: LivePublishers,
-    pub(crate) least_version: Arc<AtomicU64>,
+    pub(crate) origin_lease: OriginLease,
     pub(crate) fingerprinter: Fingerprinter,
 }
 
 impl Proxy {
     pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
-        let Guard { gate, clock, publishers, least_version, fingerprinter, holdings, keys, name } = guard;
+        let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name } = guard;
         let shares = Shares::of(settings.memory_mib);
         let origins = Arc::new(Origins::new(settings, shares, clock.clone())?);
         Ok(Arc::new(Self {
@@ -84,7 +83,7 @@ impl Proxy {
             gate,
             clock,
             publishers,
-            least_version,
+            origin_lease,
             fingerprinter,
         }))
     }

@@ -1,6 +1,9 @@
 //! An intake's disk: how long it takes, and what faults do to it.
 
+use std::cell::RefCell;
+
 use larkspur_log::MemoryDisk;
+use larkspur_protocol::StoredOriginLeases;
 use larkspur_world::{NodeFault, ms_to_ns};
 use rustc_hash::FxHashMap;
 
@@ -15,8 +18,10 @@ pub const READ_NS: std::ops::Range<u64> = 100_000..500_000;
 pub struct Disk {
     pub log: MemoryDisk,
     pub table: MemoryDisk,
+    /// A file that is replaced whole.
+    pub origin_leases: RefCell<StoredOriginLeases>,
     /// By the number of the fault that will restore them.
-    backups: FxHashMap<u32, (MemoryDisk, MemoryDisk)>,
+    backups: FxHashMap<u32, (MemoryDisk, MemoryDisk, RefCell<StoredOriginLeases>)>,
     extra_sync_ns: u64,
     pub is_full: bool,
 }
@@ -28,14 +33,18 @@ impl Disk {
     }
 
     pub fn back_up(&mut self, fault: u32) {
-        self.backups.insert(fault, (self.log.snapshot(), self.table.snapshot()));
+        self.backups.insert(fault, (self.log.snapshot(), self.table.snapshot(), self.origin_leases.clone()));
     }
 
     /// For a fault that stops the process, call it once the process is gone.
     pub fn apply_fault(&mut self, fault: u32, action: NodeFault, random: &mut fastrand::Rng) {
         match action {
-            NodeFault::Wipe | NodeFault::Replace => (self.log, self.table) = Default::default(),
-            NodeFault::Rollback => (self.log, self.table) = self.backups.remove(&fault).unwrap_or_default(),
+            NodeFault::Wipe | NodeFault::Replace => {
+                (self.log, self.table, self.origin_leases) = Default::default()
+            }
+            NodeFault::Rollback => {
+                (self.log, self.table, self.origin_leases) = self.backups.remove(&fault).unwrap_or_default()
+            }
             NodeFault::Kill | NodeFault::Corrupt => {
                 let seed = random.u64(..);
                 self.log.lose_power(seed);

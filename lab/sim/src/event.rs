@@ -111,6 +111,8 @@ pub enum Input {
     },
     WriteTable(Box<TableBatch>),
     TableSynced,
+    /// The file of origin leases is replaced now.
+    WriteOriginLeases(Box<larkspur_protocol::StoredOriginLeases>),
     Install(Box<TableUpdate>),
     /// Tries each token that the plan revokes.
     TryTokens {

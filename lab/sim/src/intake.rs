@@ -82,8 +82,7 @@ impl IntakeProcess {
         let has_fresh_keys = !host.env.shared.plan.may_be_restored();
         let own = IntakeConfig { wall_time, has_fresh_keys, ..IntakeConfig::new(index) };
         let mut core = Intake::new(config, own, stored, stored_table, now);
-        let cities = host.env.shared.plan.world.cities().iter();
-        core.expect_servers(cities.map(|city| (city.id.clone(), city.servers as u32)));
+        core.recall_origin_leases(disk.origin_leases.borrow().clone());
         host.notify(Notice::Voters(core.roster().voters()));
         Ok(Self {
             core,
@@ -175,6 +174,11 @@ impl IntakeProcess {
                 Err(Error::Full) => host.complete(ROOM_CHECK_NS, Input::WriteTable(batch)),
                 Err(_) => core.handle_disk_failure(),
             },
+            Input::WriteOriginLeases(_) if disk.is_full => host.complete(ROOM_CHECK_NS, input),
+            Input::WriteOriginLeases(stored) => {
+                disk.origin_leases.replace(*stored);
+                core.handle_origin_write(now);
+            }
             Input::TableSynced => core.handle_table_synced(now),
             Input::Install(update) => {
                 core.handle_table_installed(now, table::install(&mut daemon.table, &update, host));
@@ -230,7 +234,12 @@ impl IntakeProcess {
                 outcome => host.finish_edit(outcome.ok()),
             }
         }
-        core.poll(now, host)
+        let due = core.poll(now, host);
+        if let Some(stored) = core.take_origin_write(now) {
+            let sync_ns = disk.sync_ns(0, &mut host.host.env.random);
+            host.host.complete(sync_ns, Input::WriteOriginLeases(Box::new(stored)));
+        }
+        due
     }
 
     /// As in the daemon, it first gives the others time to show it a newer roster.
@@ -247,7 +256,8 @@ impl IntakeProcess {
         let version = self.daemon.table.version();
         let entry = self.daemon.table.entry(&owner.id());
         let terms = entry.map(|it| Terms { version, since: it.since, bound: it.publisher.staleness_bound() });
-        now < self.daemon.tokens_until && self.core.receipt(now, id, terms).done
+        let rerouted_at = self.daemon.table.rerouted_at(&owner.id());
+        now < self.daemon.tokens_until && id.is_within(&self.core.done_for_readers(now, terms, rerouted_at))
     }
 }
 

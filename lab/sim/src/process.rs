@@ -55,8 +55,10 @@ pub struct Kept {
 
 impl Process {
     pub fn edge(config: Config, now: Time, Kept { cache, bookmark }: Kept, payloads: Arc<Payloads>) -> Self {
+        let mut core = Edge::resume(config, now, bookmark.clone()).sharing_payloads(payloads);
+        core.use_origins();
         Self::Edge(Box::new(EdgeProcess {
-            core: Edge::resume(config, now, bookmark.clone()).sharing_payloads(payloads),
+            core,
             server: Server { cache, bookmark, skipped_us: None, liar: None },
             table: Publishers::default(),
             wall_offset_ns: None,

@@ -1,7 +1,6 @@
 mod asker;
 mod explain;
 mod files;
-mod forget;
 mod history;
 mod init;
 mod intakes;
@@ -29,8 +28,6 @@ pub enum Command {
     },
     /// Show how a node is doing and, from an intake, how every city is. Exits 1 if the node is not ready
     Status(status::Args),
-    /// Stop showing a city's missing servers as down, once they are gone for good
-    Forget(forget::Args),
     /// Add, change, list and remove publishers. It waits until a change is in force on every node
     Publisher(publisher::Args<publisher::PublisherAction>),
     /// Add, list and revoke publishers' tokens. It waits until a change is in force on every node
@@ -58,7 +55,6 @@ impl Command {
             Self::Init(args) => init::run(args)?,
             Self::Check { config } => files::check(&config)?,
             Self::Status(args) => return status::run(args),
-            Self::Forget(args) => forget::run(args)?,
             Self::Publisher(args) => return args.action.run(&args.network),
             Self::Token(args) => return args.action.run(&args.network),
             Self::Intakes(action) => return intakes::run(action),

@@ -107,16 +107,16 @@ fn it_can_neither_read_the_history_nor_make_admin_requests_nor_start_an_intake()
     let stolen = [thief.secrets.edge_key, thief.secrets.packet_key, thief.secrets.fingerprint_key];
 
     // The shortest question that has an answer, after its nonce.
-    let census = [&[0; 16][..], &[3]].concat();
+    let holdings = [&[0; 16][..], &[5]].concat();
     let ask = |question| thief.call(udp(&machines, 0), question, PATIENCE).unwrap();
-    assert!(!ask(secrets.keys().seal("question", &census)).is_empty());
-    assert_eq!((ask(census.clone()), ask(vec![3])), (vec![], vec![]));
+    assert!(!ask(secrets.keys().seal("question", &holdings)).is_empty());
+    assert_eq!((ask(holdings.clone()), ask(vec![5])), (vec![], vec![]));
     for key in stolen {
-        assert!(ask(Cipher::new(&MacKey::new(&key.0)).seal("question", &census)).is_empty());
-        assert!(ask(IntakeKeys::new(&key.0).seal("question", &census)).is_empty());
+        assert!(ask(Cipher::new(&MacKey::new(&key.0)).seal("question", &holdings)).is_empty());
+        assert!(ask(IntakeKeys::new(&key.0).seal("question", &holdings)).is_empty());
     }
 
-    let commands = ["publisher list", "token add a", "history", "node revoke lima-1", "forget lima"];
+    let commands = ["publisher list", "token add a", "history", "node revoke lima-1"];
     for command in commands.map(|command| format!("{command} --admin {} --secrets", site.admin(0))) {
         assert!(site.refused(&format!("{command} lima-1.secrets.toml")).contains("holds an edge's keys"));
         for intake_key in stolen {

@@ -10,9 +10,10 @@ use crate::datagram::Network;
 use crate::event::Event;
 use crate::host::{EdgeHost, Skip};
 use crate::multicast::Overlay;
+use crate::origins::OriginGrant;
 use crate::position::Progress;
 use crate::start::Start;
-use crate::symptom::{ROUTES_UNRECORDED, Symptom};
+use crate::symptom::Symptom;
 use crate::wire::{
     About, AskBatch, Body, Confirmation, Consignment, GrantBatch, Handout, LeaseAsk, PackedAsks, SignedAsk,
     SignedGrant, Trail, Wants,
@@ -21,14 +22,26 @@ use crate::wire::{
 impl Edge {
     /// Every intake is told them.
     pub fn set_symptoms(&mut self, symptoms: impl IntoIterator<Item = Symptom>) {
-        let rest = self.remarks.health & ROUTES_UNRECORDED;
-        self.remarks.health = symptoms.into_iter().fold(rest, |health, symptom| health | symptom as u16);
+        self.remarks.health = symptoms.into_iter().fold(0, |health, symptom| health | symptom as u16);
     }
 
-    /// While a later process could go back to former origins, intakes do not count this edge as having left them.
-    pub fn set_routes_unrecorded(&mut self, is_unrecorded: bool) {
-        let bit = if is_unrecorded { ROUTES_UNRECORDED } else { 0 };
-        self.remarks.health = self.remarks.health & !ROUTES_UNRECORDED | bit;
+    /// Its cache asks the origins that the table names, and so needs an [origin lease](EdgeHost::lease_origins).
+    pub fn use_origins(&mut self) {
+        self.origin_lease.get_or_insert_default();
+    }
+
+    pub(super) fn void_origin_lease(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if let Some(lease) = &mut self.origin_lease {
+            lease.void(now);
+            host.lease_origins(Time::ZERO);
+        }
+    }
+
+    fn adopt_origin_lease(&mut self, now: Time, grant: OriginGrant, host: &mut impl EdgeHost) {
+        let lease = self.origin_lease.as_mut().filter(|_| self.node.lease.is_valid(now));
+        if let Some(until) = lease.and_then(|lease| lease.adopt(now, grant)) {
+            host.lease_origins(until);
+        }
     }
 
     pub(super) fn symptoms(&self) -> Vec<Symptom> {
@@ -38,6 +51,7 @@ impl Edge {
     /// The machine has been frozen together with its clock, so the lease may be much older than it looks.
     pub fn handle_lost_time(&mut self, now: Time, host: &mut impl EdgeHost) {
         host.withdraw_confirmation();
+        self.void_origin_lease(now, host);
         if self.node.lease.is_valid(now) {
             self.node.cx.events.emit(now, Event::TimeLost);
         }
@@ -65,7 +79,8 @@ impl Edge {
     }
 
     fn consign_ask(&mut self, now: Time, courier: SocketAddr, is_polled: bool, network: &mut impl Network) {
-        let has_about = self.schedule.take_about(now, self.node.lease.is_valid(now));
+        let has_about = self.schedule.take_about(now, self.node.lease.is_valid(now))
+            || Symptom::CacheUnguarded.is_in(self.remarks.health);
         let about = has_about.then(|| Box::new(self.about(now)));
         let Some(signed) = self.sign_ask(now, self.node.lease.dated(), self.wants(now), about) else {
             return;
@@ -138,6 +153,7 @@ impl Edge {
             unguarded_as: Symptom::CacheUnguarded
                 .is_in(self.remarks.health)
                 .then(|| self.keys().name.clone()),
+            wants_origin_lease: self.origin_lease.as_ref().is_some_and(|lease| lease.is_due(now)),
         }
     }
 
@@ -209,6 +225,10 @@ impl Edge {
                 self.node.streams.skip_to(&demand.positions);
             }
             self.node.lease.offer(now, date, demand);
+        }
+        if let Some(origins) = grant.origins {
+            self.adopt_confirmation(now, host);
+            self.adopt_origin_lease(now, origins, host);
         }
     }
 

@@ -25,6 +25,7 @@ use crate::event::Events;
 use crate::host::{EdgeHost, Skip};
 use crate::multicast::{Membership, forward};
 use crate::node::{Decoded, Node};
+use crate::origins::OriginLease;
 use crate::position::{Position, Positions};
 use crate::start::{Bookmark, Landmark, Start};
 use crate::status::{Counters, NodeStatus};
@@ -41,6 +42,8 @@ pub struct Edge {
     schedule: Schedule,
     remarks: Remarks,
     courier: Courier,
+    /// `None` unless its cache asks the origins that the table names.
+    origin_lease: Option<OriginLease>,
     /// When it learned where the streams stand. Before that it pulls nothing.
     started: Option<Time>,
     start: Start,
@@ -72,6 +75,7 @@ impl Edge {
             schedule: Schedule::new(now),
             remarks: Remarks::default(),
             courier: Courier::new(),
+            origin_lease: None,
             started: None,
             emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
             past: Past {

@@ -82,6 +82,7 @@ impl Edge {
         let has_started = self.has_started();
         if has_started {
             host.withdraw_confirmation();
+            self.void_origin_lease(now, host);
             self.take_last_resort(now, Skip::NewNetwork, host);
         }
         if !stays {
@@ -101,6 +102,7 @@ impl Edge {
         let former = std::mem::replace(self, Self::resume(config, now, self.start.bookmark().cloned()));
         (self.past, self.remarks.health) = (former.past, former.remarks.health);
         (self.node.cx.counters, self.node.cx.events) = (former.node.cx.counters, former.node.cx.events);
+        self.origin_lease = former.origin_lease;
         if let Some(pool) = former.pool {
             self.node.streams.share_payloads(pool.clone());
             self.pool = Some(pool);

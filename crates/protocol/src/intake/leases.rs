@@ -10,7 +10,9 @@ use crate::courier;
 use crate::datagram::Network;
 use crate::lease::Asker;
 use crate::multicast::send_to_intake;
-use crate::timing::{HOLDS_INTERVAL, INTAKE_LAGS_AFTER};
+use crate::origins::OriginAsk;
+use crate::position::{Positions, Progress};
+use crate::timing::INTAKE_LAGS_AFTER;
 use crate::wire::{
     AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, Pulse, Sighting, Sightings, SignedAsk,
     SignedGrant, Wants, in_datagrams,
@@ -18,6 +20,20 @@ use crate::wire::{
 
 fn asker(ask: &LeaseAsk) -> Asker {
     Asker { edge: ask.edge, incarnation: ask.nonce.incarnation }
+}
+
+fn origin_ask(Sighting { edge, nonce, progress, about, .. }: &Sighting) -> OriginAsk {
+    OriginAsk {
+        id: (*edge, nonce.incarnation),
+        address: about.address,
+        sent: nonce.sent,
+        table: progress.table,
+    }
+}
+
+/// What an agent has applied counts for nothing while its cache skips the gate.
+fn without_purges(progress: &Progress) -> Progress {
+    Progress { positions: Positions::zero(progress.positions.len()), table: progress.table }
 }
 
 impl Intake {
@@ -40,14 +56,22 @@ impl Intake {
                 continue;
             }
             let Some(key) = self.authenticate(&signed) else { continue };
-            let progress = self.early_claims.credit(now, asker(ask), ask, &self.node.streams);
-            self.granter.hear(now, asker(ask), ask.nonce.sent, &progress, ask.dated);
+            let is_unguarded = ask.about.as_ref().is_some_and(|about| about.is_unguarded(ask.edge));
+            let progress = match is_unguarded {
+                true => without_purges(&ask.progress),
+                false => self.early_claims.credit(now, asker(ask), ask, &self.node.streams),
+            };
+            let is_newest =
+                self.hear_asker(now, asker(ask), (ask.nonce.sent, ask.dated), &progress, is_unguarded);
             if let Some(sighting) = Sighting::of(ask) {
                 // The others would take a stale ask for a sign of life. Only the first copy of a goodbye gets this far.
                 if signed.is_goodbye() || probe.is_some() && !self.fleet.reads_backlog(now) {
                     self.unshared.push(sighting.clone());
                 }
-                self.count_server(now, sighting);
+                if is_newest && probe.is_some() {
+                    self.origins.hear_request(now, &origin_ask(&sighting), sighting.about.wants_origin_lease);
+                }
+                self.count_server(now, sighting, is_newest);
             }
             self.hear_echo(now, ask);
             let answer = confirmed.as_ref().filter(|_| probe.is_some() && ask.wants != Wants::Nothing);
@@ -55,7 +79,12 @@ impl Intake {
                 let date = (ask.wants == Wants::Lease)
                     .then(|| self.granter.grant(asker(ask), &progress, *as_of))
                     .flatten();
-                grants.push(SignedGrant::new(Grant { answers: ask.nonce, date }, confirmation, &key));
+                let origins = self.origins.grant((ask.edge, ask.nonce.incarnation));
+                grants.push(SignedGrant::new(
+                    Grant { answers: ask.nonce, date, origins },
+                    confirmation,
+                    &key,
+                ));
             }
         }
         // Whoever finds a new server serving should find it at every intake.
@@ -99,16 +128,41 @@ impl Intake {
     }
 
     pub(super) fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
+        self.fleet.hear_count(now, sightings.sound_servers);
         for sighting in sightings.unpack() {
             if sighting.era == self.node.era() && !self.node.cx.revoked.contains(&sighting.edge) {
                 let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
-                self.granter.hear(now, asker, sighting.nonce.sent, &sighting.progress, sighting.dated);
-                self.count_server(now, sighting);
+                let is_unguarded = sighting.about.is_unguarded(sighting.edge);
+                let progress =
+                    if is_unguarded { &without_purges(&sighting.progress) } else { &sighting.progress };
+                let times = (sighting.nonce.sent, sighting.dated);
+                let is_newest = self.hear_asker(now, asker, times, progress, is_unguarded);
+                self.count_server(now, sighting, is_newest);
             }
         }
     }
 
-    fn count_server(&mut self, now: Time, sighting: Sighting) {
+    /// Takes an ask that came here or to another intake. Returns whether it is its process's newest.
+    fn hear_asker(
+        &mut self,
+        now: Time,
+        asker: Asker,
+        (sent, dated): (Time, Time),
+        progress: &Progress,
+        is_unguarded: bool,
+    ) -> bool {
+        self.granter.hear(now, asker, sent, progress, dated);
+        let is_newest = self.granter.has_heard(asker, sent);
+        if is_newest {
+            self.unguarded.hear(now, asker, is_unguarded && sent != Time::NEVER);
+        }
+        is_newest
+    }
+
+    fn count_server(&mut self, now: Time, sighting: Sighting, is_newest: bool) {
+        if is_newest {
+            self.origins.hear_edge(&origin_ask(&sighting));
+        }
         // A goodbye goes straight to each intake, and overtakes the asks that couriers still carry.
         let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
         if sighting.dated != Time::NEVER && self.granter.has_left(asker) {
@@ -131,34 +185,9 @@ impl Intake {
 
     /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
     pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
-        for sightings in Sightings::pack(std::mem::take(&mut self.unshared)) {
+        for sightings in Sightings::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers) {
             self.tell_intakes(now, &Body::Sightings(sightings), network);
         }
-    }
-
-    pub(super) fn share_holds(&mut self, now: Time, network: &mut impl Network) {
-        if self.next_holds <= now {
-            self.next_holds = now + HOLDS_INTERVAL;
-            let holds = self.fleet.take_holds_to_tell();
-            for holds in in_datagrams(holds, &()).into_iter().filter(|holds| !holds.is_empty()) {
-                self.tell_intakes(now, &Body::Holds(holds), network);
-            }
-        }
-    }
-
-    /// Tells the others, by detours too, that every server has had the changes of origin up to this version.
-    pub fn share_routes_done(&mut self, now: Time, version: u64, network: &mut impl Network) {
-        self.tell_intakes(now, &Body::RoutesDone(version), network);
-    }
-
-    pub(super) fn hear_routes_done(&mut self, version: u64) {
-        self.others_routes_done = (self.network(), version.max(self.others_routes_done()));
-    }
-
-    /// The most that another intake of this network has shared.
-    pub fn others_routes_done(&self) -> u64 {
-        let (network, version) = self.others_routes_done;
-        if network == self.network() { version } else { 0 }
     }
 
     fn tell_intakes(&mut self, now: Time, body: &Body, network: &mut impl Network) {

@@ -2,6 +2,7 @@
 
 mod leases;
 mod network;
+mod origins;
 mod receipts;
 mod roster;
 mod table;
@@ -22,9 +23,10 @@ use crate::event::{Event, Events};
 use crate::fleet::Fleet;
 use crate::frame::Frame;
 use crate::host::IntakeHost;
-use crate::lease::{EarlyClaims, Granter, Receipts, Succession};
+use crate::lease::{EarlyClaims, Granter, Receipts, Succession, Unguarded};
 use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
 use crate::node::{Decoded, Node, Via};
+use crate::origins::OriginLeases;
 use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
 use crate::roster::{Roster, Standing};
@@ -46,16 +48,18 @@ pub struct Intake {
     succession: Option<Succession>,
     granter: Granter,
     early_claims: EarlyClaims,
+    origins: OriginLeases,
+    unguarded: Unguarded,
     fleet: Fleet,
     /// Those that the other intakes have yet to be sent.
     unshared: Vec<Sighting>,
-    next_holds: Time,
-    /// The most that another intake has shared.
-    others_routes_done: (crate::NetworkId, u64),
-    /// What was done when this intake last knew of every hold.
-    done_abreast: Positions,
+    /// What was done when receipts were last free to go on.
+    done_unheld: Positions,
     capacity: Capacity,
     has_fresh_keys: bool,
+    /// Whether its disk had a table, and whether the one in force was begun afresh.
+    began_with_table: bool,
+    has_first_table: bool,
     /// From its config or its log. Otherwise it takes the latest that anyone shows, until it is in a network.
     began_with_roster: bool,
     next_tick: Time,
@@ -80,6 +84,7 @@ impl Intake {
         let mut node = Node::new(config, Some(&stored), now);
         let mut receipts = Receipts::new(incarnation, intakes, predates_table);
         receipts.recall_done(table.done());
+        let began_with_table = table.version() > 0;
         let tables_network = table.network();
         let mut table = TableDuties::new(now, table, &mut node);
         table.recall(now, stored.marks.mileages.table());
@@ -95,11 +100,13 @@ impl Intake {
             succession: None,
             granter: Granter::new(intakes),
             early_claims: EarlyClaims::default(),
+            origins: OriginLeases::new(own.index, incarnation, own.origin_lease),
+            unguarded: Unguarded::default(),
             fleet: Fleet::default(),
             unshared: Vec::new(),
-            next_holds: now,
-            others_routes_done: Default::default(),
-            done_abreast: Positions::default(),
+            done_unheld: Positions::default(),
+            began_with_table,
+            has_first_table: false,
             has_fresh_keys: own.has_fresh_keys,
             began_with_roster: !node.cx.roster().is_unknown(),
             next_tick: now,
@@ -150,8 +157,7 @@ impl Intake {
             Body::IntakeLeave { incarnation } => self.receipts.handle_leave(incarnation),
             Body::LeaseAsks(batch) => self.handle_lease_asks(now, from, batch, host),
             Body::Sightings(sightings) => self.handle_sightings(now, sightings),
-            Body::Holds(holds) => self.hear_holds(now, holds),
-            Body::RoutesDone(version) => self.hear_routes_done(version),
+            Body::Origins(message) => self.hear_of_origins(now, *message),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links(&links),
@@ -338,6 +344,7 @@ impl Intake {
             self.replication.review_epoch(now, &self.node.streams, &self.node.cx, host)
         {
             self.receipts.recovered(now, epoch == 1 && self.has_fresh_keys);
+            self.origins.recover(now, self.network(), self.replication.quorum().voters());
             self.receipts.starts_alone = epoch == 1 && self.roster().voters().count() == 1;
             if let Some(last) =
                 self.succession.take().filter(|it| it.leads_to(now, self.replication.quorum()))
@@ -370,6 +377,7 @@ impl Intake {
         self.vouch_for_roster(now, host);
         self.use_disk(now, host);
         self.count_progress(now);
+        self.send_origin_messages(now, host);
         let (node, overlay) = (&mut self.node, &self.overlay);
         let table_due =
             self.table.poll(now, &self.replication, self.receipts.done().table, overlay, node, host);
@@ -432,7 +440,8 @@ impl Intake {
         self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_sightings(now, host);
-        self.share_holds(now, host);
+        self.tick_origins(now);
+        self.unguarded.expire(now);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.capacity.review(now, &load, self.fleet.cities_in_touch(now));
@@ -498,8 +507,9 @@ impl Intake {
             is_timing_out: false,
             awaited_cities: self.replication.awaited_cities(now),
             is_asking_edges: false,
-            routes_done: 0,
+            routes_done: self.routes_done(),
             misrouting: Vec::new(),
+            misrouting_for_s: 0,
         }
     }
 

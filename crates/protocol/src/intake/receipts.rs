@@ -1,8 +1,5 @@
 //! Starts confirmations, and turns the progress that comes back into receipts.
 
-use std::time::Duration;
-
-use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 
 use super::Intake;
@@ -10,9 +7,8 @@ use crate::frame::PurgeId;
 use crate::host::IntakeHost;
 use crate::lease::{Succession, Terms};
 use crate::position::{Positions, Progress};
-use crate::status::{LiveServer, Receipt};
+use crate::status::Receipt;
 use crate::timing::next_beat;
-use crate::wire::Hold;
 
 impl Intake {
     /// No lease lets a server serve a copy from before an acknowledged purge up to these positions. It only rises.
@@ -38,66 +34,38 @@ impl Intake {
         self.succession = Some(succession);
     }
 
-    /// How many servers each city should have. Receipts count those too that this process has never heard, and an era
-    /// waits for half of them.
+    /// How many servers each city should have. An era waits for half of them.
     pub fn expect_servers(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
-        let census = Vec::from_iter(census);
-        self.replication.turnout.expect(&census);
-        self.fleet.expect(census);
+        self.replication.turnout.expect(&Vec::from_iter(census));
     }
 
-    pub fn live_servers(&self, now: Time) -> impl Iterator<Item = LiveServer<'_>> {
-        self.fleet.live(now)
-    }
-
-    /// Rises with each new process among those. It may be confirmed within a round trip, so keep its name at once.
-    pub fn arrivals(&self) -> u64 {
-        self.fleet.arrivals
-    }
-
-    /// The edges that have said goodbye since the last call, each with the process that did, and how long ago that
-    /// last asked if this intake had heard it.
-    pub fn take_departures(&mut self, now: Time) -> Vec<(EdgeId, u64, Option<Duration>)> {
-        self.fleet.take_departures(now)
-    }
-
-    /// Takes what [`Self::holds`] gave, here or at another intake.
-    pub fn hear_holds(&mut self, now: Time, holds: Vec<Hold>) {
-        for hold in holds.into_iter().filter(|hold| !self.node.cx.revoked.contains(&hold.edge)) {
-            self.fleet.hear_hold(now, hold);
-        }
-    }
-
-    /// Which caches are unguarded, and which no longer are. Store it whenever [`Self::hold_changes`] rises.
-    pub fn holds(&self) -> Vec<Hold> {
-        self.fleet.all_holds()
-    }
-
-    pub fn hold_changes(&self) -> u64 {
-        self.fleet.hold_changes()
-    }
-
-    /// How far receipts say `done` now, under a publisher's own terms or the common ones.
-    pub fn done_for_readers(&self, now: Time, terms: Option<Terms>) -> Positions {
-        if self.fleet.is_holding() { Positions::default() } else { self.done_but_for_holds(now, terms) }
-    }
-
-    fn done_but_for_holds(&self, now: Time, terms: Option<Terms>) -> Positions {
+    /// How far a publisher's receipts say `done` now, under its own terms or the common ones. `rerouted_at` is the last
+    /// version of the table that gave one of its hosts another origin.
+    pub fn done_for_readers(&self, now: Time, terms: Option<Terms>, rerouted_at: u64) -> Positions {
         match terms {
-            _ if !self.knows_holds(now) => self.done_abreast.clone(),
+            _ if rerouted_at > self.routes_done() => Positions::default(),
+            _ if self.is_held(now) => self.done_unheld.clone(),
             Some(terms) => self.done_under(terms),
             None => self.done().clone(),
         }
     }
 
-    fn knows_holds(&self, now: Time) -> bool {
-        // A new network has no earlier process, whose knowledge of unguarded caches could be lost.
-        let is_first = self.has_fresh_keys && self.replication.quorum().epoch() == 1;
-        (is_first || self.fleet.has_met_servers(now)) && self.fleet.is_abreast(now)
+    /// Whether an agent reports an unguarded cache, or this intake has yet to listen for long enough to know.
+    fn is_held(&self, now: Time) -> bool {
+        !self.unguarded.is_empty() || !self.fleet.is_abreast(now)
     }
 
-    pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {
-        self.fleet.receipt(now, id, id.is_within(&self.done_but_for_holds(now, terms)), &self.receipts)
+    pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>, rerouted_at: u64) -> Receipt {
+        let is_done = id.is_within(&self.done_for_readers(now, terms, rerouted_at));
+        // Servers whose leases have run out are barred, even while an unguarded one keeps the receipt open.
+        let are_leases_done = is_done
+            || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
+        let mut receipt =
+            Receipt { done: is_done, ..self.fleet.receipt(now, id, are_leases_done, &self.receipts) };
+        let misrouting = self.misrouting(rerouted_at).0;
+        receipt.lagging.retain(|city| !misrouting.contains(city));
+        receipt.lagging.extend(misrouting);
+        receipt
     }
 
     /// Progress passes through three counts on its way to a receipt, so it does not wait for ticks.
@@ -109,7 +77,7 @@ impl Intake {
             let progress = self.granter.progress(self.node.progress());
             self.receipts.installed = self.node.table.installed();
             self.receipts.count(progress, self.replication.quorum());
-            self.done_abreast = self.done_but_for_holds(now, None);
+            self.done_unheld = self.done_for_readers(now, None, 0);
         }
     }
 

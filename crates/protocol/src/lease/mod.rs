@@ -11,6 +11,7 @@ mod peer_clocks;
 mod receipts;
 mod succession;
 mod tokens;
+mod unguarded;
 
 pub(crate) use early_claims::EarlyClaims;
 pub(crate) use granter::{Asker, Granter};
@@ -20,5 +21,6 @@ pub(crate) use receipts::Receipts;
 pub use receipts::Terms;
 pub use succession::Succession;
 pub(crate) use tokens::TokenLease;
+pub(crate) use unguarded::Unguarded;
 
 use crate::replication::Quorum;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_types::{LEAST_STALENESS_BOUND, lease_term};
+use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, lease_term};
 
 use super::node::BEAT;
 use super::units::{fits, ms, secs};
@@ -42,14 +42,29 @@ pub(crate) const PEER_CLOCK_REPLACED_AFTER: Duration = ms(500);
 // The shortest lease outlasts a change of intake.
 fits!(INTAKE_LAGS_AFTER, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL => LEASE_HURRIED_FOR);
 
+// ---- Origin leases ----
+
+/// The unit in which intakes wait for origin leases. Each step takes a round trip longer, since a peer must witness it.
+pub(crate) const ORIGIN_STEP: Duration = secs(8);
+/// An intake gives up on getting a lease noted and granted after this, and the edge's next ask begins again.
+pub(crate) const ORIGIN_ROUND_TIMEOUT: Duration = secs(5);
+pub(crate) const ORIGIN_RETRY: Duration = ms(100);
+pub(crate) const ORIGIN_FETCH_RETRY: Duration = ms(400);
+/// How often an intake repeats which version it has released.
+pub(crate) const ORIGIN_PROGRESS_INTERVAL: Duration = ms(200);
+/// The rest between two writes of the file, for each holder in it. So it takes under half a megabyte a second.
+pub(crate) const ORIGIN_WRITE_SPACING: Duration = Duration::from_micros(100);
+
+// Peers' clocks are remembered for no longer, and an edge adopts no older grant.
+fits!(ORIGIN_STEP => STALENESS_BOUND);
+fits!(ORIGIN_ROUND_TIMEOUT => lease_term(STALENESS_BOUND));
+
 // ---- Receipts' counts ----
 
 /// How often every intake hears of each server.
 pub(crate) const ABOUT_INTERVAL: Duration = ms(400);
-/// How often intakes tell each other of unguarded caches, while there are any.
-pub(crate) const HOLDS_INTERVAL: Duration = ms(60);
 /// A server counts as live until it has been silent for this long.
-pub const SERVER_SILENT_AFTER: Duration = secs(3);
+pub(crate) const SERVER_SILENT_AFTER: Duration = secs(3);
 /// An intake that has not run for this long cannot tell how old the messages in its socket are.
 pub(crate) const STALLED_AFTER: Duration = secs(1);
 pub(crate) const BACKLOG_READ_WITHIN: Duration = ms(500);
@@ -57,5 +72,4 @@ pub(crate) const CITY_FORGOTTEN_AFTER: Duration = secs(3600);
 pub(crate) const SERVER_FORGOTTEN_AFTER: Duration = secs(600);
 
 // At 10% loss, so many in a row are lost about once in a million.
-fits!(HOLDS_INTERVAL.saturating_mul(6) => ABOUT_INTERVAL);
 fits!(ABOUT_INTERVAL.saturating_mul(7) => SERVER_SILENT_AFTER);

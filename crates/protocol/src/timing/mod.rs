@@ -17,7 +17,7 @@ mod units;
 
 pub use catch_up::*;
 pub(crate) use city::*;
-pub use lease::*;
+pub(crate) use lease::*;
 pub use node::*;
 pub(crate) use overlay::*;
 pub(crate) use push::*;

@@ -191,6 +191,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         aged_table: 19,
         loss_percent: Some(1.5),
         repaired_frames_per_s: 12,
+        wants_origin_lease: true,
         health: 3,
         unguarded_as: Some("oslo-1".into()),
     };
@@ -208,7 +209,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
     SignedAsk::new(ask, &edge_key())
 }
 
-fn lease_messages() -> [(&'static str, Body); 7] {
+fn lease_messages() -> [(&'static str, Body); 6] {
     let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
     let asks = PackedAsks::fill(&[Wants::Nothing, Wants::Goal].map(lease_ask));
@@ -230,15 +231,16 @@ fn lease_messages() -> [(&'static str, Body); 7] {
         ),
         table: 21,
     };
-    let grant = Grant { answers: NONCE, date: Some(Time::from_nanos(999)) };
+    let origins = Some(crate::origins::OriginGrant { date: Time::from_nanos(998), term_s: 3600 });
+    let grant = Grant { answers: NONCE, date: Some(Time::from_nanos(999)), origins };
     let grant = SignedGrant::new(grant, &confirmation, &edge_key());
     let grants = Some((confirmation.clone(), vec![grant.clone()]));
-    let cache = super::UnguardedCache { name: "oslo-1".into(), city: city(), address: address(3) };
-    let holds = [None, Some(cache)].map(|cache| super::Hold { edge: EdgeId(5), nonce: NONCE, cache });
     [
-        ("holds", Body::Holds(holds.into())),
-        ("routes_done", Body::RoutesDone(21)),
-        ("sightings", Body::Sightings(Sightings::pack(Sighting::of(&lease_ask(Wants::Lease).ask)).remove(0))),
+        ("origins", Body::Origins(Box::new(crate::origins::OriginMessage::example(address(3))))),
+        (
+            "sightings",
+            Body::Sightings(Sightings::pack(Sighting::of(&lease_ask(Wants::Lease).ask), 40).remove(0)),
+        ),
         (
             "lease_ask",
             Body::LeaseAsk(Box::new(Consignment { signed: lease_ask(Wants::Lease), is_polled: true })),

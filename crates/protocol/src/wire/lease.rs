@@ -17,6 +17,7 @@ use super::vouch::{Claims, Vouch};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::datagram::MAX_WHOLE_BYTES;
 use crate::era::Era;
+use crate::origins::OriginGrant;
 use crate::position::Progress;
 
 /// The nodes that a batch has passed, apart from the last. Its answer retraces them.
@@ -61,8 +62,16 @@ pub(crate) struct About {
     pub repaired_frames_per_s: u32,
     /// A bit for each [`Symptom`](crate::Symptom) that it has.
     pub health: u16,
-    /// The name that it was enrolled under, if its cache is unguarded.
+    /// The name that it was enrolled under, if its cache is unguarded. Every ask then has an `About`.
     pub unguarded_as: Option<String>,
+    pub wants_origin_lease: bool,
+}
+
+impl About {
+    /// The claim stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
+    pub fn is_unguarded(&self, edge: EdgeId) -> bool {
+        self.unguarded_as.as_ref().is_some_and(|name| EdgeId::named(name) == edge)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,6 +123,7 @@ pub(crate) struct Grant {
     /// When the edge sent an ask that reached the intake before the confirmation began. Without it there is no
     /// lease, and the demand is only a goal.
     pub date: Option<Time>,
+    pub origins: Option<OriginGrant>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

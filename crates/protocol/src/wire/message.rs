@@ -9,7 +9,6 @@ use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Reading};
 use super::city::Join;
 use super::envelope::{Envelope, Undecodable, append};
 use super::exchange::{Answer, Ask, Nonce};
-use super::holds::Hold;
 use super::lease::{Consignment, GrantBatch, Handout};
 use super::network::{Blank, FormerTable, Introduction};
 use super::parity::Parity;
@@ -19,6 +18,7 @@ use super::vouch::StreamTime;
 use crate::bulk::{Fetch, Piece};
 use crate::disk::Fence;
 use crate::era::{Era, Home};
+use crate::origins::OriginMessage;
 use crate::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 use crate::roster::{RosterProof, Voters};
 use crate::seats::Seat;
@@ -97,9 +97,7 @@ pub(crate) enum Body {
     Introduction(Introduction),
     Blank(Blank),
     FormerTable(FormerTable),
-    Holds(Vec<Hold>),
-    /// By the sender's register, every server has had the changes of origin up to this version of the table.
-    RoutesDone(u64),
+    Origins(Box<OriginMessage>),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -226,7 +224,7 @@ impl Body {
     pub fn is_between_intakes(&self) -> bool {
         match self {
             Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
-            Self::Blank(_) | Self::Holds(_) | Self::RoutesDone(_) => true,
+            Self::Blank(_) | Self::Origins(_) => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,

@@ -9,7 +9,6 @@ mod digest;
 mod envelope;
 mod exchange;
 mod frames;
-mod holds;
 mod intakes_only;
 mod lease;
 mod message;
@@ -33,8 +32,6 @@ pub(crate) use envelope::{Undecodable, append};
 pub use exchange::LinkState;
 pub(crate) use exchange::{Answer, Ask, MAX_TRANSIT_CITIES, Nonce, OverlayRole, Profile, Pulse, Rank, Route};
 pub(crate) use frames::{Pushed, chunk_frames, pushed_frames};
-pub use holds::Hold;
-pub(crate) use holds::UnguardedCache;
 pub(crate) use intakes_only::proven_tail;
 pub(crate) use lease::{
     About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,

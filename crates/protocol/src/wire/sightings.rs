@@ -38,6 +38,8 @@ impl Sighting {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Sightings {
+    /// How many servers the sender knows to be live and obeying purges.
+    pub sound_servers: u32,
     groups: Vec<Group>,
 }
 
@@ -61,14 +63,14 @@ struct Server {
 
 impl Sightings {
     /// Each fits a datagram.
-    pub fn pack(sightings: impl IntoIterator<Item = Sighting>) -> Vec<Self> {
+    pub fn pack(sightings: impl IntoIterator<Item = Sighting>, sound_servers: u32) -> Vec<Self> {
         let (mut messages, mut bytes) = (Vec::<Self>::new(), 0);
         for Sighting { edge, nonce, dated, era, progress, mut about } in sightings {
             let city = std::mem::take(&mut about.city);
             let server = Server { edge, nonce, dated, about };
             let group = Group { city, era, progress, servers: Vec::new() };
             if messages.is_empty() || bytes + encoded_bytes(&(&group, &server)) > room_beside(&()) {
-                messages.push(Self { groups: Vec::new() });
+                messages.push(Self { sound_servers, groups: Vec::new() });
                 bytes = 0;
             }
             let groups = &mut messages.last_mut().expect("there is one by now").groups;

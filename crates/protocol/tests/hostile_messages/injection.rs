@@ -107,7 +107,7 @@ pub fn check(mut input: &[u8]) -> BTreeSet<u8> {
     let acknowledged = tickets.iter().rev().find_map(|&ticket| net.outcome(ticket)?.ok());
     for node in net.ids() {
         net.status(node);
-        net[node].intake().zip(acknowledged).map(|(intake, id)| intake.receipt(net[node].now(), id, None));
+        net[node].intake().zip(acknowledged).map(|(intake, id)| intake.receipt(net[node].now(), id, None, 0));
     }
     sent.iter().map(Packet::kind).collect()
 }

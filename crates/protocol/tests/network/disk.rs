@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use larkspur_protocol::{
-    Batch, Frame, Marks, Position, Positions, Read, Span, SpanSet, Stored, StoredTable, TableBatch,
+    Batch, Frame, Marks, Position, Positions, Read, Span, SpanSet, Stored, StoredOriginLeases, StoredTable,
+    TableBatch,
 };
 
 /// An intake's disk. A test may hold its syncs, damage its fields, or clone it as a backup to restore.
@@ -20,6 +21,9 @@ pub struct Disk {
     /// The table's records, and the one that is not synced yet.
     pub table: Vec<Vec<u8>>,
     pub unsynced_table: Option<TableBatch>,
+    /// The file of origin leases, and what is about to replace it.
+    pub origin_leases: StoredOriginLeases,
+    pub unsynced_origin_leases: Option<StoredOriginLeases>,
     /// How many servers each city should have. A test must write it.
     pub census: Vec<(String, u32)>,
     /// While set, no sync completes.
@@ -40,6 +44,8 @@ impl Disk {
             unsynced: None,
             table: Vec::new(),
             unsynced_table: None,
+            origin_leases: StoredOriginLeases::default(),
+            unsynced_origin_leases: None,
             census: Vec::new(),
             is_held: false,
             is_broken: false,

@@ -31,6 +31,8 @@ pub struct Host {
     pub disk: Disk,
     pub log_reads: usize,
     pub table: Table,
+    /// The end of an edge's origin lease.
+    pub origins_until: Time,
     /// When the present process started, in true time.
     pub started: Duration,
     pub(super) now: Duration,
@@ -47,6 +49,7 @@ impl Host {
             disk,
             log_reads: 0,
             table: Table::default(),
+            origins_until: Time::ZERO,
             started: now,
             now,
             outgoing: Vec::new(),
@@ -118,6 +121,10 @@ impl EdgeHost for Host {
 
     fn withdraw_confirmation(&mut self) {
         self.note(Told::Withdraw);
+    }
+
+    fn lease_origins(&mut self, until: Time) {
+        self.origins_until = until;
     }
 }
 

@@ -36,7 +36,7 @@ pub mod kind {
     pub const TABLE_FETCH: u8 = 33;
     pub const TABLE_PIECE: u8 = 34;
     pub const BLANK: u8 = 38;
-    pub const HOLDS: u8 = 40;
+    pub const ORIGINS: u8 = 40;
 }
 
 /// The version and the sender come before the era, which is a varint, and the kind.

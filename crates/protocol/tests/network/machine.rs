@@ -16,6 +16,8 @@ pub(super) enum Process {
 pub struct Machine {
     pub config: Config,
     pub intake_config: Option<IntakeConfig>,
+    /// Whether an edge stands for the built-in one.
+    pub uses_origins: bool,
     pub host: Host,
     /// While set, the process does nothing and its packets queue. Its clock runs on.
     pub is_paused: bool,
@@ -43,6 +45,7 @@ impl Machine {
             worker_due: Time::NEVER,
             config,
             intake_config,
+            uses_origins: true,
             is_paused: false,
             clock,
             process: Process::Stopped,
@@ -98,8 +101,15 @@ impl Machine {
 
     pub(super) fn start(&mut self, incarnation: u64, bookmark: Option<Bookmark>) {
         self.config.incarnation = incarnation;
-        self.host =
-            Host::new(Disk { unsynced: None, unsynced_table: None, ..self.host.disk.clone() }, self.host.now);
+        self.host = Host::new(
+            Disk {
+                unsynced: None,
+                unsynced_table: None,
+                unsynced_origin_leases: None,
+                ..self.host.disk.clone()
+            },
+            self.host.now,
+        );
         (self.is_paused, self.due, self.reviewed) = (false, Time::ZERO, 0);
         self.inbox.clear();
         let (config, now) = (self.config.clone(), self.now());
@@ -118,7 +128,13 @@ impl Machine {
             ))),
             None => Process::Edge(Box::new(Edge::resume(config, now, bookmark))),
         };
+        if let Process::Edge(edge) = &mut self.process
+            && self.uses_origins
+        {
+            edge.use_origins();
+        }
         if let Process::Intake(intake) = &mut self.process {
+            intake.recall_origin_leases(self.host.disk.origin_leases.clone());
             intake.expect_servers(self.host.disk.census.clone());
         }
     }
@@ -218,6 +234,13 @@ impl Machine {
                 disk.commit_table(&batch);
                 intake.handle_table_synced(now);
             }
+        }
+        if let Some(stored) = disk.unsynced_origin_leases.take_if(|_| !disk.is_held && !disk.is_broken) {
+            (disk.origin_leases, self.due) = (stored, Time::ZERO);
+            intake.handle_origin_write(now);
+        }
+        if disk.unsynced_origin_leases.is_none() {
+            disk.unsynced_origin_leases = intake.take_origin_write(now);
         }
         for read in self.host.reads.drain(..) {
             self.due = Time::ZERO;

@@ -90,6 +90,15 @@ impl Net {
         self.machines.iter().filter_map(|machine| Some(machine.intake()?.table_done())).max().unwrap_or(0)
     }
 
+    /// The highest version before which, by some running intake's word, no edge asks an origin.
+    pub fn routes_done(&self) -> u64 {
+        self.machines.iter().filter_map(|machine| Some(machine.intake()?.routes_done())).max().unwrap_or(0)
+    }
+
+    pub fn has_origin_lease(&self, edge: NodeId) -> bool {
+        self[edge].edge().is_some() && self[edge].now() < self[edge].host.origins_until
+    }
+
     pub fn takes_tokens(&self, intake: NodeId) -> bool {
         let is_valid = |as_of| self[intake].now() - as_of < lease_term(STALENESS_BOUND);
         self[intake].is_running() && self.table(intake).confirmed.is_some_and(is_valid)
@@ -128,7 +137,14 @@ impl Net {
     }
 
     pub(super) fn check_table_done(&self) {
-        let (now, done) = (self.now, self.table_done());
+        let (now, done) = (self.now, self.routes_done());
+        for edge in self.ids().filter(|&edge| self.has_origin_lease(edge) && !self.excused.contains(&edge)) {
+            assert!(
+                self.table(edge).version >= done,
+                "{now:?}: edge {edge} asks origins without version {done}"
+            );
+        }
+        let done = self.table_done();
         for node in
             self.ids().filter(|&node| self.table(node).version < done && !self.excused.contains(&node))
         {

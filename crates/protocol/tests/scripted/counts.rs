@@ -1,8 +1,8 @@
 //! What receipts and the status say of servers. None of it decides when a purge is done.
 
-use larkspur_protocol::{Credentials, EdgeId, PurgeId, Receipt, Symptom};
+use larkspur_protocol::{PurgeId, Receipt, Symptom};
 
-use crate::network::{Net, NodeId, intake_keys, ms, secs};
+use crate::network::{Net, NodeId, ms, secs};
 
 fn purge(net: &mut Net, intake: NodeId) -> PurgeId {
     let ticket = net.acknowledged_purge(intake);
@@ -10,15 +10,11 @@ fn purge(net: &mut Net, intake: NodeId) -> PurgeId {
 }
 
 fn receipt(net: &mut Net, intake: NodeId, id: PurgeId) -> Receipt {
-    net.with_intake(intake, |intake, now, _| intake.receipt(now, id, None))
+    net.with_intake(intake, |intake, now, _| intake.receipt(now, id, None, 0))
 }
 
 fn servers(net: &Net, intake: NodeId) -> u32 {
     net.intake_status(intake).cities.iter().map(|city| city.servers).sum()
-}
-
-fn together(net: &Net, intake: NodeId) -> u32 {
-    net.intake_status(intake).cities.iter().map(|city| city.together).sum()
 }
 
 /// Its asks and whatever the intakes say to each other reach intake 0 only when the script releases them.
@@ -26,17 +22,6 @@ fn hold_for_a_second(net: &mut Net) {
     net.hold_if(|packet| packet.to == 0);
     net.run(secs(1));
     net.heal();
-}
-
-#[test]
-fn each_process_of_an_edge_is_one_arrival() {
-    let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    for expected in 1..=2 {
-        net.run(secs(2));
-        assert_eq!([0, 1, 2].map(|it| net.with_intake(it, |intake, _, _| intake.arrivals())), [expected; 3]);
-        net.restart(edge);
-    }
 }
 
 #[test]
@@ -98,48 +83,32 @@ fn a_woken_intake_does_not_say_that_a_dead_edge_applied_a_purge() {
 }
 
 #[test]
-fn a_woken_intake_does_not_count_a_server_beside_its_replacement() {
+fn a_new_process_counts_the_servers_that_only_the_other_intakes_have_heard() {
     let mut net = Net::new(3);
-    let [dead] = net.add_city("north");
-    net[0].is_paused = true;
-    net.run(secs(2));
-    net.crash(dead);
-    net.run(secs(5));
-    net.add_edge("north");
-    net.run(secs(3));
-    net[0].is_paused = false;
-    net.run_while(secs(5), |net| together(net, 0) <= 1);
-    assert_eq!(together(&net, 0), 1);
-}
-
-#[test]
-fn an_edge_with_a_new_name_is_not_counted_twice() {
-    let mut net = Net::new(3);
-    let [edge, _] = net.add_city("north");
-    net[edge].config.credentials = Credentials::Edge(intake_keys().enrol(EdgeId::named("new")));
-    net.restart(edge);
-    net.run_while(secs(5), |net| together(net, 0) <= 2);
-    assert_eq!(together(&net, 0), 2);
-}
-
-#[test]
-fn a_restarted_intake_counts_the_servers_of_the_census_that_it_has_not_heard() {
-    let mut net = Net::new(3);
-    let ([_, leaver], south) = (net.add_city("north"), net.add_city::<2>("south"));
-    net.isolate(&south);
-    net.restart(0);
-    net.run(secs(3));
-    let census = [("north".to_owned(), 2), ("south".to_owned(), 2)];
-    net.with_intake(0, |intake, _, _| intake.expect_servers(census.clone()));
-    net.leave(leaver);
-    net.run(ms(100));
-    net.with_intake(0, |intake, _, _| intake.expect_servers(census));
-    let id = purge(&mut net, 0);
-    net.run(secs(1));
-    let waiting = Receipt { applied: 1, pending: 2, lagging: vec!["south".into()], ..Receipt::default() };
-    assert_eq!(receipt(&mut net, 0, id), waiting);
+    net.add_city::<2>("north");
+    let [unheard] = net.add_city("south");
     net.run(secs(10));
-    assert_eq!(receipt(&mut net, 0, id), Receipt { done: true, pending: 0, barred: 2, ..waiting });
+    let id = purge(&mut net, 1);
+    net.run(secs(1));
+    let succession = net.stop_intake(0).unwrap();
+    net[unheard].is_paused = true;
+    net.restart(0);
+    net.with_intake(0, |intake, _, _| intake.succeed(succession));
+    net.run_until(secs(2), |net| net[0].intake().unwrap().receipt(net[0].now(), id, None, 0).done);
+    assert_eq!((servers(&net, 0), receipt(&mut net, 0, id).applied), (2, 3));
+}
+
+#[test]
+fn a_dead_server_is_forgotten_with_no_operator() {
+    let mut net = Net::new(3);
+    let [dead, _] = net.add_city("north");
+    net.crash(dead);
+    net.step = ms(10);
+    let id = purge(&mut net, 0);
+    net.run(secs(20));
+    assert_eq!(receipt(&mut net, 0, id).lagging, ["north"]);
+    net.run(secs(600));
+    assert_eq!(receipt(&mut net, 0, id), Receipt { done: true, applied: 1, ..Receipt::default() });
 }
 
 #[test]

@@ -164,7 +164,7 @@ fn a_dead_server_is_counted_alone_and_a_stopped_one_not_at_all() {
     let purge = net.acknowledged_purge(1);
     let counts = |net: &Net| {
         let receipt =
-            net[1].intake().unwrap().receipt(net[1].now(), net.outcome(purge).unwrap().unwrap(), None);
+            net[1].intake().unwrap().receipt(net[1].now(), net.outcome(purge).unwrap().unwrap(), None, 0);
         (receipt.applied, receipt.pending, receipt.barred)
     };
     net.run(secs(1));

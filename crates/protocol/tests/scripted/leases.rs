@@ -77,7 +77,7 @@ fn a_restart_on_a_log_that_has_the_table_does_not_hold_up_a_short_bound() {
     net.isolate(&[member]);
     let purge = net.acknowledged_purge(0);
     let (id, terms) = (net.outcome(purge).unwrap().unwrap(), Terms { version: 1, since: 1, bound: secs(2) });
-    net.run_until(secs(2), |net| net[0].intake().unwrap().receipt(net[0].now(), id, Some(terms)).done);
+    net.run_until(secs(2), |net| net[0].intake().unwrap().receipt(net[0].now(), id, Some(terms), 0).done);
 }
 
 #[test]
@@ -92,7 +92,8 @@ fn a_done_purge_stays_applied_at_an_edge_that_lacks_a_later_version() {
     // The purge has left the timeline. With the city's row too old to go by `done`, only its version counts.
     net.isolate(&[edge]);
     net.run(secs(3));
-    let receipt = net[0].intake().unwrap().receipt(net[0].now(), net.outcome(purge).unwrap().unwrap(), None);
+    let receipt =
+        net[0].intake().unwrap().receipt(net[0].now(), net.outcome(purge).unwrap().unwrap(), None, 0);
     assert_eq!((receipt.done, receipt.applied, receipt.barred), (true, 1, 0));
 }
 

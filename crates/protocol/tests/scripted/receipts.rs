@@ -1,8 +1,6 @@
 //! When a receipt may say `done`. The network fails any script in which it says so too early.
 
-use std::time::Duration;
-
-use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeState, Symptom};
+use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeState, PurgeId, Symptom};
 use larkspur_types::STALENESS_BOUND;
 
 use crate::leases::with_deposed_head;
@@ -47,15 +45,15 @@ fn an_edge_stalls_receipts_only_under_the_name_that_revokes_it() {
         net.restart(edge);
         net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
         net.run(secs(1));
-        net.crash(edge);
         let purge = net.acknowledged_purge(0);
         let purge = net.outcome(purge).unwrap().unwrap();
         net.run(secs(15));
         let is_done =
-            |net: &mut Net| net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None).done);
+            |net: &mut Net| net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None, 0).done);
         assert_eq!(is_done(&mut net), !stalls);
         assert_eq!(net.intake_status(0).cities[0].unguarded.contains(name), stalls);
-        net.with_intake(0, |intake, _, _| intake.set_revoked([id].into()));
+        (0..3).for_each(|intake| net.with_intake(intake, |intake, _, _| intake.set_revoked([id].into())));
+        net.run(STALENESS_BOUND);
         assert!(is_done(&mut net));
     }
 }
@@ -292,20 +290,59 @@ fn add_unguarded_cache(net: &mut Net) -> NodeId {
     edge
 }
 
-/// Whether a receipt is done after the agent of an unguarded cache has died, and then `event`.
-fn forgets_unguarded_cache(event: impl FnOnce(&mut Net)) -> bool {
-    let mut net = Net::new(3);
-    let edge = add_unguarded_cache(&mut net);
-    net.crash(edge);
-    event(&mut net);
-    let purge = net.acknowledged_purge(0);
-    let purge = net.outcome(purge).unwrap().unwrap();
-    net.run(secs(15));
-    net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None).done)
+fn saved_purge(net: &mut Net) -> PurgeId {
+    let purge = net.acknowledged_purge(1);
+    net.outcome(purge).unwrap().unwrap()
+}
+
+/// Whether no running intake's receipt says `done`.
+fn is_held(net: &Net, purge: PurgeId) -> bool {
+    (0..3).all(|node| net[node].intake().is_none_or(|it| !it.receipt(net[node].now(), purge, None, 0).done))
 }
 
 #[test]
-fn late_asks_of_an_agents_former_process_do_not_end_its_hold() {
+fn an_unguarded_cache_holds_later_receipts_until_it_is_mended() {
+    let mut net = Net::new(3);
+    let earlier = saved_purge(&mut net);
+    net.run(secs(1));
+    let edge = add_unguarded_cache(&mut net);
+    let purge = saved_purge(&mut net);
+    net.run_while(secs(30), |net| is_held(net, purge) && !is_held(net, earlier));
+    let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None, 0));
+    assert_eq!((receipt.applied, receipt.pending, receipt.unguarded), (1, 1, 1));
+    net[edge].edge_mut().unwrap().set_symptoms([]);
+    net.run_until(ms(600), |net| !is_held(net, purge));
+}
+
+#[test]
+fn it_holds_them_from_its_first_word_and_holds_no_change_to_the_table() {
+    let mut net = Net::new(3);
+    let edge = add_unguarded_cache(&mut net);
+    net[edge].edge_mut().unwrap().set_symptoms([]);
+    net.run(secs(10));
+    assert_receipts_are_prompt(&mut net);
+    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    let (purge, version) = (saved_purge(&mut net), net.acknowledged_change(0, b"a"));
+    net.run_while(secs(2), |net| is_held(net, purge));
+    assert_eq!(net.table_done(), version);
+}
+
+#[test]
+fn its_hold_ends_with_the_lease_of_an_agent_that_has_died_and_leaves_nothing_behind() {
+    let mut net = Net::new(3);
+    let edge = add_unguarded_cache(&mut net);
+    let purge = saved_purge(&mut net);
+    net.run(secs(15));
+    net.crash(edge);
+    net.run_while(secs(7), |net| is_held(net, purge));
+    net.run_until(secs(3), |net| !is_held(net, purge));
+    net.run(secs(1));
+    assert!(net.intake_status(0).cities[0].unguarded.is_empty());
+    assert_receipts_are_prompt(&mut net);
+}
+
+#[test]
+fn it_outlasts_a_restart_of_its_agent_and_late_asks_of_the_former_process() {
     let mut net = Net::new(3);
     let edge = add_unguarded_cache(&mut net);
     net[edge].edge_mut().unwrap().set_symptoms([]);
@@ -315,138 +352,50 @@ fn late_asks_of_an_agents_former_process_do_not_end_its_hold() {
     net.heal();
     net.restart(edge);
     net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
-    net.run(secs(12));
-    net.crash(edge);
-    net.release();
-    let purge = net.acknowledged_purge(0);
-    let purge = net.outcome(purge).unwrap().unwrap();
-    let is_done = |net: &Net| net[0].intake().unwrap().receipt(net[0].now(), purge, None).done;
-    net.run(secs(12));
-    assert!(!is_done(&net));
-
-    net.restart(edge);
-    net.run_until(secs(12), is_done);
-}
-
-#[test]
-fn an_unguarded_cache_is_not_forgotten_for_being_silent() {
-    assert!(!forgets_unguarded_cache(|net| net.run(secs(620))));
-}
-
-#[test]
-fn an_intake_that_restarts_learns_of_a_silent_unguarded_cache() {
-    let forgets = forgets_unguarded_cache(|net| {
-        for intake in [0, 1, 2, 0] {
-            net.restart(intake);
-            net.run(secs(15));
-        }
-        assert!(net.intake_status(0).cities[0].unguarded.contains("bare"));
-    });
-    assert!(!forgets, "a restarted intake has forgotten the unguarded cache");
-}
-
-#[test]
-fn intakes_that_all_restart_at_once_recall_a_silent_unguarded_cache() {
-    assert!(!forgets_unguarded_cache(|net| {
-        let stored = net[1].intake().unwrap().holds();
-        (0..3).for_each(|intake| net.restart(intake));
-        net.with_intake(1, |intake, now, _| intake.hear_holds(now, stored));
-        net.run(secs(15));
-    }));
-}
-
-#[test]
-fn an_intake_that_missed_the_end_of_a_hold_does_not_bring_it_back() {
-    for restarts in [false, true] {
-        let mut net = Net::new(3);
-        let edge = add_unguarded_cache(&mut net);
-        let stored = net[0].intake().unwrap().holds();
-        net.crash(0);
-        if restarts {
-            net.restart(edge);
-        }
-        net[edge].edge_mut().unwrap().set_symptoms([]);
-        net.run(secs(5));
-        net.leave(edge);
-        net.run(secs(15));
-        net.restart(0);
-        net.with_intake(0, |intake, now, _| intake.hear_holds(now, stored));
-        net.run(secs(15));
-        let purge = net.acknowledged_purge(1);
-        let purge = net.outcome(purge).unwrap().unwrap();
-        net.run(secs(1));
-        for intake in 0..3 {
-            assert!(net.with_intake(intake, |intake, now, _| intake.receipt(now, purge, None).done));
-        }
-    }
-}
-
-#[test]
-fn an_intake_that_was_cut_off_says_no_done_before_it_has_heard_of_a_hold() {
-    let mut net = Net::new(3);
-    net.run(secs(5));
-    net.isolate(&[0]);
-    let edge = add_unguarded_cache(&mut net);
-    net.crash(edge);
-    let purge = net.acknowledged_purge(1);
-    let purge = net.outcome(purge).unwrap().unwrap();
-    net.run(secs(15));
-    net.heal();
-    let is_held = |net: &Net| !net[0].intake().unwrap().receipt(net[0].now(), purge, None).done;
-    net.drop_if(|packet| packet.to == 0 && packet.kind() == kind::HOLDS);
-    net.run_until(secs(5), |net| purge.is_within(net[0].intake().unwrap().done()));
-    assert!(is_held(&net));
-    net.heal();
-    net.run_while(secs(5), is_held);
-}
-
-/// Restarts intake 0 cleanly, and keeps every word of an unguarded cache from it for `unheard`.
-fn assert_restart_keeps_the_hold(census: &[(String, u32)], unheard: Duration) {
-    let mut net = Net::new(3);
-    let edge = add_unguarded_cache(&mut net);
-    net.run(secs(10));
-    let purge = net.acknowledged_purge(1);
-    let purge = net.outcome(purge).unwrap().unwrap();
     net.run(secs(1));
-    let succession = net.stop_intake(0).unwrap();
-    net[edge].is_paused = true;
-    net.restart(0);
-    net.with_intake(0, |intake, _, _| {
-        intake.succeed(succession);
-        intake.expect_servers(census.to_vec());
-    });
-    let is_held = |net: &Net| !net[0].intake().unwrap().receipt(net[0].now(), purge, None).done;
-    net.run_while(unheard, is_held);
-    assert!(purge.is_within(net[0].intake().unwrap().done()), "the script has missed its aim");
-    net[edge].is_paused = false;
-    net.run_while(secs(5), is_held);
+    let purge = saved_purge(&mut net);
+    net.release();
+    net.run_while(secs(12), |net| is_held(net, purge));
+    net.restart(edge);
+    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run_while(secs(12), |net| is_held(net, purge));
 }
 
 #[test]
-fn a_restarted_intake_says_no_done_before_it_can_have_heard_of_an_unguarded_cache() {
-    assert_restart_keeps_the_hold(&[], ms(400));
-}
-
-#[test]
-fn a_restarted_intake_listens_longer_for_a_server_of_the_census() {
-    assert_restart_keeps_the_hold(&[("north".into(), 2)], secs(2));
+fn it_outlasts_intakes_that_restart_stall_or_are_cut_off() {
+    let faults: [fn(&mut Net); 4] = [
+        |net| (0..3).for_each(|intake| net.restart(intake)),
+        |net| {
+            let succession = net.stop_intake(0).unwrap();
+            net.restart(0);
+            net.with_intake(0, |intake, _, _| intake.succeed(succession));
+        },
+        |net| net[0].is_paused = true,
+        |net| net.isolate(&[0]),
+    ];
+    for fault in faults {
+        let mut net = Net::new(3);
+        add_unguarded_cache(&mut net);
+        net.run(secs(10));
+        let purge = saved_purge(&mut net);
+        fault(&mut net);
+        net.run_while(secs(15), |net| is_held(net, purge));
+        net[0].is_paused = false;
+        net.heal();
+        net.run_while(secs(15), |net| is_held(net, purge));
+    }
 }
 
 #[test]
 fn a_restarted_intake_listens_only_briefly() {
-    for (servers, limit) in [(2, ms(900)), (3, ms(3100))] {
-        let mut net = Net::new(3);
-        net.add_city::<2>("north");
-        net.run(secs(10));
-        let succession = net.stop_intake(0).unwrap();
-        net.restart(0);
-        net.with_intake(0, |intake, _, _| {
-            intake.succeed(succession);
-            intake.expect_servers([("north".into(), servers)]);
-        });
-        net.settle();
-        let purge = net.acknowledged_purge(0);
-        let purge = net.outcome(purge).unwrap().unwrap();
-        net.run_until(limit, |net| net[0].intake().unwrap().receipt(net[0].now(), purge, None).done);
-    }
+    let mut net = Net::new(3);
+    net.add_city::<2>("north");
+    net.run(secs(10));
+    let succession = net.stop_intake(0).unwrap();
+    net.restart(0);
+    net.with_intake(0, |intake, _, _| intake.succeed(succession));
+    net.settle();
+    let purge = net.acknowledged_purge(0);
+    let purge = net.outcome(purge).unwrap().unwrap();
+    net.run_until(ms(900), |net| net[0].intake().unwrap().receipt(net[0].now(), purge, None, 0).done);
 }

@@ -207,7 +207,7 @@ fn is_done_beside_a_false_claim(is_revoked: bool) -> bool {
     let purge = net.acknowledged_purge(0);
     let purge = net.outcome(purge).unwrap().unwrap();
     net.run(secs(15));
-    net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None).done)
+    net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None, 0).done)
 }
 
 #[test]

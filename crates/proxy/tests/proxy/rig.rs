@@ -81,11 +81,12 @@ impl Rig {
             gate: gate.clone(),
             clock: Clock::default(),
             publishers: publishers.clone(),
-            least_version: Arc::default(),
+            origin_lease: Default::default(),
             fingerprinter: FINGERPRINTER,
             holdings: Arc::default(),
             keys: Arc::new(CACHE_KEYS.into()),
         };
+        guard.origin_lease.set_end(larkspur_types::Time::NEVER);
         guard.holdings.settle();
         let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());

@@ -33,11 +33,15 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     }
     let unguarded = intake.cities.iter().flat_map(|city| &city.unguarded).collect();
     add("receipts_held", "mend or stop the cache, or use `larkspur node revoke`", unguarded);
-    let advice = "a server may ask an origin that has been changed, which holds that publisher's receipts. \
-                  If it is gone for good, use `larkspur forget`";
-    add("former_origin", advice, intake.misrouting.iter().collect());
+    let advice = format!(
+        "a server may ask an origin that has been changed. That holds its publisher's receipts for up to {} more minutes",
+        intake.misrouting_for_s.div_ceil(60)
+    );
+    let unknown =
+        (intake.misrouting_for_s > 0 && intake.misrouting.is_empty()).then(|| "an unknown place".to_owned());
+    add("former_origin", &advice, intake.misrouting.iter().chain(&unknown).collect());
     let advice = "no server is heard, and a bare majority of intakes goes on only with half of all servers. \
-                  Bring back servers or a missing intake. If a city is gone for good, use `larkspur forget`";
+                  Bring back servers or a missing intake";
     add("servers_awaited", advice, intake.awaited_cities.iter().collect());
     add("heavy_loss", "so many packets are lost that purges are late", cities(&|city| city.has_heavy_loss));
     lines

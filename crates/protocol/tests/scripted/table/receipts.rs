@@ -15,7 +15,7 @@ fn with_table() -> (Net, [NodeId; 2]) {
 /// From intake 0, for a publisher whose bound has been 2 s since this version.
 fn receipt(net: &Net, purge: Ticket, since: u64) -> Receipt {
     let terms = Terms { version: net.table(0).version, since, bound: secs(2) };
-    net[0].intake().unwrap().receipt(net[0].now(), net.outcome(purge).unwrap().unwrap(), Some(terms))
+    net[0].intake().unwrap().receipt(net[0].now(), net.outcome(purge).unwrap().unwrap(), Some(terms), 0)
 }
 
 #[test]
@@ -189,6 +189,6 @@ fn a_receipt_ends_within_its_own_bound_though_the_intakes_clocks_are_slewed_slow
         net.isolate(&[member]);
         let purge = net.acknowledged_purge(0);
         let (id, terms) = (net.outcome(purge).unwrap().unwrap(), Terms { version: 1, since: 1, bound });
-        net.run_until(bound, |net| net[0].intake().unwrap().receipt(net[0].now(), id, Some(terms)).done);
+        net.run_until(bound, |net| net[0].intake().unwrap().receipt(net[0].now(), id, Some(terms), 0).done);
     }
 }

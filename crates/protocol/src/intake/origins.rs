@@ -1,0 +1,93 @@
+//! Connects an intake's origin leases to its quorum, its edges and its host.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+
+use super::Intake;
+use crate::datagram::Network;
+use crate::multicast::send_to_intake;
+use crate::origins::{OriginMessage, Outlook, StoredOriginLeases};
+use crate::timing::ORIGIN_STEP;
+use crate::wire::Body;
+
+/// A status names no more places than this.
+const MAX_PLACES: usize = 100;
+
+impl Intake {
+    /// No edge asks an origin that this version of the table, or an earlier one, has replaced. It only rises.
+    pub fn routes_done(&self) -> u64 {
+        self.origins.done()
+    }
+
+    /// Where edges may still ask origins by a table from before this version, and about how long they can hold it up.
+    /// A place is a city, or the address of an edge that this process has not heard.
+    pub fn misrouting(&self, version: u64) -> (Vec<String>, Duration) {
+        if version <= self.routes_done() {
+            return Default::default();
+        }
+        let places = BTreeSet::from_iter(self.origins.lacking(version).map(|holder| {
+            self.fleet.city_of(holder.id.0).map_or_else(|| holder.address.to_string(), String::from)
+        }));
+        (places.into_iter().take(MAX_PLACES).collect(), self.origins.longest_wait(version))
+    }
+
+    /// Call it before any input, with what [`Self::take_origin_write`] gave to the last process.
+    pub fn recall_origin_leases(&mut self, stored: StoredOriginLeases) {
+        self.origins.recall(stored);
+    }
+
+    /// The installed table was begun afresh, and not from a backup. So no edge holds a lease from a network before it.
+    pub fn notice_first_table(&mut self) {
+        self.has_first_table = true;
+    }
+
+    /// What is to replace the stored leases. Take it after each poll, and call [`Self::handle_origin_write`] once it is synced.
+    pub fn take_origin_write(&mut self, now: Time) -> Option<StoredOriginLeases> {
+        self.origins.take_write(now)
+    }
+
+    pub fn handle_origin_write(&mut self, now: Time) {
+        self.origins.handle_written(now);
+    }
+
+    fn process_at(&self, index: u8) -> Option<u64> {
+        let report = self.roster().has(index).then(|| self.replication.quorum().latest(index)).flatten();
+        report.filter(|(report, _)| report.recovered).map(|(report, _)| report.nonce.incarnation)
+    }
+
+    pub(super) fn hear_of_origins(&mut self, now: Time, message: OriginMessage) {
+        if self.replication.is_recovered() && self.process_at(message.index) == Some(message.incarnation) {
+            self.origins.hear(now, message);
+        }
+    }
+
+    pub(super) fn tick_origins(&mut self, now: Time) {
+        if !self.replication.is_recovered() {
+            return;
+        }
+        let (quorum, clocks) = (self.replication.quorum(), &self.node.clocks);
+        let others = self.overlay.other_intakes().filter_map(|index| Some((index, self.process_at(index)?)));
+        let outlook = Outlook {
+            voters: quorum.voters(),
+            processes: others.chain([(quorum.index(), self.node.cx.incarnation())]).collect(),
+            confirmed_as_of: quorum.confirmed_as_of(now),
+            table_done: self.table_done(),
+            step_horizon: clocks.horizon(now, ORIGIN_STEP),
+            lease_horizon: clocks.horizon(now, lease_wait(STALENESS_BOUND)),
+        };
+        let is_first_network = self.has_fresh_keys || self.has_first_table && !self.began_with_table;
+        if is_first_network && quorum.epoch() == 1 && outlook.voters.since == 0 {
+            self.origins.know_all();
+        }
+        self.origins.tick(now, &outlook);
+    }
+
+    pub(super) fn send_origin_messages(&mut self, now: Time, network: &mut impl Network) {
+        for (index, message) in self.origins.take_messages() {
+            let body = Body::Origins(Box::new(message));
+            send_to_intake(now, &self.overlay, index, &body, &[], &mut self.node.cx.outbox, network);
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! An intake's side of origin leases: it notes them, waits for them, and works out which changes of origin are done.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use super::copying::{self, Copying};
+use super::holders::Holders;
+use super::messages::{HolderId, Knowledge, OriginHolder, OriginMessage, StoredOriginLeases, Topic};
+use super::outlook::Outlook;
+use super::own::{OriginGrant, length, renewal_interval};
+use super::rounds::Rounds;
+use crate::network_id::NetworkId;
+use crate::roster::Voters;
+use crate::timing::{ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
+
+/// Notes that wait for the disk. Further ones are dropped, and their senders repeat them.
+const MAX_UNANSWERED: usize = 4096;
+/// The file is written at least this often, so that the next process does not wait again for what has passed.
+const STEPS_BETWEEN_WRITES: u64 = 8;
+
+/// What one authentic ask says of an edge.
+pub(crate) struct OriginAsk {
+    pub id: HolderId,
+    pub address: SocketAddr,
+    /// On the edge's clock. It is endless in a goodbye.
+    pub sent: Time,
+    pub table: u64,
+}
+
+pub(crate) struct OriginLeases {
+    index: u8,
+    incarnation: u64,
+    term: Duration,
+    network: NetworkId,
+    voters: Voters,
+    knowledge: Knowledge,
+    holders: Holders,
+    /// When the present step began, and when this process last recovered.
+    step_began: Time,
+    recovered: Time,
+    /// The step by which every lease that it does not know of has run out.
+    unknown_until: u64,
+    /// It is `None` until the grants that an earlier process noted are too late to adopt.
+    copying: Option<Copying>,
+    rounds: Rounds,
+    /// By the sender's index and the round.
+    unanswered: BTreeMap<(u8, u64), Vec<OriginHolder>>,
+    /// Each intake's word, under these voters, that no lease which it has noted or will note covers an earlier version.
+    released: BTreeMap<u8, u64>,
+    /// The version that a majority has released. It only rises.
+    done: u64,
+    next_progress: Time,
+    has_news_for_disk: bool,
+    /// It is endless while a write is under way.
+    next_write: Time,
+    rng: fastrand::Rng,
+    outgoing: Vec<(u8, OriginMessage)>,
+}
+
+impl OriginLeases {
+    pub fn new(index: u8, incarnation: u64, term: Duration) -> Self {
+        Self {
+            index,
+            incarnation,
+            term,
+            network: NetworkId::default(),
+            voters: Voters::default(),
+            knowledge: Knowledge::Partial,
+            holders: Holders::default(),
+            step_began: Time::NEVER,
+            recovered: Time::NEVER,
+            unknown_until: u64::MAX,
+            copying: None,
+            rounds: Rounds::default(),
+            unanswered: BTreeMap::new(),
+            released: BTreeMap::new(),
+            done: 0,
+            next_progress: Time::ZERO,
+            has_news_for_disk: false,
+            next_write: Time::ZERO,
+            rng: fastrand::Rng::with_seed(incarnation),
+            outgoing: Vec::new(),
+        }
+    }
+
+    /// Call it before [`Self::recover`].
+    pub fn recall(&mut self, stored: StoredOriginLeases) {
+        let StoredOriginLeases { network, voters, knowledge, done, holders } = stored;
+        (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
+        holders.into_iter().for_each(|holder| self.holders.merge(holder));
+    }
+
+    /// How many steps surely outlast a lease, if the edge's clock is a tenth slow and the intakes' are a tenth fast.
+    fn full_steps(&self) -> u32 {
+        steps_in(length(self.term) * 11 / 9) + 1
+    }
+
+    /// Another process may have noted leases in this index until now.
+    pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters) {
+        if network != self.network {
+            // Leases of the former network are unknown here. Versions keep their meaning only along one line.
+            self.done = if network.line() == self.network.line() { self.done } else { 0 };
+            (self.network, self.knowledge, self.holders) = (network, Knowledge::Partial, Holders::default());
+        }
+        (self.step_began, self.recovered) = (now, now);
+        self.begin_copying(match self.knowledge {
+            Knowledge::Whole | Knowledge::Stored if voters == self.voters => Knowledge::Stored,
+            _ => Knowledge::Partial,
+        });
+        self.voters = voters;
+    }
+
+    fn begin_copying(&mut self, knowledge: Knowledge) {
+        (self.knowledge, self.copying, self.rounds) = (knowledge, None, Rounds::default());
+        self.unknown_until = self.holders.step + u64::from(self.full_steps());
+        self.unanswered.clear();
+        self.released.clear();
+        self.has_news_for_disk = true;
+    }
+
+    /// This index has noted no lease before this process, and there have been no earlier voters and no earlier network.
+    pub fn know_all(&mut self) {
+        if self.knowledge != Knowledge::Whole {
+            (self.knowledge, self.copying, self.has_news_for_disk) = (Knowledge::Whole, None, true);
+        }
+    }
+
+    /// Takes an ask that came to any intake.
+    pub fn hear_edge(&mut self, ask: &OriginAsk) {
+        self.holders.advance(ask.id.0, ask.address, ask.table);
+        if ask.sent == Time::NEVER {
+            self.has_news_for_disk |= self.holders.leave(ask.id, ask.address);
+        }
+    }
+
+    /// Takes an ask that this intake answers.
+    pub fn hear_request(&mut self, now: Time, ask: &OriginAsk, wants_lease: bool) {
+        let OriginAsk { id, address, sent, table } = *ask;
+        if wants_lease {
+            self.rounds.request(now, OriginHolder { id, address, table, steps: self.full_steps() }, sent);
+        } else {
+            self.rounds.withdraw(id, sent);
+        }
+    }
+
+    pub fn grant(&self, id: HolderId) -> Option<OriginGrant> {
+        self.rounds.noted(id).map(|date| OriginGrant { date, term_s: self.term.as_secs() as u32 })
+    }
+
+    /// Takes a message from the recovered process that holds its index.
+    pub fn hear(&mut self, now: Time, message: OriginMessage) {
+        let OriginMessage { index, incarnation, voters, knowledge, topic } = message;
+        if voters != self.voters {
+            return;
+        }
+        if let Some(copying) = self.copying.as_mut().filter(|_| index != self.index) {
+            copying.meet(index, (incarnation, knowledge), &mut self.rng);
+        }
+        match topic {
+            Topic::Note { round, holders } => self.note(now, index, round, holders),
+            Topic::Noted { round } => self.rounds.hear_noted(round, index, incarnation),
+            Topic::Fetch { pass, first } => self.send(now, index, copying::page(&self.holders, pass, first)),
+            Topic::Page { pass, first, holders, next } => {
+                if self.copying.as_mut().is_some_and(|copying| copying.take_page(index, pass, first, next)) {
+                    holders.into_iter().for_each(|holder| self.holders.merge(holder));
+                }
+            }
+            Topic::Progress { released, done } => {
+                let known = self.released.entry(index).or_default();
+                *known = released.max(*known);
+                self.count_releases(done);
+            }
+        }
+    }
+
+    fn note(&mut self, now: Time, from: u8, round: u64, holders: Vec<OriginHolder>) {
+        if holders.iter().fold(true, |are_stored, &holder| self.holders.note(holder) & are_stored) {
+            self.send(now, from, Topic::Noted { round });
+        } else if self.unanswered.len() < MAX_UNANSWERED {
+            self.unanswered.insert((from, round), holders);
+            self.has_news_for_disk = true;
+        }
+    }
+
+    fn send(&mut self, now: Time, to: u8, topic: Topic) {
+        let Self { index, incarnation, voters, knowledge, .. } = *self;
+        let message = OriginMessage { index, incarnation, voters, knowledge, topic };
+        if to == index { self.hear(now, message) } else { self.outgoing.push((to, message)) }
+    }
+
+    /// With the index that each is for.
+    pub fn take_messages(&mut self) -> Vec<(u8, OriginMessage)> {
+        std::mem::take(&mut self.outgoing)
+    }
+
+    /// Call it only while the intake is recovered.
+    pub fn tick(&mut self, now: Time, outlook: &Outlook) {
+        if outlook.voters != self.voters {
+            self.voters = outlook.voters;
+            let was_whole = self.knowledge == Knowledge::Whole;
+            self.begin_copying(if was_whole { Knowledge::Earlier } else { Knowledge::Partial });
+        }
+        if self.step_began < outlook.step_horizon {
+            self.step_began = now;
+            self.holders.end_step();
+            self.has_news_for_disk |= self.holders.step.is_multiple_of(STEPS_BETWEEN_WRITES);
+        }
+        let mut topics = self.rounds.tick(now, outlook, &mut self.rng);
+        if self.knowledge != Knowledge::Whole && self.recovered < outlook.lease_horizon {
+            let copying = self.copying.get_or_insert_default();
+            topics.extend(copying.take_fetches(now));
+            if copying.suffices(self.voters, (self.index, self.knowledge))
+                || self.unknown_until <= self.holders.step
+            {
+                self.know_all();
+            }
+        }
+        if self.release(outlook.table_done) || self.next_progress <= now {
+            self.next_progress = now + ORIGIN_PROGRESS_INTERVAL;
+            let progress = Topic::Progress { released: self.own_release(), done: self.done };
+            topics.extend(outlook.processes.keys().map(|&index| (index, progress.clone())));
+        }
+        topics.into_iter().for_each(|(to, topic)| self.send(now, to, topic));
+    }
+
+    fn own_release(&self) -> u64 {
+        self.released.get(&self.index).copied().unwrap_or(0)
+    }
+
+    /// Returns whether it has released a later version. A lease that is noted afterwards is adopted by a confirmed edge,
+    /// which has every version that is done.
+    fn release(&mut self, table_done: u64) -> bool {
+        let before = self.own_release();
+        let least =
+            |least: u64, holder: OriginHolder| Some(least.min(holder.table)).filter(|&it| it > before);
+        let may_rise = self.knowledge == Knowledge::Whole && table_done > before;
+        let released = may_rise.then(|| self.holders.all().try_fold(table_done, least)).flatten();
+        self.released.extend(released.map(|version| (self.index, version)));
+        released.is_some()
+    }
+
+    /// `by_others` is what another intake has found to be done.
+    fn count_releases(&mut self, by_others: u64) {
+        let reaching = |version| self.released.iter().filter(move |it| *it.1 >= version).map(|it| *it.0);
+        let agreed = self.released.values().copied().filter(|&it| self.voters.are_most(reaching(it)));
+        let done = agreed.fold(by_others, u64::max);
+        self.has_news_for_disk |= done > self.done;
+        self.done = self.done.max(done);
+    }
+
+    /// No edge asks an origin by an earlier version of the table, or ever will again.
+    pub fn done(&self) -> u64 {
+        self.done
+    }
+
+    /// Those that this intake waits for before it releases the version.
+    pub fn lacking(&self, version: u64) -> impl Iterator<Item = OriginHolder> {
+        self.holders.all().filter(move |holder| holder.table < version)
+    }
+
+    /// About how long that can take.
+    pub fn longest_wait(&self, version: u64) -> Duration {
+        let unknown = match self.knowledge {
+            Knowledge::Whole => 0,
+            _ => self.unknown_until.saturating_sub(self.holders.step).min(self.full_steps().into()) as u32,
+        };
+        ORIGIN_STEP * self.lacking(version).map(|holder| holder.steps).fold(unknown, u32::max)
+    }
+
+    /// What to write in place of the file, if that is due. Call [`Self::handle_written`] once it is synced.
+    pub fn take_write(&mut self, now: Time) -> Option<StoredOriginLeases> {
+        if !self.has_news_for_disk || now < self.next_write || self.recovered == Time::NEVER {
+            return None;
+        }
+        (self.has_news_for_disk, self.next_write) = (false, Time::NEVER);
+        let recent = steps_in(2 * renewal_interval(self.term)).into();
+        let holders = self.holders.begin_write(recent, self.full_steps());
+        let Self { network, voters, knowledge, done, .. } = *self;
+        Some(StoredOriginLeases { network, voters, knowledge, done, holders })
+    }
+
+    pub fn handle_written(&mut self, now: Time) {
+        debug_assert_eq!(self.next_write, Time::NEVER, "no write was under way");
+        self.next_write = now + ORIGIN_WRITE_SPACING * self.holders.count() as u32;
+        self.holders.end_write();
+        for ((from, round), holders) in std::mem::take(&mut self.unanswered) {
+            self.note(now, from, round, holders);
+        }
+    }
+}
+
+fn steps_in(time: Duration) -> u32 {
+    time.as_millis().div_ceil(ORIGIN_STEP.as_millis()) as u32
+}

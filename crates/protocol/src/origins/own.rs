@@ -1,0 +1,55 @@
+//! An edge's side of its origin lease.
+
+use std::time::Duration;
+
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
+use serde::{Deserialize, Serialize};
+
+use crate::timing::ORIGIN_ROUND_TIMEOUT;
+
+/// A majority of intakes has noted the lease on disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OriginGrant {
+    /// When the edge sent the ask for it.
+    pub date: Time,
+    pub term_s: u32,
+}
+
+pub(super) fn renewal_interval(term: Duration) -> Duration {
+    (term / 60).max(ORIGIN_ROUND_TIMEOUT)
+}
+
+/// How long a lease lasts from its date. An edge that is cut off just before a renewal still has the whole term.
+pub(super) fn length(term: Duration) -> Duration {
+    term + renewal_interval(term)
+}
+
+#[derive(Default)]
+pub(crate) struct OriginLease {
+    /// Only a later grant is adopted.
+    date: Time,
+    renewal: Time,
+}
+
+impl OriginLease {
+    pub fn is_due(&self, now: Time) -> bool {
+        self.renewal <= now
+    }
+
+    /// Returns when the lease ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
+    /// that an intake released before it noted the lease.
+    ///
+    /// A late grant is refused, because an intake that noted it may have restarted and copied the others meanwhile.
+    pub fn adopt(&mut self, now: Time, OriginGrant { date, term_s }: OriginGrant) -> Option<Time> {
+        let term = Duration::from_secs(term_s.into());
+        (self.date < date && date <= now && now - date < lease_term(STALENESS_BOUND)).then(|| {
+            (self.date, self.renewal) = (date, date + renewal_interval(term));
+            date + length(term)
+        })
+    }
+
+    /// Gives up the lease, and every grant that is dated up to now.
+    pub fn void(&mut self, now: Time) {
+        (self.date, self.renewal) = (self.date.max(now), Time::ZERO);
+    }
+}

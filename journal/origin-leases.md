@@ -1,0 +1,65 @@
+# Origin leases: `done` on leases alone
+
+**The problem.** An edge without a confirmation serves nothing from cache, but it asks the origin. If the publisher has moved, that is a former origin, whose pages no purge
+changes. An unguarded cache is the other server that no lease bars. For these two, 0.4.0 kept every server's name for ever: a register, a census and holds, each copied between
+intakes by a protocol of its own, and a record on each edge's disk. That was about 2,100 lines, none of which the simulator ran, and 37 of the journal's 288 bugs. Testers then
+found a false `done` and five ways to hang receipts in one round, and five tests of a false `done` were expected to fail. The cause is the same in each:
+an endless promise needs an exact list of who is running, and nobody can have one.
+
+## The rule
+
+The promise now ends. An unconfirmed edge asks origins only on an *origin lease* of an hour, which it renews each minute.
+
+1. The edge asks its intake, in its ordinary asks. That intake has a majority *note* the lease on disk, and then grants it. The edge adopts it only while it is confirmed, and only within 7.13 s of asking.
+2. An intake *releases* a version of the table when that is `done` for confirmations, and each lease that it has noted has run out, or its holder has the version or has said goodbye.
+3. A change of origin is done when a majority has released its version. Until then that publisher's receipts are not `done`.
+
+**Why it is safe.** The majority that noted a lease meets the majority that released the version. If that intake noted first, it waited for the holder. If it released first, the version was
+done before the grant, so the confirmed edge that adopted the lease had it.
+
+That needs an intake to remember. So a new process releases nothing until it has copied the holders of a majority that has forgotten nothing, or of every voter if most of them have their files, or
+until a whole lease has passed. It copies only after 8.7 s: a grant that its predecessor noted is then adopted or too late, so every intake that counted for it has it. The same copy follows a change of voters.
+This is the grace period of an NFSv4 server, which ends early when the clients on its disk have all come back, with a majority in place of one disk.
+
+## Options
+
+| Option | Why it lost |
+|---|---|
+| Wait out the hour after every change of origin, and keep no holders | The simplest by far, but each change would hold its publisher's receipts for 80 minutes with no fault |
+| Holders in memory only, at the intake that granted | Any restart forgets some, so a rolling upgrade would cost every change in the next hour |
+| Holders in memory on a majority, copied at a start | Survives slow rolling restarts. A fast one, or a power cut, still costs the hour. The file adds about 100 lines |
+| Holders in the table of publishers | Durable and agreed for free, but 200 servers a minute would each make a version that all 20,000 must install |
+| Compare digests of the holders, in place of a copy | One dead edge makes them differ for an hour |
+| Count votes by epochs, as for frames | Needs the epochs in every message. The short wait gives the same order with one comparison |
+| Keep an edge's lease on its disk, so that it can restart in a split | This was the registration, with its read-only, hung and copied disks. A restarted edge has no cache either, so it now answers 503 until it is confirmed |
+| Let `node revoke` end the wait | A revoked edge that is cut off would serve the former origin after `done`. An operator's word was how the register gave false receipts |
+
+## What it costs
+
+| Event | A change of origin then waits |
+|---|---|
+| An edge stops cleanly, or moves | Not at all |
+| An edge crashes, and starts again at its address | Not at all. A later process at the same address under the same name speaks for the earlier |
+| An edge dies, is cut off, is revoked or is given new keys | Until 80 minutes after that, or until it is heard again |
+| Intakes restart or come back empty, one at a time, or all at once with their files | About 9 s after the last start |
+| A bare majority restarts while the rest are down | Until the rest return, or 80 minutes |
+| A restore, an upgrade from 0.4.0, or most files lost | Until 80 minutes after that, once |
+| The intakes are out of reach for over an hour | Built-in edges answer 503. `origin_lease_s` sets the hour |
+
+The wait is 61 minutes times 11/9, for clocks that err by a tenth each way, counted in steps of 8 s that a peer's clock must witness. In a fleet that loses servers every minute,
+every change of origin takes that long. No design that keeps `done` true can do better, since a dead server and one that is cut off look alike.
+
+A new network cannot tell from blank disks that it is no restore. It goes by its table: one that came from a backup, or outlived the logs, means an earlier network.
+
+## Unguarded caches
+
+An agent that knows of readers who skip the gate says so in every ask. Its intake counts it as a leaseholder that has applied nothing, so no purge is settled. Every intake hears those asks, and
+meanwhile does not count on leases running out. The hold ends 8.7 s after the agent's last word, and nothing is stored.
+
+An agent that had never seen a cache used to count as unguarded, so one new server held every publisher's receipts. It now counts as down. That case, a dead agent, and a cache that comes back without the module on
+other ports are left to the load balancer, whose check only the module can pass.
+
+## The census
+
+It went too. It raised receipts' counts and filled the status page, and needed `forget`. An intake shows the servers that it has heard, and forgets a silent one after ten minutes, or a silent city after an hour.
+For its first 3 s, a new process adds the servers that its peers count and it has yet to hear.
