@@ -144,6 +144,7 @@ fn an_edge_that_starts_in_a_split_asks_no_origin_whatever_table_or_file_it_has()
 fn an_edge_that_crashes_moves_to_another_city_or_is_retired_holds_up_no_change_of_origin() {
     let mut machines = start(Machines::prepare());
     machines.restart(&[EDGE]);
+    await_origin_lease(&machines);
     assert_reroute_is_done(&machines, 1);
     stop_edge(&mut machines, Signal::TERM);
     let text = fs::read_to_string(config(&machines, EDGE)).unwrap();

@@ -154,6 +154,7 @@ impl Edge {
                 .is_in(self.remarks.health)
                 .then(|| self.keys().name.clone()),
             wants_origin_lease: self.origin_lease.as_ref().is_some_and(|lease| lease.is_due(now)),
+            predecessor: self.origin_lease.as_ref().and_then(|lease| lease.predecessor),
         }
     }
 

@@ -28,6 +28,7 @@ fn origin_ask(Sighting { edge, nonce, progress, about, .. }: &Sighting) -> Origi
         address: about.address,
         sent: nonce.sent,
         table: progress.table,
+        predecessor: about.predecessor,
     }
 }
 

@@ -76,6 +76,13 @@ impl Holders {
         had_lease
     }
 
+    /// Another process of the same edge at the same address, which has not said goodbye.
+    pub fn predecessor(&self, id @ (edge, _): HolderId) -> Option<u64> {
+        let address = self.entries.get(&id)?.address;
+        let mut others = self.from((edge, 0)).take_while(|it| it.id.0 == edge).filter(|it| it.id != id);
+        others.find(|it| it.address == address && it.table != u64::MAX).map(|it| it.id.1)
+    }
+
     /// In the order of their IDs.
     pub fn from(&self, first: HolderId) -> impl Iterator<Item = OriginHolder> {
         self.entries.range(first..).map(|(&id, entry)| entry.holder(id, self.step))

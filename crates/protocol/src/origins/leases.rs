@@ -28,6 +28,8 @@ pub(crate) struct OriginAsk {
     /// On the edge's clock. It is endless in a goodbye.
     pub sent: Time,
     pub table: u64,
+    /// An earlier process that it knows to have ended.
+    pub predecessor: Option<u64>,
 }
 
 pub(crate) struct OriginLeases {
@@ -131,14 +133,14 @@ impl OriginLeases {
     /// Takes an ask that came to any intake.
     pub fn hear_edge(&mut self, ask: &OriginAsk) {
         self.holders.advance(ask.id.0, ask.address, ask.table);
-        if ask.sent == Time::NEVER {
-            self.has_news_for_disk |= self.holders.leave(ask.id, ask.address);
+        for ended in ask.predecessor.into_iter().chain((ask.sent == Time::NEVER).then_some(ask.id.1)) {
+            self.has_news_for_disk |= self.holders.leave((ask.id.0, ended), ask.address);
         }
     }
 
     /// Takes an ask that this intake answers.
     pub fn hear_request(&mut self, now: Time, ask: &OriginAsk, wants_lease: bool) {
-        let OriginAsk { id, address, sent, table } = *ask;
+        let OriginAsk { id, address, sent, table, .. } = *ask;
         if wants_lease {
             self.rounds.request(now, OriginHolder { id, address, table, steps: self.full_steps() }, sent);
         } else {
@@ -147,7 +149,11 @@ impl OriginLeases {
     }
 
     pub fn grant(&self, id: HolderId) -> Option<OriginGrant> {
-        self.rounds.noted(id).map(|date| OriginGrant { date, term_s: self.term.as_secs() as u32 })
+        self.rounds.noted(id).map(|date| OriginGrant {
+            date,
+            term_s: self.term.as_secs() as u32,
+            predecessor: self.holders.predecessor(id),
+        })
     }
 
     /// Takes a message from the recovered process that holds its index.

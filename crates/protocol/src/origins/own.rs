@@ -13,6 +13,8 @@ pub(crate) struct OriginGrant {
     /// When the edge sent the ask for it.
     pub date: Time,
     pub term_s: u32,
+    /// Another process that has had a lease at the same address. It has ended, since the one that hears this runs there.
+    pub predecessor: Option<u64>,
 }
 
 pub(super) fn renewal_interval(term: Duration) -> Duration {
@@ -29,6 +31,8 @@ pub(crate) struct OriginLease {
     /// Only a later grant is adopted.
     date: Time,
     renewal: Time,
+    /// From the last grant. Asks pass it on, as a goodbye for that process.
+    pub predecessor: Option<u64>,
 }
 
 impl OriginLease {
@@ -40,10 +44,11 @@ impl OriginLease {
     /// that an intake released before it noted the lease.
     ///
     /// A late grant is refused, because an intake that noted it may have restarted and copied the others meanwhile.
-    pub fn adopt(&mut self, now: Time, OriginGrant { date, term_s }: OriginGrant) -> Option<Time> {
+    pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<Time> {
+        let OriginGrant { date, term_s, predecessor } = grant;
         let term = Duration::from_secs(term_s.into());
         (self.date < date && date <= now && now - date < lease_term(STALENESS_BOUND)).then(|| {
-            (self.date, self.renewal) = (date, date + renewal_interval(term));
+            (self.date, self.renewal, self.predecessor) = (date, date + renewal_interval(term), predecessor);
             date + length(term)
         })
     }

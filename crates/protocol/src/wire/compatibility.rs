@@ -192,6 +192,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         loss_percent: Some(1.5),
         repaired_frames_per_s: 12,
         wants_origin_lease: true,
+        predecessor: Some(8),
         health: 3,
         unguarded_as: Some("oslo-1".into()),
     };
@@ -231,7 +232,8 @@ fn lease_messages() -> [(&'static str, Body); 6] {
         ),
         table: 21,
     };
-    let origins = Some(crate::origins::OriginGrant { date: Time::from_nanos(998), term_s: 3600 });
+    let origins =
+        Some(crate::origins::OriginGrant { date: Time::from_nanos(998), term_s: 3600, predecessor: Some(8) });
     let grant = Grant { answers: NONCE, date: Some(Time::from_nanos(999)), origins };
     let grant = SignedGrant::new(grant, &confirmation, &edge_key());
     let grants = Some((confirmation.clone(), vec![grant.clone()]));

@@ -65,6 +65,8 @@ pub(crate) struct About {
     /// The name that it was enrolled under, if its cache is unguarded. Every ask then has an `About`.
     pub unguarded_as: Option<String>,
     pub wants_origin_lease: bool,
+    /// From its last origin lease.
+    pub predecessor: Option<u64>,
 }
 
 impl About {
