@@ -114,12 +114,17 @@ async fn an_intake_that_has_missed_a_revocation_does_not_tell_the_edge_that_it_i
 
 /// Its file has the first packet key, and nothing but an intake can tell it of a later one.
 #[tokio::test]
-#[should_panic(expected = "a new edge hears a revoked one")]
-async fn known_issue_a_new_edge_takes_a_replaced_packet_key_until_it_has_reached_an_intake() {
+async fn an_edge_that_missed_a_revocation_hears_the_revoked_one_until_it_has_reached_an_intake() {
     let files = Files::new();
-    let _out_of_reach = intake(&files).await;
+    let intake = intake(&files).await;
     let (revoked, mut new) = (Running::start_confirmed(&files.config()), Running::start(&files.config()));
     revoked.say(&new, b"a false purge");
-    let heard = tokio::time::timeout(Duration::from_secs(10), new.hear()).await;
-    assert!(heard.is_err(), "a new edge hears a revoked one");
+    new.hear().await;
+
+    let (upstream, keys_id) = (intake.address, intake.node.keys.borrow().packet_keys_id());
+    set(&new, move |status| (status.acquaintances, status.upstreams) = (vec![upstream], vec![upstream]))
+        .await;
+    new.status_when(|status| status.packet_keys == keys_id).await;
+    revoked.say(&new, b"another");
+    assert!(tokio::time::timeout(Duration::from_secs(2), new.hear()).await.is_err(), "it still hears it");
 }
