@@ -205,12 +205,6 @@ impl Publishers {
         Ok(())
     }
 
-    /// The public part at version zero, whose generations no table of a network has.
-    pub fn stand_in(&self) -> Result<Self> {
-        let mut table = Self::default();
-        table.apply(0, &Change::new(0, self.updates_since(&table)).encode().public, &[]).map(|()| table)
-    }
-
     /// Reads a change to this version.
     pub(crate) fn decode(&self, public: &[u8], secret: &[u8]) -> Result<Change> {
         match public.first() {

@@ -41,10 +41,4 @@ impl LivePublishers {
         changes.mark_changed();
         changes
     }
-
-    /// Puts `table` in force, unless a version from the network already is.
-    pub fn stand_in(&self, table: Publishers) {
-        let table = Arc::new(table);
-        self.table.rcu(|current| Arc::clone(if current.version() == 0 { &table } else { current }));
-    }
 }

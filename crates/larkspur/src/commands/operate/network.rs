@@ -122,10 +122,11 @@ impl Network {
             let lagging = status.map(|status| lagging(status, version, reroutes)).unwrap_or_default();
             eprintln!("Saved as version {version}, but not yet known to be in force everywhere.{lagging}");
             if reroutes {
+                let minutes = status.map(|status| status.misrouting_for_s.div_ceil(60)).filter(|&it| it > 0);
+                let limit = minutes.map(|it| format!(", in about {it} minutes at most")).unwrap_or_default();
                 eprintln!(
-                    "Edges that are out of touch or cannot write their `data` may go on asking the old origin, so that \
-                     publisher's purges are not done until they return. Keep it current or shut it. If they are gone for \
-                     good, run `larkspur forget CITY`: `larkspur status` shows which."
+                    "Edges that are out of touch may go on asking the old origin, so keep it current or shut it. That \
+                     publisher's purges are done once they return or their leases run out{limit}."
                 );
             }
             return ExitCode::FAILURE;
