@@ -18,4 +18,4 @@ A starting edge could open no datagram until an intake has answered. That was no
 Nor would it help a running edge that is cut off, which could only stop hearing its own city in every split.
 
 **Tests.** `an_edge_that_is_enrolled_after_a_revocation_starts_with_the_present_packet_key`, `an_edge_that_is_enrolled_again_with_a_later_packet_key_keeps_its_memory`,
-`a_node_that_is_told_late_keeps_its_old_key_only_if_the_intake_still_does`, and `known_issue_a_new_edge_takes_a_replaced_packet_key_until_it_has_reached_an_intake`.
+`a_node_that_is_told_late_keeps_its_old_key_only_if_the_intake_still_does`, and `an_edge_that_missed_a_revocation_hears_the_revoked_one_until_it_has_reached_an_intake`, which shows [the assumption](../restores.md#a-node-that-has-missed-a-revoked-edge) that is left.

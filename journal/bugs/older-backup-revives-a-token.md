@@ -1,5 +1,7 @@
 # A backup from before a revocation made the token work again
 
+All that follows has since been replaced by [an operator's approval](../restores.md).
+
 **Found by** the models that wrote the manual, which stated it as a limit.
 
 **Seen.** After a restore the token worked until an operator remembered to revoke it again.
