@@ -121,7 +121,7 @@ static ngx_chain_t *request_with_demand(ngx_http_request_t *r, const fetch_t *fe
     larkspur_fetch_keep_apart(fetch->call, text(r->cache->file_cache->shm_zone->shm.name));
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
-    larkspur_text demand = larkspur_fetch_demand(gate_of(r), fetch->call);
+    larkspur_text demand = larkspur_fetch_demand(fetch->call);
     const ngx_buf_t *head = r->upstream->request_bufs->buf;
     const u_char *end = end_of_first_line(r);
     ngx_chain_t *request = ngx_alloc_chain_link(r->pool);

@@ -175,18 +175,18 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
         limit_validators(bo, config_of(priv)->gate, state);
 }
 
-static bool write_demand(VRT_CTX, const larkspur_gate *gate, struct fetch *state) {
+static bool write_demand(VRT_CTX, struct fetch *state) {
     http_Unset(ctx->http_bereq, H_DEMAND);
-    return add_header(ctx->http_bereq, H_DEMAND, larkspur_fetch_demand(gate, state->fetch));
+    return add_header(ctx->http_bereq, H_DEMAND, larkspur_fetch_demand(state->fetch));
 }
 
-VCL_VOID vmod_add_url(VRT_CTX, struct vmod_priv *priv, VCL_STRING host, VCL_STRING url) {
+VCL_VOID vmod_add_url(VRT_CTX, VCL_STRING host, VCL_STRING url) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_FETCH, "add_url");
     if (!state || !state->fetch)
         return;
     larkspur_fetch_url(state->fetch, text(host), text(url));
     if (state->route == AT_SHIELD)
-        write_demand(ctx, config_of(priv)->gate, state);
+        write_demand(ctx, state);
 }
 
 static void read_line(larkspur_fetch *fetch, const char *line, size_t length) {
@@ -229,7 +229,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield, VC
     for (unsigned line = HTTP_HDR_FIRST; line < ctx->http_bereq->nhd; line++)
         if (larkspur_vcl_goes_by(config->reading, name_in(ctx->http_bereq, line)))
             larkspur_fetch_keep_apart(state->fetch, field(ctx->http_bereq, line));
-    if (state->is_forced || !shield || !VRT_Healthy(ctx, shield, NULL) || !write_demand(ctx, config->gate, state)) {
+    if (state->is_forced || !shield || !VRT_Healthy(ctx, shield, NULL) || !write_demand(ctx, state)) {
         larkspur_fetch_pass_over(state->fetch);
         return;
     }

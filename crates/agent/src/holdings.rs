@@ -1,6 +1,10 @@
 //! Keeps the cache told of which purges it has applied, which is what an edge and its shield compare.
 
-use larkspur_protocol::{Edge, Holding, LinkedRun, MAX_INTAKES, MAX_LINKED_RUNS, Position, Tip};
+use std::time::Duration;
+
+use larkspur_protocol::{
+    Dates, Edge, FrameRef, Holding, LinkedRun, MAX_INTAKES, MAX_LINKED_RUNS, Position, Tip,
+};
 use larkspur_tier::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
 use larkspur_types::Time;
 
@@ -10,6 +14,16 @@ fn run(LinkedRun { after, through, link }: LinkedRun) -> Run {
     // One that is too long to say stands for everything before it.
     let length = after.and_then(|after| u32::try_from(through.0 - after.0).ok());
     Run { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) }
+}
+
+/// A purge that is late by no more than this drops all that was fetched meanwhile, as one on the wire does.
+const PROMPT: Duration = Duration::from_secs(1);
+
+/// A fetch through a shield that began by `floor` has left the purge out of its demand, so the purge must reach that copy.
+/// If the purge is late, the copy is checked, and dropped only if the shield may have had its body before the purge.
+fn no_earlier_than(Dates { drop_by, heard_by }: Dates, floor: Time) -> Dates {
+    let drop_by = if floor - drop_by <= PROMPT { drop_by.max(floor) } else { drop_by };
+    Dates { drop_by, heard_by: heard_by.max(floor) }
 }
 
 /// The edition of each stream that the holdings show.
@@ -30,10 +44,15 @@ pub trait Holder: Send + Sync {
         });
     }
 
-    /// The date to give the purges of a frame that is expected.
-    fn date(&self, mut issued_by: Time) -> Time {
-        self.update(&mut |holdings| issued_by = issued_by.max(holdings.date_floor()));
-        issued_by
+    /// Call it just before an expected frame is applied. It returns the dates to give its purges.
+    fn admit(&self, frame: &FrameRef<'_>, mut dates: Dates) -> Dates {
+        self.update(&mut |holdings| {
+            if frame.skipped > 0 {
+                holdings.write_off(dates.heard_by);
+            }
+            dates = no_earlier_than(dates, holdings.date_floor());
+        });
+        dates
     }
 
     /// Call it after each poll of the edge, before its worker is briefed.
@@ -66,30 +85,58 @@ impl Holder for Holdings {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use larkspur_gate::{Doubt, Gate, Verdict};
-    use larkspur_tier::{Member, Spellings, TierKeys};
+    use larkspur_protocol::{Frame, Payload};
+    use larkspur_tier::{Terms, TierKeys};
     use larkspur_types::{Fingerprint, Purge};
 
     use super::*;
 
-    /// The shield may have been cut off too, and have given its old copy.
-    #[test]
-    #[should_panic(expected = "a body from after the purge is dropped")]
-    fn known_issue_a_child_drops_a_body_that_it_fetched_in_a_split_after_its_purge() {
-        let [issued, fetched, healed] = [10, 20, 30].map(|it| Time::ZERO + Duration::from_secs(it));
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn frame(skipped: u64) -> FrameRef<'static> {
+        Frame { stream: 0, position: Position(9), skipped, stamp_us: 0, payload: Payload(&[]) }
+    }
+
+    /// The purge is issued at 10 s, and reaches the child at 30 s. The shield may have been cut off too.
+    fn after_the_heal(fetched: Time, shield_had_it_for: Duration) -> Verdict {
         let (gate, holdings, key) = (Gate::new(), Holdings::default(), Fingerprint::from_hash(2));
-        holdings.settle();
         let fetch = gate.begin_fetch(fetched, [key]);
-        Member { keys: TierKeys::new([7]), id: 1 }.demand(&holdings, fetched, &[], Spellings::default);
-        let copy = fetch.finish([], None);
-        gate.apply_late([Purge::new(key, false)], holdings.date(issued), healed);
-        gate.confirm(healed);
-        assert_eq!(
-            copy.check(healed),
-            Verdict::Revalidate(Doubt::SoftPurged),
-            "a body from after the purge is dropped"
-        );
+        TierKeys::new([7]).demand(&holdings, fetched, Terms::default);
+        let mut copy = fetch.finish([], None);
+        copy.mark_second_hand(shield_had_it_for);
+        let dates = holdings.admit(&frame(0), Dates { drop_by: at(10), heard_by: at(15) });
+        gate.apply_late([Purge::new(key, false)], dates.drop_by, dates.heard_by);
+        gate.confirm(at(30));
+        copy.check(at(30))
+    }
+
+    #[test]
+    fn a_child_keeps_a_body_that_the_origin_sent_in_a_split_after_its_purge() {
+        for held_s in [0, 9] {
+            assert_eq!(
+                after_the_heal(at(20), Duration::from_secs(held_s)),
+                Verdict::Revalidate(Doubt::SoftPurged)
+            );
+        }
+    }
+
+    #[test]
+    fn a_child_drops_a_body_that_its_shield_had_before_the_purge() {
+        for fetched_s in [11, 20] {
+            assert_eq!(after_the_heal(at(fetched_s), Duration::from_secs(fetched_s - 9)), Verdict::Refetch);
+        }
+    }
+
+    #[test]
+    fn only_a_frame_that_covers_others_has_a_shield_check_its_copies() {
+        let holdings = Holdings::default();
+        let written_off = [0, 3].map(|skipped| {
+            holdings.admit(&frame(skipped), Dates { drop_by: at(4), heard_by: at(5) });
+            holdings.written_off()
+        });
+        assert_eq!(written_off, [Time::ZERO, at(5)]);
     }
 }

@@ -19,7 +19,7 @@ pub struct LateEffects {
 
 impl ChunkHost for LateEffects {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
-        self.gate.apply(&frame, Dates { drop_by: self.holder.date(dates.drop_by), ..dates });
+        self.gate.apply(&frame, self.holder.admit(&frame, dates));
         if let Some(observer) = &self.observer {
             observer.applied(frame.stream, frame.position);
         }

@@ -133,8 +133,7 @@ impl EdgeHost for Host<'_> {
     }
 
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
-        let drop_by = self.0.holder.date(dates.drop_by);
-        self.0.gate.apply(&frame, Dates { drop_by, ..dates });
+        self.0.gate.apply(&frame, self.0.holder.admit(&frame, dates));
         if let Some(observer) = &self.0.observer {
             observer.applied(frame.stream, frame.position);
         }

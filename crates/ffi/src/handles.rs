@@ -1,7 +1,6 @@
 //! What C holds.
 
 use larkspur_shm::{HeaderLine, Spelling};
-use larkspur_tier::{Demand, Life};
 use smallvec::SmallVec;
 
 #[derive(Clone, Copy)]
@@ -46,14 +45,7 @@ pub struct Request {
     front_host: Text,
     headers: *const Header,
     header_count: usize,
-    earlier: *const Fetch,
-    pub(crate) child: *mut Child,
     is_last_url_canonical: bool,
-    pub(crate) has_fetched: bool,
-    pub(crate) is_composed: bool,
-    pub(crate) hides_copy: bool,
-    pub(crate) is_template: bool,
-    pub(crate) life: Life,
 }
 
 impl Request {
@@ -65,30 +57,17 @@ impl Request {
             let line = |line: &Header| HeaderLine { name: line.name.bytes(), value: line.value.bytes() };
             let urls: SmallVec<[_; 4]> = slice(self.urls, self.url_count).iter().map(spelling).collect();
             let headers: Vec<_> = slice(self.headers, self.header_count).iter().map(line).collect();
-            let (front_host, child) =
-                (self.front_host.bytes(), self.child.as_ref().map(|child| &child.child));
-            let label_keys = self.earlier.as_ref().map_or(&[][..], |earlier| earlier.fetch.label_keys());
             to(&larkspur_shm::Request {
                 urls: &urls,
-                front_host,
+                front_host: self.front_host.bytes(),
                 headers: &headers,
-                label_keys,
-                child,
                 is_last_url_canonical: self.is_last_url_canonical,
             })
         }
     }
 }
 
-pub struct Child {
-    pub(crate) child: larkspur_shm::Child,
-    pub(crate) partition: String,
-    pub(crate) label: String,
-}
-
 pub struct Fetch {
     pub(crate) fetch: larkspur_shm::Fetch,
     pub(crate) stamp: String,
-    /// What a shield has been asked, as text too.
-    pub(crate) demand: Option<(String, Demand)>,
 }

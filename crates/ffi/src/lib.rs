@@ -122,11 +122,6 @@ pub unsafe extern "C" fn larkspur_reader_has_date(since: Text, last_modified: Te
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_is_fetchers_body(stamp: Text) -> bool {
-    larkspur_shm::is_fetchers_body(unsafe { stamp.bytes() })
-}
-
-#[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_tag_header(name: Text) -> bool {
     let mut name = SmallVec::<[u8; 64]>::from_slice(unsafe { name.bytes() });
     name.make_ascii_lowercase();
@@ -153,13 +148,11 @@ pub extern "C" fn larkspur_forward_status(finding: Finding) -> *const c_char {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_fetch_begin(gate: &Gate, request: &Request) -> Box<Fetch> {
     let fetch = unsafe { request.lend(|request| gate.begin_fetch(request)) };
-    Box::new(Fetch { fetch, stamp: String::new(), demand: None })
+    Box::new(Fetch { fetch, stamp: String::new() })
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_fetch_url(fetch: &mut Fetch, host: Text, target: Text) {
-    // A shield that met it has not heard of this URL.
-    fetch.demand = None;
     unsafe { fetch.fetch.add_url(Spelling { host: host.bytes(), target: target.bytes() }) }
 }
 
@@ -206,3 +199,18 @@ pub unsafe extern "C" fn larkspur_fetch_stamp(
 
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_free(_: Option<Box<Fetch>>) {}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_purge(method: Text) -> bool {
+    larkspur_keys::is_purge_method(unsafe { method.bytes() })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_sender(gate: &Gate, host: Text, address: Text, buffer: &mut [u8; 96]) {
+    let address = str::from_utf8(unsafe { address.bytes() }).ok().and_then(|text| text.parse().ok());
+    let vouch = |address: std::net::IpAddr| gate.vouch(unsafe { host.bytes() }, address.to_canonical());
+    // Without any text, the intake would take the cache itself for the sender.
+    let text = address.and_then(vouch).unwrap_or_else(|| "unknown".into());
+    buffer.fill(0);
+    buffer[..text.len()].copy_from_slice(text.as_bytes());
+}

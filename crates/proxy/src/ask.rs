@@ -1,12 +1,13 @@
 //! Gets a whole reply for a fetch: from a shield or the origin, and by a held copy's validator where that will do.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use http::header::{IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use larkspur_gate::Fetch;
 use larkspur_gate::validators::Usable;
-use larkspur_tier::{Label, Spellings};
+use larkspur_gate::{Doubt, Fetch, Verdict};
+use larkspur_tier::Terms;
 
 use crate::Proxy;
 use crate::body::Body;
@@ -15,7 +16,7 @@ use crate::origin::{Failure, Reply};
 use crate::read::Read;
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, fields, freshness, tags};
-use crate::shields::{PassedOver, Unusable};
+use crate::shields::PassedOver;
 
 /// It holds no copy while it waits, since nothing would count one that was evicted meanwhile.
 #[derive(Clone, Copy)]
@@ -31,12 +32,37 @@ pub struct Answer {
     pub origin_status: StatusCode,
     /// With its body, which may still be arriving.
     pub renewed: Option<(Arc<Object>, Body)>,
+    /// The headers of the 304, if it answers a child's own question.
+    pub not_modified: Option<HeaderMap>,
 }
 
 impl Asker<'_> {
     /// The reader's own range and conditions go with it.
     pub async fn as_sent(self) -> Result<Answer, Failure> {
         self.get(self.read.headers.clone()).await
+    }
+
+    /// A child's request goes as it came, and once. A 304 to it may renew this edge's copy as well.
+    pub async fn for_child(self) -> Result<Answer, Failure> {
+        let asked_about = || {
+            let is_asked = |held: &Arc<Object>| {
+                conditional::asks_about(&self.read.headers, &held.headers, self.usable(held))
+            };
+            self.proxy.held(self.read).filter(is_asked)
+        };
+        // The fetch's date vouches only for a copy that was here before it.
+        let before = asked_about().map(|held| Arc::downgrade(&held.body));
+        let mut answer = self.as_sent().await?;
+        if answer.origin_status == StatusCode::NOT_MODIFIED {
+            let is_same =
+                |held: &Arc<Object>| before.is_some_and(|body| body.as_ptr() == Arc::as_ptr(&held.body));
+            let headers = answer.reply.headers.clone();
+            if let Some(held) = asked_about().filter(is_same) {
+                self.renew(held, &mut answer);
+            }
+            answer.not_modified = Some(headers);
+        }
+        Ok(answer)
     }
 
     /// `None` if the origin has confirmed a copy that was purged or evicted meanwhile.
@@ -48,44 +74,40 @@ impl Asker<'_> {
         if let Some(question) = self.proxy.held(self.read).and_then(|held| self.question(&held)) {
             let mut conditional = headers.clone();
             conditional.extend([question.clone()]);
-            let answer = self.get(conditional).await?;
+            let mut answer = self.get(conditional).await?;
             if answer.origin_status != StatusCode::NOT_MODIFIED {
                 return Ok(Some(answer));
             }
             let Some(held) = self.proxy.held(self.read).filter(|held| !held.is_lost()) else {
                 return Ok(None);
             };
-            if self.question(&held) == Some(question)
-                && let Some(renewed) = self.renew(held, answer.reply)
-            {
-                return Ok(Some(renewed));
+            if self.question(&held) == Some(question) && self.renew(held, &mut answer).is_some() {
+                return Ok(Some(answer));
             }
         }
         self.get(headers).await.map(Some)
     }
 
-    fn question(self, held: &Object) -> Option<(HeaderName, HeaderValue)> {
-        let usable = held.trust.usable(held.stamp.check(self.proxy.clock.now()));
-        conditional::question(&held.headers).filter(|_| usable != Usable::None)
+    fn usable(self, held: &Object) -> Usable {
+        held.trust.usable(held.stamp.check(self.proxy.clock.now()))
     }
 
-    /// `None` if only a whole reply will do.
-    fn renew(self, held: Arc<Object>, not_modified: Reply) -> Option<Answer> {
+    fn question(self, held: &Object) -> Option<(HeaderName, HeaderValue)> {
+        conditional::question(&held.headers).filter(|_| self.usable(held) != Usable::None)
+    }
+
+    /// Makes a whole reply of a 304. `None` if it cannot renew the copy, and is left as it was.
+    fn renew(self, held: Arc<Object>, Answer { reply, renewed, .. }: &mut Answer) -> Option<()> {
         // The origin answers for every key, but a shield only for those that its own copy carries.
-        if let Some(Label::Known(copy)) = &not_modified.label {
-            let mut vouched: Vec<_> = self.read.publisher.implicit(&self.read.url).collect();
-            vouched.extend(&copy.keys);
-            vouched.sort_unstable();
-            held.stamp.keys().all(|key| vouched.binary_search(&key).is_ok()).then_some(())?;
+        if let Some(copy) = &reply.shields_copy {
+            let vouched: HashSet<_> = copy.keys.iter().collect();
+            held.stamp.keys().all(|key| vouched.contains(&key)).then_some(())?;
         }
-        let body = held.open()?;
-        let reply = Reply {
-            status: held.status,
-            headers: self.renewed_headers(&held, not_modified.headers)?,
-            length: held.content().map(|body| body.bytes.len() as u64),
-            ..not_modified
-        };
-        Some(Answer { reply, origin_status: StatusCode::NOT_MODIFIED, renewed: Some((held, body)) })
+        let (body, headers) = (held.open()?, self.renewed_headers(&held, reply.headers.clone())?);
+        (reply.status, reply.headers) = (held.status, headers);
+        reply.length = held.content().map(|body| body.bytes.len() as u64);
+        *renewed = Some((held, body));
+        Some(())
     }
 
     /// Origins often answer 304 before the code that adds tags or `Vary` has run, and believing it would hide
@@ -106,68 +128,83 @@ impl Asker<'_> {
 
     async fn get(self, headers: HeaderMap) -> Result<Answer, Failure> {
         let Self { proxy, read, .. } = self;
-        let reply = if let Some(outcome) = self.ask_shield(&headers).await {
-            outcome?
+        // A child's request goes no further than the origin, so no request can go round a circle of shields.
+        let reply = if read.child.is_some() || proxy.shields.is_empty() {
+            self.ask_origin(headers).await?
         } else {
-            proxy.metrics.fetches.inc();
-            proxy.origins.send(read, Method::GET, headers, Body::EMPTY).await?
+            Box::pin(self.ask_shield_or_origin(headers)).await?
         };
         let has_fallback = || proxy.held(read).is_some_and(|held| held.serves_on_error(proxy.clock.now()));
         if freshness::is_failure(reply.status) && has_fallback() {
             reply.discard();
             Err(Failure::BadReply)
         } else {
-            Ok(Answer { origin_status: reply.status, reply, renewed: None })
+            Ok(Answer { origin_status: reply.status, reply, renewed: None, not_modified: None })
         }
     }
 
-    /// Another shield's copy may be older than the one held, and have escaped its purge for lack of a tag.
-    fn may_go_back(self, reply: &Reply) -> bool {
-        let (Some(Label::Known(copy)), Some(held)) = (&reply.label, self.proxy.held(self.read)) else {
-            return false;
-        };
-        let is_known = |key| {
-            copy.keys.contains(&key) || self.read.publisher.implicit(&self.read.url).any(|it| it == key)
-        };
-        held.is_from_shield
-            && copy.may_predate(held.stamp.began(), self.fetch.began())
-            && !held.stamp.purged_keys().all(is_known)
+    async fn ask_origin(self, headers: HeaderMap) -> Result<Reply, Failure> {
+        self.proxy.metrics.fetches.inc();
+        self.proxy.origins.send(self.read, Method::GET, headers, Body::EMPTY).await
     }
 
-    /// `None` if the origin must be asked instead.
-    async fn ask_shield(self, headers: &HeaderMap) -> Option<Result<Reply, Failure>> {
-        let Self { proxy, read, fetch } = self;
-        if !proxy.asks_a_shield(read) {
-            return None;
-        }
-        let asking = async {
-            let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
-            let (owners, mut refuses_copies) = ([read.publisher.everything()], false);
-            let has_copy = proxy.held(read).is_some_and(|held| !held.is_lost());
-            let purged = proxy.held(read).filter(|held| !held.is_from_shield && !held.stamp.may_store());
-            let most_age = purged.map(|held| fetch.began() - held.at_origin);
-            loop {
-                let spellings = || Spellings {
-                    clean_for: most_age.unwrap_or_default(),
-                    goes_by_age: most_age.is_some(),
-                    partition: read.partition,
-                    refuses_copies,
-                    has_copy,
-                    ..Spellings::default()
-                };
-                let demand = proxy.member().demand(&proxy.holdings, fetch.began(), &owners, spellings);
-                proxy.metrics.shield_requests.inc();
-                match shield.get(read, &demand, headers.clone()).await {
-                    Ok(Ok(reply)) if self.may_go_back(&reply) => {
-                        reply.discard();
-                        return Err(PassedOver::Refused);
-                    }
-                    Ok(outcome) => return Ok(outcome),
-                    Err(Unusable::PassedOver(cause)) => return Err(cause),
-                    Err(Unusable::ComposedOfCopies) => refuses_copies = true,
-                }
+    async fn ask_shield_or_origin(self, headers: HeaderMap) -> Result<Reply, Failure> {
+        let Self { proxy, read, .. } = self;
+        let (reply, is_detour) = match self.ask_shield(headers.clone()).await {
+            Ok((outcome, is_usual)) => (outcome?, !is_usual),
+            Err(cause) => {
+                proxy.metrics.passed_over[cause as usize].inc();
+                (self.ask_origin(headers).await?, true)
             }
         };
-        Box::pin(asking).await.inspect_err(|&cause| _ = proxy.metrics.passed_over[cause as usize].inc()).ok()
+        if is_detour {
+            proxy.shields.detours.note(read.page(), proxy.clock.now());
+        }
+        Ok(reply)
+    }
+
+    /// With the outcome comes whether the shield is the page's usual one.
+    async fn ask_shield(self, headers: HeaderMap) -> Result<(Result<Reply, Failure>, bool), PassedOver> {
+        let Self { proxy, read, fetch } = self;
+        let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
+        let demand = proxy.keys.read().tier.demand(&proxy.holdings, fetch.began(), || self.terms());
+        if !demand.can_be_met() {
+            return Err(PassedOver::Refused);
+        }
+        proxy.metrics.shield_requests.inc();
+        match shield.get(read, &demand, headers).await? {
+            Ok(reply) if !self.may_take(&reply) => {
+                reply.discard();
+                Err(PassedOver::Refused)
+            }
+            outcome => Ok((outcome, proxy.shields.is_usual(read, shield))),
+        }
+    }
+
+    /// This edge sends the very URL that it was asked for, and its key holds nothing that the headers do not show.
+    fn terms(self) -> Terms {
+        let Self { proxy, read, fetch } = self;
+        // A copy that is in doubt only because this edge is unconfirmed is one that a shield can vouch for.
+        let is_outdated = |held: &Arc<Object>| {
+            held.stamp.check(proxy.clock.now()) != Verdict::Revalidate(Doubt::Unconfirmed)
+        };
+        let last_had = proxy.held(read).filter(is_outdated).map(|held| held.stamp.began());
+        let last_had = last_had.max(proxy.shields.detours.last(read.page()));
+        Terms {
+            owners: vec![read.publisher.everything()],
+            max_age: last_had.map(|time| fetch.began() - time),
+            ..Terms::default()
+        }
+    }
+
+    /// A shield goes by the same rules as this edge, but may have another `default_ttl_s`.
+    fn may_take(self, reply: &Reply) -> bool {
+        let Some(copy) = reply.shields_copy.as_ref().filter(|_| reply.status != StatusCode::NOT_MODIFIED)
+        else {
+            return true;
+        };
+        let storable =
+            freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
+        storable.is_some_and(|storable| storable.freshness.is_fresh(copy.held))
     }
 }

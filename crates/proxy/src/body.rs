@@ -1,12 +1,16 @@
 use std::io;
 use std::ops::Range;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::future::ready;
 use futures_util::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use hyper::body::{Frame, SizeHint};
+use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 
 pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
@@ -14,6 +18,8 @@ pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
 pub enum Body {
     Whole(Bytes),
     Stream(Chunks),
+    /// A shield's reply. If the flag is set when it ends, a trailer tells the child that the origin's had tags or caching headers.
+    Trailed(Chunks, Arc<AtomicBool>),
 }
 
 impl Body {
@@ -27,7 +33,7 @@ impl Body {
     pub fn slice(self, range: Range<u64>) -> Self {
         match self {
             Self::Whole(bytes) => Self::Whole(bytes.slice(range.start as usize..range.end as usize)),
-            Self::Stream(chunks) => {
+            Self::Stream(chunks) | Self::Trailed(chunks, _) => {
                 let parts = chunks.scan(0, move |offset, chunk| {
                     let start = *offset;
                     ready((start < range.end).then(|| {
@@ -48,11 +54,23 @@ impl hyper::body::Body for Body {
     type Data = Bytes;
     type Error = io::Error;
 
-    fn poll_frame(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        match self.get_mut() {
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        match &mut *self {
             Self::Whole(bytes) if bytes.is_empty() => Poll::Ready(None),
             Self::Whole(bytes) => Poll::Ready(Some(Ok(Frame::data(std::mem::take(bytes))))),
             Self::Stream(chunks) => chunks.poll_next_unpin(context).map_ok(Frame::data),
+            Self::Trailed(chunks, is_late) => match chunks.poll_next_unpin(context) {
+                Poll::Ready(None) if is_late.load(Ordering::Relaxed) => {
+                    *self = Self::EMPTY;
+                    let line =
+                        (HeaderName::from_static(HIDDEN_TAGS_HEADER), HeaderValue::from_static("hidden"));
+                    Poll::Ready(Some(Ok(Frame::trailers(HeaderMap::from_iter([line])))))
+                }
+                next => next.map_ok(Frame::data),
+            },
         }
     }
 
@@ -63,7 +81,7 @@ impl hyper::body::Body for Body {
     fn size_hint(&self) -> SizeHint {
         match self {
             Self::Whole(bytes) => SizeHint::with_exact(bytes.len() as u64),
-            Self::Stream(_) => SizeHint::new(),
+            Self::Stream(_) | Self::Trailed(..) => SizeHint::new(),
         }
     }
 }

@@ -32,10 +32,18 @@ impl Proxy {
             let childrens = self.store.peek_partitions(&key).into_iter().map(|resource| (resource, true));
             for (resource, is_childs) in own.into_iter().chain(childrens) {
                 for object in resource.objects() {
-                    let mut variant = vec![if is_https { "https" } else { "http" }.to_owned()];
+                    let mut variant = vec![
+                        if is_childs {
+                            "children"
+                        } else if is_https {
+                            "https"
+                        } else {
+                            "http"
+                        }
+                        .to_owned(),
+                    ];
                     variant.extend((spelling != *authority).then(|| format!("host {spelling}")));
                     variant.extend(is_authorised.then(|| "authorization".into()));
-                    variant.extend(is_childs.then(|| "child's key".into()));
                     variant.extend(object.variant.names().map(ToString::to_string));
                     copies.push(view(object, variant, self.clock.now()));
                 }

@@ -5,32 +5,32 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CACHE_STATUS, CONTENT_ENCODING, CONTENT_LENGTH, RANGE, RETRY_AFTER};
+use http::header::{AGE, CONTENT_LENGTH, RANGE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
-use larkspur_tier::template::{Markup, REDIRECT_HEADER, may_be_template};
-use larkspur_tier::{HIDDEN_TAGS_HEADER, Label};
+use larkspur_tier::marks;
 use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use crate::Proxy;
 use crate::ask::{Answer, Asker};
 use crate::body::{Body, Chunks};
 use crate::cache::{Fill, Filled, Object, Partial, Unshared};
+use crate::children::Own;
 use crate::flight::{Flight, FlightKey, Outcome};
 use crate::metrics::Unstored;
-use crate::origin::{Failure, Reply};
+use crate::origin::Failure;
 use crate::read::Read;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, credentials, fields, tags};
-use crate::{Proxy, children};
 
 /// How long readers of a URL that could not be shared go straight to the origin, without waiting for each other.
 const UNSHARED_FOR: Duration = Duration::from_secs(30);
 
-/// A copy keeps its keys through each 304, and a shield may name new ones every time.
+/// A copy keeps its keys through each 304, and the origin may name new tags every time.
 const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
 
 pub struct Job {
@@ -60,14 +60,20 @@ struct Arriving {
     fill: Arc<Fill>,
     source: Chunks,
     stored: bool,
-    has_passed_shield: bool,
 }
 
 impl Job {
     pub async fn run(self, leader: oneshot::Sender<Response>) {
         let asker = self.asker();
-        let answer = if self.as_sent { asker.as_sent().await.map(Some) } else { asker.whole().await };
-        let (outcome, own, arriving) = match answer {
+        let mut answer = match (&self.read.child, self.as_sent) {
+            (Some(_), _) => asker.for_child().await.map(Some),
+            (None, true) => asker.as_sent().await.map(Some),
+            (None, false) => asker.whole().await,
+        };
+        let for_child = answer.as_mut().ok().and_then(Option::as_mut).filter(|_| self.read.child.is_some());
+        let for_child =
+            for_child.map(|it| (it.not_modified.take(), Own(Arc::clone(&it.reply.has_late_headers))));
+        let (outcome, mut own, arriving) = match answer {
             Err(failure) => {
                 self.proxy.metrics.fetch_failures.inc();
                 (self.failed(failure), None, None)
@@ -81,6 +87,12 @@ impl Job {
                 }
             },
         };
+        if let Some((not_modified, mark)) = for_child {
+            own = not_modified
+                .map(|headers| reply::assemble(StatusCode::NOT_MODIFIED, headers, Body::EMPTY))
+                .or(own);
+            own.iter_mut().for_each(|response| _ = response.extensions_mut().insert(mark.clone()));
+        }
         let Self { proxy, read, flight, listed, is_confirmed, .. } = self;
         match listed {
             // While it stays listed, readers gather for the next fetch.
@@ -109,43 +121,38 @@ impl Job {
         Outcome::Failed { failure, had_credentials: credentials::are_in(&self.read.headers) }
     }
 
-    fn has_passed_shield(&self, reply: &Reply) -> bool {
-        reply.label.is_none() && self.proxy.shields.has_other_for(&self.read)
-    }
-
-    /// Besides its tags, a copy answers to what purges it at the shield, and at the child that it is fetched for.
+    /// Besides its tags, a copy answers to what purges it at the child that it is fetched for.
     fn keys(&self, Answer { reply, renewed, .. }: &Answer) -> Option<Vec<Fingerprint>> {
         let mut keys = tags::fingerprints(&reply.headers, &self.read.publisher)?;
-        match &reply.label {
-            Some(Label::Known(copy)) => keys.extend(&copy.keys),
-            Some(Label::Unknown | Label::Assembled(_)) => return None,
-            None => {}
-        }
         match renewed {
             Some((held, _)) => keys.extend(held.stamp.keys()),
-            None => keys.extend(self.read.child.iter().flat_map(|child| child.keys())),
+            None => keys.extend(self.read.child.iter().flat_map(|child| &child.demand.terms().keys)),
         }
         keys.sort_unstable();
         keys.dedup();
         (keys.len() <= MAX_KEYS).then_some(keys)
     }
 
-    fn judge(&self, answer @ Answer { reply, renewed, .. }: &Answer) -> Result<Accepted, Unstored> {
-        let storable =
-            freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
-        // A child may give such a page a lifetime of its own.
-        let storable = storable.filter(|storable| storable.has_a_use || self.read.child.is_some());
-        let leads_on = self.has_passed_shield(reply) && reply.headers.contains_key(REDIRECT_HEADER);
-        let storable = storable.filter(|_| !leads_on || self.read.child.is_some());
-        let (mut storable, variant) =
-            storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
-        if let Some(Label::Known(copy)) = &reply.label {
-            storable.freshness.keep_within(copy.life);
+    fn storable(&self, status: StatusCode, headers: &HeaderMap) -> Option<Storable> {
+        let by_status =
+            |status| freshness::storable(status, headers, &self.read.headers, self.proxy.default_ttl_s);
+        if self.read.child.is_none() {
+            return by_status(status);
         }
-        // Another edge has taken the tags off its reply.
+        // A child's range is part of its key, so a slice is a copy like any other.
+        let is_slice = status == StatusCode::PARTIAL_CONTENT && self.read.headers.contains_key(RANGE);
+        // A child gets a copy whole or not at all, so none is kept that would lack a header such as `Set-Cookie`.
+        let storable = by_status(if is_slice { StatusCode::OK } else { status })
+            .filter(|it| it.unshared_fields.is_empty())?;
+        Some(Storable { freshness: storable.freshness.never_stale(), ..storable })
+    }
+
+    fn judge(&self, answer @ Answer { reply, renewed, .. }: &Answer) -> Result<Accepted, Unstored> {
+        let storable = self.storable(reply.status, &reply.headers);
+        let (storable, variant) =
+            storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
         let lacks_tags = reply.has_late_headers.load(Ordering::Relaxed)
-            || fields::names_larkspur(&reply.headers, &CACHE_STATUS)
-            || reply.headers.contains_key(HIDDEN_TAGS_HEADER);
+            || fields::has_mark(&reply.headers, marks::is_from_another_cache);
         let tags = self.keys(answer).filter(|_| !lacks_tags);
         let variant = if storable.is_for_guests { variant.for_guests() } else { variant };
         let tags = tags.ok_or(Unstored::Tags)?;
@@ -156,18 +163,21 @@ impl Job {
 
     fn share(
         &self,
-        Answer { mut reply, origin_status, renewed }: Answer,
+        Answer { mut reply, origin_status, renewed, .. }: Answer,
         Accepted { storable, variant, tags, partial }: Accepted,
     ) -> (Outcome, Option<Response>, Option<Arriving>) {
         let Self { proxy, read, .. } = self;
         let (renewed, renewed_body) = renewed.unzip();
-        let (renewed, has_passed_shield) = (renewed.as_ref(), self.has_passed_shield(&reply));
+        let renewed = renewed.as_ref();
         let mut stamp = self.flight.fetch.finish(tags, renewed.map(|held| &held.stamp));
         let own_trust = conditional::trust(reply.status, &reply.headers);
-        let (at_origin, trust) = match (renewed, &reply.label) {
-            (Some(held), _) => (held.at_origin, held.trust),
-            (None, Some(Label::Known(copy))) => (copy.at_origin(stamp.began()), copy.trust),
-            (None, _) => (stamp.began(), own_trust),
+        let trust = match (renewed, &reply.shields_copy) {
+            (Some(held), _) => held.trust,
+            (None, Some(copy)) => {
+                stamp.mark_second_hand(copy.body_age);
+                copy.trust
+            }
+            (None, None) => own_trust,
         };
         if renewed.is_some() && trust < Trust::Strong {
             stamp.mark_weakly_validated();
@@ -184,8 +194,7 @@ impl Job {
         let fill = new_fill.clone().or_else(|| renewed?.fill.upgrade());
         let object = Arc::new(Object {
             stamp,
-            at_origin,
-            is_from_shield: reply.label.is_some(),
+            held_by_shield: reply.shields_copy.as_ref().map_or(Duration::ZERO, |copy| copy.held),
             trust: trust.min(own_trust),
             freshness: storable.freshness,
             variant,
@@ -195,29 +204,21 @@ impl Job {
             body: renewed.map_or_else(Arc::default, |held| Arc::clone(&held.body)),
             fill: fill.as_ref().map_or_else(Weak::new, Arc::downgrade),
         });
-        let is_of_use = storable.has_a_use && !freshness::is_failure(reply.status);
-        if !storable.has_a_use {
-            self.drop_superseded();
-        }
-        let stored = storable.has_a_use
-            && object.stamp.may_store()
-            && proxy.store.insert(&read.key, &read.headers, &object);
+        let stored = object.stamp.may_store() && proxy.store.insert(&read.key, &read.headers, &object);
         if !stored {
-            proxy.metrics.unstored(if is_of_use { Unstored::Overtaken } else { Unstored::Rules }).inc();
+            let is_failure = freshness::is_failure(reply.status);
+            proxy.metrics.unstored(if is_failure { Unstored::Rules } else { Unstored::Overtaken }).inc();
+        }
+        if read.child.is_some() {
+            reply.headers.extend(hidden);
+        } else if reply.shields_copy.is_some() {
+            reply.headers.insert(AGE, object.freshness.age(object.held_by_shield).into());
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
         let own = body.map(|body| self.for_leader(reply.status, reply.headers, body));
-        // A 304 to a validator that names the body says that this reader would have got the same.
-        let is_own = renewed.is_none() || trust == Trust::Strong;
-        let own = own.map(|response| children::of_copy(read.child.as_deref(), &object, is_own, response));
-        let arriving = new_fill.map(|fill| Arriving {
-            object: Arc::clone(&object),
-            fill,
-            source: reply.body,
-            stored,
-            has_passed_shield,
-        });
+        let arriving =
+            new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
         (Outcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
     }
 
@@ -225,12 +226,16 @@ impl Job {
         let Self { proxy, read, flight, .. } = self;
         proxy.metrics.unstored(cause).inc();
         let had_credentials = credentials::are_in(&read.headers);
-        let wants_part = read.method == Method::GET && read.headers.contains_key(RANGE) && !self.as_sent;
+        let is_as_sent = self.as_sent || read.child.is_some();
+        let wants_part = read.method == Method::GET && read.headers.contains_key(RANGE) && !is_as_sent;
         let tags = || tags::fingerprints(&answer.reply.headers, &read.publisher).unwrap_or_default();
         let renewed = answer.renewed.as_ref().map(|(held, _)| &held.stamp);
         let is_failure = freshness::is_failure(answer.origin_status);
-        let is_marked = !is_failure && (wants_part || flight.is_joined());
-        if !is_failure {
+        // A 304 to a child's own validators tells nothing of what others will get.
+        let is_page =
+            !is_failure && (answer.reply.status != StatusCode::NOT_MODIFIED || read.child.is_none());
+        let is_marked = is_page && (wants_part || flight.is_joined());
+        if is_page {
             self.drop_superseded();
         }
         if is_marked || renewed.is_some() {
@@ -242,19 +247,15 @@ impl Job {
                 proxy.store.mark_unshared(&read.key, Unshared { until, stamp, had_credentials });
             }
         }
-        let mut is_only_large = matches!(cause, Unstored::Size);
         // Reading up to the wanted part of a huge body could take minutes.
         if wants_part && answer.origin_status == StatusCode::OK {
             drop(answer);
-            is_only_large = false;
             answer = match self.asker().as_sent().await {
                 Ok(answer) => answer,
                 Err(failure) => return (self.failed(failure), None),
             };
         }
-        let keys = is_only_large.then(|| self.keys(&answer)).flatten();
-        let Answer { mut reply, origin_status, renewed } = answer;
-        let trust = conditional::trust(reply.status, &reply.headers);
+        let Answer { mut reply, origin_status, renewed, .. } = answer;
         if read.child.is_none() {
             fields::take_hidden(&mut reply.headers);
         }
@@ -264,13 +265,7 @@ impl Job {
         } else {
             Outcome::Unshared { origin_status, had_credentials }
         };
-        let mut response = self.for_leader(reply.status, reply.headers, body);
-        // A body of a stated length has no trailer, so its keys are all known.
-        if let Some(mut keys) = keys.filter(|_| read.child.is_some() && reply.length.is_some()) {
-            keys.extend(read.publisher.implicit(&read.url));
-            response = children::straight_from_origin(keys, trust, response);
-        }
-        (outcome, Some(response))
+        (outcome, Some(self.for_leader(reply.status, reply.headers, body)))
     }
 
     /// The origin has answered, so the copy from before this fetch is out of date even if none replaces it.
@@ -282,20 +277,21 @@ impl Job {
     }
 
     fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: Body) -> Response {
-        reply::tailor(reply::assemble(status, headers, body), &self.read.method, &self.read.headers)
+        let response = reply::assemble(status, headers, body);
+        if self.read.child.is_some() {
+            response
+        } else {
+            reply::tailor(response, &self.read.method, &self.read.headers)
+        }
     }
 }
 
 async fn receive(proxy: &Proxy, read: &Read, arriving: Arriving) {
-    let Arriving { object, fill, mut source, stored, has_passed_shield } = arriving;
+    let Arriving { object, fill, mut source, stored } = arriving;
     let filled = fill.collect(&mut source, || stored && !object.stamp.is_dead()).await;
-    let encoding = object.headers.get(CONTENT_ENCODING).map_or(&[][..], HeaderValue::as_bytes);
-    let content = if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None };
-    let content = content
-        .filter(|content| !has_passed_shield || !may_be_template(encoding, &content.bytes, Markup::None));
-    let _ = object.body.set(content);
+    let _ =
+        object.body.set(if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None });
     match filled {
-        Filled::Complete(_) if object.content().is_none() => proxy.store.remove(&read.key, &object),
         Filled::Complete(_) => proxy.store.reweigh(&read.key),
         Filled::Broken => proxy.store.restore_displaced(&read.key, &object),
         Filled::LateHeaders => {

@@ -14,9 +14,7 @@ use crate::origin::Failure;
 use crate::rules::freshness;
 use crate::rules::vary::Variant;
 
-/// The last says whether it goes through a shield. A child joins no such fetch, or shields that name each
-/// other could each wait for the other.
-pub type FlightKey = (Key, Variant, bool);
+pub type FlightKey = (Key, Variant);
 
 /// The newest fetch for each variant. The limit on origin requests bounds it.
 #[derive(Default)]

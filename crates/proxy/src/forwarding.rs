@@ -1,16 +1,17 @@
 //! The request headers that an origin gets. Only the edge tells it about the reader and the URL.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 
 use http::header::{CONNECTION, EXPECT, HOST, VIA};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Version};
 use ipnet::IpNet;
-use larkspur_tier::{Demand, OWN_CAPABILITY};
 
 use crate::rules::credentials;
 use crate::rules::fields::{self, CDN_LOOP, SURROGATE_CAPABILITY, X_FORWARDED_FOR, X_FORWARDED_PROTO};
+
+/// This edge assembles nothing.
+const OWN_CAPABILITY: &str = "larkspur=\"Surrogate/1.0\"";
 
 // Origins take these for a proxy's word on the address, scheme, host or path. None is in the cache key, so
 // with one of them a reader could plant links, or another page, in everyone's copy. `X-` is left off.
@@ -47,19 +48,11 @@ pub struct Peer<'a> {
     pub is_tls: bool,
     /// The scheme that the reader used.
     pub is_https: bool,
-    /// What it has demanded, if it is an edge for which this one is a shield.
-    pub child: Option<&'a Arc<Demand>>,
 }
 
 impl<'a> Peer<'a> {
-    pub fn new(
-        address: IpAddr,
-        is_tls: bool,
-        trusted_proxies: &'a [IpNet],
-        child: Option<&'a Arc<Demand>>,
-        request: &HeaderMap,
-    ) -> Self {
-        let mut peer = Self { address, trusted_proxies, is_tls, is_https: is_tls, child };
+    pub fn new(address: IpAddr, is_tls: bool, trusted_proxies: &'a [IpNet], request: &HeaderMap) -> Self {
+        let mut peer = Self { address, trusted_proxies, is_tls, is_https: is_tls };
         if peer.trusts(address)
             && let Some(scheme) = fields::list(request, &X_FORWARDED_PROTO).next()
         {
@@ -68,19 +61,8 @@ impl<'a> Peer<'a> {
         peer
     }
 
-    pub fn without_demand(self) -> Self {
-        Self { child: None, ..self }
-    }
-
-    /// What a child can do with a page, such as ESI. An origin makes another page for it, and sends no `Vary`.
-    pub fn capabilities(self, request: &HeaderMap) -> Option<HeaderValue> {
-        let is_told = self.child.is_some() && request.contains_key(&SURROGATE_CAPABILITY);
-        is_told.then(|| one_line(request, &SURROGATE_CAPABILITY)).filter(|line| line != OWN_CAPABILITY)
-    }
-
-    /// A child says of the reader just what it would have told the origin.
     fn trusts(&self, address: IpAddr) -> bool {
-        self.child.is_some() || self.trusted_proxies.iter().any(|network| network.contains(&address))
+        self.trusted_proxies.iter().any(|network| network.contains(&address))
     }
 
     /// The reader's address and then each trusted proxy's. A proxy vouches only for the hop before it.
@@ -125,12 +107,21 @@ pub fn headers(request: &Parts, authority: HeaderValue, peer: Peer<'_>) -> Heade
     headers.insert(&X_FORWARDED_FOR, peer.hops(&request.headers));
     headers
         .insert(&X_FORWARDED_PROTO, HeaderValue::from_static(if peer.is_https { "https" } else { "http" }));
-    headers.extend(peer.capabilities(&request.headers).map(|line| (SURROGATE_CAPABILITY.clone(), line)));
-    headers.append(&SURROGATE_CAPABILITY, HeaderValue::from_static(OWN_CAPABILITY));
-    headers.insert(&SURROGATE_CAPABILITY, one_line(&headers, &SURROGATE_CAPABILITY));
+    headers.insert(&SURROGATE_CAPABILITY, HeaderValue::from_static(OWN_CAPABILITY));
     let via = if request.version == Version::HTTP_2 { "2 larkspur" } else { "1.1 larkspur" };
     headers.append(VIA, HeaderValue::from_static(via));
     headers.append(&CDN_LOOP, HeaderValue::from_static("larkspur"));
+    keep_login_apart(headers)
+}
+
+/// A child has already made its request what the origin is to get. In HTTP/2 it has no `Host`.
+pub fn childs_headers(request: &Parts, authority: HeaderValue) -> HeaderMap {
+    let mut headers = request.headers.clone();
+    headers.entry(HOST).or_insert(authority);
+    keep_login_apart(headers)
+}
+
+fn keep_login_apart(mut headers: HeaderMap) -> HeaderMap {
     if credentials::log_in_the_connection(&headers) {
         headers.insert(CONNECTION, HeaderValue::from_static("close"));
     }

@@ -7,6 +7,7 @@ mod body;
 mod cache;
 mod children;
 mod daemon;
+mod detours;
 mod explain;
 mod fetch;
 mod figures;

@@ -11,6 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use crate::Proxy;
 use crate::cache::{Object, Resource};
 use crate::fetch::Job;
 use crate::flight::{Flight, FlightKey, Outcome};
@@ -20,7 +21,6 @@ use crate::reply::{self, Forward, Reason, Refusal, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
 use crate::waiting::Place;
-use crate::{Proxy, children};
 
 enum Step {
     Answer(Response),
@@ -72,7 +72,7 @@ impl Miss {
         let mut flights = proxy.flights.lock();
         let now = proxy.clock.now();
         let resource = proxy.store.get(&read.key).unwrap_or_default();
-        let held = resource.select(&read.headers).filter(|held| held.is_fit_for(read.child.as_deref()));
+        let held = resource.select(&read.headers).filter(|held| read.allows_body(held));
         if self.place.is_none() {
             self.place = proxy.waiting.admit(&read);
         }
@@ -82,7 +82,7 @@ impl Miss {
         }
         let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
         let variant = self.variant.clone().or_else(expected).unwrap_or_default();
-        let key = (Arc::clone(&read.key), variant, proxy.asks_a_shield(&read));
+        let key = (Arc::clone(&read.key), variant);
 
         let (cache_status, count) = (reply::HIT_WHILE_REVALIDATING, &proxy.metrics.stale);
         if let Some(response) =
@@ -93,7 +93,7 @@ impl Miss {
             }
             return Step::Answer(response);
         }
-        if fields::has_member(&read.headers, &CACHE_CONTROL, "only-if-cached") {
+        if read.child.is_none() && fields::has_member(&read.headers, &CACHE_CONTROL, "only-if-cached") {
             return Step::Answer(
                 Refusal(StatusCode::GATEWAY_TIMEOUT, "no copy can be served unchecked").response(),
             );
@@ -159,7 +159,7 @@ impl Miss {
         cache_status: &'static str,
         count: &Counter,
     ) -> Option<Response> {
-        let held = held.filter(|held| allowed(held, now))?;
+        let held = held.filter(|held| allowed(held, now) && self.read.allows_age(held))?;
         if self.reason.is_some() {
             self.reader.may_have(&held.stamp).then_some(())?;
             let response = self.reply_from(held, now, None)?;
@@ -175,7 +175,12 @@ impl Miss {
 
     fn collapsed(&self, response: Response, origin_status: Option<StatusCode>) -> Response {
         self.proxy.metrics.collapsed.inc();
-        Forward { collapsed: true, ..self.forward(origin_status) }.label(response)
+        self.describe(Forward { collapsed: true, ..self.forward(origin_status) }, response)
+    }
+
+    /// A child gets the origin's headers and no others.
+    fn describe(&self, forward: Forward, response: Response) -> Response {
+        if self.read.child.is_some() { response } else { forward.label(response) }
     }
 
     fn reply_from(
@@ -185,8 +190,10 @@ impl Miss {
         cache_status: Option<&'static str>,
     ) -> Option<Response> {
         let Read { method, headers, child, .. } = &*self.read;
-        let response = reply::from_object(object, method, headers, now, cache_status)?;
-        let response = children::of_copy(child.as_deref(), object, false, response);
+        let response = match child {
+            None => reply::from_object(object, method, headers, now, cache_status)?,
+            Some(child) => child.share(object, headers, now)?,
+        };
         Some(self.wait_for_body(object, response))
     }
 
@@ -204,8 +211,13 @@ impl Miss {
     /// `None` means to start over, here and in `take_shared`.
     fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
         match *outcome {
-            Outcome::Void => None,
             Outcome::Failed { failure, .. } => Some(self.fail(failure)),
+            // A purge that has overtaken the reply will reach the child too, whose own rules then decide.
+            Outcome::Shared { ref object, .. } if self.read.child.is_some() => {
+                Some(self.wait_for_body(object, own?))
+            }
+            _ if self.read.child.is_some() => own,
+            Outcome::Void => None,
             Outcome::Unshared { origin_status, .. } | Outcome::Declined { origin_status, .. } => {
                 Some(self.forward(Some(origin_status)).label(own?))
             }
@@ -257,7 +269,9 @@ impl Miss {
     }
 
     fn accepts(&mut self, object: &Object) -> bool {
-        self.reader.offer(&object.stamp) == Delivery::Deliver && object.is_fit_for(self.read.child.as_deref())
+        self.reader.offer(&object.stamp) == Delivery::Deliver
+            && self.read.allows_body(object)
+            && self.read.allows_age(object)
     }
 
     fn fallback(&mut self) -> Option<Response> {

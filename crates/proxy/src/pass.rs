@@ -8,7 +8,8 @@ use http::header::{CONTENT_LENGTH, CONTENT_LOCATION, LOCATION, TRANSFER_ENCODING
 use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use larkspur_keys::Url;
+use larkspur_keys::{Tag, Url};
+use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Purge;
 
 use crate::Proxy;
@@ -44,8 +45,9 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
             if !read.method.is_safe() && reply.status.as_u16() < 400 {
                 invalidate(&proxy, &read, &reply.headers);
             }
-            if read.child.is_none() {
-                fields::take_hidden(&mut reply.headers);
+            // A cache in front may keep what was passed, and no purge of these tags could reach that copy.
+            if fields::take_hidden(&mut reply.headers).keys().any(|name| Tag::is_header(name.as_str())) {
+                reply.headers.insert(HIDDEN_TAGS_HEADER, HeaderValue::from_static("hidden"));
             }
             let response = reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
             Forward::new(Reason::Bypass, Some(reply.status)).label(response)
@@ -61,7 +63,8 @@ fn fail(failure: Failure) -> Response {
     Forward::new(Reason::Bypass, None).label(Refusal::of(failure, Reason::Bypass).response())
 }
 
-/// RFC 9111, section 4.4. It reaches this edge alone: a reader must not be able to purge the world.
+/// RFC 9111, section 4.4. It reaches this edge alone, since a reader must not be able to purge the world. This edge's
+/// next fetch takes no earlier copy from a shield either.
 fn invalidate(proxy: &Proxy, read: &Read, reply: &HeaderMap) {
     let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
     let base = url::Url::parse(&format!("http://{}{target}", read.url.host())).ok();
@@ -71,5 +74,7 @@ fn invalidate(proxy: &Proxy, read: &Read, reply: &HeaderMap) {
     });
     let purges: Vec<_> =
         named.chain([read.url.clone()]).map(|url| Purge::new(read.publisher.url(&url), false)).collect();
-    proxy.gate.apply(purges, proxy.clock.now());
+    let now = proxy.clock.now();
+    purges.iter().for_each(|purge| proxy.shields.detours.note(purge.fingerprint(), now));
+    proxy.gate.apply(purges, now);
 }

@@ -10,16 +10,19 @@ use http::{HeaderName, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
 use larkspur_service::CancellationToken;
 use larkspur_service::tls::TlsAcceptor;
+use larkspur_tier::LABEL_HEADER;
 use tokio::net::TcpListener;
 
 use crate::body::Body;
+use crate::children::Child;
 use crate::forwarding::Peer;
 use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
-use crate::rules::fields::{self, CDN_LOOP, DEMAND};
+use crate::rules::fields::{self, DEMAND};
 use crate::{Proxy, children, miss, pass, relay};
 
 static EDGE: HeaderName = HeaderName::from_static("larkspur-edge");
+static LABEL: HeaderName = HeaderName::from_static(LABEL_HEADER);
 
 enum Route {
     Answered(Response),
@@ -40,7 +43,10 @@ impl Proxy {
         let name = self.name;
         let handler = move |request, address: SocketAddr| {
             Arc::clone(&self).answer(request, address.ip(), is_tls).map(move |mut response| {
-                response.headers_mut().insert(&EDGE, name.clone());
+                // A child gets the origin's headers and no others.
+                if !response.headers().contains_key(&LABEL) {
+                    response.headers_mut().insert(&EDGE, name.clone());
+                }
                 response
             })
         };
@@ -58,13 +64,13 @@ impl Proxy {
         // The slow paths are boxed, so that a hit does not move their large futures about.
         let child = match request.headers.remove(&DEMAND) {
             None => None,
-            Some(demand) => match Box::pin(children::admit(&self, &demand)).await {
-                Ok(demand) => Some(Arc::new(demand)),
+            Some(demand) => match Box::pin(children::admit(&self, &demand, &mut request, &body)).await {
+                Ok(child) => Some(Arc::new(child)),
                 Err(refusal) => return self.refuse(refusal),
             },
         };
-        let peer = Peer::new(address, is_tls, &self.trusted_proxies, child.as_ref(), &request.headers);
-        let response = match self.route(&request, &body, peer) {
+        let peer = Peer::new(address, is_tls, &self.trusted_proxies, &request.headers);
+        let response = match self.route(&request, &body, peer, child.as_ref()) {
             Ok(Route::Answered(response)) => response,
             Ok(Route::Miss(read)) => Box::pin(miss::answer(Arc::clone(&self), read)).await,
             Ok(Route::Pass(read)) => Box::pin(pass::answer(Arc::clone(&self), read, body)).await,
@@ -73,7 +79,7 @@ impl Proxy {
             Err(refusal) => return self.refuse(refusal),
         };
         match child {
-            Some(child) => Box::pin(children::label(&child, response, self.clock.now())).await,
+            Some(child) => child.finish(response),
             None => response,
         }
     }
@@ -83,7 +89,13 @@ impl Proxy {
         refusal.response()
     }
 
-    fn route(&self, request: &Parts, body: &Incoming, peer: Peer<'_>) -> Result<Route, Refusal> {
+    fn route(
+        &self,
+        request: &Parts,
+        body: &Incoming,
+        peer: Peer<'_>,
+        child: Option<&Arc<Child>>,
+    ) -> Result<Route, Refusal> {
         let (Parts { method, headers, .. }, is_empty) = (request, body.is_end_stream());
         let is_read = method == Method::GET || method == Method::HEAD;
         let is_purge = !is_read && larkspur_keys::is_purge_method(method.as_str().as_bytes());
@@ -98,7 +110,7 @@ impl Proxy {
             return Err(Refusal(StatusCode::NOT_IMPLEMENTED, "the only transfer coding allowed is chunked"));
         }
         // An edge that takes this one for its origin sees no tags, and could refill from a copy not yet purged.
-        if peer.child.is_none() && fields::names_larkspur(headers, &CDN_LOOP) {
+        if child.is_none() && fields::has_looped(headers) {
             return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
@@ -114,39 +126,35 @@ impl Proxy {
             _ => Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),
         })?;
 
-        let is_cacheable = is_read
-            && is_empty
-            && !peer.child.is_some_and(|child| child.is_uncached())
-            && !headers.contains_key(IF_MATCH)
-            && !headers.contains_key(IF_UNMODIFIED_SINCE);
+        if let Some(child) = child {
+            child.check_publisher(self.fingerprinter.publisher(&site.publisher.id))?;
+        }
+
+        // A child's conditions are part of its key.
+        let has_conditions = || headers.contains_key(IF_MATCH) || headers.contains_key(IF_UNMODIFIED_SINCE);
+        let is_cacheable = is_read && is_empty && (child.is_some() || !has_conditions());
         if is_cacheable
-            && let Some(resource) = self.store.get(&aim.key(site, peer))
+            && let Some(resource) = self.store.get(&aim.key(site, peer, child.map(Arc::as_ref)))
             && let Some(object) = resource.select(headers)
             && object.content().is_some()
             && object.is_hit(now)
-            && object.is_fit_for(peer.child.map(Arc::as_ref))
-            && let Some(response) = reply::from_object(object, method, headers, now, Some(reply::HIT))
+            && let Some(response) = match child {
+                None => reply::from_object(object, method, headers, now, Some(reply::HIT)),
+                Some(child) if child.allows_body(object) && child.allows_age(object) => {
+                    child.share(object, headers, now)
+                }
+                Some(_) => None,
+            }
         {
             self.metrics.hits.inc();
             self.per_publisher.add(&site.publisher.id, [1, 1]);
-            return Ok(Route::Answered(children::of_copy(
-                peer.child.map(Arc::as_ref),
-                object,
-                false,
-                response,
-            )));
+            return Ok(Route::Answered(response));
         }
         self.per_publisher.add(&site.publisher.id, [1, 0]);
-        let mut read = Read::new(request, aim, site, peer, &self.fingerprinter)?;
+        let mut read = Read::new(request, aim, site, peer, child, &self.fingerprinter)?;
         read.held_bytes += larkspur_service::http::unread_bytes(request.version, body);
         if is_purge {
-            // No child relays a purge, and a replayed demand must not earn an address in `purge_from`.
-            read.headers = relay::headers(
-                request,
-                &read,
-                peer.without_demand().reader(headers),
-                self.keys.read().sender,
-            );
+            read.headers = relay::headers(request, &read, peer.reader(headers), self.keys.read().sender);
             return Ok(Route::Relay(read.into()));
         }
         Ok(if is_cacheable { Route::Miss(read.into()) } else { Route::Pass(read.into()) })
@@ -154,7 +162,7 @@ impl Proxy {
 
     fn readiness(&self) -> Response {
         if self.gate.is_confirmed(self.clock.now()) && self.publishers.current().version() > 0 {
-            reply::assemble(StatusCode::OK, Default::default(), Body::Whole("ready\n".into()))
+            reply::assemble(StatusCode::OK, Default::default(), Body::Whole("larkspur ready\n".into()))
         } else {
             Refusal(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed").response()
         }

@@ -1,7 +1,6 @@
 //! A reader's request: where it is aimed, and how an origin is to see it.
 
-use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use http::header::HOST;
 use http::request::Parts;
@@ -9,10 +8,11 @@ use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use larkspur_keys::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
 use larkspur_publishers::Site;
-use larkspur_tier::{Demand, Partition};
+use larkspur_types::Fingerprint;
 use smallvec::SmallVec;
 
-use crate::cache::Key;
+use crate::cache::{Key, Object};
+use crate::children::Child;
 use crate::forwarding::{self, Peer};
 use crate::reply::Refusal;
 use crate::rules::credentials;
@@ -23,7 +23,6 @@ pub struct Aim<'a> {
     authority: &'a [u8],
     target: &'a str,
     authorised: bool,
-    headers: &'a HeaderMap,
 }
 
 impl<'a> Aim<'a> {
@@ -40,27 +39,18 @@ impl<'a> Aim<'a> {
         if target.len() > MAX_URL_BYTES {
             return Err(Refusal(StatusCode::URI_TOO_LONG, "the URL is longer than the limit of 16 KiB"));
         }
-        Ok(Self {
-            host,
-            authority,
-            target,
-            authorised: credentials::is_authorised(&request.headers),
-            headers: &request.headers,
-        })
+        Ok(Self { host, authority, target, authorised: credentials::is_authorised(&request.headers) })
     }
 
     /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
     /// Readers with credentials have their own copies: those that the origin marked as shared.
-    pub fn key(&self, site: Site<'_>, peer: Peer<'_>) -> SmallVec<[u8; 256]> {
-        let mut key = store_key(self.authority, peer.is_https, self.authorised, site, self.target);
-        if let Some(child) = peer.child {
-            static DIGEST: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-            let own = child.partition().beyond_class().to_text();
-            let with = |capabilities| Partition::by_digest(DIGEST.hash_one((&own, capabilities))).to_text();
-            key.extend_from_slice(
-                peer.capabilities(self.headers).map(with).as_ref().unwrap_or(&own).as_bytes(),
-            );
-        }
+    /// Children have theirs too, since the origin gets their requests unchanged.
+    pub fn key(&self, site: Site<'_>, peer: Peer<'_>, child: Option<&Child>) -> SmallVec<[u8; 256]> {
+        let Some(child) = child else {
+            return store_key(self.authority, peer.is_https, self.authorised, site, self.target);
+        };
+        let mut key = store_key(self.authority, false, false, site, self.target);
+        key.extend_from_slice(child.partition.to_string().as_bytes());
         key
     }
 }
@@ -91,9 +81,8 @@ pub struct Read {
     /// As the origin is to see them.
     pub headers: HeaderMap,
     pub publisher: PublisherKeys,
-    pub child: Option<Arc<Demand>>,
-    /// The readers whom this edge keeps apart, and so must a shield with other rules.
-    pub partition: Partition,
+    /// If this edge is the sender's shield.
+    pub child: Option<Arc<Child>>,
     /// What it keeps of the readers' memory while it waits.
     pub held_bytes: usize,
 }
@@ -104,22 +93,39 @@ impl Read {
         aim: Aim<'_>,
         site: Site<'_>,
         peer: Peer<'_>,
+        child: Option<&Arc<Child>>,
         fingerprinter: &Fingerprinter,
     ) -> Result<Self, Refusal> {
         let invalid = Refusal(StatusCode::BAD_REQUEST, "the URL is not valid");
         let authority = HeaderValue::from_bytes(&aim.authority.to_ascii_lowercase()).map_err(|_| invalid)?;
-        let class = [peer.is_https, aim.authorised, credentials::are_in(&request.headers)];
         Ok(Self {
-            partition: Partition::by_class(class.into_iter().rfold(0, |bits, bit| bits << 1 | u8::from(bit))),
             method: request.method.clone(),
-            key: Key::from(&aim.key(site, peer)[..]),
+            key: Key::from(&aim.key(site, peer, child.map(Arc::as_ref))[..]),
             origin_uri: origin_uri(&site.publisher.origin, aim.target).ok_or(invalid)?,
-            headers: forwarding::headers(request, authority, peer),
+            headers: match child {
+                None => forwarding::headers(request, authority, peer),
+                Some(_) => forwarding::childs_headers(request, authority),
+            },
             publisher: fingerprinter.publisher(&site.publisher.id),
-            child: peer.child.cloned(),
+            child: child.cloned(),
             held_bytes: larkspur_service::http::held_bytes(request, peer.is_tls),
             url: Url::from_request(aim.host, aim.target),
         })
+    }
+
+    /// The key of its URL.
+    pub fn page(&self) -> Fingerprint {
+        self.publisher.url(&self.url)
+    }
+
+    /// Whether it may have the copy's body. Any reader but a child has the very URL that the copy was fetched for.
+    pub fn allows_body(&self, object: &Object) -> bool {
+        self.child.as_ref().is_none_or(|child| child.allows_body(object))
+    }
+
+    /// Whether it may have that unchecked, if the copy is fresh and no purge matches it.
+    pub fn allows_age(&self, object: &Object) -> bool {
+        self.child.as_ref().is_none_or(|child| child.allows_age(object))
     }
 }
 

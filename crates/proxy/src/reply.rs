@@ -147,14 +147,9 @@ pub fn from_object(
 }
 
 /// Cuts a whole reply down to what the reader asked for: a 304, the headers, or a range.
-pub fn tailor(mut response: Response, method: &Method, request: &HeaderMap) -> Response {
-    if response.status() == StatusCode::OK && conditional::reader_has(request, response.headers()) {
-        for name in [CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_TYPE] {
-            response.headers_mut().remove(name);
-        }
-        *response.status_mut() = StatusCode::NOT_MODIFIED;
-        *response.body_mut() = Body::EMPTY;
-    } else if method == Method::HEAD {
+pub fn tailor(response: Response, method: &Method, request: &HeaderMap) -> Response {
+    let mut response = unless_reader_has(response, request);
+    if method == Method::HEAD {
         if let Body::Whole(body) = std::mem::replace(response.body_mut(), Body::EMPTY)
             && !body.is_empty()
         {
@@ -169,10 +164,22 @@ pub fn tailor(mut response: Response, method: &Method, request: &HeaderMap) -> R
     response
 }
 
+/// Makes a 304 of a page that the reader has already.
+pub fn unless_reader_has(mut response: Response, request: &HeaderMap) -> Response {
+    if response.status() == StatusCode::OK && conditional::reader_has(request, response.headers()) {
+        for name in [CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_TYPE] {
+            response.headers_mut().remove(name);
+        }
+        *response.status_mut() = StatusCode::NOT_MODIFIED;
+        *response.body_mut() = Body::EMPTY;
+    }
+    response
+}
+
 fn cut(mut response: Response, range: &HeaderValue) -> Response {
     let length = match response.body() {
         Body::Whole(bytes) => Some(bytes.len() as u64),
-        Body::Stream(_) => {
+        Body::Stream(_) | Body::Trailed(..) => {
             response.headers().get(CONTENT_LENGTH).and_then(|value| fields::number(value.as_bytes()))
         }
     };

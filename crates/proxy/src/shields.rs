@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::header::HOST;
+use http::header::{HOST, TE};
 use http::{HeaderMap, HeaderValue, Method};
-use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER};
+use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, Label};
 use larkspur_types::Fingerprint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
 use crate::body::{Body, Chunks};
+use crate::detours::Detours;
 use crate::origin::{Failure, Origins, Reply};
 use crate::read::{Read, origin_uri};
-use crate::rules::freshness;
 
 /// A shield that keeps a request this long may be waiting for the origin, or may be frozen. A probe tells which.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,15 +27,16 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A shield that is stopping answers no probe, but finishes its bodies. So one is given up only after this silence.
 const BODY_PATIENCE: Duration = Duration::from_secs(2);
 
-pub struct Shields(Vec<Arc<Shield>>);
+pub struct Shields {
+    all: Vec<Arc<Shield>>,
+    pub detours: Detours,
+}
 
 pub struct Shield {
     url: Url,
     origins: Arc<Origins>,
     is_up: watch::Sender<bool>,
     is_probing: AtomicBool,
-    /// Its last reply showed it to be this very edge.
-    is_self: AtomicBool,
 }
 
 /// Why a fetch went to the origin although the edge has shields.
@@ -43,13 +44,6 @@ pub struct Shield {
 pub enum PassedOver {
     Down,
     Refused,
-}
-
-/// Why a shield has given no reply that this reader may have.
-pub enum Unusable {
-    PassedOver(PassedOver),
-    /// See [`Demand::may_ask_again`].
-    ComposedOfCopies,
 }
 
 pub const PASSED_OVER_NAMES: [&str; 2] = ["down", "refused"];
@@ -61,28 +55,27 @@ impl Shields {
             origins: Arc::clone(origins),
             is_up: watch::Sender::new(true),
             is_probing: AtomicBool::new(false),
-            is_self: AtomicBool::new(false),
         };
-        Self(urls.iter().map(shield).map(Arc::new).collect())
+        Self { all: urls.iter().map(shield).map(Arc::new).collect(), detours: Detours::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
     }
 
     pub fn choose(&self, read: &Read) -> Option<&Arc<Shield>> {
-        first_for(read, self.0.iter().filter(|shield| *shield.is_up.borrow()))
+        first_for(read, self.all.iter().filter(|shield| *shield.is_up.borrow()))
     }
 
-    /// Whether the page belongs to a shield other than this edge itself.
-    pub fn has_other_for(&self, read: &Read) -> bool {
-        first_for(read, self.0.iter()).is_some_and(|shield| !shield.is_self.load(Ordering::Relaxed))
+    /// Whether the page goes to this one while all are up.
+    pub fn is_usual(&self, read: &Read, shield: &Arc<Shield>) -> bool {
+        first_for(read, self.all.iter()).is_some_and(|usual| Arc::ptr_eq(usual, shield))
     }
 }
 
 /// By rendezvous hashing, so that all children choose the same one for a page, and a dead one's pages spread.
 fn first_for<'a>(read: &Read, shields: impl Iterator<Item = &'a Arc<Shield>>) -> Option<&'a Arc<Shield>> {
-    let (hasher, page) = (BuildHasherDefault::<DefaultHasher>::new(), read.publisher.url(&read.url));
+    let (hasher, page) = (BuildHasherDefault::<DefaultHasher>::new(), read.page());
     shields.max_by_key(|shield| hasher.hash_one((page, shield.url.as_str())))
 }
 
@@ -93,12 +86,14 @@ impl Shield {
         read: &Read,
         demand: &Demand,
         mut headers: HeaderMap,
-    ) -> Result<Result<Reply, Failure>, Unusable> {
+    ) -> Result<Result<Reply, Failure>, PassedOver> {
         headers.insert(DEMAND_HEADER, demand.to_text().try_into().expect("a demand is ASCII"));
+        // Its trailer says if the origin's had tags.
+        headers.insert(TE, HeaderValue::from_static("trailers"));
         let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
         let outcome = tokio::select! {
             outcome = self.send(read.publisher.everything(), target, headers) => outcome,
-            () = self.found_dead() => return Err(Unusable::PassedOver(PassedOver::Down)),
+            () = self.found_dead() => return Err(PassedOver::Down),
         };
         let mut reply = match outcome {
             Ok(reply) => reply,
@@ -109,31 +104,17 @@ impl Shield {
             }
             Err(Failure::Unreachable | Failure::BadReply) => {
                 self.doubt();
-                return Err(Unusable::PassedOver(PassedOver::Down));
+                return Err(PassedOver::Down);
             }
         };
-        let label = reply.headers.remove(LABEL_HEADER).and_then(|text| demand.read_label(text.as_bytes()));
-        self.is_self.store(
-            label.is_none() && reply.status == larkspur_tier::Refusal::Loop.status(),
-            Ordering::Relaxed,
-        );
-        let Some(label) = label else {
+        let Some(label) =
+            reply.headers.remove(LABEL_HEADER).and_then(|text| Label::parse(text.as_bytes(), demand))
+        else {
             tracing::debug!(shield = %self.url, status = reply.status.as_u16(), "a shield has refused");
             reply.discard();
-            return Err(Unusable::PassedOver(PassedOver::Refused));
+            return Err(PassedOver::Refused);
         };
-        // A shield with laxer rules has stored it, so it may have been made for another reader.
-        if label.hides_copy()
-            || label.is_shared() && freshness::is_personal(reply.status, &reply.headers, &read.headers)
-        {
-            reply.discard();
-            return Err(if demand.may_ask_again(&label) {
-                Unusable::ComposedOfCopies
-            } else {
-                Unusable::PassedOver(PassedOver::Refused)
-            });
-        }
-        reply.label = Some(label);
+        reply.shields_copy = label.into_copy();
         reply.body = self.while_up(reply.body);
         Ok(Ok(reply))
     }
@@ -185,7 +166,7 @@ impl Shield {
         });
     }
 
-    /// Every kind of shield refuses an unsigned demand at once, without asking an origin.
+    /// A shield refuses an unsigned demand at once, without asking an origin.
     async fn probe(&self) -> bool {
         let mut headers = HeaderMap::new();
         headers.extend(HeaderValue::try_from(self.url.authority()).map(|host| (HOST, host)));

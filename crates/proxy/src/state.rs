@@ -11,7 +11,7 @@ use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, FreezeWatch};
 use larkspur_service::http::Capacity;
 use larkspur_service::{LivePublishers, PerPublisher};
-use larkspur_tier::{Holdings, Member};
+use larkspur_tier::Holdings;
 
 use crate::Settings;
 use crate::cache::{Budget, Object, Store};
@@ -37,7 +37,6 @@ pub struct Proxy {
     pub(crate) origins: Arc<Origins>,
     pub(crate) shields: Shields,
     pub(crate) keys: Arc<parking_lot::RwLock<larkspur_service::CacheKeys>>,
-    member_id: u64,
     pub(crate) holdings: Arc<Holdings>,
     pub(crate) metrics: Metrics,
     /// Requests and hits.
@@ -67,7 +66,6 @@ impl Proxy {
             flights: Flights::default(),
             shields: Shields::new(&settings.shields, &origins),
             keys,
-            member_id: fastrand::u64(..),
             origins,
             holdings,
             metrics: Metrics::default(),
@@ -88,18 +86,9 @@ impl Proxy {
         }))
     }
 
-    pub(crate) fn member(&self) -> Member {
-        Member { keys: self.keys.read().tier, id: self.member_id }
-    }
-
     /// The copy that a read would be given, were it fresh. Looking does not count as reading it.
     pub(crate) fn held(&self, read: &Read) -> Option<Arc<Object>> {
         let resource = self.store.peek(&read.key)?;
-        resource.select(&read.headers).filter(|held| held.is_fit_for(read.child.as_deref())).cloned()
-    }
-
-    /// A child's request goes no further than the origin, so no request can go round a circle of shields.
-    pub(crate) fn asks_a_shield(&self, read: &Read) -> bool {
-        read.child.is_none() && !self.shields.is_empty()
+        resource.select(&read.headers).filter(|held| read.allows_body(held)).cloned()
     }
 }

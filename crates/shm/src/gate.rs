@@ -1,9 +1,10 @@
 //! The cache's side.
 
 use std::iter::once_with;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, RwLockReadGuard};
 use std::time::Duration;
 use std::{fs, io};
@@ -11,13 +12,11 @@ use std::{fs, io};
 use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Verdict, rule};
-use larkspur_keys::PublisherKeys;
+use larkspur_keys::{Host, PublisherKeys, SenderKey};
 use larkspur_types::{Fingerprint, Time};
 
-use crate::child::{Child, at_origin};
 use crate::fetch::Fetch;
 use crate::file_id::FileId;
-use crate::listing;
 use crate::per_core::PerCore;
 use crate::region::Region;
 use crate::request::{Request, RequestKeys};
@@ -32,8 +31,6 @@ pub struct Gate {
     path: PathBuf,
     region: PerCore<Option<Arc<Region>>>,
     next_look: AtomicU64,
-    /// Tells this cache from others, even beside the same agent.
-    pub(crate) id: u64,
     seat: Seat,
 }
 
@@ -59,13 +56,7 @@ impl Finding {
 
 impl Gate {
     pub fn new(path: PathBuf) -> Self {
-        Self {
-            path,
-            region: PerCore::default(),
-            next_look: AtomicU64::new(0),
-            id: fastrand::u64(..),
-            seat: Seat::default(),
-        }
+        Self { path, region: PerCore::default(), next_look: AtomicU64::new(0), seat: Seat::default() }
     }
 
     /// Why the file cannot be used, for the cache's log.
@@ -124,6 +115,17 @@ impl Gate {
         self.region.read()
     }
 
+    /// Tells an intake who sent a purge to `host`. `None` if no publisher has the host.
+    pub fn vouch(&self, host: &[u8], sender: IpAddr) -> Option<String> {
+        let region = self.region(boot_time());
+        let region = region.as_deref()?;
+        let key =
+            SenderKey { edge: region.header().edge_id.load(SeqCst), key: region.header().sender_key.get()? };
+        let entry =
+            region.tenure_keys(&Host::parse(host).ok()?).find_map(|tenure| region.hosts().find(tenure))?;
+        Some(key.vouch(&entry.owner(), sender))
+    }
+
     /// Call it before the origin request is sent.
     pub fn begin_fetch(&self, request: &Request<'_>) -> Fetch {
         Fetch::new(self.region(boot_time()).clone(), request)
@@ -131,19 +133,7 @@ impl Gate {
 
     /// Judges a copy for one reader. Call it on every read, before any stale fallback too.
     pub fn check(&self, request: &Request<'_>, stamp: &[u8]) -> Finding {
-        let stamp = if request.child.is_some_and(Child::refuses_copies) { &[] } else { stamp };
-        let mut finding = self.judge(request, stamp);
-        if request.child.is_some_and(|child| !child.was_met_before(finding.began)) {
-            finding.began = Time::ZERO;
-        }
-        finding
-    }
-
-    fn judge(&self, request: &Request<'_>, stamp: &[u8]) -> Finding {
-        let now = boot_time();
-        // A copy from before this cache was first a shield has no list of keys, so a child may not have it.
-        let stamp =
-            Stamp::parse(stamp).filter(|_| request.child.is_none() || listing::split(stamp).0.is_some());
+        let (now, stamp) = (boot_time(), Stamp::parse(stamp));
         let region = self.region(now);
         let (Some(region), Some(stamp)) = (region.as_deref(), &stamp) else {
             return Finding {
@@ -160,19 +150,35 @@ impl Gate {
         // An unconfirmed cache has only its last fetch to go by. The origin answers for every key, but a shield does not.
         let trusts_ledger = is_confirmed || !stamp.is_from_shield;
         let is_clean = |key| trusts_ledger && region.ledger().clean_from(key) <= stamp.at_origin;
-        let fits_reader = (fits_by_digests(region, stamp, request, is_clean)
-            || fits(region, stamp, &request.keys(region), is_clean))
-            && request.child.is_none_or(|child| child.is_answered_by(region, stamp));
+        let fits_reader = fits_by_digests(region, stamp, request, is_clean)
+            || fits(region, stamp, &request.keys(region), is_clean);
         let verdict = if fits_reader { purges.given(is_confirmed) } else { Verdict::Refetch };
         Finding {
             verdict,
             is_confirmed,
             validators: stamp.trust.usable(verdict),
             lacks_publisher: stamp.lacks_publisher,
-            // Whoever vouched for an old body did not know of this reader's keys, so only the body's own age counts.
-            began: if fits_reader || !stamp.is_second_hand { stamp.began } else { at_origin(region, stamp) },
+            began: if fits_reader { stamp.began } else { began_for_another(region, stamp, request) },
         }
     }
+}
+
+/// [`Finding::began`], for a reader whose keys the copy does not fit.
+fn began_for_another(region: &Region, stamp: &Stamp, request: &Request<'_>) -> Time {
+    // A shield asks each publisher's own origin, even where this cache's config has one for all.
+    if stamp.is_from_shield && !has_publishers(region, stamp, &request.keys(region)) {
+        return Time::ZERO;
+    }
+    if !stamp.is_second_hand {
+        return stamp.began;
+    }
+    // Whoever vouched for an old body did not know of this reader's keys, so only the body's own age counts. The gate's
+    // clock stood still between its epochs, so it cannot date an earlier one's copies.
+    if stamp.at_origin == Time::ZERO || stamp.epoch != Some(region.lineage().epoch()) {
+        return Time::ZERO;
+    }
+    let now = boot_time();
+    now - (region.lineage().time(now) - stamp.at_origin)
 }
 
 /// The short way to [`fits`], for a request that differs from the copy's own in its queries at most.
@@ -194,12 +200,15 @@ fn fits_by_digests(
 
 /// Whether a copy that was fetched for another request is clean of every purge that only this one's keys show.
 fn fits(region: &Region, stamp: &Stamp, asked: &RequestKeys, is_clean: impl Fn(Fingerprint) -> bool) -> bool {
-    // A cache key may leave the host out, and a copy has only the tags of the publishers that it was fetched for.
-    let is_known =
-        |owner: PublisherKeys| stamp.owners(region).any(|known| known.to_bits() == owner.to_bits());
-    let has_tags = asked.page_owner.map_or_else(|| asked.owners().all(is_known), is_known);
     let carried = stamp.carried(region);
     let tenures = asked.hosts.iter().filter(|host| host.owner.is_some()).map(|host| host.tenure);
     let mut others = asked.keys.iter().copied().chain(tenures).filter(|&key| !carried.contains(key));
-    has_tags && others.all(is_clean)
+    has_publishers(region, stamp, asked) && others.all(is_clean)
+}
+
+/// A cache key may leave the host out, and a copy has only the tags of the publishers that it was fetched for.
+fn has_publishers(region: &Region, stamp: &Stamp, asked: &RequestKeys) -> bool {
+    let is_known =
+        |owner: PublisherKeys| stamp.owners(region).any(|known| known.to_bits() == owner.to_bits());
+    asked.page_owner.map_or_else(|| asked.owners().all(is_known), is_known)
 }

@@ -62,8 +62,8 @@ pub struct Header {
     pub bookmark: Bookmark,
     /// The one that signs. Keys are zero until the agent has set them.
     tier_key: SharedKey,
-    /// Not zero once a child has come. From then on stamps list their keys.
-    pub is_shield: AtomicU64,
+    /// Release 0.4.0 used it.
+    _spare: AtomicU64,
     /// The edge's.
     pub name: Note,
     ledger_opened: AtomicU64,

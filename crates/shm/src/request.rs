@@ -1,13 +1,10 @@
 //! A reader's request, and the keys whose purges that reader must see.
 
-use std::ops::Range;
-
 use larkspur_keys::{Host, PublisherKeys, Tag, Url};
 use larkspur_types::Fingerprint;
 use memchr::memchr;
 use smallvec::SmallVec;
 
-use crate::child::Child;
 use crate::region::Region;
 use crate::stamp::Digests;
 
@@ -47,10 +44,6 @@ pub struct Request<'a> {
     pub front_host: &'a [u8],
     /// Of an earlier reply that led to this lookup. Its tags purge what follows.
     pub headers: &'a [HeaderLine<'a>],
-    /// What a shield has named as purging that reply.
-    pub label_keys: &'a [Fingerprint],
-    /// If this cache is the reader's shield.
-    pub child: Option<&'a Child>,
     /// The operator has named the last URL as the page's own, so the page's tags are that publisher's alone.
     pub is_last_url_canonical: bool,
 }
@@ -93,8 +86,16 @@ impl Request<'_> {
             digest.add(line.name);
             digest.add(line.value);
         }
-        // These are keyed hashes already.
-        self.label_keys.iter().fold(digest.finish(), |digest, key| digest.wrapping_add(key.to_bits()))
+        digest.finish()
+    }
+
+    /// A key that no publisher can purge, and that all spellings share which the config rewrites to one path.
+    pub(crate) fn page(&self, region: &Region) -> Fingerprint {
+        let mut digest = region.nobody().digest();
+        if let Some(url) = self.urls.last() {
+            [b"page", url.host, url.without_query().target].into_iter().for_each(|part| digest.add(part));
+        }
+        Fingerprint::from_hash(digest.finish())
     }
 
     pub(crate) fn has_query(&self) -> bool {
@@ -150,13 +151,10 @@ impl Request<'_> {
             canonical.add_url(region, url);
             found.page_owner = canonical.owners().next();
         }
-        let RequestKeys { hosts, keys, of_earlier_reply, .. } = &mut found;
-        let start = keys.len();
-        keys.extend_from_slice(self.label_keys);
+        let RequestKeys { hosts, keys, .. } = &mut found;
         for line in self.headers {
             line.read_tags(|tag| keys.extend(hosts.iter().filter_map(|host| Some(host.owner?.tag(&tag)))));
         }
-        *of_earlier_reply = start..keys.len();
         found
     }
 }
@@ -173,8 +171,6 @@ pub(crate) struct RequestKeys {
     pub hosts: SmallVec<[Listing; 4]>,
     /// Those that publishers can purge. Some may be there twice.
     pub keys: SmallVec<[Fingerprint; 24]>,
-    /// Which of `keys` are from a reply that led to the lookup.
-    of_earlier_reply: Range<usize>,
     /// The publisher of a canonical URL.
     pub page_owner: Option<PublisherKeys>,
 }
@@ -205,11 +201,6 @@ impl RequestKeys {
                     .for_each(|key| self.keys.push(key));
             }
         }
-    }
-
-    /// Whether it is one of these keys, and no tag of an earlier reply, which the page may have as well.
-    pub fn is_spelling(&self, key: Fingerprint) -> bool {
-        self.keys.contains(&key) && !self.keys[self.of_earlier_reply.clone()].contains(&key)
     }
 
     pub fn tenures(&self) -> impl Iterator<Item = Fingerprint> {

@@ -7,20 +7,18 @@ use larkspur_gate::rule::{Fetched, Purged};
 use larkspur_gate::validators::Trust;
 use larkspur_gate::{Verdict, rule};
 use larkspur_keys::PublisherKeys;
-use larkspur_tier::Sharing;
 use larkspur_types::{Fingerprint, Time};
 use smallvec::{SmallVec, smallvec};
 
 use crate::index::{Carried, Claim};
-use crate::listing;
 use crate::region::{CLOCK_ID, Region};
 
 const DIGITS: usize = 16;
 
 // The third word has the count of claims, that of hosts, and then these. Release 0.2.0 left them all zero.
 const HOSTS_SHIFT: u32 = 32;
-const IS_UNSTATED: u64 = 1 << 53;
-const IS_PERSONAL: u64 = 1 << 54;
+/// Releases up to 0.4.0 left it zero. Their shields could be Varnish or nginx, whose configs altered replies.
+const IS_UNALTERED: u64 = 1 << 52;
 const IS_FROM_SHIELD: u64 = 1 << 55;
 const TRUST_SHIFT: u32 = 56;
 const IS_SECOND_HAND: u64 = 1 << 58;
@@ -39,13 +37,6 @@ pub(crate) struct Digests {
     pub queries: Option<u64>,
     /// Its last URL had no query, as when the config drops it.
     pub ends_bare: bool,
-}
-
-impl Digests {
-    /// A copy that may yet turn out to be a template carries this, so that its own cache can purge it.
-    pub fn key(self) -> Fingerprint {
-        Fingerprint::from_hash(self.stem ^ self.queries.unwrap_or(0))
-    }
 }
 
 pub struct Stamp {
@@ -69,8 +60,6 @@ pub struct Stamp {
     /// A shield answered its last fetch, and vouched for no keys but those that it carries.
     pub is_from_shield: bool,
     pub lacks_publisher: bool,
-    /// What the origin said. The config may have stored it all the same.
-    pub sharing: Sharing,
     /// The tenure key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
     pub claims: SmallVec<[Claim; 16]>,
@@ -88,8 +77,7 @@ impl Stamp {
             | flag(IS_SECOND_HAND, self.is_second_hand)
             | flag(IS_FROM_SHIELD, self.is_from_shield)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
-            | flag(IS_PERSONAL, self.sharing == Sharing::Forbidden)
-            | flag(IS_UNSTATED, self.sharing == Sharing::Unstated)
+            | IS_UNALTERED
             | flag(HAS_REQUEST, self.request.is_some())
             | flag(HAS_AT_ORIGIN, at_origin.is_some())
             | flag(HAS_QUERIES, queries.is_some())
@@ -106,7 +94,8 @@ impl Stamp {
     /// `None` if the text is cut short, or is no stamp.
     #[inline]
     pub fn parse(text: &[u8]) -> Option<Self> {
-        let text = listing::split(text).1;
+        // A shield of release 0.3.0 or 0.4.0 put `~KEYS~` before it.
+        let text = if text.starts_with(b"~") { text.rsplit(|&byte| byte == b'~').next()? } else { text };
         let mut words: SmallVec<[[u8; 8]; 32]> = smallvec![[0; 8]; text.len() / DIGITS];
         const_hex::decode_to_slice(text, words.as_flattened_mut()).ok()?;
         let word = |&bytes: &[u8; 8]| u64::from_be_bytes(bytes);
@@ -117,8 +106,11 @@ impl Stamp {
         let (stem, at_origin, queries) =
             (optional(HAS_REQUEST), optional(HAS_AT_ORIGIN), optional(HAS_QUERIES));
         let (hosts, claims) = rest.split_at_checked(usize::from((shape >> HOSTS_SHIFT) as u16))?;
+        // After a 304 from the origin, only the body's age shows that it came through a shield.
+        let has_been_at_shield = shape & IS_FROM_SHIELD != 0 || at_origin.is_some_and(|time| time != 0);
+        let may_be_altered = has_been_at_shield && shape & IS_UNALTERED == 0;
         (claims.len() == shape as u32 as usize).then(|| Self {
-            epoch: Some(epoch).filter(|&epoch| epoch != 0),
+            epoch: Some(epoch).filter(|&epoch| epoch != 0 && !may_be_altered),
             began: Time::from_nanos(if clock_id == *CLOCK_ID { began } else { 0 }),
             indexed: Time::from_nanos(indexed),
             body_began: Time::from_nanos(body_began),
@@ -129,11 +121,6 @@ impl Stamp {
             is_second_hand: shape & IS_SECOND_HAND != 0,
             is_from_shield: shape & IS_FROM_SHIELD != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
-            sharing: match shape & (IS_PERSONAL | IS_UNSTATED) {
-                0 => Sharing::Allowed,
-                IS_UNSTATED => Sharing::Unstated,
-                _ => Sharing::Forbidden,
-            },
             hosts: hosts.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             claims: claims.iter().map(|bytes| Claim(word(bytes))).collect(),
         })

@@ -217,7 +217,7 @@ impl Writer {
         self.purger.holdings()
     }
 
-    /// Until then the cache neither uses a shield nor is one.
+    /// Until then every shield refuses the cache.
     pub fn set_tier_keys(&self, TierKeys(keys): TierKeys) {
         self.region.header().tier_keys().into_iter().zip(keys).for_each(|(shared, key)| shared.set(key));
     }

@@ -75,6 +75,8 @@ pub struct Holdings {
     sources: [Held; MAX_STREAMS + 1],
     /// Whose positions and versions those are. It lies in what earlier releases left as padding.
     network: AtomicU64,
+    /// See [`Self::write_off`].
+    written_off: AtomicU64,
 }
 
 const _: () = assert!(size_of::<Holdings>() == 232_448, "a gate's layout has changed");
@@ -249,20 +251,25 @@ impl Holdings {
         Time::from_nanos(self.date_floor.load(SeqCst))
     }
 
+    /// Call it before a frame that covers other positions counts as held. It was sealed by `heard_by`. A child may have
+    /// applied a refused purge at one of those positions, which its intake has lost and this server will never get.
+    pub fn write_off(&self, heard_by: Time) {
+        self.written_off.fetch_max(heard_by.as_nanos(), SeqCst);
+    }
+
+    /// A child may have no copy that the origin last vouched for before this. Read it once the demand is met.
+    pub fn written_off(&self) -> Time {
+        Time::from_nanos(self.written_off.load(SeqCst))
+    }
+
     /// Each source's runs, for a fetch that has begun. It is empty if the server cannot say.
     pub(crate) fn wanted(&self, began: Time) -> Vec<Vec<Run>> {
         self.date_floor.fetch_max(began.as_nanos(), SeqCst);
         let network = self.network.load(SeqCst);
-        if self.is_settled.load(SeqCst) == 0 { Vec::new() } else { self.runs_of(&self.sources, network) }
-    }
-
-    /// The same, of the table alone. A server can always say which version it goes by.
-    pub(crate) fn wanted_table(&self) -> Vec<Vec<Run>> {
-        self.runs_of(&self.sources[..=Source::Table.index()], self.network.load(SeqCst))
-    }
-
-    fn runs_of(&self, sources: &[Held], network: u64) -> Vec<Vec<Run>> {
-        let wanted: Option<Vec<_>> = sources.iter().map(|held| held.expected.read()).collect();
+        if self.is_settled.load(SeqCst) == 0 {
+            return Vec::new();
+        }
+        let wanted: Option<Vec<_>> = self.sources.iter().map(|held| held.expected.read()).collect();
         let mut wanted = wanted.unwrap_or_default();
         wanted.truncate(wanted.iter().rposition(|runs| !runs.is_empty()).unwrap_or(0) + 1);
         if let Some(table) = wanted.first_mut().and_then(|runs| runs.first_mut()) {

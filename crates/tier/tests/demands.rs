@@ -1,17 +1,12 @@
 use std::time::Duration;
 
 use larkspur_gate::validators::Trust;
-use larkspur_tier::{
-    Assembly, Demand, Holdings, Label, Life, Member, Partition, Provenance, Refusal, Rules, Run, Source,
-    Spellings, Standing, TierKeys,
-};
+use larkspur_tier::{Demand, Holdings, Label, Progress, Provenance, Run, Source, Terms, TierKeys};
 use larkspur_types::{Fingerprint, Time};
 
 const STREAM: Source = Source::Stream(2);
 
-fn member(id: u64) -> Member {
-    Member { keys: TierKeys::new([7]), id }
-}
+const KEYS: TierKeys = TierKeys([7; 3]);
 
 fn true_frame(position: u64) -> Run {
     Run { position, link: [position as u8; _], length: 0 }
@@ -39,12 +34,8 @@ fn doubting(proven: u64, chain: &[Run]) -> Holdings {
 }
 
 fn demand(child: &Holdings) -> Demand {
-    member(2)
-        .admit(
-            member(1).demand(child, Time::from_nanos(50), &[], Spellings::default).to_text().as_bytes(),
-            Time::ZERO,
-        )
-        .unwrap()
+    let text = KEYS.demand(child, Time::from_nanos(50), Terms::default).to_text();
+    KEYS.admit(text.as_bytes(), Time::ZERO).unwrap()
 }
 
 #[test]
@@ -97,97 +88,53 @@ fn a_purge_that_a_demand_left_out_is_dated_no_earlier_than_that_fetch() {
 }
 
 #[test]
-fn no_copy_of_a_shields_serves_a_child_that_cannot_name_its_purges() {
+fn no_shield_serves_a_child_that_cannot_name_its_purges() {
     let (child, shield) = (holding(5, &[]), holding(9, &[]));
-    child.hold_through(Source::Table, 2);
     child.unsettle();
-    let sent = |has_copy| {
-        member(1).demand(&child, Time::ZERO, &[], || Spellings { has_copy, ..Spellings::default() })
-    };
-    assert!(!demand(&child).is_met_by(&shield), "its table is older");
-    shield.hold_through(Source::Table, 2);
-    assert!(demand(&child).is_met_by(&shield) && demand(&child).refuses_copies());
-    assert_eq!(sent(true).standing(&shield, true, Duration::ZERO), Standing::Refused(Refusal::Behind));
-
-    let assembled = |is_own| Label::Assembled(Assembly { is_own, ..Assembly::default() });
-    let is_taken = |label| sent(false).read_label(sent(false).label_text(&label).as_bytes()).is_some();
-    assert_eq!([assembled(true), assembled(false), Label::Unknown].map(is_taken), [true, false, false]);
-    let known = |is_own| {
-        let (age, trust) = (Duration::ZERO, Trust::Strong);
-        Label::Known(Provenance {
-            keys: Vec::new(),
-            age,
-            trust,
-            is_own,
-            is_template: false,
-            life: Life::default(),
-        })
-    };
-    assert_eq!([known(true), known(false)].map(is_taken), [true, false]);
+    assert!(!demand(&child).can_be_met());
+    assert_eq!(demand(&child).progress(&shield, true, Time::ZERO), Progress::Behind);
 }
 
 #[test]
 fn a_shield_waits_only_a_moment_and_only_while_it_is_confirmed() {
     let (asked, shield) = (demand(&holding(6, &[])), holding(5, &[]));
-    let refused = Standing::Refused(Refusal::Behind);
-    assert_eq!(asked.standing(&shield, true, Duration::ZERO), Standing::Waiting);
-    assert_eq!(asked.standing(&shield, true, Duration::from_secs(1)), refused);
-    assert_eq!(asked.standing(&shield, false, Duration::ZERO), refused);
+    assert_eq!(asked.progress(&shield, true, Time::ZERO), Progress::Waiting);
+    assert_eq!(asked.progress(&shield, true, Time::ZERO + Duration::from_secs(1)), Progress::Behind);
+    assert_eq!(asked.progress(&shield, false, Time::ZERO), Progress::Behind);
 }
 
 #[test]
-fn only_another_cache_of_the_same_network_is_admitted() {
-    let spellings = || Spellings {
-        keys: vec![Fingerprint::from_hash(2)],
-        clean_for: Duration::MAX,
-        partition: Partition::by_digest(3),
-        refuses_copies: true,
-        rules: Rules::UNNAMED,
-        needs_lifetime: true,
-        takes_esi: true,
-        wants_esi: true,
-        fetches_fragments: true,
-        wants_ssi: true,
-        goes_by_age: true,
-        has_copy: false,
+fn only_a_whole_demand_from_the_same_network_is_admitted() {
+    let terms = || Terms {
+        cache_key: 3,
+        owners: vec![Fingerprint::from_hash(8)],
+        keys: vec![Fingerprint::from_hash(2), Fingerprint::from_hash(4)],
+        clean_for: Duration::from_secs(5),
+        max_age: Some(Duration::ZERO),
     };
-    let text = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings).to_text();
-    let got = member(2).admit(text.as_bytes(), Time::ZERO).unwrap();
-    assert_eq!((got.keys(), got.partition()), (&spellings().keys[..], spellings().partition));
-    assert_eq!((got.rules(), got.needs_lifetime(), got.takes_esi()), (Rules::UNNAMED, true, true));
-    let refusal = |shield: Member, text: &[u8]| shield.admit(text, Time::ZERO).err();
-    assert_eq!(refusal(member(1), text.as_bytes()), Some(Refusal::Loop));
-    let stranger = Member { keys: TierKeys::new([8]), id: 2 };
-    assert_eq!(refusal(stranger, text.as_bytes()), Some(Refusal::Unsigned));
+    let text = KEYS.demand(&holding(5, &[]), Time::ZERO, terms).to_text();
+    assert_eq!(KEYS.admit(text.as_bytes(), Time::ZERO).unwrap().terms(), &terms());
+    assert!(TierKeys::new([8]).admit(text.as_bytes(), Time::ZERO).is_none());
     for place in 0..text.len() {
         let mut changed = text.clone().into_bytes();
         changed[place] = if changed[place] == b'A' { b'Q' } else { b'A' };
-        assert_eq!(refusal(member(2), &changed), Some(Refusal::Unsigned));
-        assert_eq!(refusal(member(2), &text.as_bytes()[..place]), Some(Refusal::Unsigned));
+        assert!(KEYS.admit(&changed, Time::ZERO).is_none());
+        assert!(KEYS.admit(&text.as_bytes()[..place], Time::ZERO).is_none());
     }
 }
 
 #[test]
 fn a_label_answers_only_its_own_demand() {
-    let (earlier, later) = (demand(&holding(5, &[])), demand(&holding(6, &[])));
-    let label = earlier.label_text(&Label::Unknown);
-    assert_eq!(earlier.read_label(label.as_bytes()), Some(Label::Unknown));
-    assert_eq!(later.read_label(label.as_bytes()), None);
-    assert_eq!(later.read_label(b""), None);
-}
-
-#[test]
-fn a_child_asks_again_only_for_a_composed_page_and_only_once() {
-    for (is_composed, refuses_copies) in [(false, false), (true, false), (true, true)] {
-        let spellings = || Spellings { refuses_copies, ..Spellings::default() };
-        let sent = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings);
-        let received = member(2).admit(sent.to_text().as_bytes(), Time::ZERO).unwrap();
-        assert_eq!((received.refuses_copies(), received.partition()), (refuses_copies, Partition::NONE));
-        let label = Label::Assembled(Assembly { is_composed, ..Assembly::default() });
-        let label = sent.read_label(received.label_text(&label).as_bytes()).unwrap();
-        assert!(label.is_shared());
-        assert_eq!(sent.may_ask_again(&label), is_composed && !refuses_copies);
+    let child = holding(5, &[]);
+    let [earlier, later] = [1, 2].map(|began| KEYS.demand(&child, Time::from_nanos(began), Terms::default));
+    let (body_age, held) = (Duration::from_secs(9), Duration::from_millis(1500));
+    let copy = Provenance { keys: vec![Fingerprint::from_hash(2)], body_age, held, trust: Trust::Weak };
+    for label in [Label::Own, Label::Shared(copy)] {
+        let text = label.to_text(&earlier);
+        assert_eq!(Label::parse(text.as_bytes(), &earlier), Some(label));
+        assert_eq!(Label::parse(text.as_bytes(), &later), None);
     }
+    assert_eq!(Label::parse(b"", &later), None);
 }
 
 #[test]
@@ -208,20 +155,4 @@ fn a_shield_meets_no_demand_from_another_network() {
     shield.enter(9);
     shield.hold_through(Source::Table, 1);
     assert!(!demand(&child).is_met_by(&shield), "it has kept its positions");
-}
-
-#[test]
-fn a_label_keeps_what_is_left_of_a_copys_life() {
-    let demand = demand(&holding(5, &[]));
-    let sent = |(age_s, lifetime_s)| {
-        let (age, trust, life) = (Duration::ZERO, Trust::Strong, Life { age_s, lifetime_s });
-        let copy = Provenance { keys: Vec::new(), age, trust, is_own: true, is_template: true, life };
-        let label = demand.read_label(demand.label_text(&Label::Known(copy.clone())).as_bytes());
-        let Some(Label::Known(read)) = label else { panic!("{label:?}") };
-        assert_eq!(Provenance { life, ..read.clone() }, copy);
-        (read.life.age_s, read.life.lifetime_s)
-    };
-    assert_eq!([(0, 0), (7, 2), (1, 31_536_000)].map(sent), [(0, 0), (7, 2), (1, 31_536_000)]);
-    let (age_s, lifetime_s) = sent((u32::MAX - 9, u32::MAX));
-    assert_eq!((lifetime_s - age_s, sent((u32::MAX, 60)).1), (9, 1));
 }

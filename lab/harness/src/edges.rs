@@ -7,10 +7,10 @@ use crate::cache::Cache;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct EdgeArgs {
-    /// Makes each edge this real cache with its agent. Build its module first, with modules/build
+    /// Makes each edge but a shield this real cache with its agent. Build its module first, with modules/build
     #[arg(long, value_name = "CACHE")]
     pub cache: Option<CacheChoice>,
-    /// Makes the edges of these cities or continents shields, through which all other edges fetch
+    /// Makes the edges of these cities or continents shields, through which all others fetch. Shields are built-in edges
     #[arg(long, value_name = "CITIES", value_delimiter = ',')]
     pub shield: Vec<String>,
 }
@@ -45,8 +45,7 @@ impl Edges {
         let (shields, others): (Vec<_>, Vec<_>) =
             (0..world.nodes().len()).filter(is_edge).partition(|node| chosen.contains(node));
         let mut caches = vec![None; world.nodes().len()];
-        // Each tier takes its own turns, so that three shields and three children give every pair.
-        for (turn, &node) in shields.iter().enumerate().chain(others.iter().enumerate()) {
+        for (turn, &node) in others.iter().enumerate() {
             caches[node] = args.cache.and_then(|choice| match choice {
                 CacheChoice::Varnish => Some(Cache::Varnish),
                 CacheChoice::Nginx => Some(Cache::Nginx),

@@ -152,10 +152,8 @@ fn an_edge_passes_a_purge_on_with_its_senders_address() {
 fn a_load_balancer_reads_readiness_on_the_public_ports() {
     let site = Site::start();
     for node in &site.manifest.nodes {
-        assert_eq!(
-            site.client.get(format!("{}/readyz", node.http)).send().unwrap().text().unwrap(),
-            "ready\n"
-        );
+        let body = site.client.get(format!("{}/readyz", node.http)).send().unwrap().text().unwrap();
+        assert!(matches!(&*body, "ready\n" | "larkspur ready\n"), "{body}");
     }
     assert_eq!(site.read(&page("/readyz")), [0], "on a publisher's host, the path is the publisher's");
 }

@@ -87,9 +87,9 @@ fn discard_an_unsaved_frame(net: &mut Net) {
     net[0].host.disk.marks.discarded[0] = own_frames(net, 0).last().unwrap().position;
 }
 
+/// The shield then gives its children no copy from before that frame unchecked.
 #[test]
-#[should_panic(expected = "a shield that lacks the child's purge meets its demand")]
-fn known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand() {
+fn a_shield_that_will_never_get_a_childs_refused_purge_hears_of_a_later_write_off() {
     let mut net = Net::new(3);
     let ([child], [shield]) = (net.add_city("north"), net.add_city("south"));
     net.isolate(&[0, child]);
@@ -104,11 +104,17 @@ fn known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand() {
     net.heal();
     net.run(secs(10));
 
-    let has_purged = |edge: NodeId| purges_applied(&net, edge) > 0;
-    let held = |edge: NodeId| net[edge].edge().unwrap().held().unwrap().next().unwrap().1;
-    let is_met = held(child).runs().iter().all(|run| run.through <= held(shield).proven());
-    assert!(has_purged(child));
-    assert!(has_purged(shield) || !is_met, "a shield that lacks the child's purge meets its demand");
+    assert_eq!([child, shield].map(|edge| purges_applied(&net, edge)), [1, 0]);
+    let applied = |edge: NodeId, is_wanted: fn(&Frame) -> bool| {
+        let mut dates = net[edge].host.told.iter().filter_map(|(_, told)| match told {
+            Told::Apply { frame, dates } if is_wanted(frame) => Some((frame.span(), dates.heard_by)),
+            _ => None,
+        });
+        dates.next_back().unwrap()
+    };
+    let (purge, purged_by) = applied(child, |frame| frame.purges().len() > 0);
+    let (covered, written_off) = applied(shield, |frame| frame.stream == 0 && frame.skipped > 0);
+    assert!(covered.after < purge.through && purge.through < covered.through && purged_by < written_off);
 }
 
 /// A log that holds the first write-off need not hold the refused frame, so edges could not prove one that followed it.

@@ -4,7 +4,6 @@ use std::time::Duration;
 use http::{HeaderMap, StatusCode};
 use larkspur_gate::validators::Trust;
 use larkspur_gate::{Stamp, Verdict};
-use larkspur_tier::Demand;
 use larkspur_types::Time;
 use tokio::sync::SetOnce;
 
@@ -17,10 +16,8 @@ use crate::rules::vary::Variant;
 /// One version of one variant. Its headers and body never change.
 pub struct Object {
     pub stamp: Stamp,
-    /// No later than the origin was asked for the body, which a shield may have had for long.
-    pub at_origin: Time,
-    /// A shield answered its last fetch.
-    pub is_from_shield: bool,
+    /// For how long a shield had the reply before this edge did.
+    pub held_by_shield: Duration,
     pub trust: Trust,
     pub freshness: Freshness,
     pub variant: Variant,
@@ -44,11 +41,6 @@ impl Object {
         self.stamp.is_dead() || matches!(self.body.get(), Some(None))
     }
 
-    /// Waits for a body that is still arriving.
-    pub async fn whole(&self) -> Option<&Content> {
-        self.body.wait().await.as_ref()
-    }
-
     /// `None` if the body broke off or outgrew the cache.
     pub fn open(&self) -> Option<Body> {
         let whole = || self.content().map(|body| Body::Whole(body.bytes.clone()));
@@ -56,13 +48,9 @@ impl Object {
         whole().or_else(|| self.fill.upgrade()?.open()).or_else(whole)
     }
 
+    /// Since the origin last sent or confirmed it.
     pub fn elapsed(&self, now: Time) -> Duration {
-        now - self.stamp.began()
-    }
-
-    /// Any other reader has the very URL that the copy was fetched for.
-    pub fn is_fit_for(&self, child: Option<&Demand>) -> bool {
-        child.is_none_or(|child| child.is_answered_by(self.at_origin, |key| self.stamp.carries(key)))
+        now - self.stamp.began() + self.held_by_shield
     }
 
     pub fn is_hit(&self, now: Time) -> bool {

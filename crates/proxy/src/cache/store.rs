@@ -2,12 +2,12 @@ use std::sync::Arc;
 
 use http::HeaderMap;
 use larkspur_gate::Stamp;
-use larkspur_tier::Partition;
 use larkspur_types::Time;
 use smallvec::SmallVec;
 
 use super::Object;
 use super::fifo::{Fifo, Key};
+use crate::rules::partition::Partition;
 use crate::rules::{credentials, freshness};
 
 /// Beyond this many, a URL's oldest variant goes.
@@ -95,7 +95,7 @@ impl Store {
         self.cache.peek(key)
     }
 
-    /// What is held under this key for children whose own keys have more. It has no effect on eviction either.
+    /// What is held under this key for children. It has no effect on eviction either.
     pub fn peek_partitions(&self, key: &[u8]) -> Vec<Arc<Resource>> {
         let keys = self.cache.listed_under(&[key, Partition::MARK.as_bytes()].concat(), MAX_VARIANTS);
         keys.iter().filter_map(|key| self.cache.peek(key)).collect()

@@ -22,7 +22,8 @@ use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use larkspur_runtime::Clock;
 use larkspur_service::pool::{Lease, Pool};
-use larkspur_tier::Label;
+use larkspur_tier::Provenance;
+use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Fingerprint;
 use tokio::time::timeout;
 
@@ -47,8 +48,8 @@ pub struct Reply {
     /// Tags or caching headers follow the body, too late to be checked. It turns true as the body ends
     /// if the origin did not announce them.
     pub has_late_headers: Arc<AtomicBool>,
-    /// If it is a shield's reply.
-    pub label: Option<Label>,
+    /// If it is a copy that a shield had.
+    pub shields_copy: Option<Provenance>,
 }
 
 impl Reply {
@@ -146,14 +147,16 @@ impl Origins {
         let length = body.size_hint().exact();
         let late = Arc::clone(&has_late_headers);
         let body = body.map_frame(move |frame| {
-            if frame.trailers_ref().is_some_and(|trailers| trailers.keys().any(fields::governs_caching)) {
+            // A shield announces the second in any case, and sends it in place of the origin's.
+            let is_late = |name| fields::governs_caching(name) || name == HIDDEN_TAGS_HEADER;
+            if frame.trailers_ref().is_some_and(|trailers| trailers.keys().any(is_late)) {
                 late.store(true, Ordering::Relaxed);
             }
             frame
         });
         let body =
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
-        Ok(Reply { status, headers, body, length, has_late_headers, label: None })
+        Ok(Reply { status, headers, body, length, has_late_headers, shields_copy: None })
     }
 }
 

@@ -5,7 +5,7 @@ use http::header::{
     IF_RANGE, LAST_MODIFIED,
 };
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use larkspur_gate::validators::{Trust, Validators};
+use larkspur_gate::validators::{Trust, Usable, Validators};
 
 use super::fields;
 
@@ -25,6 +25,19 @@ pub fn trust(status: StatusCode, reply: &HeaderMap) -> Trust {
 pub fn question(reply: &HeaderMap) -> Option<(HeaderName, HeaderValue)> {
     let ask = |with, name| Some((with, reply.get(name)?.clone()));
     ask(IF_NONE_MATCH, ETAG).or_else(|| ask(IF_MODIFIED_SINCE, LAST_MODIFIED))
+}
+
+/// Whether a 304 to this request would answer [`question`] too, by those of the validators that may be used.
+pub fn asks_about(request: &HeaderMap, reply: &HeaderMap, usable: Usable) -> bool {
+    let is_asked = |(name, value): (HeaderName, HeaderValue)| {
+        fields::single(request, name).is_some_and(|sent| opaque(sent.as_bytes()) == opaque(value.as_bytes()))
+    };
+    let may_count = match usable {
+        Usable::None => false,
+        Usable::EtagOnly => !request.contains_key(IF_MODIFIED_SINCE),
+        Usable::Any => reply.contains_key(ETAG) || !request.contains_key(IF_NONE_MATCH),
+    };
+    may_count && question(reply).is_some_and(is_asked)
 }
 
 fn opaque(tag: &[u8]) -> &[u8] {

@@ -4,6 +4,7 @@
 
 use http::header::{CACHE_CONTROL, CDN_CACHE_CONTROL};
 use http::{HeaderMap, HeaderName};
+use larkspur_tier::marks;
 
 use super::fields::{self, SURROGATE_CONTROL};
 
@@ -46,9 +47,8 @@ impl Directives {
         let general = Self::parse(fields::list(reply, &CACHE_CONTROL))?;
         let surrogate = Self::parse(fields::list(reply, &SURROGATE_CONTROL).filter_map(addressed_to_us))?;
         let cdn = Self::parse(fields::list(reply, &CDN_CACHE_CONTROL))?;
-        let forbids_any_cdn = surrogate.no_store;
         let mut said = cdn.over(surrogate.over(general));
-        said.no_store |= forbids_any_cdn;
+        said.no_store |= fields::has_mark(reply, marks::forbids_storing);
         Some(said)
     }
 

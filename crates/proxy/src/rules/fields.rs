@@ -8,7 +8,7 @@ use http::header::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_keys::Tag;
-use larkspur_tier::{DEMAND_HEADER, LABEL_HEADER};
+use larkspur_tier::{DEMAND_HEADER, LABEL_HEADER, marks};
 
 pub static CDN_LOOP: HeaderName = HeaderName::from_static("cdn-loop");
 pub static DEMAND: HeaderName = HeaderName::from_static(DEMAND_HEADER);
@@ -93,9 +93,14 @@ pub fn words(name: &HeaderName) -> impl Iterator<Item = &str> {
     name.as_str().split(|letter: char| !letter.is_ascii_alphanumeric())
 }
 
-/// Whether a Larkspur edge is in a list of caches, such as `CDN-Loop` or `Cache-Status`.
-pub fn names_larkspur(headers: &HeaderMap, name: &HeaderName) -> bool {
-    headers.get_all(name).iter().any(|line| larkspur_tier::names_larkspur(line.as_bytes()))
+/// Whether a request has been through a Larkspur edge.
+pub fn has_looped(request: &HeaderMap) -> bool {
+    request.get_all(&CDN_LOOP).iter().any(|line| marks::names_larkspur(line.as_bytes()))
+}
+
+/// Whether a rule of [`marks`] holds for any line.
+pub fn has_mark(reply: &HeaderMap, rule: fn(&[u8], &[u8]) -> bool) -> bool {
+    reply.iter().any(|(name, value)| rule(name.as_ref(), value.as_bytes()))
 }
 
 /// Whether the body is still encoded after hyper has undone one `chunked`.

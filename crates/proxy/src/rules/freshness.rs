@@ -5,10 +5,8 @@ use std::time::Duration;
 use http::header::{AGE, AUTHORIZATION, DATE, EXPIRES, LAST_MODIFIED, PRAGMA, SET_COOKIE};
 use http::{HeaderMap, HeaderName, StatusCode};
 use larkspur_gate::validators::Trust;
-use larkspur_tier::Life;
 
 use super::directives::Directives;
-use super::vary::{self, Variant};
 use super::{conditional, credentials, fields};
 
 const MAX_HEURISTIC_S: u64 = 24 * 3600;
@@ -27,8 +25,6 @@ pub struct Storable {
     pub unshared_fields: Vec<HeaderName>,
     /// The origin did not say that the reply may be shared, so readers with credentials must not get it.
     pub is_for_guests: bool,
-    /// If not, nothing forbids storing it, but it has neither a lifetime nor a validator.
-    pub has_a_use: bool,
 }
 
 /// Each method takes the time since the copy's fetch began.
@@ -49,12 +45,9 @@ impl Freshness {
         self.age(elapsed) < self.lifetime.saturating_add(self.stale_if_error)
     }
 
-    /// For a reply whose headers a shield may have changed for browsers.
-    pub fn keep_within(&mut self, life: Life) {
-        if life.lifetime_s > 0 {
-            let expiry = self.initial_age.saturating_add(life.lifetime_s.into());
-            self.lifetime = self.lifetime.min(expiry.saturating_sub(life.age_s.into()));
-        }
+    /// For a shield's copy. Whether a stale one will do is for each child's own rules to say.
+    pub fn never_stale(self) -> Self {
+        Self { stale_while_revalidate: 0, stale_if_error: 0, ..self }
     }
 
     /// Whether the origin wants to be asked for every reader.
@@ -72,15 +65,15 @@ pub fn storable(
 ) -> Option<Storable> {
     let said = Directives::of(reply)?;
     let is_understood = !said.must_understand || status.canonical_reason().is_some();
-    if !is_about_the_url(status) || !is_understood || is_personal_by(&said, reply, request) {
+    if !is_about_the_url(status) || !is_understood || is_personal(&said, reply, request) {
         return None;
     }
-    let stated = stated_lifetime(reply, &said);
     // `s-maxage` implies `proxy-revalidate` (RFC 9111, section 5.2.2.10).
     let allow_stale = !(said.no_cache || said.must_revalidate || said.s_maxage.is_some());
     let freshness = Freshness {
         initial_age: initial_age(reply),
-        lifetime: stated.or_else(|| guessed_lifetime(status, reply, &said, default_ttl_s))?,
+        lifetime: stated_lifetime(reply, &said)
+            .or_else(|| guessed_lifetime(status, reply, &said, default_ttl_s))?,
         stale_while_revalidate: said.stale_while_revalidate.filter(|_| allow_stale).unwrap_or(0),
         stale_if_error: said.stale_if_error.filter(|_| allow_stale).unwrap_or(0),
     };
@@ -90,28 +83,11 @@ pub fn storable(
     // Such a failure would send each of its readers to the origin alone.
     let is_useless_failure = is_failure(status) && freshness.is_single_use();
     let is_for_guests = is_for_guests(&said, reply);
-    ((has_a_use || stated.is_none()) && !is_useless_failure).then_some(Storable {
-        freshness,
-        unshared_fields: said.unshared_fields,
-        is_for_guests,
-        has_a_use,
-    })
+    let storable = Storable { freshness, unshared_fields: said.unshared_fields, is_for_guests };
+    (has_a_use && !is_useless_failure).then_some(storable)
 }
 
-/// Whether a shield's reply from its copy may go only to the reader for whom it was made.
-pub fn is_personal(status: StatusCode, reply: &HeaderMap, request: &HeaderMap) -> bool {
-    // These have the copy's headers, but not its status.
-    let is_tailored = matches!(
-        status,
-        StatusCode::PARTIAL_CONTENT | StatusCode::NOT_MODIFIED | StatusCode::RANGE_NOT_SATISFIABLE
-    );
-    !is_tailored && !is_about_the_url(status)
-        || Variant::of(reply, request).is_none()
-        || vary::may_imply_another(reply, request)
-        || Directives::of(reply).is_none_or(|said| is_personal_by(&said, reply, request))
-}
-
-fn is_personal_by(said: &Directives, reply: &HeaderMap, request: &HeaderMap) -> bool {
+fn is_personal(said: &Directives, reply: &HeaderMap, request: &HeaderMap) -> bool {
     let sets_cookie = reply.contains_key(SET_COOKIE) && !said.unshared_fields.contains(&SET_COOKIE);
     said.no_store
         || said.private

@@ -5,6 +5,7 @@ pub mod credentials;
 mod directives;
 pub mod fields;
 pub mod freshness;
+pub mod partition;
 pub mod range;
 pub mod tags;
 pub mod vary;

@@ -96,19 +96,6 @@ impl Variant {
     }
 }
 
-/// Whether a cache that goes by `Vary` alone may have kept this reply for another coding or another site.
-pub fn may_imply_another(reply: &HeaderMap, request: &HeaderMap) -> bool {
-    let is_unlisted = |name: HeaderName| !fields::has_member(reply, &VARY, name.as_str());
-    let is_accepted = |coding: &[u8]| {
-        let names =
-            fields::list(request, &ACCEPT_ENCODING).filter_map(|it| it.split(|&byte| byte == b';').next());
-        names.map(<[u8]>::trim_ascii).any(|name| name.eq_ignore_ascii_case(coding))
-    };
-    let sites = reply.get(ACCESS_CONTROL_ALLOW_ORIGIN).zip(request.get(ORIGIN));
-    !fields::list(reply, &CONTENT_ENCODING).all(is_accepted) && is_unlisted(ACCEPT_ENCODING)
-        || sites.is_some_and(|(allowed, own)| allowed != "*" && allowed != own) && is_unlisted(ORIGIN)
-}
-
 fn selectors<'a>(
     names: impl Iterator<Item = &'a HeaderName>,
     request: &HeaderMap,

@@ -2,6 +2,7 @@
 
 mod bodies;
 mod caching;
+mod child;
 mod connections;
 mod credentials;
 mod forwarding;
@@ -14,8 +15,8 @@ mod races;
 mod requests;
 mod revalidation;
 mod rig;
+mod shield;
 mod storing;
-mod tiers;
 mod unconfirmed;
 mod validators;
 mod variants;

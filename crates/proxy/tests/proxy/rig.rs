@@ -34,6 +34,7 @@ pub const FINGERPRINTER: Fingerprinter = Fingerprinter::new([1; 32]);
 /// An edge for `p0.example` and `p1.example`, and their origin's port.
 pub struct Rig {
     pub gate: Gate,
+    pub holdings: Arc<larkspur_tier::Holdings>,
     pub proxy: Arc<Proxy>,
     pub publishers: LivePublishers,
     pub edge: SocketAddr,
@@ -87,11 +88,12 @@ impl Rig {
             keys: Arc::new(CACHE_KEYS.into()),
         };
         guard.origin_lease.set_end(larkspur_types::Time::NEVER);
-        guard.holdings.settle();
+        let holdings = Arc::clone(&guard.holdings);
+        holdings.settle();
         let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());
         tokio::spawn(Arc::clone(&proxy).serve(listener, tls, CancellationToken::new()));
-        Self { gate, proxy, publishers, edge, origin }
+        Self { gate, holdings, proxy, publishers, edge, origin }
     }
 
     /// Lasts for the whole test, however busy the machine.

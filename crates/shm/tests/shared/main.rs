@@ -22,8 +22,6 @@ const HOME: Request<'_> = Request {
     front_host: b"",
     is_last_url_canonical: false,
     headers: &[],
-    label_keys: &[],
-    child: None,
 };
 const SOFT_PURGED: Verdict = Verdict::Revalidate(Doubt::SoftPurged);
 const UNCONFIRMED: Verdict = Verdict::Revalidate(Doubt::Unconfirmed);

@@ -1,0 +1,256 @@
+//! The edge as a child, of a scripted shield or a real one.
+
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use larkspur_gate::validators::Trust;
+use larkspur_proxy::Settings;
+use larkspur_runtime::boot_time;
+use larkspur_tier::{Demand, Label, Provenance};
+use larkspur_types::Fingerprint;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::rig::{Asked, CACHE_KEYS, FRESH, Got, Rig, keys, tag, until};
+
+async fn shielded() -> (Rig, TcpListener) {
+    shielded_with(Settings::default()).await
+}
+
+async fn shielded_with(settings: Settings) -> (Rig, TcpListener) {
+    let shield = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    (child_of(shield.local_addr().unwrap(), settings).await, shield)
+}
+
+async fn child_of(shield: std::net::SocketAddr, settings: Settings) -> Rig {
+    Rig::with(Settings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
+}
+
+async fn asked_of(shield: &TcpListener) -> Asked<TcpStream> {
+    Asked::read(shield.accept().await.unwrap().0).await
+}
+
+fn demand_in(asked: &Asked<TcpStream>) -> Demand {
+    let text = asked.head.lines().find_map(|line| line.strip_prefix("larkspur-demand: ")).unwrap();
+    CACHE_KEYS.tier.admit(text.as_bytes(), boot_time()).unwrap()
+}
+
+/// A new copy of `/` with these keys besides the URL's.
+fn copy_with(tags: &[Fingerprint]) -> Provenance {
+    let page = larkspur_keys::Url::parse("p0.example/").unwrap();
+    let keys = keys().implicit(&page).chain(tags.iter().copied()).collect();
+    Provenance { keys, body_age: Duration::ZERO, held: Duration::ZERO, trust: Trust::Strong }
+}
+
+fn label_of(asked: &Asked<TcpStream>, label: Label) -> String {
+    format!("Larkspur-Label: {}", label.to_text(&demand_in(asked)))
+}
+
+async fn answer(asked: Asked<TcpStream>, label: Label, status: u16, headers: &str, body: &str) {
+    let headers = format!("{headers}\n{}", label_of(&asked, label));
+    asked.reply(status, &headers, body).await;
+}
+
+#[tokio::test]
+async fn twenty_children_cost_one_origin_request_and_a_soft_purge_one_more() {
+    let (shield, mut children) = (Rig::new().await, Vec::new());
+    for _ in 0..20 {
+        children.push(child_of(shield.edge, Settings::default()).await);
+    }
+    for (status, body) in [(200, "page"), (304, "")] {
+        let readers = Vec::from_iter(children.iter().map(|child| child.get("/")));
+        shield.asked().await.reply(status, FRESH, body).await;
+        for (reader, child) in readers.into_iter().zip(&children) {
+            assert_eq!(reader.await.unwrap().body, "page");
+            child.hit("/").await;
+        }
+        children.iter().chain([&shield]).for_each(|rig| rig.purge(tag("t"), true));
+    }
+    assert_eq!(children.iter().chain([&shield]).map(|rig| rig.metric("origin_requests")).sum::<u64>(), 2);
+}
+
+#[tokio::test]
+async fn a_shield_that_is_in_its_own_list_shares_one_fetch_with_its_children() {
+    let (shield, front) = shielded().await;
+    let (child, edge) = (child_of(shield.edge, Settings::default()).await, shield.edge);
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = front.accept().await {
+            let mut far = TcpStream::connect(edge).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    shield.miss("/", FRESH, "page").await;
+    assert_eq!(child.get("/").await.unwrap().body, "page");
+    assert_eq!([shield, child].map(|rig| rig.metric("origin_requests")), [1, 0]);
+}
+
+#[tokio::test]
+async fn a_child_does_not_keep_a_reply_whose_tags_come_in_a_trailer() {
+    let shield = Rig::new().await;
+    let child = child_of(shield.edge, Settings::default()).await;
+    for (announced, trailer) in
+        [("", "Surrogate-Key: late"), ("Trailer: Cache-Tag", "Cache-Tag: a"), ("", "X-Sum: 1")]
+    {
+        let reader = child.stream("/");
+        let mut asked = shield.asked().await;
+        asked
+            .start(200, &format!("Cache-Control: max-age=60\nTransfer-Encoding: chunked\n{announced}"))
+            .await;
+        let reply = reader.await.unwrap();
+        asked.write(&format!("4\r\npage\r\n0\r\n{trailer}\r\n\r\n")).await;
+        assert_eq!(Got::read(reply).await.body, "page");
+        until(|| trailer == "X-Sum: 1" || [&shield, &child].iter().all(|rig| rig.metric("cache_urls") == 0))
+            .await;
+    }
+    child.hit("/").await;
+}
+
+#[tokio::test]
+async fn a_reply_with_no_label_is_not_used() {
+    let (rig, shield) = shielded().await;
+    let reader = rig.get("/");
+    asked_of(&shield).await.reply(200, FRESH, "a stranger's copy").await;
+    let asked = rig.asked().await;
+    assert!(!asked.head.contains("larkspur-demand"));
+    asked.reply(200, FRESH, "page").await;
+    assert_eq!(reader.await.unwrap().body, "page");
+    assert_eq!(rig.metric("shield_passed_over/refused"), 1);
+}
+
+#[tokio::test]
+async fn a_child_that_cannot_name_its_purges_asks_the_origin_at_once() {
+    let (rig, _shield) = shielded().await;
+    rig.holdings.unsettle();
+    rig.miss("/", FRESH, "page").await;
+    assert_eq!(rig.metric("shield_requests"), 0);
+}
+
+#[tokio::test]
+async fn a_child_trusts_no_etag_that_its_shield_distrusts() {
+    let (rig, shield) = shielded().await;
+    for _ in 0..2 {
+        let reader = rig.get("/");
+        let asked = asked_of(&shield).await;
+        assert!(!asked.head.contains("if-none-match"));
+        answer(asked, Label::Shared(Provenance { trust: Trust::None, ..copy_with(&[]) }), 200, FRESH, "page")
+            .await;
+        assert!(reader.await.unwrap().header("cache-status").contains("stored"));
+        rig.purge(tag("t"), true);
+    }
+}
+
+#[tokio::test]
+async fn a_page_lives_once_over_both_tiers() {
+    let (rig, shield) = shielded().await;
+    let held_for =
+        |seconds| Label::Shared(Provenance { held: Duration::from_secs(seconds), ..copy_with(&[]) });
+    let reader = rig.get("/");
+    answer(asked_of(&shield).await, held_for(1000), 200, &format!("{FRESH}\nAge: 2000"), "page").await;
+    assert_eq!(reader.await.unwrap().header("age"), "3000");
+    assert!(rig.hit("/").await.header("age").parse::<u64>().unwrap() >= 3000);
+
+    let reader = rig.get("/expired");
+    answer(asked_of(&shield).await, held_for(3600), 200, FRESH, "old").await;
+    rig.asked().await.reply(200, FRESH, "new").await;
+    assert_eq!(reader.await.unwrap().body, "new");
+}
+
+#[tokio::test]
+async fn a_shields_304_answers_no_purge_of_a_key_that_its_copy_lacks() {
+    let (rig, shield) = shielded().await;
+    let reader = rig.get("/");
+    answer(asked_of(&shield).await, Label::Own, 200, FRESH, "old").await;
+    reader.await.unwrap();
+    rig.purge(tag("t"), true);
+    let mut reader = rig.get("/");
+    for (status, body) in [(304, ""), (200, "whole")] {
+        let asked = tokio::select! {
+            asked = asked_of(&shield) => asked,
+            _ = &mut reader => panic!("the copy was renewed"),
+        };
+        answer(asked, Label::Shared(copy_with(&[])), status, "Cache-Control: max-age=60", body).await;
+    }
+    assert_eq!(reader.await.unwrap().body, "whole");
+}
+
+#[tokio::test]
+async fn a_purged_copy_gives_way_to_no_older_one_of_a_shields() {
+    let (rig, shield) = shielded().await;
+    let (earlier, reader) = (boot_time() - Duration::from_secs(1), rig.get("/"));
+    answer(asked_of(&shield).await, Label::Own, 200, FRESH, "page").await;
+    reader.await.unwrap();
+    rig.purge(tag("t"), false);
+    let _reader = rig.get("/");
+    let demand = demand_in(&asked_of(&shield).await);
+    assert!(!demand.allows_age(earlier) && demand.allows_age(boot_time()));
+}
+
+#[tokio::test]
+async fn a_child_that_has_lost_its_copy_from_the_origin_takes_no_older_one_of_the_shields() {
+    let (rig, shield) = shielded().await;
+    let (earlier, reader) = (boot_time() - Duration::from_secs(1), rig.get("/"));
+    asked_of(&shield).await.reply(503, "", "").await;
+    rig.asked().await.reply(200, "Cache-Control: no-store\nCache-Tag: gained", "page").await;
+    reader.await.unwrap();
+    for (target, is_allowed) in [("/", false), ("/other", true)] {
+        let _reader = rig.get(target);
+        let asked = asked_of(&shield).await;
+        assert_eq!(demand_in(&asked).allows_age(earlier), is_allowed, "{target}");
+        answer(asked, Label::Own, 200, FRESH, "page").await;
+    }
+}
+
+#[tokio::test]
+async fn a_page_that_a_post_has_changed_does_not_come_back_from_the_shield() {
+    let shield = Rig::new().await;
+    let child = child_of(shield.edge, Settings::default()).await;
+    for body in ["old", "new"] {
+        let reader = child.get("/");
+        shield.asked().await.reply(200, FRESH, body).await;
+        assert_eq!(reader.await.unwrap().body, body);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let writer = child.send("POST", "/", "");
+        child.asked().await.reply(204, "", "").await;
+        writer.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_shield_that_freezes_in_a_body_does_not_hold_up_the_pages_next_reader() {
+    let (rig, shield) = shielded_with(Settings { origin_timeout_ms: 3_600_000, ..Settings::default() }).await;
+    let reader = rig.stream("/");
+    let mut asked = asked_of(&shield).await;
+    let label = label_of(&asked, Label::Own);
+    asked.start(200, &format!("{FRESH}\nContent-Length: 9\n{label}")).await;
+    let reading = tokio::spawn(reader.await.unwrap().collect());
+    until(|| reading.is_finished()).await;
+    rig.miss("/", FRESH, "page").await;
+}
+
+#[tokio::test]
+async fn a_frozen_shield_is_passed_over_however_short_the_timeout() {
+    let (rig, _frozen) = shielded_with(Settings { origin_timeout_ms: 100, ..Settings::default() }).await;
+    for _ in 0..200 {
+        rig.get("/").await.unwrap();
+        if rig.metric("shield_passed_over/down") > 0 {
+            return;
+        }
+    }
+    panic!("the origin was never asked");
+}
+
+#[tokio::test]
+async fn a_shield_that_has_stopped_listening_may_finish_its_bodies() {
+    let (rig, shield) = shielded().await;
+    let reader = rig.stream("/");
+    let mut asked = asked_of(&shield).await;
+    let label = label_of(&asked, Label::Own);
+    asked.start(200, &format!("{FRESH}\nTransfer-Encoding: chunked\n{label}")).await;
+    let reader = tokio::spawn(Got::read(reader.await.unwrap()));
+    drop(shield);
+    for page in ["/a", "/b", "/c"] {
+        rig.miss(page, FRESH, "page").await;
+        asked.chunk("x").await;
+    }
+    asked.chunk("").await;
+    assert_eq!(reader.await.unwrap().body, "xxx");
+}

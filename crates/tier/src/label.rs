@@ -1,0 +1,73 @@
+//! What a shield says of its reply, in the one header that it adds.
+
+use std::time::Duration;
+
+use larkspur_gate::validators::Trust;
+use larkspur_types::{Fingerprint, Time};
+
+use crate::{Demand, words};
+
+pub const LABEL_HEADER: &str = "larkspur-label";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Label {
+    /// The origin made the reply for this very request, so the child takes it as it would with no shield.
+    Own,
+    /// It is a copy. A child whose own rules forbid storing it must not use it, since it may be another reader's page.
+    Shared(Provenance),
+}
+
+/// What a child needs to know of a shield's copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Provenance {
+    /// The copy is clean of every demanded purge of these keys.
+    pub keys: Vec<Fingerprint>,
+    /// From [`Demand::age_of`]. Any other key that was purged within this time may have been purged since the fetch.
+    pub body_age: Duration,
+    /// Since the origin last sent or confirmed it. The child's copy has that much less to live.
+    pub held: Duration,
+    /// The child cannot judge that alone, since a 304 may have changed `Date`.
+    pub trust: Trust,
+}
+
+impl Provenance {
+    /// A time no later than the origin was asked for the body, on the clock of a child whose fetch `began` then.
+    pub fn at_origin(&self, began: Time) -> Time {
+        began - self.body_age
+    }
+}
+
+impl Label {
+    /// `None` for the child's own reply.
+    pub fn into_copy(self) -> Option<Provenance> {
+        match self {
+            Self::Own => None,
+            Self::Shared(copy) => Some(copy),
+        }
+    }
+
+    /// It repeats the demand's signature, so a label that some cache in between has stored answers no other demand.
+    pub fn to_text(&self, demand: &Demand) -> String {
+        let mut words = vec![demand.signature];
+        if let Self::Shared(Provenance { keys, body_age, held, trust }) = self {
+            words.extend([words::nanos(*body_age), words::nanos(*held), *trust as u64]);
+            words.extend(keys.iter().map(|key| key.to_bits()));
+        }
+        words::to_text(words)
+    }
+
+    /// `None` unless a shield has met this demand. The reply must then not be used at all.
+    pub fn parse(text: &[u8], demand: &Demand) -> Option<Self> {
+        match words::parse(text)?[..] {
+            [signature, ..] if signature != demand.signature => None,
+            [_] => Some(Self::Own),
+            [_, body_age_ns, held_ns, trust, ref keys @ ..] => Some(Self::Shared(Provenance {
+                keys: words::fingerprints(keys),
+                body_age: Duration::from_nanos(body_age_ns),
+                held: Duration::from_nanos(held_ns),
+                trust: Trust::from_number(trust),
+            })),
+            _ => None,
+        }
+    }
+}

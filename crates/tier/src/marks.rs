@@ -1,0 +1,96 @@
+//! The header lines that keep a reply out of every Larkspur cache, whatever its config says.
+
+/// On a reply from which a Larkspur cache has removed tags, or which it may have had in store.
+pub const HIDDEN_TAGS_HEADER: &str = "larkspur-tags";
+
+/// An origin that was written for another CDN says in one of these that a page is personal. So does any name that ends
+/// in `cdn-cache-control`, as Cloudflare's, Netlify's and Vercel's do.
+const FOR_CDNS: [&[u8]; 3] = [b"akamai-cache-control", b"edge-control", b"surrogate-control"];
+const PROHIBITIONS: [&[u8]; 5] = [b"bypass-cache", b"no-cache", b"no-store", b"no-store-remote", b"private"];
+
+/// Whether this line of a reply forbids a CDN to store it. `name` is in lower case.
+///
+/// `Cache-Control` is left to each cache's own rules, since operators overrule what an origin tells browsers.
+pub fn forbids_storing(name: &[u8], value: &[u8]) -> bool {
+    let forbids = |member| {
+        let mut parts = parts(member);
+        let directive = parts.next().unwrap_or_default();
+        // `Surrogate-Control` may name one cache after a semicolon.
+        let is_for_another = name == b"surrogate-control"
+            && parts
+                .next()
+                .is_some_and(|cache| !cache.eq_ignore_ascii_case(b"larkspur") && !cache.contains(&b'='));
+        !is_for_another && PROHIBITIONS.iter().any(|known| known.eq_ignore_ascii_case(directive))
+    };
+    (name.ends_with(b"cdn-cache-control") || FOR_CDNS.contains(&name)) && members(value).any(forbids)
+}
+
+/// Whether this line of a reply shows that another Larkspur cache had a part in it. That cache may lack a purge, and
+/// hides the tags. `name` is in lower case.
+pub fn is_from_another_cache(name: &[u8], value: &[u8]) -> bool {
+    let has_cached = |member| is_larkspur(member) && parts(member).all(|part| part != b"fwd=bypass");
+    name == HIDDEN_TAGS_HEADER.as_bytes() || name == b"cache-status" && members(value).any(has_cached)
+}
+
+/// Whether a Larkspur edge is in a line of `CDN-Loop`.
+pub fn names_larkspur(line: &[u8]) -> bool {
+    members(line).any(is_larkspur)
+}
+
+fn members(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    line.split(|&byte| byte == b',')
+}
+
+fn parts(member: &[u8]) -> impl Iterator<Item = &[u8]> {
+    member.split(|&byte| byte == b';').map(<[u8]>::trim_ascii)
+}
+
+fn is_larkspur(member: &[u8]) -> bool {
+    parts(member).next() == Some(b"larkspur")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn holds(rule: fn(&[u8], &[u8]) -> bool, line: &str) -> bool {
+        let (name, value) = line.split_once(':').unwrap();
+        rule(name.as_bytes(), value.as_bytes())
+    }
+
+    #[test]
+    fn what_forbids_any_cdn_forbids_this_one() {
+        for line in [
+            "cloudflare-cdn-cache-control: no-store",
+            "netlify-cdn-cache-control: max-age=60, Private",
+            "cdn-cache-control: no-cache",
+            "edge-control: no-store",
+            "edge-control: bypass-cache",
+            "akamai-cache-control: private; max-age=5",
+            "surrogate-control: content=\"ESI/1.0\", no-store;larkspur",
+        ] {
+            assert!(holds(forbids_storing, line), "{line}");
+        }
+        for line in [
+            "cache-control: no-store",
+            "edge-control: !no-store, max-age=60s",
+            "cdn-cache-control: max-age=60, private=\"Set-Cookie\"",
+            "surrogate-control: no-store;other",
+        ] {
+            assert!(!holds(forbids_storing, line), "{line}");
+        }
+    }
+
+    #[test]
+    fn a_cache_that_only_passed_a_reply_on_had_no_part_in_it() {
+        for (line, is_marked) in [
+            ("cache-status: other; hit, larkspur; fwd=miss", true),
+            ("cache-status: larkspur; hit, larkspur; fwd=bypass", true),
+            ("larkspur-tags: hidden", true),
+            ("cache-status: larkspur; fwd=bypass; fwd-status=200", false),
+            ("cache-status: other; hit", false),
+        ] {
+            assert_eq!(holds(is_from_another_cache, line), is_marked, "{line}");
+        }
+    }
+}
