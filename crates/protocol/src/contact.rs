@@ -46,6 +46,7 @@ pub(crate) struct Contact {
     /// When each recent answer came, and its round trip. The oldest is first.
     samples: ArrayVec<(Time, Duration), 8>,
     round_trip: Duration,
+    shortest_round_trip: Duration,
     pulse: Option<Pulse>,
 }
 
@@ -59,6 +60,7 @@ impl Contact {
             lost_at: Time::NEVER,
             samples: ArrayVec::new(),
             round_trip: Duration::ZERO,
+            shortest_round_trip: Duration::MAX,
             pulse: None,
         }
     }
@@ -66,6 +68,11 @@ impl Contact {
     /// The least of the recent round trips, since queues and busy machines only ever add.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    /// The least there has ever been. A queue that stands soon becomes part of the other, but never of this.
+    pub fn shortest_round_trip(&self) -> Duration {
+        self.shortest_round_trip
     }
 
     /// Whether the round trip rests on enough answers, and the newest of them agrees within a quarter.
@@ -144,6 +151,7 @@ impl Contact {
         let kept = recent.clamp(SAMPLES_KEPT - 1, self.samples.capacity() - 1);
         self.samples.drain(..self.samples.len().saturating_sub(kept));
         self.samples.push((now, now - asked));
+        self.shortest_round_trip = self.shortest_round_trip.min(now - asked);
         self.round_trip = self.samples.iter().map(|&(_, sample)| sample).min().unwrap_or_default();
     }
 

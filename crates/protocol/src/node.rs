@@ -238,6 +238,11 @@ impl Node {
     /// Handles the messages that move frames or serve the table to edges, and ignores the rest.
     pub fn handle_transfer(&mut self, now: Time, message: Message, network: &mut impl Network) {
         let (from, tail) = (message.from, message.tail);
+        if let Some(meter) = &mut self.meter
+            && matches!(message.body, Body::Push { .. } | Body::DirectPush | Body::Parity(_) | Body::Repair)
+        {
+            meter.count_datagram(tail.len());
+        }
         match message.body {
             Body::Push { next_ms, .. } => {
                 let first = self.arrivals.len();
@@ -442,7 +447,7 @@ impl Node {
         repair_source: impl Fn(Need, u8) -> Option<Source>,
         network: &mut impl Network,
     ) -> Time {
-        self.multicast.leave_backlog(self.catch_up.effort());
+        self.multicast.leave_backlog(self.catch_up.is_reading());
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
         self.catch_up.notice_push(pushed_bytes);
         self.multicast.due()

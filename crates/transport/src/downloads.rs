@@ -2,24 +2,27 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{Time, TokenBucket};
 
-use crate::link::Link;
+use crate::controller::Controller;
+use crate::flow::Flow;
 use crate::messages::{Blob, Fetch, Limits, Piece, Received};
-use crate::pace::Pace;
-use crate::timing::{BULK_BURST, ROUND_TRIPS_KEPT_FOR};
+use crate::timing::{BULK_BURST, FLOWS_KEPT_FOR};
 use crate::transfer::Transfer;
 
 /// No further transfer begins while those under way take more. It lets an ocean be crossed at about 500 Mbit/s.
 const MOST_OPEN_BYTES: usize = 16 << 20;
 
-/// The blobs that a node is fetching.
+/// The blobs that a node is fetching. Each name is under way at one source at most.
 pub struct Downloads<Name> {
     limits: Limits,
-    links: BTreeMap<SocketAddr, Link<Name>>,
-    most_bytes_per_s: f32,
-    /// For all sources together, which could otherwise swamp this node's link.
-    pace: Pace,
+    flows: BTreeMap<SocketAddr, Flow<Name>>,
+    /// How many of them were in use at the last poll, and at least one.
+    sources: usize,
+    /// The operator's limit for all sources together.
+    most_pieces_per_s: f32,
+    limit: TokenBucket,
+    is_at_limit: bool,
     /// The source that was asked last, so that they take turns.
     last_asked: Option<SocketAddr>,
     next_transfer: u32,
@@ -31,12 +34,14 @@ pub struct Downloads<Name> {
 impl<Name: Clone + PartialEq> Downloads<Name> {
     /// `seed` is random, so that pieces for an earlier process are not mistaken.
     pub fn new(limits: Limits, mbit_s: u32, seed: u64) -> Self {
-        let most_bytes_per_s = mbit_s as f32 * 125_000.0;
+        let most_pieces_per_s = mbit_s as f32 * 125_000.0 / limits.piece_bytes as f32;
         Self {
             limits,
-            most_bytes_per_s,
-            links: BTreeMap::new(),
-            pace: Pace::new(Time::ZERO, most_bytes_per_s, most_bytes_per_s),
+            flows: BTreeMap::new(),
+            sources: 1,
+            most_pieces_per_s,
+            limit: TokenBucket::new(most_pieces_per_s as u64, 2 * BULK_BURST),
+            is_at_limit: false,
             last_asked: None,
             next_transfer: seed as u32,
             given_up: Vec::new(),
@@ -45,19 +50,30 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
     }
 
     pub fn bytes(&self) -> usize {
-        let transfers = self.links.values().flat_map(Link::transfers).chain(&self.set_aside);
+        let transfers = self.flows.values().flat_map(Flow::transfers).chain(&self.set_aside);
         transfers.map(Transfer::pieces).sum::<usize>() * self.limits.piece_bytes
     }
 
     /// Of the transfers that are under way.
     pub fn pieces_come(&self, counts: impl Fn(&Name) -> bool) -> usize {
-        let transfers = self.links.values().flat_map(Link::transfers);
+        let transfers = self.flows.values().flat_map(Flow::transfers);
         transfers.filter(|transfer| counts(&transfer.name)).map(Transfer::pieces_come).sum()
     }
 
-    /// Whether the way from some source has had a queue that was deep, or that overflowed.
-    pub fn has_met_queue(&self) -> bool {
-        self.links.values().any(Link::has_met_queue)
+    /// How fast it would ask this source, if that has lately answered.
+    pub fn bytes_per_s(&self, source: SocketAddr) -> Option<u64> {
+        self.flows.get(&source)?.controller.rate().map(|rate| self.in_bytes(rate))
+    }
+
+    /// The capacity of this node's way in from other cities, if it has lately been measured. That is at least the
+    /// capacity of any path through it.
+    pub fn link_bytes_per_s(&self) -> Option<u64> {
+        let far = self.flows.values().filter(|flow| flow.is_far());
+        far.filter_map(|flow| flow.controller.capacity()).map(|rate| self.in_bytes(rate)).max()
+    }
+
+    fn in_bytes(&self, pieces: f32) -> u64 {
+        (pieces * self.limits.piece_bytes as f32) as u64
     }
 
     /// How many more bytes of blobs it may begin.
@@ -65,12 +81,13 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         MOST_OPEN_BYTES.saturating_sub(self.bytes())
     }
 
-    /// Whether all that is under way from this source has been asked for, and it has room for more.
+    /// Whether all that is under way from this source has been asked for, and there is room for more.
     pub fn is_idle(&self, source: SocketAddr) -> bool {
-        self.links.get(&source).is_none_or(Link::is_idle)
+        !self.is_at_limit && self.flows.get(&source).is_none_or(Flow::is_idle)
     }
 
     /// `round_trip` is the least that is known, or the most there is. A wrong guess of the size only costs time.
+    /// If the name is under way already it moves to this source, with the pieces that have come.
     pub fn begin(
         &mut self,
         now: Time,
@@ -79,45 +96,39 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         round_trip: Duration,
         likely_bytes: usize,
     ) {
+        let earlier = self.flows.values_mut().find_map(|flow| flow.take(|it| *it == name).next());
+        let earlier = earlier.or_else(|| self.set_aside.take_if(|transfer| transfer.name == name));
         let pieces = likely_bytes.div_ceil(self.limits.piece_bytes).max(1) as u32;
+        let sources = self.flows.values().filter(|flow| flow.is_in_use()).count() + 1;
+        let flow = self.flows.entry(source).or_insert_with(|| {
+            Flow::new(now, Controller::new(now, round_trip, self.most_pieces_per_s, sources), self.limits)
+        });
         self.next_transfer = self.next_transfer.wrapping_add(1);
-        if self.links.is_empty() {
-            // The link may have changed since it was last used.
-            self.pace = Pace::cautious(now, self.most_bytes_per_s);
-        }
-        let link = self
-            .links
-            .entry(source)
-            .or_insert_with(|| Link::new(now, round_trip, self.limits, self.most_bytes_per_s));
-        let resumed = self.set_aside.take_if(|transfer| transfer.name == name).map(Transfer::resumed);
-        link.begin(self.next_transfer, resumed.unwrap_or_else(|| Transfer::new(name, pieces)));
+        flow.begin(
+            self.next_transfer,
+            earlier.map_or_else(|| Transfer::new(name, pieces), Transfer::resumed),
+        );
     }
 
-    /// Takes how long a source has just taken to answer something else, queues included.
-    pub fn expect(&mut self, source: SocketAddr, round_trip: Duration) {
-        if let Some(link) = self.links.get_mut(&source) {
-            link.expect(round_trip);
-        }
-    }
-
-    /// Somebody is waiting for what this source sends, so it is worth the risk of a queue.
+    /// Somebody is waiting for the transfer that was last begun at this source, so it is worth the risk of a queue
+    /// and a second copy of each piece.
     pub fn hurry(&mut self, source: SocketAddr) {
-        if let Some(link) = self.links.get_mut(&source) {
-            link.hurry();
+        if let Some(flow) = self.flows.get_mut(&source) {
+            flow.hurry();
         }
     }
 
     /// Gives up the other transfers.
     pub fn retain(&mut self, is_wanted: impl Fn(&Name) -> bool) {
         self.set_aside.take_if(|transfer| !is_wanted(&transfer.name));
-        for link in self.links.values_mut() {
-            link.retain(&is_wanted);
+        for flow in self.flows.values_mut() {
+            flow.take(|name| !is_wanted(name)).for_each(drop);
         }
     }
 
     /// Returns the transfer that this piece ends, with its blob unless the source lacks that.
     pub fn handle_piece(&mut self, piece: Received<Piece>) -> Option<(Name, Option<Blob>)> {
-        self.links.get_mut(&piece.from)?.handle_piece(piece.came, &piece.header, piece.bytes)
+        self.flows.get_mut(&piece.from)?.handle_piece(piece.came, &piece.header, piece.bytes, self.sources)
     }
 
     /// A transfer whose source has fallen silent.
@@ -127,36 +138,36 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
 
     /// Sends the requests that are due, and returns when to call again.
     pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
-        if self.links.is_empty() {
-            return Time::NEVER;
-        }
-        let is_silent = |&source: &SocketAddr, link: &mut Link<Name>| {
-            !link.review(now, &mut self.pace, &mut |fetch| send(source, fetch))
-        };
-        for transfer in self.links.extract_if(.., is_silent).flat_map(|(_, link)| link.into_transfers()) {
-            self.given_up.push(transfer.name.clone());
-            self.set_aside = Some(transfer);
-        }
-        self.links
-            .retain(|_, it| it.transfers().next().is_some() || now - it.last_active < ROUND_TRIPS_KEPT_FOR);
-        while self.pace.ready_at() <= now
-            && let Some((source, link)) = next_turn(now, &mut self.links, self.last_asked)
+        self.flows.retain(|&source, flow| {
+            if !flow.review(now, &mut |fetch| send(source, fetch)) {
+                for transfer in flow.take(|_| true) {
+                    self.given_up.push(transfer.name.clone());
+                    self.set_aside = Some(transfer);
+                }
+            }
+            flow.is_in_use() || now - flow.last_active < FLOWS_KEPT_FOR
+        });
+        self.sources = self.flows.values().filter(|flow| flow.is_in_use()).count().max(1);
+        let burst = ((self.most_pieces_per_s * 2.0 * BULK_BURST.as_secs_f32()) as usize).max(1);
+        while self.limit.is_ready(now)
+            && let Some((source, flow)) = next_turn(now, &mut self.flows, self.last_asked)
         {
-            link.ask_next(now, &mut self.pace, &mut |fetch| send(source, fetch));
+            self.limit.spend(now, flow.ask_next(now, burst, &mut |fetch| send(source, fetch)));
             self.last_asked = Some(source);
         }
+        self.is_at_limit = !self.limit.is_ready(now);
+        let next_ask = self.flows.values().map(Flow::next_ask).min().unwrap_or(Time::NEVER);
+        let next_ask = if self.is_at_limit { self.limit.ready_at() } else { next_ask };
         // Waiting a little beyond the time lets several requests share a turn of the loop.
-        let next_ask = self.links.values().map(Link::next_ask).min().unwrap_or(Time::NEVER);
-        let next_ask = next_ask.max(self.pace.ready_at()) + BULK_BURST / 2;
-        self.links.values().map(Link::due).fold(next_ask, Time::min).max(now)
+        self.flows.values().map(Flow::due).fold(next_ask + BULK_BURST / 2, Time::min).max(now)
     }
 }
 
 fn next_turn<Name: Clone>(
     now: Time,
-    links: &mut BTreeMap<SocketAddr, Link<Name>>,
+    flows: &mut BTreeMap<SocketAddr, Flow<Name>>,
     last: Option<SocketAddr>,
-) -> Option<(SocketAddr, &mut Link<Name>)> {
-    let able = links.iter_mut().filter(|(_, link)| link.next_ask() <= now);
-    able.min_by_key(|&(&source, _)| Some(source) <= last).map(|(&source, link)| (source, link))
+) -> Option<(SocketAddr, &mut Flow<Name>)> {
+    let able = flows.iter_mut().filter(|(_, flow)| flow.next_ask() <= now);
+    able.min_by_key(|&(&source, _)| Some(source) <= last).map(|(&source, flow)| (source, flow))
 }

@@ -5,21 +5,21 @@
 //!
 //! Neither end sends anything itself. Its user names the blobs, and carries each [`Fetch`] and [`Piece`].
 
+mod capacity;
+mod controller;
 mod downloads;
-mod link;
+mod flow;
 mod messages;
-mod pace;
 #[cfg(test)]
 mod tests;
 mod timing;
 mod transfer;
 mod uploads;
-mod window;
 
 pub use downloads::Downloads;
-pub use link::{MOST_PROBES, patience};
+pub use flow::{MOST_PROBES, patience};
 pub use messages::PIECES_IN_A_FETCH;
 pub use messages::{Blob, Content, Fetch, Label, Limits, Piece, Received, Ticket};
-pub use timing::{BULK_BURST, HARMFUL_QUEUEING, QUEUE_STANDS_AFTER, SOURCE_SILENT_AFTER, TARGET_QUEUEING};
+pub use timing::{BULK_BURST, QUEUE_SHARE, SOURCE_SILENT_AFTER};
 pub use uploads::MOST_WAITING;
 pub use uploads::{Stock, Uploads};

@@ -10,7 +10,7 @@ const LIMITS: Limits = Limits { piece_bytes: 1000, blob_bytes: 8 << 20 };
 const STEP: Duration = Duration::from_micros(250);
 
 enum Packet {
-    Fetch(Fetch<u8>),
+    Fetch(Fetch<u64>),
     Piece(Piece, Vec<u8>),
 }
 
@@ -21,8 +21,8 @@ struct Pair {
     piece_time: Duration,
     blob: Option<Blob>,
     random: fastrand::Rng,
-    downloads: Downloads<u8>,
-    uploads: Uploads<u8>,
+    downloads: Downloads<u64>,
+    uploads: Uploads<u64>,
     packets: BTreeMap<(Time, usize), Packet>,
     link_free: Time,
     /// Each end is frozen for a fifth of the time, in turn.
@@ -103,7 +103,7 @@ impl Pair {
     }
 
     fn poll_source(&mut self, now: Time, delay: Duration) {
-        let find = |_: &u8| self.blob.clone().map_or(Stock::Missing, |blob| Stock::Ready(blob.into()));
+        let find = |_: &u64| self.blob.clone().map_or(Stock::Missing, |blob| Stock::Ready(blob.into()));
         self.uploads.poll(now, find, |_, _, piece, bytes| {
             self.pieces_sent += 1;
             if self.link_free - now < Duration::from_millis(50) {
@@ -154,7 +154,13 @@ fn load_on(mut pair: Pair, piece_time: Duration) -> (f32, f32) {
         let end = pair.now + Duration::from_secs(seconds);
         while pair.now < end {
             if pair.downloads.is_idle(source()) {
-                pair.downloads.begin(pair.now, 7, source(), Duration::from_millis(40), 200_000);
+                pair.downloads.begin(
+                    pair.now,
+                    pair.now.as_nanos(),
+                    source(),
+                    Duration::from_millis(40),
+                    200_000,
+                );
             }
             pair.step();
         }

@@ -3,6 +3,8 @@ use crate::messages::{Blob, Indexes, Label, Limits, PIECES_IN_A_FETCH};
 /// One blob on its way from one source.
 pub(crate) struct Transfer<Name> {
     pub name: Name,
+    /// Somebody is waiting for it.
+    pub is_urgent: bool,
     /// Known from the first piece.
     label: Option<Label>,
     /// A guess until then.
@@ -31,6 +33,7 @@ impl<Name> Transfer<Name> {
         let (bytes, received, lost) = Default::default();
         Self {
             name,
+            is_urgent: false,
             label: None,
             pieces,
             bytes,

@@ -7,9 +7,14 @@ use crate::position::{PerIntake, Position};
 use crate::streams::{Arrival, Streams};
 use crate::timing::{BASE_DELAY_WINDOW, LATE_AFTER, LOAD_INTERVAL, LONGEST_QUEUE, QUEUEING_SEVERE};
 
+/// About what the IP, UDP and our own headers and the tag add to the frames in a datagram.
+const DATAGRAM_OVERHEAD_BYTES: u64 = 64;
+
 /// What the streams brought in one interval.
 pub(crate) struct Load {
     pub purges_per_s: PerIntake<u32>,
+    /// All that the push and repair brought, with copies and headers.
+    pub bytes_per_s: u32,
     /// For each stream, the shortest time that a frame spent in queues, averaged over the purges. Jitter and
     /// repaired losses let some frames through promptly, so only a standing queue raises it. `None` if the load
     /// was too light to matter.
@@ -47,6 +52,7 @@ struct StreamMeter {
 
 pub(crate) struct Meter {
     streams: PerIntake<StreamMeter>,
+    bytes: u64,
     interval_began: Time,
     window_began: Time,
     queue: Option<Queue>,
@@ -64,6 +70,7 @@ impl Meter {
         };
         Self {
             streams: (0..intakes).map(|_| idle).collect(),
+            bytes: 0,
             interval_began: now,
             window_began: now,
             queue: None,
@@ -105,6 +112,10 @@ impl Meter {
         }
     }
 
+    pub fn count_datagram(&mut self, frame_bytes: usize) {
+        self.bytes += frame_bytes as u64 + DATAGRAM_OVERHEAD_BYTES;
+    }
+
     pub fn queue(&self) -> Option<Queue> {
         self.queue
     }
@@ -132,7 +143,7 @@ impl Meter {
             }
         }
         let delay = (rate(purges) >= LEAST_CAPACITY).then(|| Duration::from_micros(waited_us / purges));
-        Some(Load { purges_per_s, delay })
+        Some(Load { purges_per_s, bytes_per_s: rate(std::mem::take(&mut self.bytes)), delay })
     }
 }
 

@@ -65,7 +65,7 @@ pub(super) struct Tally {
     pub state_bytes: usize,
     /// Of the chunks that are not whole yet, and that the node itself lacks.
     pub pieces_come: usize,
-    pub has_met_queue: bool,
+    pub link_bytes_per_s: Option<u64>,
     /// An intake has said that no log has any frame up to here.
     pub gone: Option<Positions>,
     pub bytes_sent: u64,

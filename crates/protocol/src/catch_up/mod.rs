@@ -35,18 +35,6 @@ pub(crate) use chunk::Chunk;
 pub(crate) use sources::Surroundings;
 pub use worker::ChunkWorker;
 
-/// How hard a node is catching up. It only rises until the node keeps up again.
-///
-/// A chunk crosses a link once for a whole region, and a push or a repair once for each feeder. So those make way.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Effort {
-    /// Pull repair can fetch all that it lacks, if anything.
-    Short,
-    Long,
-    /// Its link has no room for more.
-    FillsLink,
-}
-
 pub(crate) struct CatchUp {
     backlog: Backlog,
     /// On an intake: its log has dropped the frames up to here.
@@ -64,7 +52,8 @@ pub(crate) struct CatchUp {
     awaits_tally: bool,
     is_worker_busy: bool,
     worker_bytes: usize,
-    effort: Effort,
+    is_reading: bool,
+    link_bytes_per_s: Option<u64>,
     /// How far the last view let the worker apply each stream, and how far it may be doing so.
     allowed: [Position; MAX_INTAKES],
     applying: [Position; MAX_INTAKES],
@@ -91,7 +80,8 @@ impl CatchUp {
             awaits_tally: false,
             is_worker_busy: false,
             worker_bytes: 0,
-            effort: Effort::Short,
+            is_reading: false,
+            link_bytes_per_s: None,
             allowed: Default::default(),
             applying: Default::default(),
             log_reads: VecDeque::new(),
@@ -109,15 +99,14 @@ impl CatchUp {
         &self.backlog
     }
 
-    pub fn effort(&self) -> Effort {
-        self.effort
+    /// Whether it lacks more than pull repair should fetch. That stays so until it keeps up again.
+    pub fn is_reading(&self) -> bool {
+        self.is_reading
     }
 
-    /// The link has no room for more. Short gaps are no reason to change anything for that.
-    pub fn notice_full_link(&mut self) {
-        if self.effort == Effort::Long {
-            self.effort = Effort::FillsLink;
-        }
+    /// The capacity of its link to other cities, as last measured while it is reading.
+    pub fn link_bytes_per_s(&self) -> Option<u64> {
+        self.link_bytes_per_s.filter(|_| self.is_reading)
     }
 
     /// Some intake's log held these positions after `asked`.
@@ -136,9 +125,9 @@ impl CatchUp {
             events.emit(now, event);
         }
         if self.backlog.target().is_none() || self.backlog.keeps_up() {
-            self.effort = Effort::Short;
+            (self.is_reading, self.link_bytes_per_s) = (false, None);
         } else if self.backlog.is_long() {
-            self.effort = self.effort.max(Effort::Long);
+            self.is_reading = true;
         }
     }
 
@@ -225,9 +214,7 @@ impl CatchUp {
     fn handle_tally(&mut self, now: Time, tally: Tally, cx: &mut Context) {
         (self.awaits_tally, self.applying) = (false, self.allowed);
         (self.is_worker_busy, self.worker_bytes) = (tally.is_busy, tally.state_bytes);
-        if tally.has_met_queue {
-            self.notice_full_link();
-        }
+        self.link_bytes_per_s = tally.link_bytes_per_s.or(self.link_bytes_per_s);
         self.backlog.notice_pieces(now, tally.pieces_come);
         if let Some(gone) = tally.gone {
             self.gone.raise_to(&gone);

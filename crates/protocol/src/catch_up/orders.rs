@@ -11,10 +11,7 @@ use super::sources::Sources;
 use super::waiters::Waiters;
 use crate::bulk::{Downloads, PIECES_IN_A_FETCH};
 use crate::position::MAX_INTAKES;
-use crate::timing::{
-    HARMFUL_QUEUEING, LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, QUEUE_STANDS_AFTER, SOURCE_SILENT_AFTER,
-    WORD_TRUSTED_FOR,
-};
+use crate::timing::{LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, SOURCE_SILENT_AFTER, WORD_TRUSTED_FOR};
 use crate::wire::{ChunkName, ChunkOffer};
 
 /// So many chunks are on order at once. Each comes by a route of its own, so they must cover the slowest route's delay.
@@ -92,8 +89,6 @@ pub(super) struct Orders {
     most_pieces: usize,
     /// It has given up waiting for some source since then.
     is_stuck: bool,
-    /// When the first and the last came of a run of the logs' answers that were all far later than their paths allow.
-    late_answers: Option<(Time, Time)>,
 }
 
 impl Orders {
@@ -248,25 +243,7 @@ impl Orders {
         !self.unplaced.is_empty()
     }
 
-    /// Whether the logs' answers stand in a deep queue. They are small, and show it where hardly a piece arrives.
-    pub fn has_met_queue(&self) -> bool {
-        self.late_answers.is_some_and(|(first, last)| last - first >= QUEUE_STANDS_AFTER)
-    }
-
-    pub fn handle_offer(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        offer: &ChunkOffer,
-        sources: &Sources,
-        waiters: &Waiters,
-    ) {
-        if let Some((ordered, least)) =
-            offer.ordered.zip(sources.round_trip(from)).filter(|_| sources.is_intake(from))
-        {
-            let first = self.late_answers.map_or(now, |(first, _)| first);
-            self.late_answers = (now - ordered > least + HARMFUL_QUEUEING).then_some((first, now));
-        }
+    pub fn handle_offer(&mut self, now: Time, from: SocketAddr, offer: &ChunkOffer, waiters: &Waiters) {
         if let Some(supplier) = self.suppliers.get_mut(&from) {
             supplier.unanswered = 0;
             if let Some(ordered) = offer.ordered {
@@ -342,7 +319,6 @@ impl Orders {
                     let likely_bytes = self.likely_bytes[usize::from(key.stream)]
                         .unwrap_or(PIECES_IN_A_FETCH * LIMITS.piece_bytes);
                     downloads.begin(now, order.name, source, round_trip, likely_bytes);
-                    downloads.expect(source, measured.unwrap_or_default());
                     if sources.is_unsaved(order.name) {
                         downloads.hurry(source);
                     }

@@ -166,7 +166,7 @@ impl ChunkWorker {
                 self.outbox.send(from, &Body::ChunkOffer(Box::new(offer)), network);
             }
             Body::ChunkOffer(offer) => {
-                self.orders.handle_offer(came, from, &offer, &self.sources, &self.waiters);
+                self.orders.handle_offer(came, from, &offer, &self.waiters);
                 // An intake goes by the other logs' own reports.
                 if let Some(gone) = offer.gone.filter(|_| !self.has_log() && self.sources.is_intake(from)) {
                     self.tally.gone.get_or_insert_with(|| gone.clone()).raise_to(&gone);
@@ -348,7 +348,7 @@ impl ChunkWorker {
             is_busy: self.is_busy,
             state_bytes: self.shelf.bytes() + self.downloads.bytes(),
             pieces_come: self.downloads.pieces_come(|&name| !self.view.holds(name)),
-            has_met_queue: self.downloads.has_met_queue() || self.orders.has_met_queue(),
+            link_bytes_per_s: self.downloads.link_bytes_per_s(),
             ..std::mem::take(&mut self.tally)
         };
         self.note(FromWorker::Tally(tally));

@@ -4,7 +4,6 @@ use larkspur_types::Time;
 
 use super::Edge;
 use crate::backpressure::Meter;
-use crate::catch_up::Effort;
 use crate::datagram::Network;
 use crate::multicast::Turn;
 use crate::timing::QUEUEING_TARGET;
@@ -28,12 +27,9 @@ impl Edge {
         };
         let meter = self.node.meter.get_or_insert_with(|| Meter::new(now, self.node.streams.count()));
         overlay.hear_queue(now, meter.queue());
-        if overlay.is_thin() {
-            self.node.catch_up.notice_full_link();
-        }
-        overlay.hear_catch_up(self.node.catch_up.effort() == Effort::FillsLink);
         let Some(load) = meter.take_load(now) else { return };
         overlay.hear_rate(now, load.purges_per_s.iter().fold(0, |all: u32, &rate| all.saturating_add(rate)));
+        overlay.hear_capacity(self.node.catch_up.link_bytes_per_s(), load.bytes_per_s);
         // The gap and the queue of a city that is back from a split say nothing of what the push can carry.
         let is_returning = self.node.catch_up.backlog().is_long() && !self.node.lease.is_valid(now);
         if let Some(delay) = load.delay.filter(|&delay| delay > QUEUEING_TARGET && is_head && !is_returning) {

@@ -22,7 +22,6 @@ pub(crate) use direct::DirectPush;
 pub(crate) use forwarding::{forward, send_to_intake};
 pub(crate) use overlay::{Overlay, Turn};
 
-use crate::catch_up::Effort;
 use crate::config::Config;
 use crate::contact::{Need, Source};
 use crate::context::Context;
@@ -71,14 +70,17 @@ impl Multicast {
 
     /// Spares a feeder's link to other cities if that is full.
     pub fn follow_link(&mut self, overlay: Option<&Overlay>) {
-        self.push.feeds_cities = !overlay.is_some_and(Overlay::is_thin);
+        let is_thin = overlay.is_some_and(Overlay::is_thin);
+        self.push.feeds_cities = !is_thin;
+        self.puller.follow_link(is_thin, overlay.map_or(Duration::ZERO, Overlay::standing_queue));
         if overlay.is_some_and(Overlay::is_overflowing) {
             self.puller.back_off();
         }
     }
 
-    pub fn leave_backlog(&mut self, effort: Effort) {
-        self.puller.leave_backlog(effort);
+    /// Takes whether catch-up is reading a long gap.
+    pub fn leave_backlog(&mut self, is_reading: bool) {
+        self.puller.leaves_backlog = is_reading;
     }
 
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {

@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::catch_up::Effort;
 use crate::contact::{Need, Source};
 use crate::position::{MAX_INTAKES, PerIntake, Position};
 use crate::span::{Span, SpanSet};
 use crate::streams::{Arrival, LONG_GAP_FRAMES, Stream, Streams};
-use crate::timing::{BEAT, LONGEST_QUEUE, PUSH_FLOWING_FOR, REPAIR_GRACE};
+use crate::timing::{BEAT, LONGEST_QUEUE, LONGEST_ROUND_TRIP_ALLOWANCE, PUSH_FLOWING_FOR, REPAIR_GRACE};
 use crate::wire::{Digest, Spacing};
 
 const MAX_WANTS: usize = 512;
@@ -57,7 +56,12 @@ pub(super) struct Puller {
     /// Pulls share datagrams as pushes do, so each round of them is followed by half a spacing's rest.
     rests_until: Time,
     backoff: u32,
-    catch_up: Effort,
+    /// Catch-up is reading a long gap.
+    pub leaves_backlog: bool,
+    /// It does so over a thin link. A chunk crosses that once for a whole region, and a repair once for each feeder.
+    makes_way: bool,
+    /// How long answers queue meanwhile. A pull that is repeated sooner only lengthens that.
+    queue: Duration,
     /// Since the last review.
     pushed_frames: usize,
     ordered_frames: usize,
@@ -77,7 +81,9 @@ impl Puller {
             spacings: PerIntake::new(),
             rests_until: Time::ZERO,
             backoff: 0,
-            catch_up: Effort::Short,
+            leaves_backlog: false,
+            makes_way: false,
+            queue: Duration::ZERO,
             pushed_frames: 0,
             ordered_frames: 0,
             repaired_frames: 0,
@@ -103,7 +109,7 @@ impl Puller {
 
     /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
     fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
-        round_trip * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
+        (round_trip + self.queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
     }
 
     /// A parent has pushed these new frames. Another push follows within `next`, if that is given.
@@ -156,8 +162,7 @@ impl Puller {
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| stream.held.gaps(span));
-        let is_full = self.catch_up == Effort::FillsLink;
-        let wants = lacking.filter(|gap| !is_full || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
+        let wants = lacking.filter(|gap| !self.makes_way || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
             stream: index,
             span,
             holder,
@@ -172,7 +177,7 @@ impl Puller {
     /// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
     fn left_to_catch_up(&self, stream: &Stream, known: Position) -> Position {
         let newest = known.max(stream.held.highest());
-        let is_left = self.catch_up > Effort::Short || has_long_gap(stream, newest);
+        let is_left = self.leaves_backlog || has_long_gap(stream, newest);
         Position(if is_left { newest.0.saturating_sub(LONG_GAP_FRAMES / 2) } else { 0 })
     }
 
@@ -191,8 +196,11 @@ impl Puller {
         self.backoff = self.backoff.max(MAX_BACKOFF / 2);
     }
 
-    pub fn leave_backlog(&mut self, effort: Effort) {
-        if std::mem::replace(&mut self.catch_up, effort) != effort && effort == Effort::FillsLink {
+    pub fn follow_link(&mut self, is_thin: bool, queue: Duration) {
+        self.queue =
+            if self.leaves_backlog { queue.min(LONGEST_ROUND_TRIP_ALLOWANCE * 2) } else { Duration::ZERO };
+        self.makes_way = is_thin && self.leaves_backlog;
+        if self.makes_way {
             self.wants.retain(|want| !want.is_backlog);
         }
     }
@@ -263,7 +271,7 @@ impl Puller {
             let next = source(want.need(), want.tries).filter(|_| !is_offered);
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
             // A whole region pulls its backlog at once, and may share a link on which the answers queue.
-            let may_queue = want.is_backlog || self.catch_up == Effort::FillsLink;
+            let may_queue = want.is_backlog || self.makes_way;
             let least = if may_queue { LONGEST_QUEUE } else { Duration::ZERO };
             want.due = now + self.timeout(round_trip, want.tries - 1).max(least);
         }
@@ -276,7 +284,7 @@ impl Puller {
     fn probe(&mut self, now: Time, streams: &Streams, source: Option<Source>, pulls: &mut Pulls) {
         self.probe_due = Time::NEVER;
         // On a full link the push is only queued, and the answer would repeat all that the queue holds.
-        let is_useful = self.probes < MAX_TRIES && self.catch_up != Effort::FillsLink;
+        let is_useful = self.probes < MAX_TRIES && !self.makes_way;
         let Some(source) = source.filter(|_| is_useful) else { return };
         self.probe_due = now + self.timeout(source.round_trip, self.probes);
         self.probes += 1;

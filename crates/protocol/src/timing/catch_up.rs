@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 pub use larkspur_transport::BULK_BURST;
-pub(crate) use larkspur_transport::{
-    HARMFUL_QUEUEING, QUEUE_STANDS_AFTER, SOURCE_SILENT_AFTER, TARGET_QUEUEING,
-};
+pub(crate) use larkspur_transport::SOURCE_SILENT_AFTER;
 
 use super::units::{fits, ms, secs};
 

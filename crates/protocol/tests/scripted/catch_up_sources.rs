@@ -269,10 +269,9 @@ fn an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time() {
     }
 }
 
-/// The push and its repair take over half of the link, and what is left would need 20 s for the backlog.
+/// Even without its copies the push takes half of the link.
 #[test]
-#[should_panic(expected = "the city catches up late")]
-fn known_issue_two_feeders_on_a_link_that_the_push_half_fills_catch_up_late() {
+fn two_feeders_on_a_link_that_the_push_half_fills_catch_up_in_time() {
     for delay in [20, 30, 40, 50, 60] {
         let (mut net, edges) = region(1, 2, ms(delay));
         let is_in_time = catches_up_beside_the_push(&mut net, edges[0], |net| share_link(net, 0.8, secs(1)));

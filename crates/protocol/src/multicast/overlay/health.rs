@@ -10,7 +10,7 @@ use larkspur_types::Time;
 
 use crate::backpressure::Queue;
 use crate::contact::Contact;
-use crate::timing::{FULL_AFTER, LATE_AFTER, LONGEST_QUEUE, THIN_FOR};
+use crate::timing::{DEEP_QUEUE, FULL_AFTER, LATE_AFTER, LONGEST_QUEUE, QUEUE_STANDS_AFTER, THIN_FOR};
 use crate::wire::LinkState;
 
 /// The shares of lost and of late answers are averages over about so many.
@@ -21,6 +21,9 @@ const BAD_LOST_SHARES: [f32; 2] = [0.4, 0.28];
 const BAD_LATE_SHARES: [f32; 2] = [0.45, 0.3];
 /// Each frame comes several ways, so random loss seldom leaves this many gaps at once.
 const GAPS_IN_AN_OVERFLOW: usize = 3;
+/// A link has no room for catch-up below the first of these multiples of one feeder's push, until it is over the
+/// second. At the first, both feeders' copies take about half of it.
+const ROOMY_LINKS: [u64; 2] = [3, 5];
 
 /// The running share of answers that had some fault.
 #[derive(Default)]
@@ -46,17 +49,27 @@ pub(super) struct Health {
     queue: Duration,
     /// When the last two answers came that had met no queue, the earlier first.
     unqueued: [Time; 2],
+    /// When an answer last came that was not late, and one that had met no deep queue.
+    last_prompt: Time,
+    last_shallow: Time,
+    last_answer: Time,
+    /// How much longer the last few answers took than their paths ever have.
+    queueings: [Duration; 3],
     /// When the link was last found full, and until when it counts as thin.
     thin: Option<Range<Time>>,
     /// Since then.
     peak_purges_per_s: u32,
-    /// Catch-up needs all the room that the link has.
-    pub is_filled: bool,
+    /// What the push brings this node while it has its copies, smoothed.
+    push_bytes_per_s: u64,
+    /// Those leave catch-up too little of the link.
+    crowds_catch_up: bool,
 }
 
 impl Health {
     /// Takes another city's answer to an ask that was sent at `asked`, before the contact does.
     pub fn hear(&mut self, now: Time, contact: &Contact, asked: Time) {
+        let queueing = (now - asked).saturating_sub(contact.shortest_round_trip());
+        self.hear_standing_queue(now, queueing);
         let by = (now - asked).saturating_sub(contact.round_trip());
         // Otherwise the end of a split would look like heavy loss, and a longer path or a freeze like a queue.
         if contact.is_lost(now) || !contact.has_answered() || by > LONGEST_QUEUE {
@@ -65,12 +78,29 @@ impl Health {
         if let Some(was_lost) = contact.shows_loss(asked) {
             self.lost.add(was_lost, BAD_LOST_SHARES);
         }
-        if by < LATE_AFTER / 4 && contact.is_measured() {
+        if queueing < LATE_AFTER / 4 && contact.is_measured() {
             self.unqueued = [self.unqueued[1], now];
         }
         self.late.add(by > LATE_AFTER, BAD_LATE_SHARES);
         if self.late.is_bad {
             self.late_until = now + THIN_FOR;
+        }
+    }
+
+    /// Frames cannot show a queue that stood before they came, as after a heal. Catch-up keeps queues short, so one that
+    /// stands, and is deep or loses much, is the push's own. A busy host makes neither, nor does a longer path.
+    fn hear_standing_queue(&mut self, now: Time, queueing: Duration) {
+        self.queueings = [self.queueings[1], self.queueings[2], queueing];
+        let was_silent = now - std::mem::replace(&mut self.last_answer, now) > 2 * QUEUE_STANDS_AFTER;
+        if queueing < LATE_AFTER || was_silent {
+            self.last_prompt = now;
+        }
+        if queueing < DEEP_QUEUE || was_silent {
+            self.last_shallow = now;
+        }
+        let since = if self.lost.is_bad { self.last_prompt } else { self.last_shallow };
+        if now - since > QUEUE_STANDS_AFTER && self.thin.as_ref().is_none_or(|thin| thin.end <= now) {
+            (self.thin, self.peak_purges_per_s) = (Some(now..now + THIN_FOR), 0);
         }
     }
 
@@ -91,23 +121,39 @@ impl Health {
 
     /// The copies come back when the load has fallen so far that they would fit, and otherwise are tried seldom.
     pub fn hear_rate(&mut self, now: Time, purges_per_s: u32) {
+        let has_drained = self.standing_queue() < LATE_AFTER;
         let Some(thin) = self.thin.as_mut().filter(|thin| thin.contains(&now)) else { return };
         self.peak_purges_per_s = self.peak_purges_per_s.max(purges_per_s);
-        if purges_per_s < self.peak_purges_per_s / 8 {
+        if purges_per_s < self.peak_purges_per_s / 8 && has_drained {
             thin.end = now;
         } else if self.lost.is_bad {
             thin.end = now + THIN_FOR;
         }
     }
 
+    /// Takes the link's capacity, which is measured only during a long catch-up. A queue does not enter into it, so a
+    /// busy host keeps its copies.
+    pub fn hear_capacity(&mut self, link_bytes_per_s: Option<u64>, pushed_bytes_per_s: u32) {
+        if !self.crowds_catch_up {
+            self.push_bytes_per_s = (3 * self.push_bytes_per_s + u64::from(pushed_bytes_per_s)) / 4;
+        }
+        let needed = self.push_bytes_per_s * ROOMY_LINKS[usize::from(self.crowds_catch_up)];
+        self.crowds_catch_up = link_bytes_per_s.is_some_and(|link| link < needed);
+    }
+
     pub fn state(&self, now: Time) -> LinkState {
-        if self.is_filled || self.thin.as_ref().is_some_and(|thin| thin.contains(&now)) {
+        if self.crowds_catch_up || self.thin.as_ref().is_some_and(|thin| thin.contains(&now)) {
             LinkState::Thin
         } else if self.lost.is_bad || now < self.late_until {
             LinkState::Impaired
         } else {
             LinkState::Sound
         }
+    }
+
+    /// It may be a path that has grown.
+    pub fn standing_queue(&self) -> Duration {
+        self.queueings.into_iter().min().unwrap_or_default()
     }
 
     pub fn is_lossy(&self) -> bool {

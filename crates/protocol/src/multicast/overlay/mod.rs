@@ -15,6 +15,7 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
@@ -188,9 +189,8 @@ impl Overlay {
         self.health.hear_queue(now, queue);
     }
 
-    /// Takes whether catch-up fills the link. The push cannot show a queue that loses nothing, or that stood before it.
-    pub fn hear_catch_up(&mut self, fills_link: bool) {
-        self.health.is_filled = fills_link;
+    pub fn hear_capacity(&mut self, link_bytes_per_s: Option<u64>, pushed_bytes_per_s: u32) {
+        self.health.hear_capacity(link_bytes_per_s, pushed_bytes_per_s);
     }
 
     pub fn hear_rate(&mut self, now: Time, purges_per_s: u32) {
@@ -199,6 +199,10 @@ impl Overlay {
 
     pub fn is_overflowing(&self) -> bool {
         !self.health.queue().is_zero()
+    }
+
+    pub fn standing_queue(&self) -> Duration {
+        self.health.standing_queue()
     }
 
     pub fn is_sound(&self) -> bool {

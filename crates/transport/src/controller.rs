@@ -1,0 +1,221 @@
+//! Congestion control: how many pieces a reader may have on order from one source.
+//!
+//! A reader aims to keep a fixed *share* of pieces waiting in queues: what the narrowest link sends in
+//! [`QUEUE_SHARE`], divided among its sources. Each answer shows how long it queued, and so how much of the window
+//! merely waited. The next window is the rest of it, plus the share. That is the rule of FAST TCP (Wei, Jin, Low and
+//! Hegde, 2006), with the share scaled to the link.
+//!
+//! It settles at `rate = share / queueing`, which gives these without further rules:
+//!
+//! - Readers behind one link get equal rates, and each adds only `QUEUE_SHARE` to the wait of a fresh purge.
+//! - The rate depends on the present queue alone, so no past trouble keeps it low.
+//! - A delay that no reader can drain, as on a busy host, slows it in proportion and never stops it.
+//!
+//! Three cases need more. A long, empty path would take too many round trips to fill share by share, so growth
+//! speeds up while the share is unused. A queue too short to show as delay shows as heavy loss. And a long delay that
+//! never ends is a longer path.
+
+use std::time::Duration;
+
+use larkspur_types::{Time, TokenBucket};
+
+use crate::capacity::Capacity;
+use crate::messages::PIECES_IN_A_FETCH;
+use crate::timing::{
+    BULK_BURST, LONGEST_DETOUR, LONGEST_STANDING_QUEUE, QUEUE_SHARE, QUEUE_STANDS_AFTER, USUAL_WAIT,
+};
+
+/// About as many as TCP begins with, for all sources together. A whole region begins at once, and may share one link.
+const FIRST_PIECES: f32 = 12.0;
+/// A second of a burst of purges, with room for copies.
+const HURRIED_PIECES: f32 = 768.0;
+/// Fewer show nothing of the link's capacity.
+const SHORTEST_TRAIN: usize = 2;
+/// Enough to notice that a queue has drained.
+const LEAST_PIECES_PER_S: f32 = 4.0;
+/// The most that the window is multiplied or divided by in a round trip.
+const MOST_GAIN: f32 = 4.0;
+/// The gain that is left near the link's capacity.
+const LEAST_GAIN: f32 = 1.25;
+/// After so many round trips with its share unused, the window doubles in each.
+const ROUND_TRIPS_TO_DOUBLING: f32 = 4.0;
+/// Loss up to this is the path's own. The promises hold to 10%.
+const RANDOM_LOSS: f32 = 1.0 / 3.0;
+/// The share of lost pieces is an average over about so many.
+const PIECES_AVERAGED: f32 = 128.0;
+/// The pace is this much more than a window in each round trip, so that it spreads the window and does not limit it.
+const PACE_GAIN: f32 = 1.25;
+
+/// What the first piece of an answer shows.
+pub(crate) struct Sample {
+    /// What [`Controller::ask`] returned for its request, and how many pieces that named.
+    pub load: f32,
+    pub pieces: usize,
+    /// Of the path alone.
+    pub round_trip: Duration,
+    pub waited_at_source: Duration,
+    /// How many sources the reader is using.
+    pub sources: usize,
+}
+
+/// The window is always finite and positive. All rates are in pieces a second.
+pub(crate) struct Controller {
+    window: f32,
+    pace: TokenBucket,
+    rate: f32,
+    most_rate: f32,
+    capacity: Capacity,
+    least_round_trip: Duration,
+    least_queueing: LeastDelay,
+    least_wait: LeastDelay,
+    lost_share: f32,
+    /// The pieces of requests that brought no sample, since the last one. The next speaks for them too.
+    unsampled: usize,
+    /// When it last had half of its share in the queue.
+    last_queued: Option<Time>,
+    has_sample: bool,
+}
+
+impl Controller {
+    /// `round_trip` is the least that is known, or the most there is.
+    pub fn new(now: Time, round_trip: Duration, most_rate: f32, sources: usize) -> Self {
+        Self {
+            window: (FIRST_PIECES / sources as f32).max(2.0 * SHORTEST_TRAIN as f32),
+            pace: TokenBucket::new(most_rate as u64, BULK_BURST),
+            rate: most_rate,
+            most_rate,
+            capacity: Capacity::default(),
+            least_round_trip: round_trip,
+            least_queueing: LeastDelay::new(now, QUEUE_STANDS_AFTER),
+            least_wait: LeastDelay::new(now, QUEUE_STANDS_AFTER / 8),
+            lost_share: 0.0,
+            unsampled: 0,
+            last_queued: None,
+            has_sample: false,
+        }
+    }
+
+    pub fn least_round_trip(&self) -> Duration {
+        self.least_round_trip
+    }
+
+    /// What it would ask for, once an answer has come.
+    pub fn rate(&self) -> Option<f32> {
+        self.has_sample.then_some(self.rate / PACE_GAIN)
+    }
+
+    pub fn capacity(&self) -> Option<f32> {
+        self.capacity.pieces_per_s().filter(|_| self.capacity.is_settled())
+    }
+
+    /// Several requests are under way at once, so that the answer to one shows the loss of another.
+    pub fn longest_request(&self) -> usize {
+        let burst = self.rate * 2.0 * BULK_BURST.as_secs_f32();
+        ((self.window / 3.0).min(burst) as usize).clamp(SHORTEST_TRAIN, PIECES_IN_A_FETCH)
+    }
+
+    /// The most pieces that one answer may have, with copies.
+    pub fn longest_answer(&self) -> usize {
+        (self.window / 2.0) as usize
+    }
+
+    /// A window of less than one request is kept by the pace.
+    pub fn has_room(&self, on_order: usize) -> bool {
+        on_order == 0 || (on_order + self.longest_request()) as f32 <= self.window
+    }
+
+    pub fn ready_at(&self) -> Time {
+        self.pace.ready_at()
+    }
+
+    /// Charges for a request, after which so many are `on_order`. Returns how much of the window its answer will test.
+    pub fn ask(&mut self, now: Time, pieces: usize, on_order: usize) -> f32 {
+        self.pace.spend(now, pieces);
+        self.window.min(2.0 * on_order as f32)
+    }
+
+    /// Risks a queue, unless it has met one.
+    pub fn hurry(&mut self) {
+        if self.last_queued.is_none() {
+            (self.window, self.rate) = (self.window.max(HURRIED_PIECES), self.most_rate);
+            self.pace.set_rate(self.rate as u64, BULK_BURST);
+        }
+    }
+
+    /// Of the pieces that were `sent` in one answer, so many have `come`, the last of them `spread` after the first.
+    pub fn end_answer(&mut self, sent: usize, come: usize, spread: Duration) {
+        self.capacity.measure(come, spread);
+        self.unsampled += if come == 0 { sent } else { 0 };
+        let lost_share = sent.saturating_sub(come) as f32 / sent.max(1) as f32;
+        self.lost_share += (lost_share - self.lost_share) * (sent as f32 / PIECES_AVERAGED).min(1.0);
+    }
+
+    pub fn measure(&mut self, now: Time, sample: Sample) {
+        let Sample { load, pieces, round_trip, waited_at_source, sources } = sample;
+        // A line that stands at a slow source is a queue too, in which lost pieces and urgent blobs would wait.
+        let line = self.least_wait.add(now, waited_at_source).saturating_sub(USUAL_WAIT);
+        let queueing = self.queueing(now, round_trip) + line;
+        // The reader rests between its turns.
+        let in_all = self.least_round_trip + waited_at_source.min(USUAL_WAIT) + BULK_BURST + queueing;
+        let in_all_s = in_all.as_secs_f32();
+        let queued = load * queueing.div_duration_f32(in_all);
+        let kept = ((1.0 - self.lost_share) / (1.0 - RANDOM_LOSS)).min(1.0);
+
+        // No train gets through a queue that overflows, so the link may have become thinner unseen.
+        let overflows = kept < 1.0 && queueing > QUEUE_SHARE;
+        let capacity = self.capacity.pieces_per_s().filter(|_| !overflows).map(|it| it.min(self.most_rate));
+        let share = capacity.map_or(0.0, |capacity| capacity * QUEUE_SHARE.as_secs_f32());
+        let share = share.max(SHORTEST_TRAIN as f32) / sources as f32;
+
+        if queued > share / 2.0 || kept < 1.0 {
+            self.last_queued = Some(now);
+        }
+        let unused_for = self.last_queued.map_or(f32::INFINITY, |at| (now - at).div_duration_f32(in_all));
+        let spare = capacity.map_or(f32::INFINITY, |capacity| capacity * in_all_s / (load * sources as f32));
+        let gain = (1.0 + (unused_for / ROUND_TRIPS_TO_DOUBLING).powi(3)).min(spare.sqrt().max(LEAST_GAIN));
+        // One long wait may be a stall or the start of a line.
+        let most_gain = if waited_at_source > USUAL_WAIT { 1.0 } else { MOST_GAIN };
+
+        // The aim rests on the window that caused this answer, so several answers from one queue cut only once.
+        let aim = ((load - queued) * kept * gain + share).clamp(load / MOST_GAIN, load * most_gain);
+        let pieces = pieces + std::mem::take(&mut self.unsampled);
+        // A window that was not in use is no reason to change it.
+        if aim > self.window.max(load) || aim < self.window.min(load) {
+            self.window += (aim - self.window) * (2.0 * pieces as f32 / load).min(1.0);
+        }
+        self.window = self.window.max(LEAST_PIECES_PER_S * in_all_s);
+        debug_assert!(self.window.is_finite() && self.window > 0.0);
+        self.rate = (PACE_GAIN * self.window / in_all_s).min(self.most_rate);
+        self.pace.set_rate(self.rate as u64, 2 * BULK_BURST);
+        self.has_sample = true;
+    }
+
+    /// How much of a round trip was spent in queues.
+    fn queueing(&mut self, now: Time, round_trip: Duration) -> Duration {
+        self.least_round_trip = self.least_round_trip.min(round_trip);
+        let queueing = round_trip - self.least_round_trip;
+        let standing = self.least_queueing.add(now, queueing);
+        if standing > LONGEST_STANDING_QUEUE { queueing - standing.min(LONGEST_DETOUR) } else { queueing }
+    }
+}
+
+/// The least of the delays in this period and the last. It is zero until a whole period has passed.
+struct LeastDelay {
+    period: Duration,
+    began: Time,
+    least: [Duration; 2],
+}
+
+impl LeastDelay {
+    fn new(now: Time, period: Duration) -> Self {
+        Self { period, began: now, least: [Duration::MAX, Duration::ZERO] }
+    }
+
+    fn add(&mut self, now: Time, delay: Duration) -> Duration {
+        if now - self.began >= self.period {
+            (self.least, self.began) = ([Duration::MAX, self.least[0]], now);
+        }
+        self.least[0] = self.least[0].min(delay);
+        self.least[0].min(self.least[1])
+    }
+}
