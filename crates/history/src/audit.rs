@@ -38,7 +38,7 @@ impl Audit<'_> {
                 Some(None) => {}
                 Some(Some(epochs)) => {
                     let is_first = accounted_ms == 0 && epochs.opens_era;
-                    // Only a restored network opens an era again, and its history may be an old backup.
+                    // Only a restored network begins at the first epoch again, and its history may be an old backup.
                     let is_gap =
                         |expected| epochs.first > expected || epochs.opens_era && epochs.first < expected;
                     if !is_first && expected.is_some_and(is_gap) {

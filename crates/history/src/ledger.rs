@@ -28,7 +28,7 @@ pub(crate) struct Epochs {
     pub first: u32,
     /// The first that the following run can claim.
     pub next: u32,
-    /// No epoch of its era comes before `first`.
+    /// No epoch comes before `first`, or in releases up to 0.4.0 none of its era. It is stored under this name.
     pub opens_era: bool,
 }
 
@@ -36,19 +36,15 @@ pub(crate) struct Epochs {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Claim {
     pub epoch: u32,
-    /// The present era's epochs are the ones above this.
-    pub floor: u32,
+    /// How many epochs just below it the same process has passed over.
+    pub skipped: u32,
 }
 
 impl Claim {
-    /// `None` if it has claimed none in this era.
+    /// `None` if it has claimed none.
     fn epochs(self) -> Option<Epochs> {
-        let Self { epoch, floor } = self;
-        (epoch > floor).then(|| Epochs {
-            first: epoch,
-            next: epoch.saturating_add(1),
-            opens_era: epoch - 1 == floor,
-        })
+        let first = self.epoch.saturating_sub(self.skipped);
+        (self.epoch > 0).then(|| Epochs { first, next: self.epoch.saturating_add(1), opens_era: first == 1 })
     }
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_history::Recorder;
 use larkspur_keys::Fingerprinter;
-use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
+use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore, VoteFile};
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
 use larkspur_service::{
@@ -30,7 +30,6 @@ use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
 use crate::metrics::Metrics;
 use crate::origin_file::OriginFile;
-use crate::original::Mark;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
 use crate::publishers::admin::Port;
@@ -124,14 +123,18 @@ impl Daemon {
             tracing::info!(%address, tls = false, "listening for purges");
         }
         if trust_disks {
-            tracing::warn!("--trust-disks is on: if a disk is old or empty, acknowledged purges may be lost");
+            tracing::warn!(
+                "--trust-disks is on: a change to the publishers that only missing intakes hold may be lost"
+            );
         }
 
         let connections = affordable(settings.limits.connections, threads.len());
         let limits = Limits { connections, ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
-        let mark = Mark::open(settings.data.join(TABLE_FOLDER));
-        let quarantine = Quarantine::new(stored_table.version() > 0, mark.is_on_copy());
+        let (votes, last_votes) = VoteFile::open(&settings.data)
+            .inspect_err(|error| tracing::warn!(%error, "cannot record votes in /dev/shm, so a restart will count as a reboot"))
+            .map_or((None, None), |(file, last)| (Some(file), last));
+        let quarantine = Quarantine::new(stored_table.version() > 0, false);
         let confirmation = Arc::new(Confirmation::new(node.clock.clone(), quarantine));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let peers =
@@ -174,14 +177,8 @@ impl Daemon {
         }
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
-        let disk = Disk::start(
-            log,
-            store,
-            Arc::clone(&mark),
-            node.clock.clone(),
-            protocol.clone(),
-            Arc::clone(&failure),
-        )?;
+        let disk =
+            Disk::start(log, store, votes, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
         let results = protocol.clone();
         let (origin_file, origin_leases) =
             OriginFile::open(settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE), move || {
@@ -192,12 +189,8 @@ impl Daemon {
         let mut intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
         intake.recall_origin_leases(origin_leases);
-        if mark.is_on_copy() {
-            tracing::info!("the data folder is a copy, so it counts as old until this intake has recovered");
-            intake.distrust_disk();
-            tokio::spawn(
-                protocol.stopped().run_until_cancelled_owned(mark.adopt_once_recovered(protocol.clone())),
-            );
+        if let Some(record) = last_votes {
+            intake.recall_votes(record);
         }
         let claim =
             owner::claim_once_recovered(protocol.clone(), settings.data.clone(), node.fingerprint_key);

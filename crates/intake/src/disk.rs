@@ -5,13 +5,12 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use larkspur_log::{Error, Log, Reader, TableStore};
+use larkspur_log::{Error, Log, Reader, TableStore, VoteFile};
 use larkspur_protocol::{Batch, Positions, Read, TableBatch};
 use larkspur_runtime::{Clock, Protocol};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::machine::{Command, Disk, IntakeMachine};
-use crate::original::Mark;
 
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// By then every request that waited for the commit has been refused.
@@ -55,7 +54,7 @@ impl Disk {
     pub fn start(
         log: Log,
         store: TableStore,
-        mark: Arc<Mark>,
+        votes: Option<VoteFile>,
         clock: Clock,
         protocol: Protocol<IntakeMachine>,
         failure: DiskFailure,
@@ -71,9 +70,9 @@ impl Disk {
         let table_writer = writer.clone();
         thread::Builder::new()
             .name("table-writer".into())
-            .spawn(move || table_writer.write_table(store, &mark, &table_batches))?;
+            .spawn(move || table_writer.write_table(store, &table_batches))?;
         thread::Builder::new().name("log-writer".into()).spawn(move || writer.write(&clock, &batches))?;
-        Ok(Self { writes, reads, table_writes, spare })
+        Ok(Self { writes, reads, table_writes, spare, votes })
     }
 }
 
@@ -106,7 +105,7 @@ impl Writer {
         }
     }
 
-    fn write_table(&self, mut store: TableStore, mark: &Mark, batches: &Receiver<TableBatch>) {
+    fn write_table(&self, mut store: TableStore, batches: &Receiver<TableBatch>) {
         for batch in batches {
             let written = self.until_there_is_room(batches, || {
                 loop {
@@ -117,10 +116,7 @@ impl Writer {
                 }
             });
             match written {
-                Ok(()) => {
-                    mark.renew();
-                    self.protocol.send(Command::TableSynced);
-                }
+                Ok(()) => self.protocol.send(Command::TableSynced),
                 Err(error) => return self.fail("the table of publishers", &error),
             }
         }

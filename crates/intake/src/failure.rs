@@ -44,9 +44,9 @@ pub enum Failure {
     #[error("{0}; try another intake")]
     Unavailable(#[from] Refusal),
     #[error(
-        "this intake has restarted, and waits for the missing intakes or half of the servers; try another intake"
+        "this intake may have lost a change to the publishers, and waits for the missing intakes; try another intake"
     )]
-    AwaitingServers,
+    LacksTable,
     #[error("this intake has been restored, and is asking the servers which tokens were revoked; try again")]
     AskingEdges,
     #[error("an intake that may have that purge's record did not answer; try again")]
@@ -87,7 +87,7 @@ impl Failure {
                 (StatusCode::TOO_MANY_REQUESTS, "rate_limited")
             }
             Self::Unavailable(_)
-            | Self::AwaitingServers
+            | Self::LacksTable
             | Self::AskingEdges
             | Self::RecordOutOfReach
             | Self::ShuttingDown
@@ -102,7 +102,7 @@ impl Failure {
             Self::TooManyUploads
             | Self::TooManyQuestions
             | Self::Unavailable(_)
-            | Self::AwaitingServers
+            | Self::LacksTable
             | Self::AskingEdges
             | Self::RecordOutOfReach
             | Self::ShuttingDown

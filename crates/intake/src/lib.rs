@@ -24,7 +24,6 @@ mod meaning;
 mod metrics;
 mod order;
 mod origin_file;
-mod original;
 mod outcomes;
 mod owner;
 mod peers;
@@ -41,7 +40,7 @@ pub use daemon::{Daemon, Ending, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};
 pub use order::count_readings;
-pub use roster::{ROSTER_PATH, check_company};
+pub use roster::{GIVE_UP_PATH, ROSTER_PATH, check_company};
 pub use settings::{HistorySettings, Limits, MAX_BODY_BYTES, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.

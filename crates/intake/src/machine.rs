@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_history::{Claim, Recorder};
+use larkspur_log::VoteFile;
 use larkspur_protocol::{
     Batch, CityStatus, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId,
     Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, SignedRoster, Standing,
-    TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
+    TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, VoteRecord,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
@@ -77,6 +78,8 @@ pub struct Disk {
     pub table_writes: mpsc::Sender<TableBatch>,
     /// How far the log may delete each stream to make room.
     pub spare: Arc<Mutex<Positions>>,
+    /// It is in memory, so the protocol's thread writes it.
+    pub votes: Option<VoteFile>,
 }
 
 /// What joins the protocol's table to the rest of the intake.
@@ -207,7 +210,7 @@ impl IntakeMachine {
     }
 
     pub fn claim(&self) -> Claim {
-        Claim { epoch: self.intake.epoch(), floor: self.intake.era().floor_epoch() }
+        Claim { epoch: self.intake.epoch(), skipped: self.intake.skipped_epochs() }
     }
 
     /// How far the publisher's receipts say `done`.
@@ -260,6 +263,10 @@ impl IntakeMachine {
         }
     }
 
+    pub fn trust_disks(&mut self) {
+        self.intake.trust_disks();
+    }
+
     pub fn change_roster(&mut self, now: Time, change: RosterChange) -> Result<(), RosterRefusal> {
         self.intake.change_roster(now, change)
     }
@@ -271,7 +278,7 @@ impl IntakeMachine {
 
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
     fn log_state(&mut self, now: Time, status: &IntakeStatus) {
-        let state = (status.state, status.is_asking_edges || !status.awaited_cities.is_empty());
+        let state = (status.state, status.is_asking_edges || status.is_table_frozen);
         let is_news = self.logged_state.is_none_or(|(logged, at)| {
             logged != state || status.state != IntakeState::Accepting && now - at >= REMINDER_INTERVAL
         });
@@ -355,8 +362,8 @@ impl Machine for IntakeMachine {
             let status = self.status(now);
             self.table
                 .confirmation
-                .awaits_servers
-                .store(!status.awaited_cities.is_empty(), Ordering::Relaxed);
+                .lacks_table
+                .store(status.state == IntakeState::LacksTable, Ordering::Relaxed);
             self.health.note_loss(now, &status.cities);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
@@ -410,6 +417,11 @@ impl IntakeHost for Host<'_> {
         _ = self.disk.writes.send(batch);
     }
 
+    fn record_votes(&mut self, record: Option<&VoteRecord>) {
+        // After a failure there is no record, which only makes the next start count as a reboot.
+        _ = self.disk.votes.as_ref().map(|file| file.write(record));
+    }
+
     fn read(&mut self, read: Read) {
         _ = self.disk.reads.send(read);
     }
@@ -453,23 +465,26 @@ fn explain(status: &IntakeStatus) {
             "not accepting purges yet: the publishers came from a backup or a copy, so it asks the edges which tokens \
              were revoked since. That takes at most 5 s"
         ),
+        IntakeState::Accepting if status.is_table_frozen => tracing::warn!(
+            ?silent,
+            "accepting purges, but no change to the publishers until the silent intakes are back. If they are gone \
+             for good, run `larkspur intakes give-up`"
+        ),
         IntakeState::Accepting => tracing::info!(epoch = status.epoch, "accepting purges"),
         IntakeState::Copying => {
             tracing::info!("not accepting purges yet: copying what the other intakes hold")
         }
-        IntakeState::AwaitingPeers if !status.awaited_cities.is_empty() => tracing::warn!(
+        IntakeState::LacksTable => tracing::error!(
             ?silent,
-            cities = ?status.awaited_cities,
-            "not accepting purges yet: a bare majority of intakes goes on only while it hears half of the servers, \
-             which may have newer publishers. Bring back the silent intakes or cities. If a city is gone for good, \
-             run `larkspur forget CITY`. If the silent intakes are off and no disk was put back, `--trust-disks` goes on"
+            "refusing purges: a node has had a change to the publishers that these intakes' disks lack, such as a \
+             revocation. Start the silent intakes. If they are gone for good, run `larkspur intakes give-up`"
         ),
         IntakeState::AwaitingPeers => tracing::warn!(
             ?silent,
             ?recovering,
-            "not accepting purges yet: too few intakes have answered to show that this disk is up to date. \
-             Start the silent ones. A majority goes on by itself after 20 s, and every edge then refetches its \
-             cache. It waits on if one of its disks is empty, old or a copy, or if an edge has newer publishers"
+            "not accepting purges yet: too few intakes have answered. Start the silent ones. A majority goes on by \
+             itself, unless one of its disks is empty or old. If the silent ones are gone for good, run \
+             `larkspur intakes give-up`"
         ),
         IntakeState::NoMajority => {
             tracing::warn!(?silent, ?recovering, "refusing purges: cannot reach a majority of intakes");

@@ -59,7 +59,7 @@ fn claim(data: &Path, fingerprint_key: &[u8; 32]) {
 }
 
 pub fn check_parts(data: &Path, log: &Stored, table: &StoredTable) -> Result<()> {
-    let of_log = log.marks.era.era.network();
+    let of_log = log.marks.network.id;
     ensure!(
         log.is_blank() || !of_log.is_named() || table.network().is_none_or(|it| it.line() == of_log.line()),
         "the log and the table in {} are from different networks. Start with an empty folder",

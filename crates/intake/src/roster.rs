@@ -21,6 +21,8 @@ use crate::machine::IntakeMachine;
 
 /// Takes a [`RosterChange`] or `null`, and gives each intake's status. The change is asked for until that shows it.
 pub const ROSTER_PATH: &str = "/intakes";
+/// Takes `null`, gives up the missing intakes, and says whether the intake now takes purges and changes.
+pub const GIVE_UP_PATH: &str = "/intakes/give-up";
 /// Long enough for the command that removed an intake to hear of that from it, and for one that has started on an old
 /// roster to hear that it has been added again.
 const NOTICE: Duration = Duration::from_secs(1);
@@ -42,6 +44,13 @@ pub fn routes(
 ) -> Router {
     let lone_config: Option<PathBuf> = config.path.clone().filter(|_| founds_alone(config));
     let is_trial = config.role.one_disk_trial;
+    let (word_to, word_verifier) = (protocol.clone(), Arc::clone(&verifier));
+    let give_up = async move |signed: Request| {
+        let () = word_verifier.signed_json(signed).await?;
+        let is_done =
+            word_to.call(give_up).await.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it is stopping".into()))?;
+        is_done.map(Json).map_err(|error| (StatusCode::CONFLICT, error.to_string()))
+    };
     let change = async move |signed: Request| {
         let change: Option<RosterChange> = verifier.signed_json(signed).await?;
         if let (Some(RosterChange::Add { .. }), Some(path)) = (&change, lone_config.clone()) {
@@ -56,7 +65,19 @@ pub fn routes(
         let intakes = call.await.flatten().ok_or_else(not_ready)?;
         intakes.map(Json).map_err(|error| (StatusCode::CONFLICT, error.to_string()))
     };
-    Router::new().route(ROSTER_PATH, post(change))
+    Router::new().route(ROSTER_PATH, post(change)).route(GIVE_UP_PATH, post(give_up))
+}
+
+/// A word that could not be used at once would lie in wait for a later outage, so it is refused.
+fn give_up(machine: &mut IntakeMachine, now: Time) -> anyhow::Result<bool> {
+    let status = machine.core().status(now);
+    let heard = (0..).zip(&status.intakes).filter(|(_, peer)| peer.is_heard()).map(|(index, _)| index);
+    anyhow::ensure!(
+        machine.core().roster().voters().are_most(heard),
+        "this intake hears no majority. Start or replace enough intakes for one first"
+    );
+    machine.trust_disks();
+    Ok(status.state == IntakeState::Accepting && !status.is_table_frozen)
 }
 
 /// `None` if another intake should be asked. One that is out of touch would refuse what the others can do.

@@ -105,9 +105,7 @@ impl Service {
         match (is_confirmed, table.version()) {
             // Without its disk it gets no confirmations, though it may hear every other intake.
             (false, _) if self.disk_failure.get().is_some() => Err(Refusal::DiskFailed.into()),
-            (false, _) if self.confirmation.awaits_servers.load(Ordering::Relaxed) => {
-                Err(Failure::AwaitingServers)
-            }
+            (false, _) if self.confirmation.lacks_table.load(Ordering::Relaxed) => Err(Failure::LacksTable),
             (_, 0) => Err(Refusal::Recovering.into()),
             (false, _) => Err(Refusal::NoMajority.into()),
             (true, _) if self.confirmation.quarantine.holds(&table) => Err(Failure::AskingEdges),

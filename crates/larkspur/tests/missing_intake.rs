@@ -9,7 +9,7 @@ use larkspur_harness::Testbed;
 use serde_json::{Value, json};
 
 #[test]
-fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
+fn the_rest_go_on_and_have_every_copy_checked() {
     let intakes = "london,paris,washington";
     let testbed = Testbed::start(LARKSPUR, &["--servers", "1", "--intakes", intakes]).unwrap();
     let cluster = testbed.manifest().unwrap();
@@ -28,14 +28,14 @@ fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
         let fault = json!({"fault": kind, "where": city, "role": "intake", "for_ms": for_ms});
         testbed.fault(&fault.to_string()).unwrap();
     }
-    eventually("an intake counts a refetch", || {
+    eventually("an intake counts a sweep", || {
         cluster.intakes().any(|intake| {
             let metrics =
                 client().get(format!("{}/metrics", intake.admin)).send().and_then(|reply| reply.text());
-            metrics.is_ok_and(|metrics| metrics.contains("larkspur_fleet_refetches_total 1"))
+            metrics.is_ok_and(|metrics| metrics.contains("larkspur_sweeps_total 1"))
         })
     });
-    // Nobody purges it, so only an emptied cache can bring this version.
+    // Nobody purges it, so only a sweep can bring this version.
     eventually("the page has been refetched", || read() == ("unpurged".into(), true));
 
     change("new");

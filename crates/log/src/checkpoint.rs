@@ -3,6 +3,8 @@
 //! It is saved after each commit is synced and before the commit counts. So it never claims more than was
 //! on disk, and never less than was voted for.
 
+use std::time::Duration;
+
 use crate::record::{self, Checkpoint, Encoder, Record};
 use crate::{Error, File, Storage};
 
@@ -72,7 +74,8 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<Slot> {
     let Record::Checkpoint(serial, mut checkpoint) = records.next()? else { return None };
     for record in records {
         match record {
-            Record::Era(era) => checkpoint.era = era,
+            Record::Network(network) => checkpoint.network = network,
+            Record::Voted(ms) => checkpoint.voted_at = Some(Duration::from_millis(ms)),
             Record::Mileages(mileages) => checkpoint.mileages = Some(*mileages),
             Record::Roster(roster) => checkpoint.roster = Some(roster.into()),
             _ => break,
@@ -90,11 +93,14 @@ pub struct CheckpointFile {
 impl CheckpointFile {
     pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
         let mut encoder = Encoder::new(SALT, (self.next_block * BLOCK_BYTES) as u64);
-        let (era, mileages, roster) = (checkpoint.era, checkpoint.mileages, checkpoint.roster.clone());
+        let Checkpoint { network, mileages, voted_at, roster, .. } = checkpoint.clone();
         encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
-        encoder.push(&Record::Era(era));
+        encoder.push(&Record::Network(network));
         encoder.push(&Record::Mileages(Box::new(mileages.unwrap_or_default())));
         encoder.push_roster(roster.as_deref());
+        if let Some(at) = voted_at {
+            encoder.push(&Record::Voted(at.as_millis() as u64));
+        }
         // This also wipes the slot of release 0.2.0, which must not stand in for newer ones that are lost.
         encoder.bytes.resize(SLOT_BYTES, 0);
         encoder.write_to(&*self.file)?;

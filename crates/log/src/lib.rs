@@ -28,6 +28,7 @@ mod retention;
 mod segment;
 mod storage;
 mod table_store;
+mod vote_file;
 mod writer;
 
 pub use damage::Damage;
@@ -37,4 +38,5 @@ pub use reader::{Reader, Stats};
 pub use recovery::erase;
 pub use storage::{File, Folder, MemoryDisk, Storage};
 pub use table_store::TableStore;
+pub use vote_file::VoteFile;
 pub use writer::Log;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{EraMarks, Frame, FrameRef, Marks, Mileages, Positions, Roster};
+use larkspur_protocol::{Frame, FrameRef, Marks, Mileages, NetworkMarks, Positions, Roster};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -35,14 +35,16 @@ pub enum Record<'a> {
     HasCheckpoint,
     /// Only in the checkpoint file, with its serial number.
     Checkpoint(u64, Box<Checkpoint>),
-    /// Follows each checkpoint, and each state unless the network has no identity and is in its first era.
-    Era(EraMarks),
+    /// Follows each checkpoint, and each state unless the network has no identity.
+    Network(NetworkMarks),
     /// Precedes each state, and says when its clocks were read, in milliseconds since 1970.
     MarksWritten(u64),
-    /// Only in the checkpoint file, after the era.
+    /// Only in the checkpoint file, after the network.
     Mileages(Box<Mileages>),
     /// Precedes each state and follows each checkpoint, once the intake has one that is more than its config.
     Roster(Box<Roster>),
+    /// Only in the checkpoint file: when the disk last voted, in milliseconds since 1970.
+    Voted(u64),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.
@@ -76,7 +78,9 @@ pub struct Checkpoint {
     pub retired: Option<u64>,
     /// These are stored in the next records. Earlier releases wrote none.
     #[serde(skip)]
-    pub era: EraMarks,
+    pub network: NetworkMarks,
+    #[serde(skip)]
+    pub voted_at: Option<Duration>,
     #[serde(skip)]
     pub mileages: Option<Mileages>,
     #[serde(skip)]

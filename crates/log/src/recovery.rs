@@ -159,8 +159,9 @@ impl Recovered {
         self.stored.marks.discarded.raise_to(&checkpoint.discarded);
         self.stored.marks.mileages = checkpoint.mileages.unwrap_or_default();
         self.raise_own_epoch(checkpoint.epoch, options);
-        if checkpoint.era.era.number() >= self.stored.marks.era.era.number() {
-            self.stored.marks.era = checkpoint.era;
+        self.stored.marks.voted_at = checkpoint.voted_at;
+        if checkpoint.network.leaps >= self.stored.marks.network.leaps {
+            self.stored.marks.network = checkpoint.network;
         }
     }
 
@@ -218,7 +219,7 @@ impl Recovered {
                 Record::Torn => tail.holes.clear(),
                 Record::HasCheckpoint => self.expects_checkpoint = true,
                 Record::MarksWritten(written_ms) => self.next_marks_written_ms = Some(written_ms),
-                Record::Checkpoint(..) | Record::Mileages(_) => {}
+                Record::Checkpoint(..) | Record::Mileages(_) | Record::Voted(_) => {}
                 Record::Frame(frame) => {
                     if let Some(held) = self.stored.held.get_mut(usize::from(frame.stream)) {
                         held.insert(frame.span());
@@ -239,7 +240,7 @@ impl Recovered {
                         *known = Some(roster.into());
                     }
                 }
-                Record::Era(era) => self.stored.marks.era = era,
+                Record::Network(network) => self.stored.marks.network = network,
             }
         }
 
@@ -253,7 +254,8 @@ impl Recovered {
 
     /// Clocks mean nothing apart from the time at which they were read. If damage has cost that, the earlier pair stays.
     fn take_marks(&mut self, marks: Marks) {
-        let marks = Marks { era: self.stored.marks.era, roster: self.stored.marks.roster.take(), ..marks };
+        let marks =
+            Marks { network: self.stored.marks.network, roster: self.stored.marks.roster.take(), ..marks };
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
         match self.next_marks_written_ms.take() {
             Some(written_ms) => self.marks_written_ms = Some(written_ms),

@@ -364,8 +364,8 @@ impl Log {
             }
             encoder.push(&Record::State(Box::new(self.state.clone())));
             encoder.push(&Record::HasCheckpoint);
-            if self.state.marks.era.era != Default::default() {
-                encoder.push(&Record::Era(self.state.marks.era));
+            if self.state.marks.network.id.is_named() {
+                encoder.push(&Record::Network(self.state.marks.network));
             }
         }
         let place = |frame: Frame| {
@@ -397,7 +397,8 @@ impl Log {
             once_held,
             discarded,
             retired: None,
-            era: self.state.marks.era,
+            network: self.state.marks.network,
+            voted_at: self.state.marks.voted_at,
             mileages: Some(self.state.marks.mileages),
             roster: self.state.marks.roster.clone(),
         })

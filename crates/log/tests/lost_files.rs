@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use larkspur_log::{Damage, MemoryDisk, Options, Storage};
-use larkspur_protocol::{Batch, Era, EraMarks, Home, MAX_INTAKES, Marks, Position, Roster, Stored};
+use larkspur_protocol::{Batch, Home, MAX_INTAKES, Marks, NetworkId, NetworkMarks, Position, Roster, Stored};
 
 const CHECKPOINT: &str = "checkpoint";
 /// The log's own stream.
@@ -239,15 +239,15 @@ fn the_mileages_last_as_long_as_the_checkpoint() {
 }
 
 #[test]
-fn the_era_outlives_either_the_checkpoint_or_every_segment() {
-    let era = EraMarks { era: Era::new(3, 77), has_strayed: true, homes: [Home::IN_DOUBT; _] };
+fn the_network_outlives_either_the_checkpoint_or_every_segment() {
+    let network = NetworkMarks { id: NetworkId(77), leaps: 3, homes: [Home::IN_DOUBT; _] };
     for loses_checkpoint in [true, false] {
         let disk = MemoryDisk::default();
         let (mut log, _) = open(&disk, small());
-        log.commit(at(0), &Batch { frames: Vec::new(), marks: Some(Marks { era, ..marks(1) }) }).unwrap();
+        log.commit(at(0), &Batch { frames: Vec::new(), marks: Some(Marks { network, ..marks(1) }) }).unwrap();
         drop(log);
         let lost = if loses_checkpoint { vec![CHECKPOINT.to_owned()] } else { segment_names(&disk) };
         lost.iter().for_each(|name| disk.remove(name).unwrap());
-        assert_eq!(open(&disk, small()).1.marks.era, era);
+        assert_eq!(open(&disk, small()).1.marks.network, network);
     }
 }

@@ -84,9 +84,9 @@ impl Config {
 pub struct IntakeConfig {
     /// Its place in [`Config::roster`].
     pub index: u8,
-    /// The operator's override: recover from any majority, on the promise that none of its disks is old or empty.
+    /// As if [`crate::Intake::trust_disks`] were called at the start. A majority of blank logs may then begin a network too.
     pub trust_disks: bool,
-    /// The wall clock at the start, since 1970. It only helps to order a new network after earlier ones.
+    /// The wall clock at the start, since 1970. It orders a new network after earlier ones, and tells a disk's age.
     pub wall_time: Duration,
     /// The lab's word that these keys have served no earlier network, so that no edge holds a lease from one.
     pub has_fresh_keys: bool,

@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::era::{Era, Home};
 use crate::frame::Frame;
-use crate::position::{MAX_INTAKES, PerIntake, Position, Positions, widen};
+use crate::home::Homes;
+use crate::network_id::{InNetwork, NetworkId};
+use crate::position::{PerIntake, Position, Positions, widen};
 use crate::replication::Mileages;
 use crate::roster::Roster;
 use crate::span::{Span, SpanSet};
@@ -28,14 +29,31 @@ pub struct ClockReading {
     pub micros: u64,
 }
 
-/// What an intake must remember for eras to be safe.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct EraMarks {
-    pub era: Era,
-    /// Whether it has drawn an era, or left any but the first, since it last recovered.
-    pub has_strayed: bool,
-    /// By index. Its own entry says only whether a peer has doubted it since it last recovered.
-    pub homes: [Home; MAX_INTAKES],
+/// What an intake must remember of its network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredNetworkMarks", into = "StoredNetworkMarks")]
+pub struct NetworkMarks {
+    pub id: NetworkId,
+    /// The table's next version lies above so many leaps, since operators have given up missing intakes.
+    pub leaps: u32,
+    pub homes: Homes,
+}
+
+/// Releases up to 0.4.0 kept an era's number in the place of the leaps, and their versions leapt with it. Below that
+/// they kept its name, and then a flag. Neither is read.
+#[derive(Serialize, Deserialize)]
+struct StoredNetworkMarks(InNetwork, bool, Homes);
+
+impl From<StoredNetworkMarks> for NetworkMarks {
+    fn from(StoredNetworkMarks(InNetwork(id, word), _, homes): StoredNetworkMarks) -> Self {
+        Self { id, leaps: (word >> 32) as u32, homes }
+    }
+}
+
+impl From<NetworkMarks> for StoredNetworkMarks {
+    fn from(NetworkMarks { id, leaps, homes }: NetworkMarks) -> Self {
+        Self(InNetwork(id, u64::from(leaps) << 32), false, homes)
+    }
 }
 
 /// The small state that is saved whole. The latest copy replaces earlier ones.
@@ -48,7 +66,10 @@ pub struct Marks {
     pub discarded: Positions,
     /// Format 1 of the log has no place for these here, so each has a record of its own.
     #[serde(skip)]
-    pub era: EraMarks,
+    pub network: NetworkMarks,
+    /// When this disk last voted, by the wall clock since 1970. It bounds how much an old copy can have forgotten.
+    #[serde(skip)]
+    pub voted_at: Option<Duration>,
     #[serde(skip)]
     pub mileages: Mileages,
     /// Absent until the intake has recovered under its config's, or has been shown another.
@@ -66,7 +87,8 @@ impl Marks {
             fences: (0..intakes).map(|_| Fence::default()).collect(),
             clocks: (0..intakes).map(|_| ClockReading::default()).collect(),
             discarded: Positions::zero(intakes),
-            era: EraMarks::default(),
+            network: NetworkMarks::default(),
+            voted_at: None,
             mileages: Mileages::default(),
             roster: None,
             is_cut_off: false,
@@ -118,23 +140,9 @@ impl Stored {
     /// Whether it holds no frame, and has no sign of having held one of any network. Damage alone is no such sign, or
     /// a log that was damaged before it joined one would be taken for a log of the network that has no identity.
     pub fn is_blank(&self) -> bool {
-        let era = self.era_marks().era;
-        let lost = self.once_held.iter().copied().filter(|_| era.network().is_named());
+        let lost = self.once_held.iter().copied().filter(|_| self.marks.network.id.is_named());
         let mut ends = self.held.iter().map(SpanSet::highest).chain(lost).chain(self.marks.mileages.counts);
-        ends.all(|end| end == Position(0)) && era.number() == 0
-    }
-
-    /// If damage has cost the record of the newest era, its name is lost, and only its epochs show its number.
-    pub(crate) fn era_marks(&self) -> EraMarks {
-        let fences = self.marks.fences.iter().map(|fence| fence.epoch);
-        let epochs = fences.chain(self.held.iter().map(|held| held.highest().epoch()));
-        let recorded = self.marks.era;
-        let era = Era::of_epoch(epochs.max().unwrap_or(0)).within(recorded.era.network());
-        if era.number() > recorded.era.number() {
-            EraMarks { era, has_strayed: true, ..recorded }
-        } else {
-            recorded
-        }
+        ends.all(|end| end == Position(0))
     }
 }
 

@@ -6,8 +6,6 @@
 //! Old disks can forget an era and use its number again. So an era also has a random name, every message carries
 //! both, and a node that meets two names for one number leaves that number for good.
 
-use std::net::{IpAddr, SocketAddr};
-
 use serde::{Deserialize, Serialize};
 
 use crate::network_id::{InNetwork, NetworkId};
@@ -94,43 +92,5 @@ impl From<InNetwork> for Era {
 impl From<Era> for InNetwork {
     fn from(era: Era) -> Self {
         Self(era.network, era.word)
-    }
-}
-
-/// Which machine an index belongs to: the one at which it was last heard recovered. The default is the one at its
-/// configured address.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Home(u32);
-
-/// Where a report came from.
-#[derive(Clone, Copy)]
-pub struct Sender {
-    pub address: SocketAddr,
-    /// Whether that is the configured address of the index that it speaks for.
-    pub is_configured: bool,
-}
-
-impl Home {
-    /// Another machine has claimed the index since, or may have.
-    pub const IN_DOUBT: Self = Self(1);
-
-    /// A hash, which is neither of the two special values.
-    fn at(address: SocketAddr) -> Self {
-        let mut hasher = crc32fast::Hasher::new_with_initial(address.port().into());
-        match address.ip() {
-            IpAddr::V4(ip) => hasher.update(&ip.octets()),
-            IpAddr::V6(ip) => hasher.update(&ip.octets()),
-        }
-        Self(hasher.finalize().max(2))
-    }
-
-    /// Takes a report from the process that holds the index. Only a recovered one settles where its home is.
-    pub fn hear(&mut self, sender: Sender, is_recovered: bool) {
-        let home = if sender.is_configured { Self::default() } else { Self::at(sender.address) };
-        if is_recovered {
-            *self = home;
-        } else if *self != home && *self != Self::at(sender.address) {
-            *self = Self::IN_DOUBT;
-        }
     }
 }

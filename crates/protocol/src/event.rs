@@ -69,8 +69,8 @@ pub enum Event {
         network: NetworkId,
         has_drawn: bool,
     },
-    /// The intake has founded an era with a bare majority, and so every edge empties its cache.
-    EraBegan,
+    /// The intake has gone on without the missing ones, and so every edge checks each copy once.
+    Swept,
     IntakeStateChanged {
         state: IntakeState,
     },

@@ -42,7 +42,7 @@ pub(crate) fn is_payload_length(bytes: usize) -> bool {
 /// The purges that one intake took in a millisecond or two.
 ///
 /// A frame stands for a span of its stream. That is one position, except that an empty frame can also
-/// cover positions below it of which none was acknowledged, as the one that opens an epoch does.
+/// cover positions below it of which none was acknowledged, as the one that opens an epoch does. A sweep may cover any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame<Payload = Arc<[u8]>> {
     pub stream: u8,
@@ -84,6 +84,11 @@ impl<P: AsRef<[u8]>> Frame<P> {
 
     pub fn purges(&self) -> impl ExactSizeIterator<Item = Purge> + Clone {
         split_payload(self.payload.as_ref()).0.as_chunks().0.iter().map(|bytes| Purge::from_bytes(*bytes))
+    }
+
+    /// Whether it opens an epoch that may lack acknowledged purges, and so has every copy checked.
+    pub fn is_sweep(&self) -> bool {
+        self.position.sequence() == 0 && self.purges().eq([Purge::CHECK_ALL])
     }
 
     pub fn borrowed(&self) -> FrameRef<'_> {

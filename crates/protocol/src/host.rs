@@ -8,6 +8,7 @@ use crate::datagram::Network;
 use crate::disk::{Batch, Read};
 use crate::frame::{FrameRef, PurgeId};
 use crate::network_id::NetworkId;
+use crate::replication::VoteRecord;
 use crate::streams::{Dates, Holding};
 use crate::table::{TableBatch, TableContent, TableRefusal, TableUpdate};
 
@@ -68,6 +69,10 @@ pub enum Skip {
 pub trait IntakeHost: TableHost {
     /// Appends and syncs, then calls [`crate::Intake::handle_synced`] or `handle_disk_failure`.
     fn write(&mut self, batch: Batch);
+
+    /// Replaces or withdraws the record that the next process on this boot gives to [`crate::Intake::recall_votes`]. It must
+    /// have taken effect when it returns.
+    fn record_votes(&mut self, _: Option<&VoteRecord>) {}
 
     /// Reads without delaying writes, then calls [`crate::Intake::handle_read`].
     fn read(&mut self, read: Read);

@@ -35,7 +35,7 @@ pub struct Counters {
     #[serde(default)]
     pub late_starts: u64,
     #[serde(default)]
-    pub fleet_refetches: u64,
+    pub sweeps: u64,
     pub route_changes: u64,
     /// How often the edge has become a feeder or the head, or has ceased to be.
     pub role_changes: u64,
@@ -116,6 +116,8 @@ pub enum IntakeState {
     AwaitingPeers,
     /// Enough have answered, and it is copying what they hold.
     Copying,
+    /// A node has had a change to the table that this intake's disk may have lost, and only missing intakes hold.
+    LacksTable,
     /// Recovered, but out of touch with a majority.
     NoMajority,
     Accepting,
@@ -147,9 +149,9 @@ pub struct IntakeStatus {
     /// The daemon sets it: the last purge that it took, moments ago, was not saved in time.
     #[serde(default)]
     pub is_timing_out: bool,
-    /// The silent cities, while they have most of the servers and so keep a bare majority from founding an era.
+    /// A majority is at work, but the table takes no change until the missing intakes return.
     #[serde(default)]
-    pub awaited_cities: Vec<String>,
+    pub is_table_frozen: bool,
     /// The daemon sets it: its table came from a backup, and it has yet to ask the edges what was revoked since.
     #[serde(default)]
     pub is_asking_edges: bool,

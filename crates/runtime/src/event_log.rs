@@ -25,7 +25,7 @@ fn topic(event: &Event) -> &'static str {
         Event::StartedLate => "start",
         Event::EpochOpened { .. } => "epoch",
         Event::NetworkEntered { .. } => "network",
-        Event::EraBegan => "era",
+        Event::Swept => "sweep",
         Event::IntakeStateChanged { .. } => "state",
         Event::FramesGivenUp { .. } => "frames",
         Event::ClocksDisagree { .. } => "clock",
@@ -130,11 +130,11 @@ fn write((event, skipped): (Event, u64)) {
             info!(topic, %network, skipped, "every intake's log is blank, so a new network begins");
         }
         Event::NetworkEntered { network, .. } => info!(topic, %network, skipped, "joined a network"),
-        Event::EraBegan => {
+        Event::Swept => {
             warn!(
                 topic,
                 skipped,
-                "founded an era with a bare majority of intakes, so every edge must refetch all of its cache"
+                "went on without proof that it has every purge, so every edge checks each copy with its origin once"
             );
         }
         // The intake's daemon explains each state itself, with the peers that are to blame.

@@ -45,8 +45,8 @@ impl Report {
                 IntakeState::Accepting => {
                     intake.is_timing_out.then_some("too few intakes' disks save a purge in time")
                 }
-                IntakeState::AwaitingPeers if !intake.awaited_cities.is_empty() => {
-                    Some("recovering: too few intakes have answered, and under half of the servers")
+                IntakeState::LacksTable => {
+                    Some("a node has had later publishers, which only missing intakes hold")
                 }
                 IntakeState::AwaitingPeers => Some("recovering: too few intakes have answered"),
                 IntakeState::Copying => Some("recovering: copying from the other intakes"),

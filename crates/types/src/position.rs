@@ -23,6 +23,8 @@ const SEQUENCE_BITS: u32 = 40;
 pub struct Position(pub u64);
 
 impl Position {
+    pub const LAST_EPOCH: u32 = u32::MAX >> (SEQUENCE_BITS - u32::BITS);
+
     pub const fn new(epoch: u32, sequence: u64) -> Self {
         Self((epoch as u64) << SEQUENCE_BITS | sequence)
     }

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use larkspur_log::VoteFile;
 use larkspur_world::NodeFault;
 use rustix::process::Signal;
 use tokio::process::{Child, Command};
@@ -152,8 +153,14 @@ impl Supervisor {
         self.start().await
     }
 
+    /// Only an intake that has run has a record of them.
+    fn forget_votes(&self) {
+        _ = VoteFile::path_for(&self.files.data).and_then(std::fs::remove_file);
+    }
+
     async fn stop_all(&mut self) {
         self.stop(Signal::TERM).await;
+        self.forget_votes();
         if let Some(cache) = &mut self.cache {
             cache.stop(Signal::TERM).await;
         }
@@ -173,6 +180,9 @@ impl Supervisor {
         }
         self.outages += 1;
         self.stop(if fault == NodeFault::Leave { Signal::TERM } else { Signal::KILL }).await;
+        if fault.reboots() {
+            self.forget_votes();
+        }
         let data = self.files.data.clone();
         match fault {
             NodeFault::Wipe => Ok(spawn_blocking(move || disks::empty_folder(&data)).await??),

@@ -1,8 +1,5 @@
 pub const MAX_SEATS: usize = 5;
 pub const MAX_MACHINES: usize = MAX_SEATS + 2;
-pub const MAX_ERAS: usize = 6;
-/// Higher ones do not fit the model's small epochs.
-pub const LAST_ERA: u32 = 7;
 pub const MAX_DELAYED: usize = 4;
 
 /// A rule of the protocol that a test can remove.
@@ -28,13 +25,17 @@ pub enum Rule {
     OnlyRecoveredVouch,
     /// An answer is as old as the question that it echoes.
     Nonces,
-    /// An era has a random name, and two with one number give way to the next number.
-    EraNames,
-    /// Only those whom its drawer counted open an era on a bare majority. Without it anyone does.
-    Founders,
-    /// An intake that has left an era, or drawn one, does not count towards a recovery from everyone.
-    Strays,
-    /// An index whose home is in doubt founds no era.
+    /// Votes are recorded only while peers count on the disk. Without it any process proves its successor's.
+    RecordOnlyVotes,
+    /// A peer that knows of a later claim voids the proof.
+    PeersVoidProof,
+    /// An epoch that a bare majority lets open begins with a sweep.
+    Sweeps,
+    /// Its intake votes only once a majority has synced that.
+    SweepSavedFirst,
+    /// Such an epoch lies above any that the missing intakes could know of.
+    SkipsEpochs,
+    /// An index whose home is in doubt counts in no bare majority.
     MovedIntakes,
     /// A starting process doubts each home on which a peer differs.
     SharedDoubts,
@@ -47,10 +48,14 @@ pub enum Rule {
 /// What a process finds when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
-    /// All that was synced.
+    /// All that was synced, and the record of its votes.
+    Proven,
+    /// The same after a reboot, which leaves no record.
     Kept,
     Wiped,
     RolledBack,
+    /// A snapshot of memory and disk together. Only a peer that has seen more can expose it, so no search has it.
+    RolledBackWithRecord,
     /// The fences, but no frames.
     Corrupted,
     /// An empty disk in another machine. The old one runs on, and may be heard from at any time.
@@ -58,7 +63,8 @@ pub enum Disk {
 }
 
 impl Disk {
-    pub const ALL: &[Self] = &[Self::Kept, Self::Wiped, Self::RolledBack, Self::Corrupted, Self::Replaced];
+    pub const ALL: &[Self] =
+        &[Self::Proven, Self::Kept, Self::Wiped, Self::RolledBack, Self::Corrupted, Self::Replaced];
 }
 
 /// The limits within which every order of events is possible.
@@ -82,10 +88,9 @@ pub struct Bounds {
     /// Otherwise a rollback goes back to the beginning of the run.
     pub takes_backups: bool,
     pub gives_way: bool,
-    /// Within each era.
     pub max_epoch: u8,
-    /// How many eras may be drawn. With any, bad disks matter only to a recovery from everyone.
-    pub eras: u8,
+    /// How often an intake may stop waiting. If any may, bad disks matter only to a recovery from everyone.
+    pub skips: u8,
     pub without: Option<Rule>,
 }
 
@@ -105,7 +110,7 @@ impl Bounds {
             takes_backups: false,
             gives_way: false,
             max_epoch: 3,
-            eras: 0,
+            skips: 0,
             without: None,
         }
     }
@@ -125,9 +130,9 @@ impl Bounds {
         }
     }
 
-    /// Wide as well, and recovering intakes may found eras.
-    pub fn with_eras(seats: usize) -> Self {
-        Self { frames: 4, max_epoch: 5, eras: 4, ..Self::wide(seats) }
+    /// Wide as well, and bare majorities may go on.
+    pub fn with_skips(seats: usize) -> Self {
+        Self { frames: 4, max_epoch: 14, skips: 8, ..Self::wide(seats) }
     }
 
     pub(crate) fn majority(&self) -> usize {

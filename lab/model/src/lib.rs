@@ -1,5 +1,5 @@
 //! Models of how intakes save, open epochs, recover and confirm, of [`leases`], of [`rosters`], of the table of
-//! [`publishers`], and of the birth and eras of [`networks`]. README.md says what they cover.
+//! [`publishers`], and of what power cuts and restores do to [`networks`]. README.md says what they cover.
 
 mod bounds;
 #[path = "../../../crates/protocol/src/lease/holders.rs"]
@@ -30,9 +30,8 @@ mod wire;
 
 // The files that are compiled in from the protocol name its public types by these paths.
 use {
-    larkspur_protocol as disk, larkspur_protocol as era, larkspur_protocol as frame,
-    larkspur_protocol as network_id, larkspur_protocol as position, larkspur_protocol as roster,
-    larkspur_protocol as status,
+    larkspur_protocol as disk, larkspur_protocol as frame, larkspur_protocol as home,
+    larkspur_protocol as position, larkspur_protocol as roster, larkspur_protocol as status,
 };
 
 mod streams {
@@ -48,6 +47,6 @@ mod streams {
 
 pub use bounds::{Bounds, Disk, Rule};
 pub use invariants::*;
-use larkspur_protocol::{Era, EraMarks, Fence, Home, PerIntake, Position, Positions, Sender};
+use larkspur_protocol::{Fence, Home, Homes, PerIntake, Position, Positions, Sender};
 pub use sampler::{Violation, replay, sample};
 pub use state::{Action, State};

@@ -5,23 +5,17 @@ use larkspur_types::Time;
 use crate::bounds::MAX_DELAYED;
 use crate::process::{self, Process};
 use crate::quorum::{Phase, Quorum};
-use crate::stream::{self, EPOCHS_IN_AN_ERA, Frames, opening_of};
+use crate::stream::{self, Frames, opening_of};
 use crate::wire::{Nonce, Report, first_voters};
-use crate::{Action, Bounds, Disk, Era, Fence, PerIntake, Position, Positions, Sender, State};
-
-fn widen_epoch(epoch: u8) -> u32 {
-    Era::new((epoch / EPOCHS_IN_AN_ERA).into(), 0).floor_epoch() + u32::from(epoch % EPOCHS_IN_AN_ERA)
-}
+use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, Sender, State};
 
 fn widen(position: stream::Position) -> Position {
-    Position::new(widen_epoch((position / opening_of(1)) as u8), (position % opening_of(1)).into())
+    Position::new((position / opening_of(1)).into(), (position % opening_of(1)).into())
 }
 
-/// A report, with its envelope's era and sender.
-type Message = (Report, Era, Sender);
+type Message = (Report, Sender);
 
-fn deliver(now: Time, (report, era, sender): &Message, to: &mut Quorum) {
-    to.meet_era(*era);
+fn deliver(now: Time, (report, sender): &Message, to: &mut Quorum) {
     to.hear(now, report, *sender);
 }
 
@@ -52,16 +46,14 @@ impl<'a> Lockstep<'a> {
 
     fn fences(&self, fences: &[process::Fence]) -> PerIntake<Fence> {
         let widen = |fence: &process::Fence| Fence {
-            epoch: widen_epoch(fence.epoch),
+            epoch: fence.epoch.into(),
             claimant: fence.claimant.map(u64::from),
         };
         fences[..self.bounds.seats].iter().map(widen).collect()
     }
 
     fn synced(&self, process: &Process, state: &State) -> Positions {
-        let mut synced = Positions::zero(self.bounds.seats);
-        synced[0] = widen(process.disk.prefix(&state.stream));
-        synced
+        state.stream.prefixes(process.disk.frames)[..self.bounds.seats].iter().copied().map(widen).collect()
     }
 
     fn start(&self, process: &Process, state: &State) -> Quorum {
@@ -70,31 +62,32 @@ impl<'a> Lockstep<'a> {
             process.seat as u8,
             first_voters(self.bounds.seats),
             process.incarnation.into(),
-            false,
-            (fences, process.disk.marks),
+            (fences, process.disk.homes),
             (synced, Default::default()),
         );
+        quorum.set_outdated(!process.disk.is_sound);
+        process.proof().into_iter().for_each(|was_verified| quorum.prove(was_verified));
         quorum.claim_next_epoch();
         quorum
     }
 
     fn report(&self, from: usize, seat: usize, state: &State) -> Message {
         let (quorum, process) = (&self.quorums[from], &state.machines[from].process);
-        let (echo, standing) = quorum.answer_for(seat as u8);
+        let (echo, disk) = quorum.answer_for(seat as u8);
         let report = Report {
             index: process.seat as u8,
             epoch: quorum.epoch(),
-            recovered: quorum.phase() == Phase::Recovered,
+            recovered: quorum.is_voting(),
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
             voters: quorum.voters(),
             echo,
-            standing,
-            homes: quorum.era_marks().homes.into_iter().take(self.bounds.seats).collect(),
+            disk,
+            homes: quorum.homes().into_iter().take(self.bounds.seats).collect(),
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
             ..Report::default()
         };
-        (report, quorum.era_marks().era, process::sender(from, process.seat))
+        (report, process::sender(from, process.seat))
     }
 
     /// `state` is the model's, after the action.
@@ -104,7 +97,7 @@ impl<'a> Lockstep<'a> {
             Action::Seal { .. } | Action::Receive { .. } | Action::BackUp { .. } => {}
             Action::Sync { machine } => {
                 let (fences, synced) = (
-                    (self.quorums[machine].fences().clone(), self.quorums[machine].era_marks()),
+                    (self.quorums[machine].fences().clone(), self.quorums[machine].homes()),
                     self.synced(&state.machines[machine].process, state),
                 );
                 self.quorums[machine].handle_synced(fences, synced);
@@ -123,8 +116,10 @@ impl<'a> Lockstep<'a> {
             }
             // The model may claim at any time, where the real code waits for a rival to fall silent.
             Action::Claim { machine } => self.quorums[machine].claim_next_epoch(),
-            Action::DrawEra { machine } => self.quorums[machine].draw_era((state.drawn.len() as u32) << 16),
-            Action::MeetEra { machine, drawn } => self.quorums[machine].meet_era(state.drawn[drawn]),
+            Action::Skip { machine } => {
+                let (quorum, epoch) = (&mut self.quorums[machine], state.machines[machine].process.epoch);
+                quorum.skip_epochs(u32::from(epoch) - quorum.epoch());
+            }
             Action::GiveWay { machine } => self.quorums[machine].give_way(0),
             Action::Restart { disk: Disk::Replaced, .. } => {
                 self.quorums.push(self.start(&state.machines[self.quorums.len()].process, state));
@@ -136,6 +131,7 @@ impl<'a> Lockstep<'a> {
         self.acknowledged.push(state.acknowledged);
         for machine in 0..self.quorums.len() {
             self.quorums[machine].try_recover();
+            self.quorums[machine].review_standing();
             self.compare(&self.quorums[machine], &state.machines[machine].process, state);
         }
     }
@@ -147,8 +143,8 @@ impl<'a> Lockstep<'a> {
             process::Phase::Outbid => Phase::Superseded,
         };
         assert_eq!(
-            (quorum.phase(), quorum.epoch(), quorum.era_marks()),
-            (phase, widen_epoch(process.epoch), process.memory.marks),
+            (quorum.phase(), quorum.epoch(), quorum.homes(), quorum.proof()),
+            (phase, process.epoch.into(), process.memory.homes, process.proof()),
             "the model is out of date"
         );
         assert_eq!(

@@ -4,9 +4,9 @@
 //! it orders moments, and it is all that a confirmation has to cover.
 
 use crate::bounds::{Bounds, MAX_SEATS, Rule};
-use crate::stream::{Frames, Position, Stream, floor_epoch};
-use crate::wire::EraStanding;
-use crate::{Era, EraMarks, Home, Sender};
+use crate::stream::{Frames, Position, Prefixes, Stream, covers, opening_of};
+use crate::wire::DiskStanding;
+use crate::{Home, Homes, Sender};
 
 type Moment = Frames;
 
@@ -20,21 +20,19 @@ pub struct Fence {
 pub struct Contents {
     pub fences: [Fence; MAX_SEATS],
     pub frames: Frames,
-    pub marks: EraMarks,
-}
-
-impl Contents {
-    pub fn prefix(&self, stream: &Stream) -> Position {
-        stream.prefix(self.frames, self.marks.era)
-    }
+    pub homes: Homes,
+    /// An intake has recovered on it. A rollback keeps that, so it is never found out.
+    pub is_sound: bool,
 }
 
 /// What an epoch was opened on.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Recovery {
-    FromMajority,
-    FromEveryone,
-    Founded,
+pub enum Basis {
+    Everyone,
+    Verified,
+    Proven,
+    Recovered,
+    Bare,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -59,12 +57,11 @@ pub struct Report {
     nonce: Nonce,
     echo: Option<Nonce>,
     fences: [Fence; MAX_SEATS],
-    synced: Position,
-    pub era: Era,
+    synced: Prefixes,
     /// The sender's machine.
     from: u8,
     homes: [Home; MAX_SEATS],
-    standing: EraStanding,
+    disk: DiskStanding,
     /// A bit for each delayed report of the same seat that is no newer than this one.
     pub overtakes: u8,
 }
@@ -74,6 +71,7 @@ struct Latest {
     nonce: Nonce,
     vote: Position,
     is_recovered: bool,
+    has_sweep: bool,
     overtakes: u8,
 }
 
@@ -81,8 +79,8 @@ struct Latest {
 struct Answer {
     asked: Moment,
     recovered: bool,
-    synced: Position,
-    standing: EraStanding,
+    synced: Prefixes,
+    disk: DiskStanding,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -105,8 +103,10 @@ pub struct Process {
     pub sealed: Frames,
     peers: [Peer; MAX_SEATS],
     machine: u8,
-    has_drawn_era: bool,
-    founders: [Option<Fence>; MAX_SEATS],
+    is_proven: bool,
+    is_verified: bool,
+    pub has_skipped: bool,
+    pub is_sweeping: bool,
 }
 
 /// The first machines have the configured addresses, and each replacement has a new one.
@@ -115,7 +115,8 @@ pub fn sender(machine: usize, seat: usize) -> Sender {
 }
 
 impl Process {
-    pub fn start(seat: usize, incarnation: u8, disk: Contents, machine: usize) -> Self {
+    /// `record` is the last process's [`Self::proof`], if that has been kept.
+    pub fn start(seat: usize, incarnation: u8, disk: Contents, machine: usize, record: Option<bool>) -> Self {
         let mut process = Self {
             seat,
             incarnation,
@@ -126,8 +127,10 @@ impl Process {
             sealed: 0,
             peers: Default::default(),
             machine: machine as u8,
-            has_drawn_era: false,
-            founders: Default::default(),
+            is_proven: record.is_some(),
+            is_verified: record == Some(true),
+            has_skipped: false,
+            is_sweeping: false,
         };
         process.claim();
         process
@@ -142,43 +145,46 @@ impl Process {
     }
 
     pub fn claim(&mut self) {
-        (self.phase, self.epoch, self.sealed) =
-            (Phase::Recovering, self.memory.fences[self.seat].epoch + 1, 0);
+        self.claim_epoch(self.memory.fences[self.seat].epoch + 1, false);
+    }
+
+    pub fn claim_epoch(&mut self, epoch: u8, is_skip: bool) {
+        (self.phase, self.epoch, self.sealed, self.has_skipped) = (Phase::Recovering, epoch, 0, is_skip);
         self.memory.fences[self.seat] = self.own_claim();
         self.forget_answers();
     }
 
-    pub fn era(&self) -> Era {
-        self.memory.marks.era
+    pub fn is_voting(&self) -> bool {
+        self.phase == Phase::Recovered && !self.is_sweeping
     }
 
-    pub fn meet_era(&mut self, era: Era) {
-        let (before, era) = (self.era(), self.era().merge(era));
-        if era != before {
-            self.memory.marks.era = era;
-            self.memory.marks.has_strayed |= before != Era::default();
-            self.memory.fences = [Fence { epoch: floor_epoch(era), claimant: None }; _];
-            (self.phase, self.has_drawn_era, self.founders, self.peers) =
-                (Phase::Outbid, false, [None; _], Default::default());
+    pub fn is_verified(&self) -> bool {
+        self.is_voting() && self.is_verified
+    }
+
+    pub fn proof(&self) -> Option<bool> {
+        (self.is_voting() || self.is_proven).then_some(self.is_verified)
+    }
+
+    fn be_outbid(&mut self, bounds: &Bounds) {
+        self.phase = Phase::Outbid;
+        if bounds.has(Rule::PeersVoidProof) {
+            (self.is_proven, self.is_verified) = (false, false);
         }
-    }
-
-    pub fn draw_era(&mut self, name: u32) {
-        self.meet_era(Era::new(self.era().number() + 1, name));
-        (self.has_drawn_era, self.memory.marks.has_strayed) = (true, true);
+        self.forget_answers();
     }
 
     fn is_doubted(&self, seat: usize) -> bool {
-        self.memory.marks.homes[seat] == Home::IN_DOUBT
+        self.memory.homes[seat] == Home::IN_DOUBT
     }
 
     fn is_doubt_synced(&self, seat: usize) -> bool {
-        !self.is_doubted(seat) || self.disk.marks.homes[seat] == Home::IN_DOUBT
+        !self.is_doubted(seat) || self.disk.homes[seat] == Home::IN_DOUBT
     }
 
-    pub fn give_way(&mut self) {
-        (self.phase, self.memory.fences[self.seat].claimant) = (Phase::Outbid, None);
-        self.forget_answers();
+    pub fn give_way(&mut self, bounds: &Bounds) {
+        self.memory.fences[self.seat].claimant = None;
+        self.be_outbid(bounds);
     }
 
     fn forget_answers(&mut self) {
@@ -193,8 +199,8 @@ impl Process {
             .for_each(|latest| latest.overtakes &= !(1 << slot));
     }
 
-    fn synced(&self, stream: &Stream, bounds: &Bounds) -> Position {
-        if bounds.has(Rule::VoteAfterSync) { self.disk.prefix(stream) } else { self.memory.prefix(stream) }
+    fn synced(&self, stream: &Stream, bounds: &Bounds) -> Prefixes {
+        stream.prefixes(if bounds.has(Rule::VoteAfterSync) { self.disk.frames } else { self.memory.frames })
     }
 
     pub fn report(&self, to: usize, now: Moment, stream: &Stream, bounds: &Bounds) -> Report {
@@ -202,7 +208,7 @@ impl Process {
             seat: self.seat,
             to,
             epoch: self.epoch,
-            recovered: self.phase == Phase::Recovered,
+            recovered: self.is_voting(),
             nonce: Nonce {
                 incarnation: self.incarnation,
                 sent: if self.is_confirmer(bounds) { now } else { 0 },
@@ -210,13 +216,13 @@ impl Process {
             echo: self.peers[to].latest.map(|latest| latest.nonce).filter(|_| self.is_doubt_synced(to)),
             fences: self.disk.fences,
             synced: self.synced(stream, bounds),
-            era: self.era(),
             from: self.machine,
-            homes: std::array::from_fn(|seat| self.memory.marks.homes[seat]),
-            standing: EraStanding {
-                is_outdated: false,
-                has_strayed: self.memory.marks.has_strayed,
-                is_receiver_founder: self.founders[to] == Some(self.memory.fences[to]),
+            homes: std::array::from_fn(|seat| self.memory.homes[seat]),
+            disk: DiskStanding {
+                is_outdated: !self.memory.is_sound,
+                is_proven: self.is_proven,
+                is_verified: self.is_verified(),
+                trusts_receiver: false,
             },
             overtakes: 0,
         }
@@ -234,7 +240,6 @@ impl Process {
         stream: &Stream,
         bounds: &Bounds,
     ) {
-        self.meet_era(report.era);
         self.merge_fences(report, bounds);
         let fence = self.memory.fences[report.seat];
         let holds_seat = report.epoch == fence.epoch
@@ -242,9 +247,11 @@ impl Process {
         if !holds_seat && (bounds.has(Rule::CrashVectors) || report.epoch >= fence.epoch) {
             return;
         }
-        let is_fenced_for_me = self.phase == Phase::Recovered
-            || report.fences[self.seat] == self.own_claim()
-            || !bounds.has(Rule::ClaimSyncedFirst);
+        let is_fenced_for_me = match self.phase {
+            Phase::Recovered => self.is_verified || report.fences[self.seat].epoch == self.epoch,
+            _ => report.fences[self.seat] == self.own_claim() || !bounds.has(Rule::ClaimSyncedFirst),
+        };
+        let is_verified = self.is_verified();
         let (synced, is_confirmer) = (self.synced(stream, bounds), self.is_confirmer(bounds));
         let peer = &mut self.peers[report.seat];
         match peer.latest {
@@ -253,25 +260,23 @@ impl Process {
             _ => {}
         }
         // What can affect no checked decision is not remembered, which merges many states.
-        let vote = if report.recovered && self.seat == 0 { report.synced } else { 0 };
+        let vote = if report.recovered && self.seat == 0 { report.synced[0] } else { 0 };
+        let has_sweep = self.is_sweeping && report.synced[self.seat] >= opening_of(self.epoch);
         let is_recovered = report.recovered;
-        peer.latest = Some(Latest { nonce: report.nonce, vote, is_recovered, overtakes: report.overtakes });
-        self.memory.marks.homes[report.seat].hear(sender(report.from.into(), report.seat), report.recovered);
-        let wants_answers = self.phase == Phase::Recovering || is_confirmer;
+        peer.latest =
+            Some(Latest { nonce: report.nonce, vote, is_recovered, has_sweep, overtakes: report.overtakes });
+        self.memory.homes[report.seat].hear(sender(report.from.into(), report.seat), report.recovered);
+        let wants_answers = self.phase != Phase::Outbid && !is_verified || is_confirmer;
         if let Some(echo) = report.echo
             && echo.incarnation == self.incarnation
             && is_fenced_for_me
             && wants_answers
         {
             let asked = if bounds.has(Rule::Nonces) { echo.sent } else { now };
-            let answer = Answer {
-                asked,
-                recovered: report.recovered,
-                synced: report.synced,
-                standing: report.standing,
-            };
-            if synced >= answer.synced || !bounds.has(Rule::CopyBeforeCounting) {
-                (peer.met, peer.unmet) = (Some(Answer { synced: 0, ..answer }), None);
+            let answer =
+                Answer { asked, recovered: report.recovered, synced: report.synced, disk: report.disk };
+            if covers(synced, answer.synced) || !bounds.has(Rule::CopyBeforeCounting) {
+                (peer.met, peer.unmet) = (Some(Answer { synced: [0; _], ..answer }), None);
             } else {
                 peer.unmet.get_or_insert(answer);
             }
@@ -283,7 +288,7 @@ impl Process {
 
     fn adopt_doubts(&mut self, report: &Report, bounds: &Bounds) {
         for seat in (0..bounds.seats).filter(|&seat| seat != report.seat) {
-            let (theirs, mine) = (report.homes[seat], &mut self.memory.marks.homes[seat]);
+            let (theirs, mine) = (report.homes[seat], &mut self.memory.homes[seat]);
             let differs = match seat == self.seat {
                 true => theirs == Home::IN_DOUBT,
                 false => theirs != *mine && bounds.has(Rule::SharedDoubts),
@@ -320,64 +325,86 @@ impl Process {
             Phase::Outbid => false,
         };
         if is_outbid {
-            self.phase = Phase::Outbid;
-            self.forget_answers();
+            self.be_outbid(bounds);
         }
     }
 
     pub fn sync(&mut self, stream: &Stream) {
         self.disk = self.memory;
-        let synced = self.disk.prefix(stream);
+        let synced = stream.prefixes(self.disk.frames);
         for peer in &mut self.peers {
-            if let Some(answer) = peer.unmet.take_if(|answer| synced >= answer.synced) {
-                peer.met = Some(Answer { synced: 0, ..answer });
+            if let Some(answer) = peer.unmet.take_if(|answer| covers(synced, answer.synced)) {
+                peer.met = Some(Answer { synced: [0; _], ..answer });
             }
         }
     }
 
-    /// Opens the epoch if the answers allow it, and says how.
-    pub fn try_recover(&mut self, bounds: &Bounds) -> Option<Recovery> {
-        if self.phase != Phase::Recovering
-            || self.disk.fences != self.memory.fences
-            || !(0..bounds.seats).all(|seat| self.is_doubt_synced(seat))
-        {
+    fn are_marks_synced(&self, bounds: &Bounds) -> bool {
+        self.disk.fences == self.memory.fences && (0..bounds.seats).all(|seat| self.is_doubt_synced(seat))
+    }
+
+    fn basis(&self, bounds: &Bounds) -> Option<Basis> {
+        let is_at_home = |seat: usize| !self.is_doubted(seat) || !bounds.has(Rule::MovedIntakes);
+        let those = |counts: fn(Answer) -> bool| {
+            (0..bounds.seats).filter(move |&seat| self.peers[seat].met.is_some_and(counts))
+        };
+        let make_majority = |counts| {
+            is_at_home(self.seat)
+                && those(counts).filter(|&it| is_at_home(it)).count() + 1 >= bounds.majority()
+        };
+        let everyone = if bounds.has(Rule::RecoveryQuorum) { bounds.seats } else { bounds.majority() };
+        if those(|it| it.recovered && it.disk.is_verified).count() >= bounds.majority() {
+            Some(Basis::Verified)
+        } else if those(|_| true).count() + 1 >= everyone {
+            Some(Basis::Everyone)
+        } else if self.is_proven && make_majority(|it| it.recovered || it.disk.is_proven) {
+            Some(Basis::Proven)
+        } else if those(|it| it.recovered).count() >= bounds.majority() {
+            Some(Basis::Recovered)
+        } else {
+            (self.memory.is_sound && make_majority(|it| !it.disk.is_outdated)).then_some(Basis::Bare)
+        }
+    }
+
+    /// Lets a recovered process vote once its sweep is saved. Returns what has just verified it, if anything.
+    pub fn review_standing(&mut self, stream: &Stream, bounds: &Bounds) -> Option<Basis> {
+        if self.phase == Phase::Recovered && self.is_sweeping {
+            let holders = self.peers.iter().filter(|peer| peer.latest.is_some_and(|latest| latest.has_sweep));
+            let is_saved = self.synced(stream, bounds)[self.seat] >= opening_of(self.epoch)
+                && holders.count() + 1 >= bounds.majority();
+            self.is_sweeping = !is_saved && bounds.has(Rule::SweepSavedFirst);
+        }
+        let may_verify = !self.is_verified && self.is_voting() && self.are_marks_synced(bounds);
+        let basis =
+            self.basis(bounds).filter(|it| may_verify && matches!(it, Basis::Everyone | Basis::Verified));
+        self.is_verified |= basis.is_some();
+        basis
+    }
+
+    /// Opens the epoch if the answers allow it, and says on what.
+    pub fn try_recover(&mut self, bounds: &Bounds) -> Option<Basis> {
+        if self.phase != Phase::Recovering || !self.are_marks_synced(bounds) {
             return None;
         }
-        let answers = || self.peers.iter().filter_map(|peer| peer.met);
-        let is_everyone = answers().count() + 1 == bounds.seats;
-        let is_backer = |seat: usize| {
-            let is_trusted = is_everyone || !self.is_doubted(seat) && !self.is_doubted(self.seat);
-            self.peers[seat].met.is_some() && (is_trusted || !bounds.has(Rule::MovedIntakes))
-        };
-        let backers: [_; MAX_SEATS] =
-            std::array::from_fn(|seat| is_backer(seat).then_some(self.memory.fences[seat]));
-        let is_founder = answers().any(|answer| answer.standing.is_receiver_founder)
-            || !bounds.has(Rule::Founders) && self.era().number() > 0;
-        let strays =
-            answers().map(|answer| answer.standing.has_strayed).chain([self.memory.marks.has_strayed]);
-        let loyal = strays.filter(|&has_strayed| !has_strayed || !bounds.has(Rule::Strays)).count();
-        let recovery = if self.has_drawn_era && backers.iter().flatten().count() + 1 >= bounds.majority() {
-            self.founders = backers;
-            Recovery::Founded
-        } else if is_founder && answers().count() + 1 >= bounds.majority() {
-            Recovery::Founded
-        } else if answers().filter(|answer| answer.recovered).count() >= bounds.majority() {
-            Recovery::FromMajority
-        } else if loyal >= if bounds.has(Rule::RecoveryQuorum) { bounds.seats } else { bounds.majority() } {
-            Recovery::FromEveryone
-        } else {
-            return None;
-        };
-        (self.phase, self.has_drawn_era, self.memory.marks.has_strayed) = (Phase::Recovered, false, false);
-        for (seat, home) in self.memory.marks.homes.iter_mut().enumerate() {
+        let basis = self
+            .basis(bounds)
+            .filter(|it| self.has_skipped || !matches!(it, Basis::Recovered | Basis::Bare))?;
+        let sweeps = basis == Basis::Bare || basis == Basis::Recovered && !self.memory.is_sound;
+        self.is_sweeping = sweeps && bounds.has(Rule::Sweeps);
+        self.is_verified =
+            matches!(basis, Basis::Everyone | Basis::Verified) || basis == Basis::Proven && self.is_verified;
+        (self.phase, self.is_proven, self.has_skipped, self.memory.is_sound) =
+            (Phase::Recovered, false, false, true);
+        self.peers.iter_mut().filter_map(|peer| peer.latest.as_mut()).for_each(|it| it.has_sweep = false);
+        for (seat, home) in self.memory.homes.iter_mut().enumerate() {
             if seat == self.seat || *home == Home::IN_DOUBT && !bounds.has(Rule::KeptDoubts) {
                 *home = Home::default();
             }
         }
-        if !self.is_confirmer(bounds) {
+        if self.is_verified && !self.is_confirmer(bounds) {
             self.forget_answers();
         }
-        Some(recovery)
+        Some(basis)
     }
 
     fn reached_by_majority<T: Ord + Copy + Default>(
@@ -386,7 +413,7 @@ impl Process {
         theirs: impl Fn(&Peer) -> Option<T>,
         bounds: &Bounds,
     ) -> T {
-        if self.phase != Phase::Recovered {
+        if !self.is_voting() {
             return T::default();
         }
         let mut values = self.peers.each_ref().map(|peer| theirs(peer).unwrap_or_default());
@@ -396,7 +423,7 @@ impl Process {
     }
 
     pub fn saved(&self, stream: &Stream, bounds: &Bounds) -> Position {
-        self.reached_by_majority(self.synced(stream, bounds), |peer| Some(peer.latest?.vote), bounds)
+        self.reached_by_majority(self.synced(stream, bounds)[0], |peer| Some(peer.latest?.vote), bounds)
     }
 
     pub fn confirmed_as_of(&self, now: Moment, bounds: &Bounds) -> Moment {

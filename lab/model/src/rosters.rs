@@ -3,7 +3,7 @@
 //! There is one purge, and one confirmation that never learns of it, on which an edge may hold a lease. The other models
 //! show that these are safe wherever majorities meet, so this one asks only whether they do. A report may arrive at any
 //! later time, so whatever an intake has once said under a roster counts for good, unless its disk is wiped.
-//! A change to the table behaves as the purge does, and the founding of an era as the confirmation.
+//! A change to the table behaves as the purge does, and a bare majority's recovery as the confirmation.
 
 use larkspur_protocol::Voters;
 use stateright::{Model, Property};

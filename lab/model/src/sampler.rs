@@ -91,7 +91,7 @@ pub fn sample(bounds: &Bounds, seed: u64) -> Result<State, Violation> {
             continue;
         };
         run.step(action)?;
-        if bounds.eras > 0 && matches!(action, Action::Restart { .. }) && random.bool() {
+        if bounds.skips > 0 && matches!(action, Action::Restart { .. }) && random.bool() {
             odds.hide_newest_frame(&run.state, &mut random);
         }
         if let Action::Restart { machine, .. } = action
@@ -120,7 +120,7 @@ struct Odds {
     seal: f32,
     delay: f32,
     deliver: f32,
-    draw_era: f32,
+    skip: f32,
     /// Whether restarts go on while others are still recovering.
     piles_up: bool,
 }
@@ -141,7 +141,7 @@ impl Odds {
             seal,
             delay,
             deliver,
-            draw_era: delay * 3.0,
+            skip: delay * 3.0,
             piles_up: random.u8(..3) == 0,
         }
     }
@@ -173,8 +173,7 @@ impl Odds {
             Action::Seal { .. } => self.seal,
             Action::Receive { machine, frame } if frame == newest_frame => self.receives[machine],
             Action::Receive { .. } => 1.0,
-            Action::MeetEra { .. } => RARE,
-            Action::DrawEra { .. } => self.draw_era,
+            Action::Skip { .. } => self.skip,
             Action::Sync { machine } => self.syncs[machine],
             Action::Report { from, to } => self.links[from][to],
             Action::Delay { .. } => self.delay,

@@ -3,10 +3,10 @@
 use arrayvec::ArrayVec;
 use stateright::{Model, Property};
 
-use crate::bounds::{Bounds, Disk, LAST_ERA, MAX_DELAYED, MAX_ERAS, MAX_MACHINES, Rule};
-use crate::process::{Contents, Fence, Phase, Process, Recovery, Report};
-use crate::stream::{EPOCHS_IN_AN_ERA, Frame, Frames, Stream, opening_of};
-use crate::{Era, invariants};
+use crate::bounds::{Bounds, Disk, MAX_DELAYED, MAX_MACHINES, MAX_SEATS, Rule};
+use crate::invariants;
+use crate::process::{Basis, Contents, Phase, Process, Report};
+use crate::stream::{Frame, Frames, Stream, opening_of};
 
 /// Machines are numbered by seat, and replacements follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,13 +42,8 @@ pub enum Action {
         machine: usize,
     },
     /// A recovering process stops waiting for its peers. The model lets it do so at any time.
-    DrawEra {
+    Skip {
         machine: usize,
-    },
-    /// An edge tells of an era, by its place among those drawn.
-    MeetEra {
-        machine: usize,
-        drawn: usize,
     },
     /// A process takes a rumour of its own epoch for another process's work.
     GiveWay {
@@ -67,7 +62,7 @@ pub enum Action {
 pub(crate) struct Machine {
     pub process: Process,
     backup: Contents,
-    /// Its disk may lack something that its seat has voted for.
+    /// Its disk may lack something that its seat has voted for. A sweep does not mend that.
     pub is_stale: bool,
     /// And it is trying to recover with that disk.
     is_bad: bool,
@@ -81,10 +76,10 @@ pub struct State {
     pub(crate) stream: Stream,
     pub(crate) acknowledged: Frames,
     pub(crate) restarts: u8,
-    pub(crate) drawn: ArrayVec<Era, MAX_ERAS>,
-    /// Each era but the first in which an epoch has opened, and the frames that were sealed before that.
-    opened: ArrayVec<(Era, Frames), { 2 * MAX_ERAS }>,
-    /// Whether something has happened that eras are assumed to be spared.
+    skips: u8,
+    /// For each seat, the highest epoch ever claimed. The length of a skip is assumed to pass it.
+    claimed: [u8; MAX_SEATS],
+    /// Whether something has happened that bare majorities are assumed to be spared.
     is_beyond_assumptions: bool,
     delayed: [Option<Report>; MAX_DELAYED],
 }
@@ -101,15 +96,15 @@ impl Machine {
 
 impl State {
     pub(crate) fn first_boot(bounds: &Bounds) -> Self {
-        let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default(), seat), false);
+        let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default(), seat, None), false);
         let machines = (0..bounds.seats).map(machine).collect();
         Self {
             machines,
             stream: Stream::default(),
             acknowledged: 0,
             restarts: 0,
-            drawn: ArrayVec::new(),
-            opened: ArrayVec::new(),
+            skips: 0,
+            claimed: [0; _],
             is_beyond_assumptions: false,
             delayed: [None; _],
         }
@@ -117,11 +112,6 @@ impl State {
 
     pub(crate) fn processes(&self) -> impl Iterator<Item = &Process> + Clone {
         self.machines.iter().map(|machine| &machine.process)
-    }
-
-    /// The frames whose purges are stood in for, at an edge that has emptied its cache since this era opened.
-    pub(crate) fn stood_in_for(&self, era: Era) -> Frames {
-        self.opened.iter().find(|&&(opened, _)| opened == era).map_or(0, |&(_, frames)| frames)
     }
 
     pub(crate) fn apply(&mut self, action: Action, bounds: &Bounds) {
@@ -132,12 +122,20 @@ impl State {
             }
         };
         sync_if_instant(self);
-        if let Some(recovery) = self.machines[actor].process.try_recover(bounds) {
-            self.is_beyond_assumptions |= recovery == Recovery::FromEveryone
-                && self.machines[actor].has_seen_too_many_bad_disks(bounds);
+        let opened_on = self.machines[actor].process.try_recover(bounds);
+        if opened_on.is_some() {
             self.open_epoch(actor);
             sync_if_instant(self);
-            self.take_seat(actor);
+        }
+        let verified_on = self.machines[actor].process.review_standing(&self.stream, bounds);
+        if let Some(basis) = verified_on.or(opened_on) {
+            self.is_beyond_assumptions |=
+                basis == Basis::Everyone && self.machines[actor].has_seen_too_many_bad_disks(bounds);
+            self.take_seat(actor, matches!(basis, Basis::Everyone | Basis::Verified));
+        }
+        if bounds.skips > 0 {
+            let Process { seat, epoch, .. } = self.machines[actor].process;
+            self.claimed[seat] = self.claimed[seat].max(epoch);
         }
 
         let process = &self.machines[actor].process;
@@ -156,10 +154,7 @@ impl State {
             Action::Seal { machine } => {
                 let sealed = self.stream.among(self.machines[machine].process.sealed);
                 let after = sealed.map(|(_, frame)| frame.position).max().expect("the opening came first");
-                self.seal(
-                    machine,
-                    Frame { era: self.machines[machine].process.era(), after, position: after + 1 },
-                );
+                self.seal(machine, Frame { seat: 0, after, position: after + 1, sweeps: 0 });
                 machine
             }
             Action::Receive { machine, frame } => {
@@ -194,20 +189,15 @@ impl State {
                 *is_bad = *is_stale;
                 machine
             }
-            Action::DrawEra { machine } => {
+            Action::Skip { machine } => {
                 let process = &mut self.machines[machine].process;
-                // These names shift no epoch, which is the worst case.
-                process
-                    .draw_era(if bounds.has(Rule::EraNames) { self.drawn.len() as u32 + 1 } else { 1 } << 16);
-                self.drawn.push(process.era());
-                machine
-            }
-            Action::MeetEra { machine, drawn } => {
-                self.machines[machine].process.meet_era(self.drawn[drawn]);
+                let passed = if bounds.has(Rule::SkipsEpochs) { self.claimed[process.seat] } else { 0 };
+                process.claim_epoch(process.epoch.max(passed) + 1, true);
+                self.skips += 1;
                 machine
             }
             Action::GiveWay { machine } => {
-                self.machines[machine].process.give_way();
+                self.machines[machine].process.give_way(bounds);
                 machine
             }
             Action::BackUp { machine } => {
@@ -234,25 +224,23 @@ impl State {
         process.sealed |= bit;
     }
 
-    fn take_seat(&mut self, actor: usize) {
+    fn take_seat(&mut self, actor: usize, is_filled: bool) {
         let seat = self.machines[actor].process.seat;
         for (index, machine) in
             self.machines.iter_mut().enumerate().filter(|(_, other)| other.process.seat == seat)
         {
-            machine.is_stale = index != actor;
+            machine.is_stale = index != actor || machine.is_stale && !is_filled;
             machine.is_bad = machine.is_stale && (machine.is_bad || machine.process.is_recovering());
         }
     }
 
     fn open_epoch(&mut self, actor: usize) {
-        let Process { seat, epoch, memory, .. } = self.machines[actor].process;
-        let era = memory.marks.era;
-        if era.number() > 0 && self.opened.iter().all(|&(opened, _)| opened != era) {
-            self.opened.push((era, self.stream.iter().fold(0, |frames, (bit, _)| frames | bit)));
-        }
-        if seat == 0 {
-            let position = opening_of(epoch);
-            self.seal(actor, Frame { era, after: memory.prefix(&self.stream).min(position - 1), position });
+        let Process { seat, epoch, memory, is_sweeping, .. } = self.machines[actor].process;
+        if seat == 0 || is_sweeping || self.stream.iter().any(|(_, frame)| frame.seat == seat) {
+            let sealed = self.stream.iter().fold(0, |frames, (bit, _)| frames | bit);
+            let (position, held) = (opening_of(epoch), self.stream.prefixes(memory.frames)[seat]);
+            let sweeps = if is_sweeping { sealed } else { 0 };
+            self.seal(actor, Frame { seat, after: held.min(position - 1), position, sweeps });
         }
     }
 
@@ -263,20 +251,24 @@ impl State {
         let in_seat = self.processes().filter(|process| process.seat == seat);
         let incarnation = in_seat.map(|process| process.incarnation + 1).max().unwrap_or(0);
         let contents = match disk {
-            Disk::Kept => old.process.disk,
+            Disk::Proven | Disk::Kept => old.process.disk,
             Disk::Wiped | Disk::Replaced => Contents::default(),
-            Disk::RolledBack => old.backup,
+            Disk::RolledBack | Disk::RolledBackWithRecord => old.backup,
             Disk::Corrupted => Contents { frames: 0, ..old.process.disk },
         };
-        let forgets = |other: usize| {
-            other != seat && old.process.disk.marks.homes[other] != contents.marks.homes[other]
-        };
+        let forgets = |other: usize| other != seat && old.process.disk.homes[other] != contents.homes[other];
         let forgets_a_move = disk != Disk::Replaced && (0..bounds.seats).any(forgets);
-        self.is_beyond_assumptions |= forgets_a_move && bounds.eras > 0;
+        self.is_beyond_assumptions |= forgets_a_move && bounds.skips > 0;
         let machine = if disk == Disk::Replaced { self.machines.len() } else { index };
+        let record = match disk {
+            Disk::Proven if !bounds.has(Rule::RecordOnlyVotes) => Some(true),
+            Disk::Proven => old.process.proof().filter(|_| contents.is_sound),
+            Disk::RolledBackWithRecord => Some(true),
+            _ => None,
+        };
         let new = Machine::new(
-            Process::start(seat, incarnation, contents, machine),
-            old.is_stale || disk != Disk::Kept,
+            Process::start(seat, incarnation, contents, machine, record),
+            old.is_stale || !matches!(disk, Disk::Proven | Disk::Kept),
         );
         if disk == Disk::Replaced {
             self.machines.push(new);
@@ -290,7 +282,8 @@ impl State {
         let bad = self.machines.iter().filter(|machine| machine.is_bad);
         let bad_seats = bad.fold(0, |seats, machine| seats | 1 << machine.process.seat);
         for machine in &mut self.machines {
-            let adds_up = machine.process.is_recovering() && bounds.has(Rule::BadDisksAddUp);
+            let waits = machine.process.phase != Phase::Outbid && !machine.process.is_verified();
+            let adds_up = waits && bounds.has(Rule::BadDisksAddUp);
             machine.bad_seats_seen = bad_seats | if adds_up { machine.bad_seats_seen } else { 0 };
         }
     }
@@ -314,8 +307,7 @@ impl Model for Bounds {
             if process.seat == 0 && process.phase == Phase::Recovered && frames_sealed < self.frames.into() {
                 actions.push(Action::Seal { machine });
             }
-            let lacking =
-                state.stream.among(!process.memory.frames).filter(|(_, frame)| frame.era == process.era());
+            let lacking = state.stream.among(!process.memory.frames);
             actions.extend(lacking.map(|(frame, _)| Action::Receive { machine, frame }));
             if process.disk != process.memory {
                 actions.push(Action::Sync { machine });
@@ -323,12 +315,9 @@ impl Model for Bounds {
             if process.phase == Phase::Outbid {
                 actions.push(Action::Claim { machine });
             }
-            if process.is_recovering() && state.drawn.len() < self.eras.into() {
-                actions.push(Action::DrawEra { machine });
+            if process.is_recovering() && !process.has_skipped && state.skips < self.skips {
+                actions.push(Action::Skip { machine });
             }
-            let news =
-                (0..state.drawn.len()).filter(|&it| process.era().merge(state.drawn[it]) != process.era());
-            actions.extend(news.map(|drawn| Action::MeetEra { machine, drawn }));
             let others = state.processes().enumerate().filter(|(_, other)| other.seat != process.seat);
             actions.extend(others.map(|(to, _)| Action::Report { from: machine, to }));
             for (slot, delayed) in state.delayed.iter().enumerate().take(self.delayed_reports) {
@@ -359,13 +348,11 @@ impl Model for Bounds {
     }
 
     /// The protocol assumes that during a recovery from everyone fewer than half of the seats have a bad disk.
-    /// Without eras, nothing else could end a recovery with so many.
+    /// Without skips, nothing else could end a recovery with so many.
     fn within_boundary(&self, state: &State) -> bool {
-        let is_early = |fence: &Fence| fence.epoch % EPOCHS_IN_AN_ERA <= self.max_epoch;
         let is_within = |machine: &Machine| {
-            (self.eras > 0 || !machine.has_seen_too_many_bad_disks(self))
-                && machine.process.memory.fences.iter().all(is_early)
-                && machine.process.era().number() < LAST_ERA
+            (self.skips > 0 || !machine.has_seen_too_many_bad_disks(self))
+                && machine.process.memory.fences.iter().all(|fence| fence.epoch <= self.max_epoch)
         };
         !state.is_beyond_assumptions && !state.stream.is_full() && state.machines.iter().all(is_within)
     }

@@ -1,13 +1,13 @@
-//! Seat 0's stream. The other streams obey the same rules independently, so they are left out.
+//! Seat 0's stream. The others obey the same rules independently, so they have frames only from their first sweep on.
 
 use arrayvec::ArrayVec;
 
-use crate::Era;
+use crate::bounds::MAX_SEATS;
 
 /// The epoch, and then four bits of sequence number.
 pub type Position = u16;
 
-pub const EPOCHS_IN_AN_ERA: u8 = 32;
+pub type Prefixes = [Position; MAX_SEATS];
 
 /// A bit for each frame of a [`Stream`].
 pub type Frames = u16;
@@ -16,19 +16,17 @@ pub fn opening_of(epoch: u8) -> Position {
     Position::from(epoch) << 4
 }
 
-pub fn floor_epoch(era: Era) -> u8 {
-    era.number().min(crate::bounds::LAST_ERA) as u8 * EPOCHS_IN_AN_ERA
-}
-
-pub fn floor(era: Era) -> Position {
-    if era.number() == 0 { 0 } else { opening_of(floor_epoch(era) + 1) - 1 }
+pub fn covers(own: Prefixes, theirs: Prefixes) -> bool {
+    own.iter().zip(theirs).all(|(&own, theirs)| own >= theirs)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Frame {
-    pub era: Era,
+    pub seat: usize,
     pub after: Position,
     pub position: Position,
+    /// If it is a sweep, the frames that were sealed before it.
+    pub sweeps: Frames,
 }
 
 impl Frame {
@@ -36,8 +34,8 @@ impl Frame {
         self.position.is_multiple_of(opening_of(1))
     }
 
-    pub fn covers(self, position: Position) -> bool {
-        self.after < position && position <= self.position
+    pub fn covers(self, seat: usize, position: Position) -> bool {
+        self.seat == seat && self.after < position && position <= self.position
     }
 }
 
@@ -63,11 +61,13 @@ impl Stream {
         self.iter().filter(move |(bit, _)| frames & bit != 0)
     }
 
-    pub fn prefix(&self, held: Frames, era: Era) -> Position {
-        let mut prefix = floor(era);
-        while let Some((_, frame)) = self.among(held).find(|(_, frame)| frame.covers(prefix + 1)) {
-            prefix = frame.position;
-        }
-        prefix
+    pub fn prefixes(&self, held: Frames) -> Prefixes {
+        std::array::from_fn(|seat| {
+            let mut prefix = 0;
+            while let Some((_, frame)) = self.among(held).find(|(_, frame)| frame.covers(seat, prefix + 1)) {
+                prefix = frame.position;
+            }
+            prefix
+        })
     }
 }

@@ -27,7 +27,7 @@ pub struct Report {
     pub is_caught_up: bool,
     pub nonce: Nonce,
     pub echo: Option<Nonce>,
-    pub standing: EraStanding,
+    pub disk: DiskStanding,
     pub homes: PerIntake<Home>,
     pub lacks_frames: bool,
     pub fences: PerIntake<Fence>,
@@ -36,17 +36,13 @@ pub struct Report {
     pub progress: Progress,
     pub settled: Progress,
     pub circle: Option<u64>,
-    pub rider: Rider,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Rider {
     pub is_stuck: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-pub struct EraStanding {
-    pub has_strayed: bool,
-    pub is_receiver_founder: bool,
+pub struct DiskStanding {
     pub is_outdated: bool,
+    pub is_proven: bool,
+    pub is_verified: bool,
+    pub trusts_receiver: bool,
 }

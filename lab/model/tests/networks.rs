@@ -1,11 +1,11 @@
-//! Births and eras: searches, and each rule removed in turn.
+//! Power cuts, old disks and restores: searches, and each rule removed in turn.
 
 use larkspur_model::networks::Fault::*;
 use larkspur_model::networks::*;
 use stateright::{Checker, HasDiscoveries, Model};
 
-fn bounds(faults: &[Fault], most_faults: u8, versions: u8, eras: u8) -> Bounds {
-    Bounds { faults: faults.into(), most_faults, has_purge: false, versions, eras, without: None }
+fn bounds(faults: &[Fault], most_faults: u8, versions: u8) -> Bounds {
+    Bounds { faults: faults.into(), most_faults, versions, without: None }
 }
 
 /// The search passes, and breaks each invariant without its rule.
@@ -22,53 +22,28 @@ fn needs(bounds: Bounds, rules: &[(Rule, &'static str)]) {
 }
 
 #[test]
-fn a_restore_before_or_after_an_era() {
+fn a_restore_before_or_after_a_leap() {
+    let rules = [(Rule::Identity, VERSION_NAMES_TABLE), (Rule::SkipsShow, LOSS_IS_REPORTED)];
+    needs(bounds(&[Restore, Reboot(0), GiveUp], 3, 3), &rules);
+}
+
+#[test]
+fn a_disk_is_put_back_among_crashes_and_reboots() {
     let rules = [
-        (Rule::Identity, VERSION_NAMES_TABLE),
-        (Rule::SkipsShow, LOSS_IS_REPORTED),
-        (Rule::EmptyChangesBeginEras, REPORT_IS_TRUE),
+        (Rule::OnlyVerifiedVote, CHANGE_IS_KEPT),
+        (Rule::RecordKeepsStanding, CHANGE_IS_KEPT),
+        (Rule::ShownTableStops, OLD_TABLE_IS_UNUSED),
     ];
-    needs(bounds(&[Restore, Restart(0)], 2, 2, 1), &rules);
-    needs(
-        Bounds { has_purge: true, ..bounds(&[Restore, Restart(0)], 2, 0, 1) },
-        &[(Rule::Identity, PURGE_IS_APPLIED)],
-    );
+    let faults = [Snapshot(1), Wipe(1), Crash(0), Crash(1), Reboot(0), Reboot(1), Reboot(2)];
+    needs(bounds(&faults, 4, 2), &rules);
 }
 
 #[test]
-fn a_disk_is_put_back() {
+fn an_operator_gives_up_an_intake_that_returns() {
     let rules = [
-        (Rule::CopiesShow, CHANGE_IS_KEPT),
-        (Rule::BackersHeedEdges, CHANGE_IS_KEPT),
-        (Rule::EdgesRemember, CHANGE_IS_KEPT),
-        (Rule::FleetIsHeard, FLEETS_CHANGE_IS_KEPT),
+        (Rule::Leaps, LATER_CHANGE_WINS),
+        (Rule::ReturnersReport, LOSS_IS_REPORTED),
+        (Rule::LateClaimsReport, LOSS_IS_REPORTED),
     ];
-    needs(bounds(&[Copy(1), Snapshot(1), EdgeRestart], 2, 1, 1), &rules);
-}
-
-#[test]
-fn an_era_has_dropped_a_change() {
-    let rules = [(Rule::ReturnersReport, LOSS_IS_REPORTED), (Rule::LateClaimsReport, LOSS_IS_REPORTED)];
-    needs(bounds(&[Snapshot(1)], 1, 3, 1), &rules);
-}
-
-#[test]
-fn former_voters_found_an_era() {
-    needs(
-        Bounds { has_purge: true, ..bounds(&[FormerVoters, Restart(0)], 2, 0, 2) },
-        &[(Rule::OpenedEras, PURGE_IS_APPLIED)],
-    );
-}
-
-#[test]
-fn an_intake_has_missed_a_move_or_an_era() {
-    let rules = [(Rule::RosterBeforeHome, CAN_GO_ON), (Rule::EveryoneFounds, CAN_GO_ON)];
-    needs(bounds(&[Move, Wipe(1), Restart(0)], 3, 0, 2), &rules);
-}
-
-#[test]
-#[ignore = "wider"]
-fn a_disk_is_put_back_among_more_faults_and_changes() {
-    let faults = [Copy(1), Snapshot(1), Restart(2), EdgeRestart];
-    needs(Bounds { has_purge: true, ..bounds(&faults, 3, 3, 1) }, &[]);
+    needs(bounds(&[Snapshot(1), GiveUp], 2, 4), &rules);
 }

@@ -152,27 +152,72 @@ fn bad_disks_add_up_over_one_recovery() {
     assert_breaks(IN_EVERY_MAJORITY, Rule::BadDisksAddUp, Bounds::wide(5), actions.concat());
 }
 
-fn founding(disks: &'static [Disk], victims: &'static [usize], restarts: u8, eras: u8) -> Bounds {
-    Bounds { disks, victims, restarts, eras, max_epoch: 2, ..Bounds::new(3) }
+fn going_on(disks: &'static [Disk], victims: &'static [usize], restarts: u8) -> Bounds {
+    Bounds { disks, victims, restarts, skips: 1, ..Bounds::new(3) }
 }
 
 #[test]
-fn without_names_a_forgotten_era_is_founded_again() {
-    assert_search_breaks(POSITIONS_UNIQUE, Rule::EraNames, founding(&[Disk::Wiped], &[0], 2, 2));
+fn a_record_of_an_empty_disk_proves_it_at_the_next_start() {
+    let bounds = Bounds { restarts: 2, disks: &[Disk::Wiped, Disk::Proven], ..wiping(&[0], 3) };
+    assert_search_breaks(NEVER_SKIPPED, Rule::RecordOnlyVotes, bounds);
+}
+
+/// Seat 2 has seen seat 0's second epoch, and not its frame. Seat 0 then goes back to its first, record and all.
+#[test]
+fn a_snapshot_with_its_record_is_believed_unless_a_peer_voids_it() {
+    let actions = [
+        restart(0, Disk::Proven),
+        talk(0, &[1, 2], true),
+        vec![Action::Receive { machine: 1, frame: SECOND_FRAME }],
+        save(0, THIRD_FRAME, &[1]),
+        restart(0, Disk::RolledBackWithRecord),
+        talk(0, &[2], true),
+    ];
+    let bounds = Bounds { disks: &[Disk::Proven, Disk::RolledBackWithRecord], ..Bounds::wide(3) };
+    assert_breaks(NEVER_SKIPPED, Rule::PeersVoidProof, bounds, actions.concat());
 }
 
 #[test]
-fn a_bare_majority_that_opens_an_era_in_use_skips_an_acknowledged_frame() {
-    assert_search_breaks(NEVER_SKIPPED, Rule::Founders, founding(&[Disk::Wiped], &[0], 2, 1));
+fn without_a_sweep_a_bare_majority_skips_an_acknowledged_frame() {
+    assert_search_breaks(NEVER_SKIPPED, Rule::Sweeps, going_on(&[Disk::RolledBack], &[0], 1));
 }
 
 #[test]
-fn a_replacement_that_founds_an_era_runs_beside_the_old_machine() {
-    assert_search_breaks(IN_EVERY_MAJORITY, Rule::MovedIntakes, founding(&[Disk::Replaced], &[1], 1, 1));
+fn a_confirmation_before_the_sweep_is_saved_misses_a_frame() {
+    let actions = [
+        save(0, SECOND_FRAME, &[1]),
+        [restart(1, Disk::RolledBack), skip(1), talk(1, &[2], true)[..5].into()].concat(),
+    ];
+    assert_breaks(IN_EVERY_MAJORITY, Rule::SweepSavedFirst, Bounds::with_skips(3), actions.concat());
 }
 
-fn draw(machine: usize) -> Vec<Action> {
-    vec![Action::DrawEra { machine }, Action::Claim { machine }]
+/// Seat 2 misses two restarts of seat 0, which then forgets them.
+#[test]
+fn without_a_skip_a_forgotten_epoch_is_opened_again() {
+    let restart_beside_one = [restart(0, Disk::Proven), talk(0, &[1], true)].concat();
+    let actions = [
+        restart_beside_one.clone(),
+        restart_beside_one,
+        [restart(0, Disk::RolledBack), skip(0), talk(0, &[2], true)].concat(),
+    ];
+    assert_breaks(POSITIONS_UNIQUE, Rule::SkipsEpochs, Bounds::with_skips(3), actions.concat());
+}
+
+/// Seat 1's successor acknowledges with seat 0, while the old machine goes on with seat 2.
+#[test]
+fn a_replaced_machine_in_a_bare_majority_runs_beside_its_successor() {
+    let actions = [
+        replace(1, 3, &[0, 2]),
+        [restart(1, Disk::Kept), talk(1, &[2], true), skip(1), converse(&[1, 2])].concat(),
+        vec![Action::Receive { machine: 2, frame: SECOND_FRAME }],
+        converse(&[1, 2]),
+        save(0, THIRD_FRAME, &[3]),
+    ];
+    assert_breaks(IN_EVERY_MAJORITY, Rule::MovedIntakes, Bounds::with_skips(3), actions.concat());
+}
+
+fn skip(machine: usize) -> Vec<Action> {
+    vec![Action::Skip { machine }]
 }
 
 fn converse(machines: &[usize]) -> Vec<Action> {
@@ -190,41 +235,29 @@ fn replace(machine: usize, number: usize, peers: &[usize]) -> Vec<Action> {
     [restart(machine, Disk::Replaced), copy, talk(number, peers, true), talk(number, peers, true)].concat()
 }
 
-/// Seat 0 misses the replacement of seat 1, and founds an era with the old machine and seat 2, which saw it.
-#[test]
-fn one_that_missed_a_replacement_founds_an_era_with_the_old_machine() {
-    let actions = [
-        replace(1, 5, &[2, 3, 4]),
-        [restart(0, Disk::Kept), draw(0), converse(&[0, 1, 2])].concat(),
-        [1, 2].map(|machine| Action::Receive { machine, frame: SECOND_FRAME }).into(),
-        save(0, THIRD_FRAME, &[1, 2]),
+/// The old machine of seat 1 goes on with these two. Then seat 1's successor acknowledges a frame with seat 0.
+fn go_on_beside_successor(others: [usize; 2], voters: &[usize]) -> Vec<Action> {
+    let group = [others[0], others[1], 1];
+    let sweep = [
+        Action::Receive { machine: others[0], frame: SECOND_FRAME },
+        Action::Receive { machine: others[1], frame: SECOND_FRAME },
     ];
-    assert_breaks(IN_EVERY_MAJORITY, Rule::SharedDoubts, Bounds::with_eras(5), actions.concat());
+    [
+        restart(1, Disk::Kept),
+        converse(&group),
+        skip(1),
+        converse(&group),
+        sweep.into(),
+        converse(&group),
+        save(0, THIRD_FRAME, voters),
+    ]
+    .concat()
 }
 
-/// The same, but seat 2 has been replaced as well, by a machine that never heard seat 1's.
+/// Seat 4 misses the replacement of seat 1, and seat 2 saw it. The old machine learns of that from seat 2.
 #[test]
 fn a_replacement_forgets_that_its_predecessor_saw_another() {
-    let actions = [
-        replace(1, 5, &[2, 3, 4]),
-        replace(2, 6, &[0, 3, 4]),
-        vec![Action::Report { from: 6, to: 1 }],
-        [restart(0, Disk::Kept), draw(0), converse(&[0, 1, 6])].concat(),
-        [1, 6].map(|machine| Action::Receive { machine, frame: SECOND_FRAME }).into(),
-        save(0, THIRD_FRAME, &[1, 6]),
-    ];
-    assert_breaks(IN_EVERY_MAJORITY, Rule::KeptDoubts, Bounds::with_eras(5), actions.concat());
-}
-
-/// Seats 1 and 2 found the second era. Seat 1 forgets it, and founds the first with seat 0, which saves a frame.
-#[test]
-fn everyone_together_can_go_back_to_an_era_that_lacks_a_later_frame() {
-    let actions = [
-        [restart(1, Disk::Kept), draw(1), draw(1), converse(&[1, 2])].concat(),
-        [restart(1, Disk::Wiped), draw(1), converse(&[1, 0])].concat(),
-        vec![Action::Receive { machine: 1, frame: SECOND_FRAME }],
-        save(0, THIRD_FRAME, &[1]),
-        converse(&[0, 1, 2]),
-    ];
-    assert_breaks(IN_EVERY_MAJORITY, Rule::Strays, Bounds::with_eras(3), actions.concat());
+    let actions =
+        [replace(1, 5, &[0, 2, 3]), replace(2, 6, &[0, 3, 4]), go_on_beside_successor([4, 6], &[3, 5])];
+    assert_breaks(IN_EVERY_MAJORITY, Rule::KeptDoubts, Bounds::with_skips(5), actions.concat());
 }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use larkspur_log::MemoryDisk;
 use larkspur_protocol::StoredOriginLeases;
+use larkspur_protocol::VoteRecord;
 use larkspur_world::{NodeFault, ms_to_ns};
 use rustc_hash::FxHashMap;
 
@@ -20,6 +21,8 @@ pub struct Disk {
     pub table: MemoryDisk,
     /// A file that is replaced whole.
     pub origin_leases: RefCell<StoredOriginLeases>,
+    /// It is in the machine's memory.
+    pub votes: RefCell<Option<VoteRecord>>,
     /// By the number of the fault that will restore them.
     backups: FxHashMap<u32, (MemoryDisk, MemoryDisk, RefCell<StoredOriginLeases>)>,
     extra_sync_ns: u64,
@@ -38,6 +41,9 @@ impl Disk {
 
     /// For a fault that stops the process, call it once the process is gone.
     pub fn apply_fault(&mut self, fault: u32, action: NodeFault, random: &mut fastrand::Rng) {
+        if action.reboots() {
+            self.votes.take();
+        }
         match action {
             NodeFault::Wipe | NodeFault::Replace => {
                 (self.log, self.table, self.origin_leases) = Default::default()

@@ -82,6 +82,9 @@ impl IntakeProcess {
         let has_fresh_keys = !host.env.shared.plan.may_be_restored();
         let own = IntakeConfig { wall_time, has_fresh_keys, ..IntakeConfig::new(index) };
         let mut core = Intake::new(config, own, stored, stored_table, now);
+        if let Some(record) = disk.votes.borrow().clone() {
+            core.recall_votes(record);
+        }
         core.recall_origin_leases(disk.origin_leases.borrow().clone());
         host.notify(Notice::Voters(core.roster().voters()));
         Ok(Self {
@@ -319,6 +322,10 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
             Err(_) => None,
         };
         self.host.complete(sync_ns, Input::Synced);
+    }
+
+    fn record_votes(&mut self, record: Option<&larkspur_protocol::VoteRecord>) {
+        self.disk.votes.replace(record.cloned());
     }
 
     fn read(&mut self, read: Read) {

@@ -373,7 +373,9 @@ impl Machine {
         // A gate that is kept has a time of its own, which goes on.
         if !(self.is_agent && action.spares_cache()) {
             self.kept = None;
-            self.platform.clock.reboot(env.now_ns, &mut env.random);
+            if action.reboots() {
+                self.platform.clock.reboot(env.now_ns, &mut env.random);
+            }
         }
     }
 

@@ -244,6 +244,10 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         if is_true {
             self.host.applied(&frame);
         }
+        if is_true && frame.is_sweep() {
+            let env = &mut *self.host.env;
+            env.meter.swept(self.host.nic.node, env.timebase.harness_us(env.now_ns));
+        }
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
@@ -253,11 +257,6 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         self.server.bookmark = None;
         if cause == Skip::FreshStart {
             self.server.skipped_us = Some(self.host.env.timebase.harness_us(self.host.env.now_ns));
-        } else if cause == Skip::NewEra {
-            self.host
-                .env
-                .meter
-                .new_era(self.host.nic.node, self.host.env.timebase.harness_us(self.host.env.now_ns));
         }
     }
 

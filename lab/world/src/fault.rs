@@ -20,7 +20,7 @@ const MAX_CLOCK_PPM: f64 = 1e9;
 /// About a century, so that sums of times fit in 64 bits of nanoseconds.
 const MAX_MS: f64 = 3e12;
 
-const KINDS: &str = "loss, partition, delay, bandwidth, mtu, kill, wipe, rollback, pause, stalls, \
+const KINDS: &str = "loss, partition, delay, bandwidth, mtu, kill, crash, wipe, rollback, pause, stalls, \
                      clock_step, clock_rate, corrupt, replace, remove, leave, disk_full, sync_failure, slow_disk, slow_cpu \
                      and lie";
 
@@ -89,6 +89,8 @@ pub enum LinkFault {
 pub enum NodeFault {
     /// A power cut: unsynced writes are lost or torn.
     Kill,
+    /// The process alone is killed. The machine does not reboot, and no write is lost.
+    Crash,
     Wipe,
     Rollback,
     /// A power cut, after which bytes in the middle of the log are wrong.
@@ -97,7 +99,7 @@ pub enum NodeFault {
     Replace,
     /// An operator removes the intake, and afterwards adds it again with an empty disk.
     Remove,
-    /// A graceful shutdown, and a start afterwards.
+    /// A graceful shutdown, and a start afterwards on the same boot.
     Leave,
     Pause,
     Stalls(Stalls),
@@ -126,12 +128,17 @@ pub enum NodeFault {
 impl NodeFault {
     /// Whether the process is down while the fault lasts.
     pub fn stops_process(self) -> bool {
-        matches!(self, Self::Kill | Self::Wipe | Self::Rollback | Self::Corrupt | Self::Replace | Self::Leave)
+        self.reboots() || matches!(self, Self::Crash | Self::Leave)
+    }
+
+    /// Whether the machine loses its memory too.
+    pub fn reboots(self) -> bool {
+        matches!(self, Self::Kill | Self::Wipe | Self::Rollback | Self::Corrupt | Self::Replace)
     }
 
     /// Whether it stops the process and leaves an agent's gate and copies as they were.
     pub fn spares_cache(self) -> bool {
-        matches!(self, Self::Kill | Self::Leave)
+        matches!(self, Self::Kill | Self::Crash | Self::Leave)
     }
 }
 

@@ -7,7 +7,7 @@ use super::*;
 const BOTH: [Lane; 2] = [Lane::Quiet, Lane::Bulk];
 
 fn claim(epoch: u32) -> Claim {
-    Claim { epoch, floor: 0 }
+    Claim { epoch, skipped: 0 }
 }
 
 /// A run that has taken one purge, whose position is its epoch.

@@ -46,8 +46,8 @@ pub(crate) struct Confirmation {
     freezes: FreezeWatch,
     clock: Clock,
     pub quarantine: Quarantine,
-    /// None comes until the intake hears more of the servers. It only words a refusal.
-    pub awaits_servers: AtomicBool,
+    /// None comes until the intake has a later table that it has been shown. It only words a refusal.
+    pub lacks_table: AtomicBool,
 }
 
 impl Confirmation {
@@ -59,7 +59,7 @@ impl Confirmation {
             freezes,
             clock,
             quarantine,
-            awaits_servers: false.into(),
+            lacks_table: false.into(),
         }
     }
 

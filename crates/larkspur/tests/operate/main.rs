@@ -244,7 +244,7 @@ fn intakes_that_have_moved_are_remembered_so_that_a_restart_of_all_empties_no_ca
     let _daemons = [0, 1, 2, machines::EDGE].map(start);
     for machine in new_machines {
         site.await_status(machine, |status| status["ready"] == true);
-        assert_eq!(site.status(machine)["intake"]["node"]["counters"]["fleet_refetches"], 0);
+        assert_eq!(site.status(machine)["intake"]["node"]["counters"]["sweeps"], 0);
     }
     site.await_status(machines::EDGE, |status| status["ready"] == true);
 }

@@ -118,8 +118,8 @@ fn a_copied_folder_founds_no_era_that_would_undo_a_revocation() {
     for intake in [1, 2] {
         machines.daemons[intake] = Some(machines.site.start(&format!("{0}/{0}", NODES[intake])));
     }
-    // An era would come after 20 s.
-    std::thread::sleep(Duration::from_secs(25));
+    // A bare majority would go on after 3 s.
+    std::thread::sleep(Duration::from_secs(8));
     assert_eq!(machines.site.purge(1, &machines.tokens[0]), 503);
     machines.restart(&[0]);
     eventually("the token is refused", || machines.site.purge(1, &machines.tokens[0]) == 401);

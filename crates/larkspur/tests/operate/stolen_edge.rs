@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_credentials::{Cipher, Credentials, IntakeKeys, MacKey};
-use larkspur_protocol::{Era, IntakeState, NetworkId, NodeStatus, Position};
+use larkspur_protocol::{IntakeState, NetworkId, NodeStatus, Position};
 use larkspur_service::Secrets;
 use serde_json::Value;
 
@@ -29,7 +29,7 @@ fn forged_messages(machines: &Machines, machine: usize) -> u64 {
     report.get("node").unwrap_or(&report)["counters"]["forged_messages"].as_u64().unwrap()
 }
 
-/// All that three intakes and an edge say while they vote on changes, fetch them, and found an era, if they take the
+/// All that three intakes and an edge say while they vote on changes, fetch them, and recover, if they take the
 /// stolen key for the intake key. They run in virtual time.
 fn forgeries(thief: &Thief, network: NetworkId) -> Vec<Packet> {
     let keys = IntakeKeys::new(&thief.secrets.edge_key.0);
@@ -42,7 +42,7 @@ fn forgeries(thief: &Thief, network: NetworkId) -> Vec<Packet> {
         };
         // Disks that have been in use in the real network, so that no forgery is dropped as another's.
         let marks = &mut net[node].host.disk.marks;
-        (marks.era.era, marks.mileages.counts[node]) = (Era::default().within(network), Position(1));
+        (marks.network.id, marks.mileages.counts[node]) = (network, Position(1));
         net.restart(node);
     }
     net.settle();
@@ -70,7 +70,7 @@ fn as_sent_by(thief: &Thief, packet: &Packet) -> Vec<u8> {
 }
 
 #[test]
-fn it_can_neither_vote_nor_found_an_era_nor_change_or_fetch_the_table() {
+fn it_can_neither_vote_nor_change_or_fetch_the_table() {
     let machines = Machines::start();
     let thief = Thief::with(&machines, "lima-1.secrets.toml");
     let status: NodeStatus = serde_json::from_value(report(&machines, EDGE)).unwrap();
@@ -88,11 +88,9 @@ fn it_can_neither_vote_nor_found_an_era_nor_change_or_fetch_the_table() {
     refuses("a vote", 1, &is(kind::REPORT, 1));
     refuses("a proposal", 1, &is(kind::TABLE_PARCEL, 1));
     refuses("a request for token hashes", 0, &|packet| packet.from < 3 && is(kind::TABLE_REQUEST, 0)(packet));
-    refuses("an era at an intake", 1, &|packet| packet.is_in_a_later_era() && packet.to == 1);
-    refuses("an era at an edge", EDGE, &|packet| packet.is_in_a_later_era() && packet.to == EDGE);
     refuses("a table at an edge", EDGE, &is(kind::TABLE_PARCEL, EDGE));
 
-    assert!(thief.heard().iter().all(|message| message.len() < 100), "it was sent more than a word on eras");
+    assert!(thief.heard().iter().all(|message| message.len() < 100), "it was sent more than a short word");
     assert_eq!(machines.run(0, "publisher list"), listed);
     assert_eq!((report(&machines, 0)["epoch"].take(), machines.read("a.example")), (epoch, page));
     machines.purge(1, &machines.tokens[0], "a.example");

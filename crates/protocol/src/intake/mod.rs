@@ -28,7 +28,7 @@ use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
 use crate::node::{Decoded, Node, Via};
 use crate::origins::OriginLeases;
 use crate::position::Positions;
-use crate::replication::{Recovery, Replication};
+use crate::replication::{Recovery, Replication, VoteRecord};
 use crate::roster::{Roster, Standing};
 use crate::seats::Seat;
 use crate::status::{IntakeState, IntakeStatus, NodeStatus, Role};
@@ -90,9 +90,8 @@ impl Intake {
         table.recall(now, stored.marks.mileages.table());
         let replication =
             Replication::new(now, own, node.cx.config(), stored, (table.synced(), tables_network));
-        node.set_network(replication.era().network());
+        node.set_network(replication.network());
         node.is_outside = replication.is_outside();
-        node.meet_era(replication.era());
         let mut intake = Self {
             capacity: Capacity::new(own.index, intakes),
             replication,
@@ -121,9 +120,15 @@ impl Intake {
         intake
     }
 
-    /// Its disk is a copy, of any age. Call it before any input.
-    pub fn distrust_disk(&mut self) {
-        self.replication.is_on_copy = true;
+    /// Takes what [`IntakeHost::record_votes`] was last given for this disk, on this boot. Call it before any input.
+    pub fn recall_votes(&mut self, record: VoteRecord) {
+        self.replication.recall_votes(record);
+    }
+
+    /// Takes an operator's word that the missing intakes are off, and that changes which only they hold may be lost. This
+    /// intake and the majority that it hears then go on whatever their disks are, and the table takes changes again.
+    pub fn trust_disks(&mut self) {
+        self.replication.trust_disks();
     }
 
     /// Takes an authenticated message. `now` is read after it was received.
@@ -132,7 +137,6 @@ impl Intake {
             return self.hear_roster_alone(now, message, host);
         }
         let decoded = self.node.decode(now, message, host);
-        self.replication.meet_era(self.node.era());
         self.follow_roster(now, host);
         let message = decoded.and_then(|decoded| match decoded {
             Decoded::Own(message) => Some(message),
@@ -194,11 +198,8 @@ impl Intake {
             self.table.hear_claim(now, FormerTable { version: ask.table, voucher }, &self.node.table);
         }
         self.overlay.hear_ask(now, from, ask);
-        if let Some(profile) = &ask.profile {
-            match profile.intake() {
-                Some(index) => self.replication.hear_of(now, index, from),
-                None => self.replication.turnout.hear(now, profile.city),
-            }
+        if let Some(index) = ask.profile.as_ref().and_then(Profile::intake) {
+            self.replication.hear_of(now, index, from);
         }
         let overlay = self.profile().map(|profile| (&self.overlay, profile));
         self.node.answer(now, from, ask, overlay, None, network);
@@ -257,6 +258,7 @@ impl Intake {
     ) {
         let submitted = match self.replication.has_failed() {
             true => Err(TableRefusal::Unavailable),
+            false if self.replication.quorum().is_table_frozen(now) => Err(TableRefusal::Frozen),
             false => self.table.submit(now, ticket, base, change),
         };
         if let Err(refusal) = submitted {
@@ -321,7 +323,9 @@ impl Intake {
 
     /// `frames` may be in any order, with duplicates. Damaged ones are left out, and fetched from peers.
     pub fn handle_read(&mut self, _now: Time, read: Read, frames: Vec<Frame>) {
-        self.node.catch_up.handle_log_read(read, frames, &self.node.streams);
+        if !self.replication.handle_read(read, &frames) {
+            self.node.catch_up.handle_log_read(read, frames, &self.node.streams);
+        }
     }
 
     /// From its [`crate::ChunkWorker`].
@@ -352,9 +356,9 @@ impl Intake {
                 self.receipts.take_over_askers(now, &last.askers, last.wait);
             }
             self.node.cx.events.emit(now, Event::EpochOpened { epoch });
-            if recovery == Recovery::Founded {
-                self.node.cx.counters.fleet_refetches += 1;
-                self.node.cx.events.emit(now, Event::EraBegan);
+            if recovery == Recovery::Sweeping {
+                self.node.cx.counters.sweeps += 1;
+                self.node.cx.events.emit(now, Event::Swept);
             }
         }
         if self.replication.has_failed() {
@@ -363,6 +367,7 @@ impl Intake {
             self.replication.announce(now, &mut self.node.cx.events);
             return now + TICK;
         }
+        self.replication.record_votes(host);
         let seal_due = self.replication.seal(now);
         self.publish_sealed(now);
         let node_due = self.node.poll(now, |need, tries| self.overlay.repair_source(now, need, tries), host);
@@ -399,9 +404,9 @@ impl Intake {
     fn tick(&mut self, now: Time, host: &mut impl IntakeHost) {
         self.review_birth(now);
         self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
-        self.node.meet_era(self.replication.era());
         self.replication.announce(now, &mut self.node.cx.events);
         self.replication.pace_commits(now, &self.overlay);
+        self.replication.adopt_orphans().into_iter().for_each(|read| host.read(read));
         self.renew_leases(now, host);
         self.fleet.tick(now, self.replication.is_recovered() && self.replication.has_majority());
         let node = &mut self.node;
@@ -505,7 +510,7 @@ impl Intake {
             cities: self.fleet.cities(now, &self.receipts),
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
-            awaited_cities: self.replication.awaited_cities(now),
+            is_table_frozen: self.replication.quorum().is_table_frozen(now),
             is_asking_edges: false,
             routes_done: self.routes_done(),
             misrouting: Vec::new(),

@@ -40,20 +40,9 @@ impl Intake {
                 if self.is_blank() && self.replication.should_join(now, theirs, report, &self.node.cx) =>
             {
                 self.enter_network(now, theirs, false);
-                self.replication.meet_era(era);
-                self.node.meet_era(era);
                 return Some(message);
             }
-            Body::Report(report) => {
-                self.replication.hear_outsider(now, from, report, self.node.cx.config());
-                if !theirs.is_named() && self.replication.hear_ungreeting(from, report, self.node.cx.config())
-                {
-                    self.node.send_ask(from, self.node.plain_ask(now), network);
-                }
-            }
-            Body::Answer(answer) if !theirs.is_named() => {
-                self.replication.hear_unnamed_answer(from, answer.nonce)
-            }
+            Body::Report(report) => self.replication.hear_outsider(now, from, report, self.node.cx.config()),
             Body::Blank(blank) => self.replication.hear_blank(now, from, *blank),
             Body::Ask(ask) => {
                 let index = ask.profile.as_ref().and_then(Profile::intake);
@@ -65,11 +54,6 @@ impl Intake {
             Body::Introduction(introduction) => {
                 self.look_for_index(from, theirs, introduction);
                 self.hear_introduction(now, theirs, introduction);
-            }
-            // Release 0.3.0 makes no introductions.
-            Body::Roster(shown) => {
-                let is_listed = shown.0.as_ref().is_some_and(|it| it.roster.addresses().contains(&from));
-                self.find_roster(theirs, shown, is_listed);
             }
             _ => {}
         }

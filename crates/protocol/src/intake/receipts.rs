@@ -34,11 +34,6 @@ impl Intake {
         self.succession = Some(succession);
     }
 
-    /// How many servers each city should have. An era waits for half of them.
-    pub fn expect_servers(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
-        self.replication.turnout.expect(&Vec::from_iter(census));
-    }
-
     /// How far a publisher's receipts say `done` now, under its own terms or the common ones. `rerouted_at` is the last
     /// version of the table that gave one of its hosts another origin.
     pub fn done_for_readers(&self, now: Time, terms: Option<Terms>, rerouted_at: u64) -> Positions {
@@ -84,7 +79,8 @@ impl Intake {
     /// Starts a confirmation from the quorum's answers, and works out what is done from the progress that came back.
     pub(super) fn renew_leases(&mut self, now: Time, host: &mut impl IntakeHost) {
         let (node, quorum) = (&mut self.node, self.replication.quorum());
-        self.table.tick(now, quorum, &node.table, host);
+        let demand = quorum.table_demand(now).filter(|_| !self.replication.lacks_table());
+        self.table.tick(now, demand, &node.table, host);
         if let Some(as_of) = quorum.confirmed_as_of(now) {
             let demand = Progress { positions: quorum.synced().clone(), table: node.table.installed() };
             node.lease.offer(now, as_of.min(self.table.confirmed_as_of()), demand);

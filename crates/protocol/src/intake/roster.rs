@@ -4,7 +4,6 @@ use larkspur_types::Time;
 
 use super::Intake;
 use crate::datagram::Network;
-use crate::era::Era;
 use crate::roster::{Roster, RosterChange, RosterRefusal, Standing};
 use crate::status::IntakeState;
 use crate::timing::HOUSEKEEPING_INTERVAL;
@@ -25,8 +24,9 @@ impl Intake {
         self.replication.quorum().epoch()
     }
 
-    pub fn era(&self) -> Era {
-        self.replication.era()
+    /// How many epochs just below that one it has passed over.
+    pub fn skipped_epochs(&self) -> u32 {
+        self.replication.skipped_epochs()
     }
 
     /// Tries for five seconds to make the change. Nothing is promised, so ask again until the roster shows it.

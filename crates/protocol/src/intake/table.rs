@@ -14,11 +14,11 @@ use crate::lease::TokenLease;
 use crate::multicast::{Overlay, send_to_intake};
 use crate::node::Node;
 use crate::position::PerIntake;
-use crate::replication::{Quorum, Replication};
+use crate::replication::Replication;
 use crate::roster::Steward;
 use crate::table::{
     Offers, Registers, Replica, StoredTable, TableContent, TableParcel, TablePiece, TableRefusal,
-    TableRequest, Voter, Voting, is_vouched_for,
+    TableRequest, Voter, Voting, is_vouched_for, saved_version,
 };
 use crate::timing::INTAKE_OVERDUE_AFTER;
 use crate::wire::{Body, FormerTable, Report};
@@ -201,9 +201,15 @@ impl TableDuties {
     }
 
     /// Renews the lease for tokens, and has the next poll look at the voter's timeouts.
-    pub fn tick(&mut self, now: Time, quorum: &Quorum, replica: &Replica, host: &mut impl IntakeHost) {
+    pub fn tick(
+        &mut self,
+        now: Time,
+        demand: Option<(Time, u64)>,
+        replica: &Replica,
+        host: &mut impl IntakeHost,
+    ) {
         self.wake();
-        if self.token_lease.renew(now, quorum.table_demand(now), replica.installed()) {
+        if self.token_lease.renew(now, demand, replica.installed()) {
             host.confirm_table(self.token_lease.as_of());
         }
     }
@@ -233,12 +239,15 @@ impl TableDuties {
             let voting = Voting {
                 index: replication.index(),
                 epoch: quorum.epoch(),
-                era: replication.era().number().into(),
-                votes: &quorum.table_votes(),
+                leaps: replication.leaps().into(),
+                votes: &quorum.verified_votes(),
+                saved: saved_version(&quorum.table_votes(), quorum.voters().majority()),
                 voters: quorum.voters(),
                 roster: node.cx.roster(),
                 next_roster: self.steward.wanted_after(node.cx.roster()),
-                is_in_touch: replication.has_majority() && replication.is_recovered(),
+                is_in_touch: replication.has_majority()
+                    && quorum.is_verified()
+                    && !quorum.is_table_frozen(now),
                 silent: &silent,
                 confirmed_as_of: self.token_lease.as_of(),
             };

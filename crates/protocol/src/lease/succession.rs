@@ -7,11 +7,9 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::Quorum;
-use crate::era::Era;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Succession {
-    era: Era,
     index: u8,
     epoch: u32,
     /// The intakes' processes whose leases may rest on its answers. No edge's rested on its own grants.
@@ -23,7 +21,7 @@ pub struct Succession {
 
 impl Succession {
     pub(crate) fn new(quorum: &Quorum, (askers, wait): (Vec<u64>, Duration)) -> Self {
-        Self { era: quorum.era_marks().era, index: quorum.index(), epoch: quorum.epoch(), askers, wait }
+        Self { index: quorum.index(), epoch: quorum.epoch(), askers, wait }
     }
 
     /// Whether no other process can have answered in this index between that one and the one that has just recovered.
@@ -31,7 +29,7 @@ impl Succession {
     /// At most one process recovers in an epoch. But epochs come again if every disk is put back from a backup, so some
     /// process must also have run throughout.
     pub(crate) fn leads_to(&self, now: Time, quorum: &Quorum) -> bool {
-        (self.era, self.index) == (quorum.era_marks().era, quorum.index())
+        self.index == quorum.index()
             && self.epoch.checked_add(1) == Some(quorum.epoch())
             && quorum.in_touch(now).any(|report| self.askers.contains(&report.nonce.incarnation))
     }

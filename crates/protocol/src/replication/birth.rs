@@ -37,10 +37,6 @@ pub(super) struct Birth {
     blank_since: [Time; MAX_INTAKES],
     /// The last nonce of each intake that has spoken from outside this one's network, and when that was heard.
     outsiders: [Option<(Nonce, Time)>; MAX_INTAKES],
-    /// Where each intake's last report without a greeting came from. Release 0.3.0 greets nobody, but answers an ask.
-    ungreeting: [Option<SocketAddr>; MAX_INTAKES],
-    /// The last nonce that one of those has answered, in the network with no identity.
-    pub answered: Option<Nonce>,
     /// The last node that has shown itself to be in some network's overlay, and its era.
     pub go_between: Option<(SocketAddr, Era)>,
     /// See [`crate::Intake::shown_index`].
@@ -60,11 +56,14 @@ impl Birth {
             peers: [None; _],
             blank_since: [now; _],
             outsiders: [None; _],
-            ungreeting: [None; _],
-            answered: None,
             go_between: None,
             shown_index: None,
         }
+    }
+
+    /// Since 1970, by the wall clock at its start.
+    pub fn wall_time(&self, now: Time) -> Duration {
+        self.own.wall_time + (now - self.started)
     }
 
     pub fn blank_for(&self, receiver: u8, voters: Voters, nonce: Nonce) -> Blank {
@@ -75,21 +74,10 @@ impl Birth {
         self.outsiders[usize::from(index)] = Some((nonce, now));
     }
 
-    pub fn note_ungreeting(&mut self, index: u8, address: SocketAddr) {
-        self.ungreeting[usize::from(index)] = Some(address);
-    }
-
-    pub fn hear_answer(&mut self, from: SocketAddr, nonce: Nonce) {
-        if self.ungreeting.contains(&Some(from)) {
-            self.answered = Some(nonce);
-        }
-    }
-
-    /// For a report to that intake, from within `network`.
-    pub fn greeting(&self, now: Time, index: u8, network: NetworkId) -> Option<Option<Nonce>> {
-        let recent =
-            self.outsiders[usize::from(index)].filter(|&(_, heard)| now - heard < INTAKE_UNHEARD_AFTER);
-        (recent.is_some() || !network.is_named()).then_some(recent.map(|(nonce, _)| nonce))
+    /// For a report to that intake.
+    pub fn greeting(&self, now: Time, index: u8) -> Option<Nonce> {
+        let (nonce, heard) = self.outsiders[usize::from(index)]?;
+        (now - heard < INTAKE_UNHEARD_AFTER).then_some(nonce)
     }
 
     /// Returns for how long that peer has been outside.
@@ -133,7 +121,6 @@ impl Birth {
         };
         let peers = || self.peers.iter().flatten().filter(is_peer).map(|(blank, _)| blank);
         let needed = if self.own.trust_disks { voters.majority() } else { voters.count() };
-        let waited: Duration = now - self.started;
         let is_due = self.stage == Stage::Outside
             && now >= self.not_before
             && voters.contains(self.own.index)
@@ -142,7 +129,7 @@ impl Birth {
         is_due.then(|| {
             let table = self.table.or_else(|| peers().filter_map(|blank| blank.table).max());
             let line = table.map_or_else(|| rng.u64(..), NetworkId::line);
-            NetworkId::born((self.own.wall_time + waited).as_millis() as u64, self.latest, line)
+            NetworkId::born(self.wall_time(now).as_millis() as u64, self.latest, line)
         })
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use super::quorum::{Phase, Quorum};
-use crate::era::Era;
 use crate::position::MAX_INTAKES;
 use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 
@@ -22,8 +21,8 @@ struct Word {
 pub(super) struct Claimer {
     /// What each peer last said of this index.
     words: [Option<Word>; MAX_INTAKES],
-    /// The era of the last claim, until that is lost.
-    claimed_in: Option<Era>,
+    /// Until its claim is lost.
+    has_claimed: bool,
     quiet_until: Time,
     held_elsewhere_since: Option<Time>,
     held_elsewhere_for: Duration,
@@ -48,7 +47,7 @@ impl Claimer {
             return;
         }
         // Two processes that have spoiled each other's claims must not try again together.
-        if self.claimed_in.take() == Some(quorum.era_marks().era) {
+        if std::mem::take(&mut self.has_claimed) {
             self.quiet_until = now + INTAKE_UNHEARD_AFTER.mul_f32(rng.f32());
             self.words.fill(None);
         }
@@ -62,7 +61,7 @@ impl Claimer {
         self.held_elsewhere_for = now - self.held_elsewhere_since.unwrap_or(now);
         if is_free && self.quiet_until <= now {
             quorum.claim_next_epoch();
-            self.claimed_in = Some(quorum.era_marks().era);
+            self.has_claimed = true;
         }
     }
 }

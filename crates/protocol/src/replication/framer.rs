@@ -51,8 +51,9 @@ pub(super) struct Framer {
 }
 
 impl Framer {
-    /// Opens the epoch with a frame that covers everything above what recovery has copied.
-    pub fn open(now: Time, stream: u8, own: &Stream, epoch: u32, cx: &Context) -> Self {
+    /// Opens the epoch with a frame that covers everything above what recovery has copied. If that may pass over
+    /// acknowledged purges, the same frame `sweeps`, so that no edge takes the one without the other.
+    pub fn open(now: Time, stream: u8, own: &Stream, epoch: u32, sweeps: bool, cx: &Context) -> Self {
         let opening = Position::new(epoch, 0);
         let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
         let start_us = own.clock.estimate(now).micros;
@@ -73,7 +74,8 @@ impl Framer {
             unsaved: VecDeque::new(),
             unsaved_purges: 0,
         };
-        framer.seal(now, skipped, own.proof.end().map(|end| end.link), &[]);
+        let sweep = Purge::CHECK_ALL.to_bytes();
+        framer.seal(now, skipped, own.proof.end().map(|end| end.link), if sweeps { &sweep } else { &[] });
         framer
     }
 
@@ -118,10 +120,18 @@ impl Framer {
         Ok(())
     }
 
+    /// Takes purges that nobody waits for.
+    pub fn add_orphans(&mut self, purges: &[Purge]) {
+        self.open.extend(purges.iter().flat_map(|purge| purge.to_bytes()));
+    }
+
     fn seal(&mut self, now: Time, skipped: u64, follows: Option<Link>, purges: &[u8]) {
         let stamp_us = self.clock(now).micros;
         debug_assert_eq!(self.next.epoch(), self.opening.epoch(), "a frame lies outside its epoch");
-        debug_assert!(skipped == 0 || purges.is_empty(), "a frame with purges covers other positions");
+        debug_assert!(
+            skipped == 0 || purges.is_empty() || self.next == self.opening,
+            "a frame with publishers' purges covers other positions"
+        );
         let bare =
             Frame { stream: self.stream, position: self.next, skipped, stamp_us, payload: Payload(purges) };
         let frame = bare.sealed(follows, &self.key);

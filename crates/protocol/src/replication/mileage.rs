@@ -29,17 +29,27 @@ impl Mileages {
         self.counts[usize::from(peer)] = count;
     }
 
-    /// Takes what a peer has `noted` of this intake, which has yet to recover.
+    /// Takes what a peer has `noted` of this intake.
     pub(super) fn check(&mut self, own: u8, noted: Position) {
         if self.of(own) < noted {
-            self.note(own, Position(0));
+            self.outdate(own);
         }
+    }
+
+    pub(super) fn outdate(&mut self, own: u8) {
+        self.note(own, Position(0));
+    }
+
+    /// Whether a peer shows fewer writes than it has shown before in the same epoch. Unless its report is only late, its
+    /// machine has been put back to a snapshot, memory and all.
+    pub(super) fn has_gone_back(&self, peer: u8, count: Position) -> bool {
+        count.epoch() == self.of(peer).epoch() && count < self.of(peer)
     }
 
     /// Takes the version that the table's store holds.
     pub(super) fn check_table(&mut self, own: u8, version: u64) {
         if version < self.table {
-            self.note(own, Position(0));
+            self.outdate(own);
         }
         self.table = self.table.max(version);
     }

@@ -7,31 +7,32 @@ mod backfill;
 mod birth;
 mod claimer;
 mod copies;
-mod era_timer;
 mod framer;
 mod mileage;
 mod networks;
+mod orphans;
+mod patience;
 mod pending;
 mod quorum;
 mod recovery_guard;
 mod reporter;
 mod reports;
-mod turnout;
+mod vote_record;
 mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_types::{Purge, Time};
+use larkspur_types::{Purge, Time, VERSIONS_IN_A_LEAP};
 
 pub use mileage::Mileages;
 pub(crate) use quorum::{Quorum, Recovery};
+pub use vote_record::VoteRecord;
 
 use crate::catch_up::CatchUp;
 use crate::config::{Config, IntakeConfig};
 use crate::context::Context;
-use crate::disk::{Batch, Marks, Stored};
-use crate::era::Era;
+use crate::disk::{Batch, Marks, NetworkMarks, Read, Stored};
 use crate::event::{Event, Events};
 use crate::frame::Frame;
 use crate::host::{IntakeHost, MAX_REQUEST_PURGES, Refusal};
@@ -49,13 +50,14 @@ use backfill::Backfill;
 use birth::Birth;
 use claimer::Claimer;
 use copies::Copies;
-use era_timer::EraTimer;
 use framer::Framer;
+use orphans::Orphans;
+use patience::{Patience, epochs_to_skip};
 use pending::PendingQueue;
 use quorum::Phase;
 use recovery_guard::{RecoveryGuard, avoid_forgotten_epoch};
 use reporter::Reporter;
-use turnout::Turnout;
+use vote_record::DiskVerdict;
 use writer::Writer;
 
 pub(crate) struct Replication {
@@ -64,6 +66,9 @@ pub(crate) struct Replication {
     roster: Option<Arc<Roster>>,
     /// Whether the roster has no place for this process.
     is_unlisted: bool,
+    network: NetworkId,
+    /// See [`NetworkMarks::leaps`].
+    leaps: u32,
     birth: Birth,
     /// Whether a later network has taken the place of its own.
     is_outlived: bool,
@@ -76,7 +81,16 @@ pub(crate) struct Replication {
     framer: Option<Framer>,
     pending: PendingQueue,
     guard: RecoveryGuard,
-    era_timer: EraTimer,
+    patience: Patience,
+    /// See [`Marks::voted_at`].
+    voted_at: Option<Duration>,
+    /// As last handed to the host.
+    vote_record: Option<VoteRecord>,
+    /// Its next epoch must open with a sweep, whatever it recovers on.
+    owes_sweep: bool,
+    /// The epoch that it last claimed by a skip, and the one before.
+    skip: (u32, u32),
+    orphans: Orphans,
     backfill: Backfill,
     copies: Copies,
     /// How far its own stream is saved, and whether a majority is in touch. Each request needs both, so they are
@@ -90,11 +104,10 @@ pub(crate) struct Replication {
     /// Whether a request may wait for a majority. Until an intake has first been ready it refuses at once,
     /// since another will be quicker, unless it is the only one.
     holds_requests: bool,
-    /// The highest version of the table that any edge has claimed.
-    edges_version: u64,
-    pub turnout: Turnout,
-    /// Whether its host has found that the disk is a copy, and it has yet to recover.
-    pub is_on_copy: bool,
+    /// The highest version of the table that any node has shown it.
+    shown_version: u64,
+    /// Whether only that keeps it from going on with the intakes that have answered.
+    is_held_back: bool,
     announced_state: Option<IntakeState>,
 }
 
@@ -107,25 +120,23 @@ impl Replication {
         stored: Stored,
         (table, tables_network): (Registers, Option<NetworkId>),
     ) -> Self {
-        let mut era_marks = stored.era_marks();
+        let NetworkMarks { id, leaps, homes } = stored.marks.network;
         // Damage can cost the log its record of the network.
-        let logs_network = Some(era_marks.era.network()).filter(|it| it.is_named() && !stored.is_blank());
-        era_marks.era = era_marks.era.within(logs_network.or(tables_network).unwrap_or_default());
-        let (marks, intakes) = ((stored.marks.fences.clone(), era_marks), stored.held.len());
+        let logs_network = Some(id).filter(|it| it.is_named() && !stored.is_blank());
+        let (marks, intakes) = ((stored.marks.fences.clone(), homes), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
         let mut mileages = stored.marks.mileages;
         mileages.check_table(own.index, table.committed.version);
-        let mut quorum = Quorum::new(
-            own.index,
-            config.roster.voters(),
-            config.incarnation,
-            own.trust_disks,
-            marks,
-            (synced, table),
-        );
+        let mut quorum =
+            Quorum::new(own.index, config.roster.voters(), config.incarnation, marks, (synced, table));
         quorum.set_outdated(mileages.is_outdated(own.index));
+        if own.trust_disks {
+            quorum.trust_disks();
+        }
         Self {
             index: own.index,
+            network: logs_network.or(tables_network).unwrap_or_default(),
+            leaps,
             roster: stored.marks.roster.clone().filter(|roster| roster.voters() == config.roster.voters()),
             is_unlisted: false,
             birth: Birth::new(now, own, stored.is_blank(), tables_network),
@@ -134,7 +145,12 @@ impl Replication {
             mileages,
             claimer: Claimer::default(),
             guard: RecoveryGuard::new(now, own.index, &stored),
-            era_timer: EraTimer::default(),
+            patience: Patience::default(),
+            voted_at: stored.marks.voted_at,
+            vote_record: None,
+            owes_sweep: false,
+            skip: (0, 0),
+            orphans: Orphans::default(),
             writer: Writer::new(stored, now),
             reporter: Reporter::new(own.index, intakes),
             framer: None,
@@ -146,9 +162,8 @@ impl Replication {
             majority_heard: None,
             silence_excused_until: Time::ZERO,
             holds_requests: config.present_intakes().count() == 1,
-            edges_version: 0,
-            turnout: Turnout::default(),
-            is_on_copy: false,
+            shown_version: 0,
+            is_held_back: false,
             announced_state: None,
         }
     }
@@ -175,12 +190,45 @@ impl Replication {
         self.backfill.widen(intakes);
     }
 
-    pub fn era(&self) -> Era {
-        self.quorum.era_marks().era
+    pub fn network(&self) -> NetworkId {
+        self.network
     }
 
-    pub fn meet_era(&mut self, era: Era) {
-        self.quorum.meet_era(era);
+    pub fn leaps(&self) -> u32 {
+        self.leaps
+    }
+
+    /// How many epochs it passed over to claim the present one.
+    pub fn skipped_epochs(&self) -> u32 {
+        let (to, from) = self.skip;
+        if to == self.quorum.epoch() { to - from } else { 0 }
+    }
+
+    /// Takes the last process's record, before any input.
+    pub fn recall_votes(&mut self, record: VoteRecord) {
+        match record.judge(&self.quorum, self.network, self.mileages.of(self.index)) {
+            DiskVerdict::Unbroken => self.quorum.prove(record.is_verified),
+            DiskVerdict::Unproven => {}
+            DiskVerdict::Outdated => {
+                self.mileages.outdate(self.index);
+                self.quorum.set_outdated(true);
+            }
+        }
+        self.vote_record = Some(record);
+    }
+
+    /// Call it before anything is acknowledged or reported.
+    pub fn record_votes(&mut self, host: &mut impl IntakeHost) {
+        // A failed disk casts no more votes, so its record still holds.
+        let record = VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index));
+        if record != self.vote_record && !self.has_failed() {
+            host.record_votes(record.as_ref());
+            self.vote_record = record;
+        }
+    }
+
+    pub fn trust_disks(&mut self) {
+        self.quorum.trust_disks();
     }
 
     pub fn is_recovered(&self) -> bool {
@@ -192,21 +240,10 @@ impl Replication {
         !self.mileages.is_outdated(self.index)
     }
 
-    /// It then neither draws nor backs an era, unless every voter answers.
-    fn may_lack_change(&self) -> bool {
-        self.is_on_copy || self.edges_version > self.quorum.synced_version()
-    }
-
-    /// The silent cities, while a bare majority would draw an era if it heard them.
-    pub fn awaited_cities(&self, now: Time) -> Vec<String> {
-        let waits = self.quorum.needs_era(now, Time::ZERO)
-            && !self.quorum.hears_everyone(now)
-            && !self.may_lack_change()
-            && !self.turnout.is_enough(now);
-        let mut cities =
-            Vec::from_iter(self.turnout.silent(now).filter(|_| waits).map(|(city, _)| city.clone()));
-        cities.sort_unstable();
-        cities
+    /// Whether it may have lost a change to the table that some node has had. Its own could then take a revoked token.
+    pub fn lacks_table(&self) -> bool {
+        let is_verified = self.quorum.proof() == Some(true) || self.quorum.trusts_disks();
+        !is_verified && self.shown_version > self.quorum.synced_version()
     }
 
     pub fn is_held_elsewhere(&self) -> bool {
@@ -245,9 +282,11 @@ impl Replication {
             _ if self.quorum.is_stuck => IntakeState::DiskFailed,
             Phase::DiskFailed => IntakeState::DiskFailed,
             _ if self.is_unlisted => IntakeState::Unlisted,
+            Phase::Recovered if self.lacks_table() => IntakeState::LacksTable,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
             Phase::Recovered => IntakeState::NoMajority,
             Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
+            Phase::Recovering if self.is_held_back => IntakeState::LacksTable,
             Phase::Recovering => IntakeState::AwaitingPeers,
             Phase::Superseded if self.claimer.is_replaced() => IntakeState::Replaced,
             Phase::Superseded => IntakeState::AwaitingPeers,
@@ -283,6 +322,7 @@ impl Replication {
             || matches!(
                 self.state(),
                 IntakeState::Accepting
+                    | IntakeState::LacksTable
                     | IntakeState::Replaced
                     | IntakeState::Outlived
                     | IntakeState::Unlisted
@@ -316,27 +356,25 @@ impl Replication {
             let has_failed = self.state() == IntakeState::DiskFailed;
             framer.close(if has_failed { Refusal::DiskFailed } else { Refusal::Recovering }, host);
         }
-        if phase == Phase::Recovering {
-            self.quorum.set_unopened(self.is_era_unopened());
-        }
-        let may_open = phase == Phase::Recovering && self.guard.allows_opening(now, &self.quorum);
-        let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
-        if recovery.is_some() {
-            self.is_on_copy = false;
-            self.mileages.count_write(self.index, self.quorum.epoch());
+        let may_open = phase == Phase::Recovering
+            && self.guard.allows_opening(now, &self.quorum)
+            && self.patience.allows_opening(now, &self.quorum);
+        let mut recovery = may_open.then(|| self.quorum.try_recover()).flatten();
+        if let Some(recovery) = &mut recovery {
+            if std::mem::take(&mut self.owes_sweep) {
+                *recovery = Recovery::Sweeping;
+            }
+            let (own, epoch) = (streams.get(self.index), self.quorum.epoch());
+            self.mileages.count_write(self.index, epoch);
             self.framer =
-                Some(Framer::open(now, self.index, streams.get(self.index), self.quorum.epoch(), cx));
+                Some(Framer::open(now, self.index, own, epoch, *recovery == Recovery::Sweeping, cx));
+        }
+        if self.quorum.review_standing() {
+            let passed = self.quorum.synced_version() / VERSIONS_IN_A_LEAP;
+            self.leaps = self.leaps.max(passed as u32).saturating_add(1);
         }
         debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
         recovery.map(|recovery| (self.quorum.epoch(), recovery))
-    }
-
-    /// Old disks of former voters can found an era of their own. If the present voters recovered in it, an edge that
-    /// had emptied its cache there would be confirmed without their purges. So they found the next.
-    fn is_era_unopened(&self) -> bool {
-        let reports = (0..self.quorum.fences().len() as u8).filter_map(|index| self.quorum.latest(index));
-        let mut mileages = reports.map(|(report, _)| report.mileage).chain([self.mileages.of(self.index)]);
-        self.era().is_drawn() && mileages.all(|mileage| mileage.epoch() <= self.era().floor_epoch())
     }
 
     /// Seals the open frame if it is time, and returns when it next will be.
@@ -360,17 +398,34 @@ impl Replication {
 
     /// Queues a frame of any stream for the disk.
     pub fn save(&mut self, frame: Frame) {
+        self.orphans.notice(&frame, self.quorum.synced());
         self.writer.add(frame);
+    }
+
+    /// Seals the orphans that have been read, and says which to read next.
+    pub fn adopt_orphans(&mut self) -> Option<Read> {
+        let is_ready = self.state() == IntakeState::Accepting && !self.writer.is_full();
+        self.framer.as_mut().filter(|_| is_ready)?.add_orphans(&self.orphans.take_purges());
+        self.orphans.take_read()
+    }
+
+    /// Returns whether the read was for orphans.
+    pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
+        self.orphans.handle_read(read, frames)
     }
 
     pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
         let clocks = streams.iter().map(|(_, stream)| stream.clock.estimate(now)).collect();
         let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
+        if self.quorum.is_voting() {
+            self.voted_at = Some(self.birth.wall_time(now));
+        }
         let marks = Marks {
             fences: self.quorum.fences().clone(),
             clocks,
             discarded: given_up.clone(),
-            era: self.quorum.era_marks(),
+            network: NetworkMarks { id: self.network, leaps: self.leaps, homes: self.quorum.homes() },
+            voted_at: self.voted_at,
             mileages: self.mileages,
             roster: self.roster.clone(),
             is_cut_off: !(self.has_majority && self.is_recovered()),
@@ -437,15 +492,15 @@ impl Replication {
     }
 
     /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.
-    /// `edges_version` is the highest version of the table that any edge has claimed.
-    pub fn tick(&mut self, now: Time, streams: &mut Streams, edges_version: u64, rng: &mut fastrand::Rng) {
-        self.edges_version = edges_version;
+    /// `shown_version` is the highest version of the table that an edge or its own log has shown it.
+    pub fn tick(&mut self, now: Time, streams: &mut Streams, shown_version: u64, rng: &mut fastrand::Rng) {
+        self.shown_version = self.shown_version.max(shown_version);
         avoid_forgotten_epoch(streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
-        // Only the drawer must hear the fleet. If no edge is ahead of it, none is ahead of the era.
-        let may_lack_change = self.may_lack_change() || !self.is_recovered() && !self.turnout.is_enough(now);
-        // An intake with a full disk could not open its era, and the others would wait for it.
-        if self.era_timer.is_due(now, self.index, &self.quorum, may_lack_change) && !self.quorum.is_stuck {
-            self.quorum.draw_era(rng.u32(1..));
+        self.is_held_back = self.lacks_table() && self.quorum.basis_after_skip(|_| true).is_some();
+        if self.patience.has_run_out(now, &self.quorum, self.lacks_table()) {
+            let (from, wall_time) = (self.quorum.epoch(), self.birth.wall_time(now));
+            self.quorum.skip_epochs(epochs_to_skip(self.voted_at.map(|at| wall_time.saturating_sub(at))));
+            self.skip = (self.quorum.epoch(), from);
         }
         if !self.is_unlisted && !self.is_outside() {
             self.claimer.tick(now, &mut self.quorum, rng);

@@ -27,7 +27,6 @@ impl Replication {
     pub fn is_blank(&self, streams: &Streams, has_table: bool) -> bool {
         self.is_outside()
             || self.quorum.phase() != Phase::Recovered
-                && self.era().number() == 0
                 && self.guard.held_nothing()
                 && (self.birth.has_table() || !has_table)
                 && streams.iter().all(|(_, stream)| stream.held.highest() == Position(0))
@@ -38,11 +37,10 @@ impl Replication {
         let is_in_use = report.synced.iter().any(|&position| position > Position(0));
         // A late report may be from a network that is lost, and whose epochs would then be used again.
         let is_recent = |nonce: Nonce| cx.has_sent(now, nonce) && now - nonce.sent < INTAKE_DOWN_AFTER;
-        let echo = report.rider.greeting.unwrap_or(self.birth.answered.filter(|_| !network.is_named()));
-        echo.is_some_and(is_recent)
+        report.greeting.is_some_and(is_recent)
             && self.is_meant_for_it(report, cx.config())
             && self.birth.suits_table(network)
-            && (self.is_outside() || is_in_use || network > self.era().network())
+            && (self.is_outside() || is_in_use || network > self.network)
     }
 
     /// Takes a report from another network, whose sender may want to join this one or be wanted in that.
@@ -56,24 +54,11 @@ impl Replication {
         }
     }
 
-    /// Returns whether the sender is of release 0.3.0, and must be asked whether it still runs.
-    pub fn hear_ungreeting(&mut self, from: SocketAddr, report: &Report, config: &Config) -> bool {
-        let is_due =
-            report.rider.greeting.is_none() && self.is_outside() && self.is_meant_for_it(report, config);
-        if is_due {
-            self.birth.note_ungreeting(report.index, from);
-        }
-        is_due
-    }
-
-    /// Takes an answer from the network with no identity. An intake that is outside gives none.
-    pub fn hear_unnamed_answer(&mut self, from: SocketAddr, nonce: Nonce) {
-        self.birth.hear_answer(from, nonce);
-    }
-
     pub fn enter_network(&mut self, network: NetworkId) {
         self.birth.stage = Stage::Joining;
-        self.quorum.enter_network(network);
+        self.network = network;
+        self.quorum.enter_network();
+        self.claimer = Default::default();
     }
 
     /// The identity of a new network, if this intake should begin one now.
@@ -143,7 +128,7 @@ impl Replication {
     /// Whether a proof of this network would tell it anything.
     pub fn is_later(&self, network: NetworkId) -> bool {
         let is_free = self.is_outside() && self.birth.suits_table(network);
-        if is_free { self.birth.is_news(network) } else { network > self.era().network() }
+        if is_free { self.birth.is_news(network) } else { network > self.network }
     }
 
     /// Takes the proof of a later network. If that is at work, edges have gone or will go to it, so whatever this one

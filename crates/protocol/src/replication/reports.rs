@@ -9,21 +9,22 @@ use super::birth::Stage;
 use crate::config::Config;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::era::Sender;
+use crate::home::Sender;
 use crate::multicast::{Overlay, send_to_intake};
 use crate::position::Progress;
 use crate::roster::Member;
 use crate::status::PeerStatus;
 use crate::streams::Streams;
 use crate::timing::{INTAKE_OVERDUE_AFTER, INTAKE_UNHEARD_AFTER};
-use crate::wire::{Body, Report, Rider};
+use crate::wire::{Body, Report};
 
 impl Replication {
     /// Returns whether the report is the newest word of the process that holds its index.
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
         // A later roster may give the sender's index the very address that would put its home in doubt.
-        let awaits_roster = !report.recovered && report.rider.roster > config.roster.version;
-        if awaits_roster || !self.is_meant_for_it(report, config) {
+        let awaits_roster = !report.recovered && report.roster > config.roster.version;
+        let has_gone_back = report.recovered && self.mileages.has_gone_back(report.index, report.mileage);
+        if awaits_roster || has_gone_back || !self.is_meant_for_it(report, config) {
             return false;
         }
         let sender =
@@ -33,8 +34,16 @@ impl Replication {
         if is_newest && report.recovered {
             self.mileages.note(report.index, report.mileage);
         }
-        if is_newest && !self.is_recovered() {
+        if is_newest {
+            self.leaps = self.leaps.max(report.leaps);
             self.mileages.check(self.index, report.receivers_mileage);
+            self.shown_version =
+                self.shown_version.max(report.shown_version).max(report.table.committed.version);
+        }
+        if self.is_recovered() && self.mileages.is_outdated(self.index) {
+            // Its own machine has been put back to a snapshot, and may have used positions again since.
+            self.quorum.give_way(self.quorum.epoch());
+            self.owes_sweep = true;
         }
         self.quorum.set_outdated(self.mileages.is_outdated(self.index));
         if !is_newest && !self.quorum.holds_index(report) {
@@ -92,23 +101,23 @@ impl Replication {
                 continue;
             }
             let theirs = self.quorum.latest(index).map(|(report, _)| report);
-            let (echo, mut standing) = self.quorum.answer_for(index);
-            // The intake that would draw an era may hear no edge itself.
-            standing.is_outdated |= self.may_lack_change();
+            let (echo, disk) = self.quorum.answer_for(index);
             let report = Body::Report(Box::new(Report {
                 index: self.index,
                 receiver: index,
                 epoch: self.quorum.epoch(),
                 voters: self.quorum.voters(),
                 is_caught_up: self.quorum.is_caught_up(now),
-                recovered: self.is_recovered(),
+                recovered: self.quorum.is_voting(),
                 nonce: cx.nonce(now),
                 echo,
                 has_majority: self.quorum.can_recover(now, index),
-                standing,
+                disk,
+                leaps: self.leaps,
+                shown_version: self.shown_version,
                 mileage: self.writer.mileages().of(self.index),
                 receivers_mileage: self.mileages.of(index),
-                homes: self.quorum.era_marks().homes.into_iter().take(streams.count()).collect(),
+                homes: self.quorum.homes().into_iter().take(streams.count()).collect(),
                 holder: theirs
                     .filter(|report| self.quorum.answers_within(now, report, INTAKE_UNHEARD_AFTER))
                     .map(|_| overlay.intake_address(index)),
@@ -121,11 +130,9 @@ impl Replication {
                 progress: progress.clone(),
                 settled: settled.clone(),
                 circle,
-                rider: Rider {
-                    roster: cx.roster().version,
-                    is_stuck: self.quorum.is_stuck,
-                    greeting: self.birth.greeting(now, index, self.era().network()),
-                },
+                roster: cx.roster().version,
+                is_stuck: self.quorum.is_stuck,
+                greeting: self.birth.greeting(now, index),
             }));
             if self.is_overdue(now, index, overlay) {
                 self.reporter.notice_overdue(now, index);

@@ -3,8 +3,9 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use super::Mileages;
-use crate::disk::{Batch, EraMarks, Fence, Marks, Stored};
+use crate::disk::{Batch, Fence, Marks, Stored};
 use crate::frame::Frame;
+use crate::home::Homes;
 use crate::position::{PerIntake, Position, Positions};
 use crate::roster::Roster;
 use crate::span::{Span, SpanSet};
@@ -82,13 +83,11 @@ impl Writer {
         if self.writing.is_some() || now < self.next_commit {
             return None;
         }
-        let changed = (&marks.fences, marks.era, &marks.roster)
-            != (&self.marks.fences, self.marks.era, &self.marks.roster)
+        let changed = (&marks.fences, marks.network, &marks.roster)
+            != (&self.marks.fences, self.marks.network, &self.marks.roster)
             || !self.marks.discarded.covers(&marks.discarded);
         let marks = (are_urgent || changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
-            let floor = marks.era.era.floor();
             marks.discarded.raise_to(&self.marks.discarded);
-            marks.discarded.iter_mut().for_each(|through| *through = floor.max(*through));
             (self.marks, self.marks_written) = (marks, now);
             self.marks.clone()
         });
@@ -110,7 +109,7 @@ impl Writer {
     }
 
     /// Returns the marks and prefixes that are now on disk.
-    pub fn handle_synced(&mut self, discarded: &Positions) -> ((PerIntake<Fence>, EraMarks), Positions) {
+    pub fn handle_synced(&mut self, discarded: &Positions) -> ((PerIntake<Fence>, Homes), Positions) {
         for (stream, span) in self.writing.take().unwrap_or_default() {
             self.synced[usize::from(stream)].insert(span);
         }
@@ -119,7 +118,10 @@ impl Writer {
         for (synced, &through) in self.synced.iter_mut().zip(self.marks.discarded.iter()) {
             synced.insert(Span { after: Position(0), through });
         }
-        ((self.marks.fences.clone(), self.marks.era), self.synced.iter().map(SpanSet::prefix).collect())
+        (
+            (self.marks.fences.clone(), self.marks.network.homes),
+            self.synced.iter().map(SpanSet::prefix).collect(),
+        )
     }
 
     /// As synced.

@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use larkspur_credentials::IntakeKeys;
-use larkspur_types::{Time, begins_era, reports_loss};
+use larkspur_types::{Time, ends_leap, reports_loss};
 
 use super::entry::{Base, TableEntry};
 use super::rules::Revision;
@@ -69,10 +69,10 @@ impl History {
         self.changes.iter().rev().chain(&self.snapshot).find(|entry| entry.version() <= version)
     }
 
-    /// Whether an era's first change was made without `version`, and no skip has reported a loss since.
+    /// Whether a leap was made without `version`, and no skip has reported a loss since.
     pub fn hides_loss_of(&self, version: u64) -> bool {
         let mut later = self.changes_above(version);
-        later.next().is_some_and(|next| begins_era(next.version()) && base_version(next) < version)
+        later.next().is_some_and(|next| ends_leap(next.version()) && base_version(next) < version)
             && later.all(|change| !reports_loss(base_version(change), change.version()))
     }
 

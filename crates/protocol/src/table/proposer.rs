@@ -23,6 +23,11 @@ pub enum TableRefusal {
     TooLarge,
     #[error("the change was not made, because this intake is not in touch with a majority of intakes")]
     Unavailable,
+    #[error(
+        "the publishers take no change until the missing intakes return, since one of them may hold a later change. \
+         If they are gone for good, make sure that they are off and run `larkspur intakes give-up`"
+    )]
+    Frozen,
     /// If it does take effect, it does so directly on top of the version that it was proposed for.
     #[error("the change was not saved in time, but may still take effect")]
     Unknown,

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use larkspur_types::{Time, VERSIONS_IN_AN_ERA, next_version};
+use larkspur_types::{Time, VERSIONS_IN_A_LEAP, next_version};
 
 use super::disk::{Recorder, StoredTable, TableBatch};
 use super::entry::{Base, TableContent, TableEntry};
 use super::parcel::TableParcel;
 use super::proposer::{Proposer, Settled, TableRefusal};
 use super::replica::{Replica, whole_parcel};
-use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
+use super::rules::{Ballot, Proposal, Registers, Revision};
 use crate::network_id::NetworkId;
 use crate::roster::{Roster, Voters};
 use crate::timing::CHANGE_DUE_AFTER;
@@ -21,10 +21,12 @@ const NOBODY: u8 = u8::MAX;
 pub(crate) struct Voting<'a> {
     pub index: u8,
     pub epoch: u32,
-    /// The number of its era.
-    pub era: u64,
-    /// Its own vote among them.
+    /// See [`crate::NetworkMarks::leaps`].
+    pub leaps: u64,
+    /// The verified voters' registers, its own among them.
     pub votes: &'a [Registers],
+    /// The newest version that a majority has committed, verified or not.
+    pub saved: u64,
     /// Whose they are.
     pub voters: Voters,
     /// The newest that it knows, and what it would have follow that.
@@ -46,7 +48,7 @@ pub(crate) struct Voter {
     /// The highest version that any edge has claimed, and when. It is above all that the intakes hold only if
     /// more of their disks were lost than the rules allow for. Edges would ignore the versions up to it.
     rumoured: (u64, Time),
-    /// A version that it or an edge has had, and that an era may have begun without.
+    /// A version that it or an edge has had, and that a leap may have been made without.
     passed_over: Option<u64>,
     /// The highest version that an edge has shown of a table that a restore replaced, until a skip reports it.
     replaced: Option<u64>,
@@ -104,7 +106,7 @@ impl Voter {
     }
 
     pub fn hear_rumour(&mut self, now: Time, version: u64) {
-        if version / VERSIONS_IN_AN_ERA > self.rumoured.0 / VERSIONS_IN_AN_ERA {
+        if version / VERSIONS_IN_A_LEAP > self.rumoured.0 / VERSIONS_IN_A_LEAP {
             self.passed_over = self.passed_over.max(Some(self.rumoured.0));
         }
         if version > self.rumoured.0 {
@@ -179,7 +181,7 @@ impl Voter {
         if let Some(chosen) = self.registers.chosen(voting.votes, voting.voters.majority()) {
             self.update(now, replica, |registers| registers.commit(chosen));
         }
-        replica.release(saved_version(voting.votes, voting.voters.majority()));
+        replica.release(voting.saved);
 
         let must_bid = voting.is_in_touch && !self.registers.is_led_by(voting.index, voting.epoch);
         if let Some(round) = self.proposer.take_next_round().filter(|_| must_bid) {
@@ -219,7 +221,7 @@ impl Voter {
             // A skip is how every intake's host learns of a loss.
             let own = base.version.saturating_add(hides_loss.into());
             let used = own.max(self.rumoured.0).max(voting.roster.version);
-            let version = next_version(base.version, used, voting.era)?;
+            let version = next_version(base.version, used, voting.leaps)?;
             let revision = Revision { version, id: self.rng.u64(..) };
             let change = self.proposer.take_change(base, revision);
             let content = change.map(|change| complete(base.version, change)).unwrap_or_default();

@@ -39,19 +39,15 @@ fits!(INTAKE_UNHEARD_AFTER.saturating_mul(2) => INTAKE_DOWN_AFTER);
 pub(crate) const BIRTH_WAIT: Duration = ms(500);
 /// Damaged logs that have copied nothing from each other for this long never will.
 pub(crate) const MENDING_ENDS_AFTER: Duration = secs(2);
-/// How long a bare majority waits for the missing intakes, before it founds an era at the cost of every edge's cache.
-pub(crate) const MISSING_INTAKES_WAIT: Duration = secs(20);
-/// A city counts towards an era for this long after it has asked. It is less than that wait, so that an edge which
-/// is heard only once, before it has told of an earlier process's table, lets no era through.
-pub(crate) const CITY_VOUCHES_FOR: Duration = secs(10);
+/// How long a bare majority waits for the missing intakes, before it goes on and has every edge check its copies.
+pub(crate) const MISSING_INTAKES_WAIT: Duration = secs(3);
 /// Logs that give frames up together have heard each other's losses after this.
 pub(crate) const LOSS_AGREED_AFTER: Duration = ms(500);
 /// A full disk keeps frames for a peer that lacks them, until that has copied nothing for this long.
 pub(crate) const COPIES_AWAITED_FOR: Duration = secs(120);
 
-fits!(CITY_VOUCHES_FOR, INTAKE_DOWN_AFTER => MISSING_INTAKES_WAIT);
-// Service returns within a minute, even if the first era is spoilt and the seventh intake must draw the second.
-fits!(MISSING_INTAKES_WAIT.saturating_mul(2), INTAKE_UNHEARD_AFTER.saturating_mul(12), INTAKE_DOWN_AFTER => secs(60));
+// After a power cut, service returns within 7 s. The rest of that is for the start and about eight round trips.
+fits!(MISSING_INTAKES_WAIT, secs(3) => secs(7));
 
 // ---- Requests ----
 

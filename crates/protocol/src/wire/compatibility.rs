@@ -18,7 +18,7 @@ use super::lease::{
     About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
     Wants,
 };
-use super::message::{Body, EraStanding, Message, Pull, Report};
+use super::message::{Body, DiskStanding, Message, Pull, Report};
 use super::outbox::Outbox;
 use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site};
@@ -28,8 +28,9 @@ use super::vouch::{Claim, StreamTime, StreamVouch, Vouch};
 use crate::bulk::{Fetch, Label, Piece, Ticket};
 use crate::config::City;
 use crate::disk::{ClockReading, Fence};
-use crate::era::{Era, Home};
+use crate::era::Era;
 use crate::frame::{Frame, FrameRef, Payload};
+use crate::home::Home;
 use crate::position::{Position, Positions, Progress};
 use crate::roster::{Roster, RosterProof, SignedRoster, Voters};
 use crate::signed_era::{EraProofs, SignedEra};
@@ -150,7 +151,9 @@ fn view() -> Placement {
 fn report(recovered: bool, is_held: bool) -> Body {
     let accepted = Some(Proposal { ballot: Ballot { round: 8, ..BALLOT }, revision: NEXT_REVISION });
     Body::Report(Box::new(Report {
-        rider: Default::default(),
+        roster: 5,
+        is_stuck: !recovered,
+        greeting: is_held.then_some(NONCE),
         index: 1,
         receiver: 0,
         epoch: 4,
@@ -160,7 +163,14 @@ fn report(recovered: bool, is_held: bool) -> Body {
         nonce: NONCE,
         echo: Some(ECHO),
         has_majority: recovered,
-        standing: EraStanding { has_strayed: true, is_receiver_founder: true, is_outdated: !recovered },
+        disk: DiskStanding {
+            is_outdated: !recovered,
+            is_proven: false,
+            is_verified: recovered,
+            trusts_receiver: true,
+        },
+        leaps: 2,
+        shown_version: 7,
         mileage: Position(8),
         receivers_mileage: Position(9),
         homes: [Home::default(), Home::IN_DOUBT].into_iter().collect(),
@@ -438,9 +448,6 @@ fn fields_that_a_later_release_appends_leave_every_message_as_it_was() {
     for (name, body, tail) in messages() {
         for appended in [encoded(7u8), encoded((u64::MAX, vec![NONCE; 20]))] {
             let plain = Outbox::new(address(1)).encode_as(false, &body, &tail).to_vec();
-            let own =
-                if matches!(body, Body::Report(_)) { encoded(super::Rider::default()) } else { Vec::new() };
-            let appended = [own, appended].concat();
             assert_eq!(understood(&message(&body, &appended, &tail)), Ok(plain), "{name}");
         }
     }
@@ -480,12 +487,4 @@ fn an_era_names_its_network_only_if_that_has_an_identity() {
     assert_eq!(encoded(plain), [0x85, 0x80, 0x80, 0x80, 0x10]);
     assert_eq!(encoded(named), [&[1, 7, 9, 0, 0, 0, 0, 0, 0], &encoded(plain)[..]].concat());
     assert_eq!(postcard::from_bytes(&encoded((plain, named))), Ok((plain, named)));
-}
-
-#[test]
-fn a_report_has_its_rider_appended() {
-    let Body::Report(mut report) = report(true, false) else { panic!() };
-    report.rider = super::Rider { roster: 5, is_stuck: true, greeting: Some(None) };
-    let bytes = message(Body::Report(report), &[5, 1, 1, 0], &[]);
-    assert_eq!(understood(&bytes), Ok(bytes));
 }

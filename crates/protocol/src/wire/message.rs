@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::ask_batch::AskBatch;
 use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Reading};
 use super::city::Join;
-use super::envelope::{Envelope, Undecodable, append};
+use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce};
 use super::lease::{Consignment, GrantBatch, Handout};
 use super::network::{Blank, FormerTable, Introduction};
@@ -17,7 +17,8 @@ use super::sightings::Sightings;
 use super::vouch::StreamTime;
 use crate::bulk::{Fetch, Piece};
 use crate::disk::Fence;
-use crate::era::{Era, Home};
+use crate::era::Era;
+use crate::home::Home;
 use crate::origins::OriginMessage;
 use crate::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 use crate::roster::{RosterProof, Voters};
@@ -125,11 +126,15 @@ pub(crate) struct Report {
     pub echo: Option<Nonce>,
     /// Whether the sender is recovered, and in touch with a majority that is and has synced the receiver's claim.
     pub has_majority: bool,
-    pub standing: EraStanding,
+    pub disk: DiskStanding,
+    /// See [`NetworkMarks::leaps`](crate::NetworkMarks::leaps).
+    pub leaps: u32,
+    /// The highest version of the table that any node has shown the sender.
+    pub shown_version: u64,
     /// From the sender's [`Mileages`](crate::Mileages): its own as synced, and the receiver's.
     pub mileage: Position,
     pub receivers_mileage: Position,
-    /// From the sender's [`EraMarks`](crate::EraMarks).
+    /// From the sender's [`Homes`](crate::Homes).
     pub homes: PerIntake<Home>,
     /// The address of the process that holds the receiver's index, if that is in touch.
     pub holder: Option<SocketAddr>,
@@ -148,31 +153,25 @@ pub(crate) struct Report {
     pub settled: Progress,
     /// Names the sender and the processes that it has answered, unless it may have forgotten some.
     pub circle: Option<u64>,
-    /// Appended. Release 0.3.0 leaves it out.
-    #[serde(skip)]
-    pub rider: Rider,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Rider {
     /// The version of the sender's roster.
     pub roster: u64,
     /// Whether its disk takes no writes, so that it will cast no new vote.
     pub is_stuck: bool,
-    /// The receiver's last nonce, if it has just spoken from outside the sender's network. The outer `None` says as
-    /// much as the inner, except in a network with no identity, where it shows a sender of release 0.3.0.
-    pub greeting: Option<Option<Nonce>>,
+    /// The receiver's last nonce, if it has just spoken from outside the sender's network.
+    pub greeting: Option<Nonce>,
 }
 
-/// What decides who may open an epoch in the sender's era.
+/// How far the sender's disk can be counted on.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct EraStanding {
-    /// From the sender's [`EraMarks`](crate::EraMarks).
-    pub has_strayed: bool,
-    /// Whether the sender drew the era, and counted the receiver's present claim when it opened it.
-    pub is_receiver_founder: bool,
-    /// Whether the sender's disk is empty, or known to be an old copy.
+pub(crate) struct DiskStanding {
+    /// It is empty, or known to be an old copy.
     pub is_outdated: bool,
+    /// The sender has yet to recover, and the disk holds all that its last process voted for.
+    pub is_proven: bool,
+    /// The sender's votes on the table count.
+    pub is_verified: bool,
+    /// The sender was verified on an operator's word, together with the receiver's present claim.
+    pub trusts_receiver: bool,
 }
 
 pub(crate) struct Message<'a> {
@@ -184,11 +183,8 @@ pub(crate) struct Message<'a> {
 impl<'a> Message<'a> {
     /// Takes only what is well formed for a network with this many intakes. Returns the sender's era too.
     pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<(Self, Era), Undecodable> {
-        let Envelope { from, era, mut body, tail, appended } =
+        let Envelope { from, era, body, tail, .. } =
             Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
-        if let Body::Report(report) = &mut body {
-            report.rider = postcard::from_bytes(appended).unwrap_or_default();
-        }
         if body.fits(intakes) {
             Ok((Self { from, body, tail }, era))
         } else if (1..=MAX_INTAKES).any(|intakes| body.fits(intakes)) {
@@ -207,17 +203,6 @@ impl Body {
             Outgoing::Fetch(fetch) => (Self::TableFetch(Box::new(fetch.clone())), &[]),
             Outgoing::Piece(piece, bytes) => (Self::TablePiece(piece), bytes),
         }
-    }
-
-    /// The fields that its kind has gained since it was released.
-    pub(super) fn appended(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        if let Self::Report(report) = self
-            && report.rider != Rider::default()
-        {
-            append(&report.rider, &mut bytes);
-        }
-        bytes
     }
 
     /// Whether it ends in a proof that an intake sent it. No edge takes such a message.

@@ -37,7 +37,7 @@ pub(crate) use lease::{
     About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
     Trail, Wants, in_datagrams,
 };
-pub(crate) use message::{Body, EraStanding, Message, Pull, Report, Rider};
+pub(crate) use message::{Body, DiskStanding, Message, Pull, Report};
 pub use network::FormerTable;
 pub(crate) use network::{Blank, Introduction};
 pub(crate) use outbox::Outbox;

@@ -45,8 +45,7 @@ impl Outbox {
     /// A patient message may wait for its receiver's next beat.
     pub fn encode_as(&mut self, is_patient: bool, body: &Body, tail: &[u8]) -> &[u8] {
         self.bytes.clear();
-        Envelope { from: self.from, era: self.era, body, appended: &body.appended(), tail }
-            .encode(&mut self.bytes);
+        Envelope { from: self.from, era: self.era, body, appended: &[], tail }.encode(&mut self.bytes);
         if let Some(keys) = self.intake_keys.as_ref().filter(|_| body.is_between_intakes()) {
             prove(&mut self.bytes, keys);
         }

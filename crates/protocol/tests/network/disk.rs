@@ -24,8 +24,6 @@ pub struct Disk {
     /// The file of origin leases, and what is about to replace it.
     pub origin_leases: StoredOriginLeases,
     pub unsynced_origin_leases: Option<StoredOriginLeases>,
-    /// How many servers each city should have. A test must write it.
-    pub census: Vec<(String, u32)>,
     /// While set, no sync completes.
     pub is_held: bool,
     /// While set, every sync fails.
@@ -46,7 +44,6 @@ impl Disk {
             unsynced_table: None,
             origin_leases: StoredOriginLeases::default(),
             unsynced_origin_leases: None,
-            census: Vec::new(),
             is_held: false,
             is_broken: false,
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use larkspur_protocol::{
     Batch, Dates, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, MAX_STORED_FRAME_PURGES,
     Network, PurgeId, Read, Refusal, Skip, SpoolJob, TAG_BYTES, TableBatch, TableContent, TableHost,
-    TableRefusal, TableUpdate,
+    TableRefusal, TableUpdate, VoteRecord,
 };
 use larkspur_types::Time;
 
@@ -29,6 +29,8 @@ pub struct Host {
     /// An edge's scratch file, unless it has nowhere to write.
     pub spool: Option<BTreeMap<u64, Bytes>>,
     pub disk: Disk,
+    /// An intake's, which only a reboot loses.
+    pub votes: Option<VoteRecord>,
     pub log_reads: usize,
     pub table: Table,
     /// The end of an edge's origin lease.
@@ -47,6 +49,7 @@ impl Host {
             told: Vec::new(),
             spool: Some(BTreeMap::new()),
             disk,
+            votes: None,
             log_reads: 0,
             table: Table::default(),
             origins_until: Time::ZERO,
@@ -78,6 +81,17 @@ impl Host {
             Told::Withdraw => Some(None),
             _ => None,
         })?
+    }
+
+    /// The frames that the present process has applied.
+    pub fn applied(&self) -> impl Iterator<Item = &Frame> {
+        self.told
+            .iter()
+            .filter_map(|(_, told)| if let Told::Apply { frame, .. } = told { Some(frame) } else { None })
+    }
+
+    pub fn sweeps(&self) -> usize {
+        self.applied().filter(|frame| frame.is_sweep()).count()
     }
 
     /// Each time that the whole cache was emptied, other than at the start.
@@ -133,6 +147,10 @@ impl IntakeHost for Host {
         assert!(batch.frames.iter().all(|frame| usize::from(frame.stream) < self.disk.marks.fences.len()));
         assert!(self.disk.unsynced.replace(batch.clone()).is_none(), "two batches at once");
         self.note(Told::Write(Box::new(batch)));
+    }
+
+    fn record_votes(&mut self, record: Option<&VoteRecord>) {
+        self.votes = record.cloned();
     }
 
     fn read(&mut self, read: Read) {

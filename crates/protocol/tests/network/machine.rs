@@ -135,7 +135,6 @@ impl Machine {
         }
         if let Process::Intake(intake) = &mut self.process {
             intake.recall_origin_leases(self.host.disk.origin_leases.clone());
-            intake.expect_servers(self.host.disk.census.clone());
         }
     }
 

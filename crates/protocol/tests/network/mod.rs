@@ -162,24 +162,27 @@ impl Net {
         node
     }
 
-    /// Starts a new process on what the disk has synced. A running one is killed first.
+    /// Reboots, and starts a new process on what the disk has synced. A running one is killed first.
     pub fn restart(&mut self, node: NodeId) {
         self.crash(node);
         self.starts += 1;
         self.machines[node].start(1000 + self.starts, None);
     }
 
+    /// The same for an intake on the same boot, which keeps the record of its votes.
+    pub fn restart_process(&mut self, intake: NodeId) {
+        let votes = self[intake].host.votes.take();
+        self.restart(intake);
+        if let Some(record) = votes.clone() {
+            self.with_intake(intake, |intake, _, _| intake.recall_votes(record));
+        }
+        self[intake].host.votes = votes;
+    }
+
     /// Replaces an edge's process, and keeps its cache. So it still owes every purge that it has not applied.
     pub fn resume(&mut self, edge: NodeId, bookmark: Option<larkspur_protocol::Bookmark>) {
         self.starts += 1;
         self.machines[edge].start(1000 + self.starts, bookmark);
-    }
-
-    /// Puts it on every disk, for the intakes' next starts.
-    pub fn write_census(&mut self, census: &[(&str, u32)]) {
-        for machine in &mut self.machines {
-            machine.host.disk.census = census.iter().map(|&(city, servers)| (city.into(), servers)).collect();
-        }
     }
 
     /// The intakes are about to begin again, and may give out the same positions and versions. Edges still owe purges.

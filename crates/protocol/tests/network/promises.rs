@@ -57,6 +57,12 @@ impl Net {
         next.is_some_and(|(_, owed)| owed.ticket == ticket)
     }
 
+    /// Whether the request's first purge itself has come, and not only a sweep in its place.
+    pub fn has_applied(&self, edge: NodeId, ticket: Ticket) -> bool {
+        let mut frames = self[edge].host.applied().filter(|frame| !frame.is_sweep());
+        frames.any(|frame| frame.purges().any(|purge| purge.to_bytes() == ticket.to_le_bytes()))
+    }
+
     /// Whether the edge may serve copies without asking their origin.
     pub fn is_serving(&self, edge: NodeId) -> bool {
         let machine = &self[edge];
@@ -74,6 +80,9 @@ impl Net {
             let is_checked = self.checks_promises && !self.excused.contains(&node);
             let (now, owed) = (self.now, self.promises.owed.entry(node).or_default());
             match &self.machines[node].host.told[index].1 {
+                Told::Apply { frame, dates } if frame.is_sweep() => {
+                    owed.retain(|_, owed| owed.submitted > dates.heard_by)
+                }
                 Told::Apply { frame, dates } => {
                     let error = |node: NodeId| self.machines[node].clock.error(now);
                     let clocks_error = error(node) + error(frame.stream.into());

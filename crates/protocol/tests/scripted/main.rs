@@ -3,6 +3,7 @@
 #[path = "../network/mod.rs"]
 mod network;
 
+mod bare_majorities;
 mod catch_up;
 mod catch_up_sources;
 mod city;
@@ -10,7 +11,6 @@ mod clocks;
 mod counts;
 mod couriers;
 mod damaged_logs;
-mod eras;
 mod events;
 mod framing;
 mod frozen;
@@ -21,6 +21,7 @@ mod lost_frames;
 mod networks;
 mod newer_releases;
 mod outages;
+mod proofs;
 mod quorum;
 mod receipts;
 mod repair;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_protocol::{IntakeConfig, IntakeState, NetworkId, Position, Skip};
 use larkspur_types::reports_loss;
 
-use crate::network::{Disk, Net, NodeId, Packet, intake_keys, kind, ms, secs};
+use crate::network::{Disk, Net, NodeId, ms, secs};
 
 fn network_of(net: &Net, node: NodeId) -> NetworkId {
     net.status(node).network
@@ -224,8 +224,7 @@ fn a_network_is_born_later_than_its_edges_last_one_though_the_clocks_have_gone_b
 }
 
 #[test]
-#[should_panic(expected = "the edge stays out until it forgets its network")]
-fn known_issue_an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_stays_out() {
+fn an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_joins_only_without_its_memory() {
     let mut net = Net::new(3);
     set_clocks(&mut net, secs(86_400));
     restore(&mut net);
@@ -237,11 +236,9 @@ fn known_issue_an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_ba
     net.restart(edge);
     let now = net[edge].now();
     net[edge].edge_mut().unwrap().recall_roster(now, memory.network, memory.signed_roster.unwrap());
-    let has_joined = net.time_until(secs(60), |net| net.is_serving(edge)).is_some();
-    // Without its memory it joins.
+    net.run_while(secs(20), |net| !net.is_serving(edge));
     net.restart(edge);
     net.run_until(secs(20), |net| net.is_serving(edge));
-    assert!(has_joined, "the edge stays out until it forgets its network");
 }
 
 #[test]
@@ -357,50 +354,11 @@ fn unnamed_network() -> Net {
     net
 }
 
-/// The reports to intake 0, without the fields that have been appended since 0.3.0.
-fn reports_of_0_3_0(packets: &[Packet]) -> Vec<Vec<u8>> {
-    let reports = packets.iter().filter(|packet| packet.to == 0 && packet.kind() == kind::REPORT);
-    let strip = |packet: &Packet| {
-        let unproven = &packet.bytes[..packet.bytes.len() - 16];
-        let bare = [unproven.strip_suffix(&[4, 0, 0, 1, 0]).expect("it greets nobody"), &[0]].concat();
-        let proof = intake_keys().shared().mac_bytes("message between intakes", &bare[1..]);
-        [&bare[..], &proof.0].concat()
-    };
-    reports.map(strip).collect()
-}
-
 #[test]
-fn late_reports_from_release_0_3_0_draw_no_restored_intake_into_the_lost_network() {
-    for is_after_birth in [false, true] {
-        let mut net = unnamed_network();
-        let late = reports_of_0_3_0(&net.record(|net| net.run(ms(200))));
-        (0..3).for_each(|intake| net.crash(intake));
-        net.run(ms(100));
-        net.forget_network();
-        for intake in 0..3 {
-            net[intake].host.disk = Disk::empty(3);
-            net.restart(intake);
-        }
-        if is_after_birth {
-            net.run_until(secs(5), |net| network_of(net, 0).is_named());
-        }
-        for report in &late {
-            net.inject(0, report);
-            net.run(ms(5));
-        }
-        await_intakes(&mut net, &[0, 1, 2]);
-        assert!(network_of(&net, 0).is_named(), "after the birth: {is_after_birth}");
-    }
-}
-
-#[test]
-fn an_emptied_intake_joins_peers_of_release_0_3_0() {
+fn an_emptied_intake_joins_a_network_that_has_no_identity() {
     let mut net = unnamed_network();
-    net.drop_if(|packet| packet.kind() == kind::BLANK || packet.to == 0 && packet.kind() == kind::REPORT);
     net[0].host.disk = Disk::empty(3);
     net.restart(0);
-    for _ in 0..5000 {
-        reports_of_0_3_0(&net.record(Net::advance)).iter().for_each(|report| net.inject(0, report));
-    }
-    assert_eq!((net.state(0), network_of(&net, 0)), (IntakeState::Accepting, network_of(&net, 1)));
+    net.settle();
+    assert!(!network_of(&net, 0).is_named());
 }

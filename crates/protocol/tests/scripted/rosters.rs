@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Skip, Standing, Voters};
+use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Standing, Voters};
 use larkspur_types::{STALENESS_BOUND, lease_wait};
 
 use crate::clocks::assert_dated_despite_the_split;
@@ -251,7 +251,7 @@ fn a_removal_that_would_leave_no_working_majority_is_refused_and_a_dead_intake_c
 }
 
 #[test]
-fn an_intake_that_is_added_after_an_era_costs_no_second_refetch() {
+fn an_intake_that_is_added_after_a_sweep_costs_no_copy() {
     let mut net = network(3);
     let ([edge], [away]) = (net.add_city("north"), net.add_city("south"));
     net.crash(2);
@@ -266,7 +266,7 @@ fn an_intake_that_is_added_after_an_era_costs_no_second_refetch() {
     net.resume(away, bookmark);
     net.run(secs(5));
     assert!([edge, away].iter().all(|&edge| net.is_serving(edge) && !net.lacks(edge, purge)));
-    assert_eq!([edge, away].map(|edge| net[edge].host.last_resorts()), [vec![Skip::NewEra], vec![]]);
+    assert_eq!([edge, away].map(|edge| net[edge].host.last_resorts()), [vec![], vec![]]);
 }
 
 #[test]
@@ -481,41 +481,23 @@ fn revive_former_voters(net: &mut Net) -> NodeId {
     let edge = net.add_edge("south");
     net.heal();
     net.isolate(&[1, 2, edge]);
-    net.run(secs(25));
+    net.run(secs(10));
     edge
 }
 
 #[test]
-fn an_era_of_former_voters_does_not_stand_in_for_the_present_voters_purges() {
-    let mut net = network(3);
-    let edge = revive_former_voters(&mut net);
-    let purge = net.acknowledged_purge(0);
-    net.heal();
-    net.run(secs(10));
-    net.run_until(secs(20), |net| net.state(0) == IntakeState::Accepting && net.is_serving(edge));
-    assert!(!net.lacks(edge, purge));
-}
-
-#[test]
-fn snapshots_of_former_voters_form_no_network_out_of_reach_of_most_of_the_fleet() {
+fn snapshots_of_former_voters_serve_only_a_new_edge_and_only_until_the_heal() {
     let mut net = network(3);
     let [north] = net.add_city("north");
-    net.write_census(&[("north", 2), ("south", 1)]);
     let edge = revive_former_voters(&mut net);
-    net.run_while(secs(25), |net| net.state(1) == IntakeState::AwaitingPeers && !net.is_serving(edge));
-    let purge = net.acknowledged_purge(0);
+    // They cannot tell this from a power cut.
+    assert!(net.is_serving(edge) && net.intake_status(1).is_table_frozen);
+    let (theirs, purge) = (net.acknowledged_purge(1), net.acknowledged_purge(0));
     net.heal();
-    net.run_until(secs(10), |net| net.is_serving(edge) && !net.lacks(north, purge));
-    assert_eq!(net[north].host.last_resorts(), []);
-}
-
-/// No host can tell a snapshot of a whole disk from the disk, and here the census has no edge that could.
-#[test]
-#[should_panic(expected = "former voters have formed a second network")]
-fn known_issue_copies_of_former_voters_form_a_second_network_while_they_are_cut_off() {
-    let mut net = network(3);
-    revive_former_voters(&mut net);
-    assert!(net.state(1) != IntakeState::Accepting, "former voters have formed a second network");
+    net.run_until(secs(3), |net| (1..3).all(|old| net.state(old) == IntakeState::Unlisted));
+    net.run_while(secs(10), |net| net.is_serving(north));
+    assert!(net.is_serving(edge) && net.has_applied(edge, purge) && net.has_applied(north, theirs));
+    assert_eq!([north, edge].map(|edge| net[edge].host.last_resorts()), [[], []]);
 }
 
 #[test]
@@ -614,7 +596,7 @@ fn an_intake_whose_disk_has_failed_learns_that_it_is_removed() {
 }
 
 #[test]
-fn a_name_that_does_not_resolve_at_a_restart_blocks_no_era() {
+fn a_name_that_does_not_resolve_at_a_restart_blocks_no_bare_majority() {
     let mut net = network(3);
     net.run(secs(1));
     (0..3).for_each(|intake| net.crash(intake));

@@ -1,6 +1,6 @@
 //! A node that has an edge's keys, and so can send datagrams, has none of an intake's powers.
 
-use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeKeys, IntakeState, Symptom};
+use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Symptom};
 
 use crate::network::{Net, NodeId, Packet, Told, intake_keys, kind, ms, secs};
 
@@ -89,24 +89,6 @@ fn an_edge_cannot_use_up_the_tables_versions() {
     net.checks_promises = false;
     replay(&mut net, &claims, &[kind::ASK]);
     assert_eq!(net.acknowledged_change(0, b"true"), 1);
-}
-
-#[test]
-fn an_edge_cannot_found_an_era() {
-    let mut impostors = impostors();
-    impostors.crash(2);
-    impostors.restart(0);
-    let mut forged = impostors.record(|net| {
-        net.run_until(secs(25), |net| net.state(0) == IntakeState::Accepting);
-        net.run(secs(2));
-    });
-    forged.retain(|packet| packet.is_in_a_later_era());
-    let (mut net, edges) = honest();
-    assert!(replay(&mut net, &forged, &Vec::from_iter(0..u8::MAX)) > 10);
-
-    let sent = net.record(|net| _ = net.acknowledged_purge(0));
-    assert!(!sent.iter().any(Packet::is_in_a_later_era));
-    assert!(edges.iter().all(|&edge| net.is_serving(edge) && net[edge].host.last_resorts().is_empty()));
 }
 
 #[test]

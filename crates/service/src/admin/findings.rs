@@ -1,6 +1,6 @@
 //! What is wrong, each under its own name, for `/readyz` and `larkspur status`.
 
-use larkspur_protocol::{CityStatus, IntakeStatus, Symptom};
+use larkspur_protocol::{CityStatus, IntakeState, IntakeStatus, Symptom};
 use larkspur_runtime::Report;
 
 use super::status::Status;
@@ -40,9 +40,11 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     let unknown =
         (intake.misrouting_for_s > 0 && intake.misrouting.is_empty()).then(|| "an unknown place".to_owned());
     add("former_origin", &advice, intake.misrouting.iter().chain(&unknown).collect());
-    let advice = "no server is heard, and a bare majority of intakes goes on only with half of all servers. \
-                  Bring back servers or a missing intake";
-    add("servers_awaited", advice, intake.awaited_cities.iter().collect());
+    let advice = "an intake is missing, and may hold a change to the publishers that the others have lost. No change is \
+                  taken until it is back. If it is gone for good, make sure that it is off and use `larkspur intakes give-up`";
+    let awaits_table = intake.is_table_frozen || intake.state == IntakeState::LacksTable;
+    let missing = intake.present().filter(|peer| awaits_table && !peer.is_heard());
+    add("publishers_frozen", advice, missing.map(|peer| &peer.city).collect());
     add("heavy_loss", "so many packets are lost that purges are late", cities(&|city| city.has_heavy_loss));
     lines
 }

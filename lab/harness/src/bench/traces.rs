@@ -35,7 +35,6 @@ pub fn tally(
                         meter.resumed(ledger, edge, stream, position, at_us)
                     }
                     (TraceEvent::Skipped(Skip::FreshStart), at_us) => fresh_starts_us.push(at_us),
-                    (TraceEvent::Skipped(Skip::NewEra), at_us) => meter.new_era(edge, at_us),
                     (TraceEvent::Skipped(_), _) => {}
                     (TraceEvent::Installed(version), at_us) => {
                         sightings.push(Sighting { node: edge, at_us, version, content: None })

@@ -102,7 +102,7 @@ impl Bounds {
             bids: 100,
             versions: 8,
             restarts: 6,
-            disks: Disk::ALL,
+            disks: &[Disk::Kept, Disk::Wiped, Disk::RolledBack, Disk::Corrupted, Disk::Replaced],
             lingering: 4,
             slow_disks: true,
             is_timed: true,

@@ -45,7 +45,6 @@ impl Seat for Real {
                 seat as u8,
                 crate::wire::first_voters(bounds.seats),
                 incarnation,
-                false,
                 (fences, Default::default()),
                 (Positions::zero(bounds.seats), table),
             ),
@@ -80,6 +79,7 @@ impl Seat for Real {
             recovered: self.phase() == Phase::Recovered,
             nonce: Nonce { incarnation: self.incarnation, sent: now },
             echo: self.quorum.latest(to as u8).map(|(report, _)| report.nonce),
+            disk: self.quorum.answer_for(to as u8).1,
             fences: self.quorum.synced_fences().clone(),
             synced: self.quorum.synced().clone(),
             table: self.table,
@@ -129,7 +129,7 @@ impl Seat for Real {
     }
 
     fn votes(&self) -> PerIntake<Registers> {
-        self.quorum.table_votes()
+        self.quorum.verified_votes()
     }
 
     fn demand(&self, now: Time, _: &Bounds) -> Option<(Time, u64)> {

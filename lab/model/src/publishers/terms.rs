@@ -147,7 +147,6 @@ impl World {
             0,
             crate::wire::first_voters(1),
             1,
-            false,
             ([Fence::default()].into_iter().collect(), Default::default()),
             (positions(false), Registers::default()),
         );

@@ -255,9 +255,9 @@ impl<S: Seat> World<S> {
     fn restart(&mut self, at: usize, disk: Disk, bounds: &Bounds) -> usize {
         let old = &self.machines[at];
         let contents = match disk {
-            Disk::Kept => old.disk.clone(),
+            Disk::Proven | Disk::Kept => old.disk.clone(),
             Disk::Wiped | Disk::Replaced => (S::no_fences(bounds), Registers::default()),
-            Disk::RolledBack => old.backup.clone(),
+            Disk::RolledBack | Disk::RolledBackWithRecord => old.backup.clone(),
             Disk::Corrupted => (old.disk.0.clone(), Registers::default()),
         };
         let in_seat = self.machines.iter().filter(|machine| machine.index == old.index);

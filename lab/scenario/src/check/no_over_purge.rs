@@ -20,6 +20,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for (reread, is_kept) in evidence.rereads.iter().filter_map(|reread| Some((reread, is_kept(reread)?))) {
         if !may_be_purged(evidence, reread, &latest[reread.read.object])
             && !may_be_checked_once(evidence, reread)
+            && !may_be_swept(evidence, reread)
             && !may_be_given_up(evidence, reread)
             && !may_be_dated_on_arrival(evidence, reread)
         {
@@ -195,13 +196,13 @@ fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
                 || schedule.fills_every_disk(&behind)
                 || schedule.has_stalled_link(server, &behind))
     };
-    (standing.absences().any(is_forced) || may_span_new_era(evidence, reread))
+    standing.absences().any(is_forced)
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
 }
 
-/// Whether an era can have reached the server while it held the copy, and it was not settled all that time.
-pub(super) fn may_span_new_era(evidence: &Evidence, reread: &Reread) -> bool {
-    let (schedule, read) = (&evidence.plan.schedule, reread.read);
-    schedule.era_spans(read.server).any(|era| era.start <= read.ended_us && reread.body_fetched_us < era.end)
-        && !schedule.standing(read.server).is_settled(reread.body_fetched_us, read.ended_us)
+/// A sweep has each copy checked that the origin last vouched for before it came. It drops no body.
+pub(super) fn may_be_swept(evidence: &Evidence, reread: &Reread) -> bool {
+    let mut sweeps = evidence.plan.schedule.sweep_spans(reread.read.server);
+    reread.served() == Some(Served::Revalidated)
+        && sweeps.any(|sweep| sweep.start <= reread.read.ended_us && reread.fetched_us < sweep.end)
 }

@@ -1,7 +1,7 @@
 //! Servers that can reach a majority of recovered intakes, by any route, keep serving 99.9% of warm
 //! bystander reads from cache.
 
-use super::no_over_purge::may_span_new_era;
+use super::no_over_purge::may_be_swept;
 use super::{Evidence, Verdict};
 use crate::schedule::Standing;
 use crate::{Micros, Read, SECOND, Served};
@@ -31,8 +31,6 @@ pub(super) fn bystander_hits(evidence: &Evidence, counts: impl Fn(&Read) -> bool
             !evidence.tenures.may_be_tight(object.publisher, read.started_us, read.ended_us)
                 || standing.worst(read.started_us - TIGHT_RECOVERY_US, read.ended_us) == Standing::Fair
         };
-        // `no-over-purge` judges the one refetch that an era costs.
-        let is_refetch = || reread.served() == Some(Served::Fetched) && may_span_new_era(evidence, reread);
         let suspects_freeze = || {
             matches!(reread.served(), Some(Served::Unconfirmed))
                 && evidence.plan.schedule.may_suspect_freeze(read.server, read.started_us..read.ended_us)
@@ -41,7 +39,7 @@ pub(super) fn bystander_hits(evidence: &Evidence, counts: impl Fn(&Read) -> bool
             && standing.is_settled(read.started_us, read.ended_us)
             && can_keep_up()
             && !suspects_freeze()
-            && !is_refetch()
+            && !may_be_swept(evidence, reread)
             && counts(read)
         {
             verdict.examine(1, reread.served() == Some(Served::Hit), || evidence.describe(read));

@@ -224,135 +224,54 @@ fn a_last_resort_needs_every_disk_full_or_a_stalled_link_while_the_server_is_beh
 }
 
 #[test]
-fn only_an_era_that_could_begin_excuses_a_last_resort() {
+fn only_a_sweep_that_could_be_made_excuses_a_check_and_none_excuses_a_dropped_body() {
     let fault =
         |kind: &str, at_s: u32, for_s: u32| format!("{kind}, at_ms={}, for_ms={}", at_s * 1000, for_s * 1000);
     let stop =
         |kind, city, at_s, for_s| fault(&format!("fault='{kind}', where='{city}-intake'"), at_s, for_s);
-    let restart_all = || fault("fault='kill', where='all', role='intake'", 10, 1);
+    let all = |kind| fault(&format!("fault='{kind}', where='all', role='intake'"), 10, 1);
     let cut_off = || fault("fault='partition', sides=[['frankfurt'], ['rest']]", 5, 45);
     let away = |for_s| stop("kill", "chicago", 10, for_s);
-    let one_way =
-        |for_s| fault("fault='partition', sides=[['frankfurt'], ['rest']], one_way=true", 25, for_s);
-    let hurry = |ppm| fault(&format!("fault='clock_rate', where='tokyo-intake', ppm={ppm}"), 10, 20);
     let cities = ["washington", "chicago", "frankfurt", "london", "tokyo"];
     for (case, intakes, faults, is_excused) in [
-        ("one is dead", 5, vec![restart_all(), away(40)], true),
-        ("one is cut off", 5, vec![restart_all(), cut_off()], true),
-        ("it returns in time", 5, vec![restart_all(), away(20)], false),
-        ("a slew does not end the wait", 5, vec![restart_all(), away(15), hurry(83_333)], false),
-        ("a racing clock does", 5, vec![restart_all(), away(15), hurry(1_000_000)], true),
-        ("one is dead and one cut off", 5, vec![restart_all(), away(40), cut_off()], true),
-        ("half are left", 4, vec![restart_all(), away(40), cut_off()], false),
-        (
-            "a pause breaks the wait",
-            3,
-            vec![restart_all(), away(40), stop("pause", "frankfurt", 25, 10)],
-            false,
-        ),
-        (
-            "a freeze that stops the clock does not",
-            3,
-            vec![
-                restart_all(),
-                away(40),
-                stop("pause", "frankfurt", 25, 10),
-                fault("fault='clock_rate', ppm=-1000000, where='frankfurt-intake'", 25, 10),
-            ],
-            true,
-        ),
-        ("a hand-over does not", 3, vec![restart_all(), away(40), stop("leave", "frankfurt", 29, 10)], true),
-        ("nor does a short pause", 3, vec![restart_all(), away(30), stop("pause", "frankfurt", 25, 2)], true),
-        ("a pause of 3 s does", 3, vec![restart_all(), away(30), stop("pause", "frankfurt", 25, 3)], false),
-        (
-            "so does a split of 2 s, though both blink as it heals",
-            3,
-            vec![
-                restart_all(),
-                away(30),
-                fault("fault='partition', sides=[['frankfurt'], ['rest']]", 25, 2),
-                "fault='pause', where='all', role='intake', at_ms=26900, for_ms=100".into(),
-            ],
-            false,
-        ),
-        ("a cut of one way for 2 s does not", 3, vec![restart_all(), away(30), one_way(2)], true),
-        ("one for 3 s does", 3, vec![restart_all(), away(30), one_way(3)], false),
-        (
-            "new processes wait afresh",
-            3,
-            vec![
-                restart_all(),
-                away(30),
-                stop("leave", "frankfurt", 25, 1),
-                stop("kill", "washington", 25, 1),
-            ],
-            false,
-        ),
-        (
-            "the wait is on the founders' clocks",
-            3,
-            vec![restart_all(), away(25), fault("fault='clock_rate', ppm=-500000, where='all'", 12, 10)],
-            false,
-        ),
-        (
-            "a disk that was full breaks no wait",
-            3,
-            vec![stop("kill", "frankfurt", 10, 1), away(25), stop("disk_full", "frankfurt", 15, 5)],
-            true,
-        ),
-        (
-            "full disks found nothing",
-            3,
-            vec![away(40), stop("disk_full", "frankfurt", 10, 41), stop("disk_full", "washington", 10, 41)],
-            false,
-        ),
-        (
-            "unless they have room again before the missing one is heard",
-            3,
-            vec![away(40), stop("disk_full", "frankfurt", 10, 40), stop("disk_full", "washington", 10, 40)],
-            true,
-        ),
-        (
-            "a helper's clock has stopped",
-            5,
-            vec![
-                stop("kill", "chicago", 10, 1),
-                stop("kill", "london", 10, 1),
-                fault("fault='clock_rate', ppm=-1000000, where='tokyo-intake'", 5, 45),
-            ],
-            true,
-        ),
+        ("one is dead", 5, vec![all("kill"), away(40)], true),
+        ("one is cut off", 5, vec![all("kill"), cut_off()], true),
+        ("it returns in time", 5, vec![all("kill"), away(2)], false),
+        ("only processes crashed", 5, vec![all("crash"), away(40)], false),
+        ("or were upgraded", 5, vec![all("leave"), away(40)], false),
+        ("half are left", 4, vec![all("kill"), away(40), cut_off()], false),
         ("an isolated one restarts", 5, vec![cut_off(), stop("kill", "frankfurt", 10, 1)], false),
     ] {
         let faults: Vec<&str> = faults.iter().map(String::as_str).collect();
-        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
-        let mut story = Story::with_intakes(&cities[..intakes], settings, &faults);
-        story.fetch(FAR, BYSTANDER, 1.0);
-        story.fetch(FAR, BYSTANDER, 55.0);
-        story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
-        assert_eq!(story.verdict("no-over-purge"), if is_excused { (0, 0) } else { (1, 1) }, "{case}");
+        for served in [Revalidated, Fetched] {
+            let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+            let mut story = Story::with_intakes(&cities[..intakes], settings, &faults);
+            story.fetch(FAR, BYSTANDER, 1.0);
+            story.read(FAR, BYSTANDER, 55.0, served, 55.0);
+            let violations = u64::from(!is_excused || served == Fetched);
+            assert_eq!(story.verdict("no-over-purge").1, violations, "{case}, {served:?}");
+        }
     }
 }
 
 #[test]
-fn an_era_excuses_nothing_once_it_must_have_reached_the_server() {
+fn a_sweep_excuses_nothing_once_it_must_have_reached_the_server() {
     let faults = [
         "fault='kill', where='all', role='intake', at_ms=10000, for_ms=1000",
         "fault='kill', where='chicago-intake', at_ms=10000, for_ms=25000",
         "fault='partition', sides=[['eu'], ['rest']], at_ms=80000, for_ms=15000",
     ];
-    for (fetched_s, violations) in [(60.0, 0), (75.0, 1)] {
+    for (fetched_s, violations) in [(40.0, 0), (75.0, 1)] {
         let mut story = Story::new(&faults);
         story.fetch(FAR, BYSTANDER, fetched_s);
-        story.fetch(FAR, BYSTANDER, 99.0);
-        story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
+        story.read(FAR, BYSTANDER, 99.0, Revalidated, 99.0);
         assert_eq!(story.verdict("no-over-purge").1, violations, "fetched at {fetched_s}");
     }
 
     let mut story = Story::new(&faults);
     story.purge(INTAKE, 85.0);
     let mut meter = Meter::new(&story.plan, [story.node(FAR)]);
-    meter.new_era(story.node(FAR), us(96.0));
+    meter.swept(story.node(FAR), us(96.0));
     assert_eq!(meter.finish(&story.ledger()).servers[&story.node(FAR)].overdue, 1);
 }
 

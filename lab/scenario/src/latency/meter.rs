@@ -38,7 +38,7 @@ struct Server {
     /// When the schedule restarts its process, for each restart that has not yet been followed by a skip.
     restarts_us: VecDeque<Micros>,
     fresh_starts_us: Vec<Micros>,
-    eras_us: Vec<Range<Micros>>,
+    sweeps_us: Vec<Range<Micros>>,
     stops_us: Vec<Micros>,
     tally: ServerTally,
 }
@@ -74,7 +74,7 @@ impl Meter {
                 .outages(node)
                 .map(|outage| outage.edge_halt_us().start.min(outage.end_us))
                 .collect(),
-            eras_us: plan.schedule.era_spans(node).collect(),
+            sweeps_us: plan.schedule.sweep_spans(node).collect(),
             tally: ServerTally::default(),
         };
         let servers: Vec<Server> =
@@ -126,11 +126,11 @@ impl Meter {
         }
     }
 
-    /// The server emptied its cache for a new era, which applies every earlier purge. It is believed only if
-    /// the schedule lets an era reach it then.
-    pub fn new_era(&mut self, server: usize, at_us: Micros) {
+    /// The server has applied a sweep, which stands in for every earlier purge. It is believed only if
+    /// the schedule lets one reach it then.
+    pub fn swept(&mut self, server: usize, at_us: Micros) {
         let server = &mut self.servers[self.slots[server - self.first_node] as usize];
-        if server.eras_us.iter().any(|span| span.contains(&at_us)) {
+        if server.sweeps_us.iter().any(|span| span.contains(&at_us)) {
             server.fresh_starts_us.push(at_us);
         }
     }

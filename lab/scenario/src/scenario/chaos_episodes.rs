@@ -11,7 +11,7 @@ use super::places::busiest_transit;
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Episode {
-    /// Some intakes stay away, for long enough to need an era, while too many of the others restart.
+    /// Some intakes stay away, for long enough to need a sweep, while too many of the others restart.
     BareMajority,
     /// The intakes, or a city's edges and so its head, stop gracefully in turn.
     RollingRestart,
@@ -66,7 +66,7 @@ fn bare_majority(draw: &mut Draw, at_ms: f64) -> Vec<Value> {
         faults.push(timed(fields, at_ms + draw.between(1.0, 2e3), draw.between(20e3, 45e3)));
     }
     for intake in restarted {
-        let kind = pick(&mut draw.random, &["kill", "kill", "kill", "leave", "wipe", "rollback", "corrupt"]);
+        let kind = pick(&mut draw.random, &["kill", "kill", "crash", "leave", "wipe", "rollback", "corrupt"]);
         let fields = json!({"fault": kind, "where": intake.name});
         faults.push(timed(fields, at_ms + 1e3 + draw.between(1.0, 1e3), draw.between(300.0, 4e3)));
     }

@@ -7,9 +7,9 @@ use anyhow::Result;
 use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 
 use super::clocks::{is_wild, rates};
-use super::eras::Wait;
 use super::groups::Groups;
-use super::{CATCH_UP_US, IntakeSet, ScheduledFault, Standing, Timeline};
+use super::sweeps::sweep_within;
+use super::{IntakeSet, ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
 
 /// A restarted edge counts as connected this long after it can first reach an intake. Its cache is empty meanwhile.
@@ -20,8 +20,8 @@ const RECOVERY_US: Micros = 3 * SECOND;
 const VOTER_CHANGE_US: Micros = 10 * SECOND;
 /// At this rate of its clock, an intake's reports come a second apart.
 const SILENT_RATE: f64 = 0.025;
-/// By when a bare majority must have founded an era. With the time for catching up, servers then serve from cache within a minute.
-const ERA_US: Micros = 60 * SECOND - CATCH_UP_US;
+/// By when a bare majority with sound disks must be at work again.
+const BARE_MAJORITY_US: Micros = 7 * SECOND;
 
 /// The speed promise covers this much loss.
 pub(super) const FAIR_LOSS: f64 = 0.1001;
@@ -39,7 +39,7 @@ pub(super) struct Connectivity {
     pub isolation: Vec<Timeline>,
     pub out_of_touch: Vec<Timeline<IntakeSet>>,
     pub lone_intake: Timeline,
-    pub foundings: Vec<(usize, Range<Micros>)>,
+    pub sweeps: Vec<(usize, Range<Micros>)>,
 }
 
 /// What the faults in force do to one node.
@@ -89,8 +89,8 @@ impl Condition {
 #[derive(Clone, Copy, PartialEq)]
 enum Recovery {
     Waiting,
-    /// With a bare majority, which must have founded an era by then.
-    FoundingBy(Micros),
+    /// With a bare majority, which must have gone on by then.
+    SweepingBy(Micros),
     DoneAt(Micros),
 }
 
@@ -111,10 +111,12 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         isolation: vec![Timeline::default(); intakes],
         out_of_touch: vec![Timeline::default(); intakes],
         lone_intake: Timeline::default(),
-        foundings: Vec::new(),
+        sweeps: Vec::new(),
     };
     let rates = rates(nodes, faults);
-    let mut waits: Vec<_> = (0..intakes).map(|intake| Wait::new(intake, &rates[intake], faults)).collect();
+    let (mut started_us, mut is_proven) = (vec![0; intakes], vec![true; intakes]);
+    // Whether some intake may be at work that is not verified.
+    let mut is_in_doubt = false;
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
     let mut is_outdated = vec![false; intakes];
     // One that is added again may have to wait for every other change, each way.
@@ -138,15 +140,15 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     while let Some(now) = changes.pop_first() {
         let mut conditions = vec![Condition::default(); nodes];
         let mut halted = vec![false; nodes];
-        let mut halted_for_eras = vec![false; nodes];
+        let mut halted_for_sweeps = vec![false; nodes];
         for fault in
             faults.iter().filter(|fault| (fault.start_us..fault.felt_until_us() + JOIN_US).contains(&now))
         {
             for &node in &fault.affected {
                 let halt_us = if node < intakes { fault.intake_halt_us() } else { fault.edge_halt_us() };
                 halted[node] |= halt_us.contains(&now);
-                // A proxy that still answers its readers relays as long as an intake would, which may be enough for an era.
-                halted_for_eras[node] |= fault.intake_halt_us().contains(&now);
+                // A proxy that still answers its readers relays as long as an intake would, which may be enough for a sweep.
+                halted_for_sweeps[node] |= fault.intake_halt_us().contains(&now);
                 if now < fault.felt_until_us() {
                     conditions[node].suffer(&fault.fault.kind);
                 }
@@ -155,6 +157,8 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 }
                 if now <= fault.end_us && fault.restarts() && node < intakes {
                     recovery[node] = Recovery::Waiting;
+                    is_proven[node] &= matches!(fault.action(), Some(NodeFault::Crash | NodeFault::Leave));
+                    started_us[node] = if fault.fills_disk() { started_us[node] } else { now };
                 }
             }
         }
@@ -178,17 +182,18 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             (0..intakes).filter(|&intake| side.is_some() && sides[intake] == side && counts(intake)).count()
         };
 
-        for state in recovery.iter_mut().filter(|state| **state == Recovery::FoundingBy(now)) {
+        for state in recovery.iter_mut().filter(|state| **state == Recovery::SweepingBy(now)) {
             *state = Recovery::DoneAt(now);
         }
         let recovered: Vec<bool> =
             recovery.iter().map(|state| matches!(*state, Recovery::DoneAt(at) if at <= now)).collect();
-        // An intake whose disk may have lost a change to the table founds no era until it has once recovered.
+        // An intake whose disk may have lost a change to the table counts in no bare majority until it has once recovered.
         for intake in 0..intakes {
             let harms = |fault: &ScheduledFault| {
                 fault.spoils_disk() && fault.start_us == now && fault.victims.contains(&intake)
             };
             is_outdated[intake] = faults.iter().any(harms) || is_outdated[intake] && !recovered[intake];
+            is_proven[intake] |= recovered[intake];
         }
         for (intake, wait_us) in votes_after_us.iter_mut().enumerate() {
             if faults.iter().any(|fault| fault.start_us == now && fault.removed().contains(&intake)) {
@@ -209,32 +214,20 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         let least_majority = least_majority(intakes, faults, now);
         let is_sound = |intake: usize| !is_outdated[intake];
         let has_majority = |side| count(side, &|intake| recovered[intake]) >= majority;
-        // Only a starting intake draws an era, and only while half of the servers can ask it directly.
-        let may_draw = |intake: usize| {
-            let asks = |&server: &usize| {
-                standings[server] != Standing::Absent
-                    && !links.is_cut(server, intake, now_ns)
-                    && !links.is_cut(intake, server, now_ns)
-            };
-            !recovered[intake]
-                && is_sound(intake)
-                && 2 * (intakes..nodes).filter(asks).count() >= nodes - intakes
-        };
         for intake in (0..intakes).filter(|&intake| !recovered[intake]) {
             let side = sides[intake];
+            let is_everyone = count(side, &|_| true) == intakes;
+            let has_proof = is_proven[intake] && count(side, &|peer| is_proven[peer]) >= majority;
+            let is_prompt = is_everyone || has_proof || has_majority(side) && !is_in_doubt;
+            let may_go_on = has_majority(side) || is_sound(intake) && count(side, &is_sound) >= majority;
             recovery[intake] = match recovery[intake] {
-                state @ Recovery::DoneAt(_) if has_majority(side) || count(side, &|_| true) == intakes => {
-                    state
-                }
-                _ if has_majority(side) || count(side, &|_| true) == intakes => {
-                    Recovery::DoneAt(now + RECOVERY_US + votes_after_us[intake])
-                }
-                _ if !is_sound(intake) || count(side, &is_sound) < majority => Recovery::Waiting,
-                _ if count(side, &may_draw) == 0 => Recovery::Waiting,
-                state @ Recovery::FoundingBy(_) => state,
-                _ => Recovery::FoundingBy(now + ERA_US),
+                state @ Recovery::DoneAt(_) if is_prompt => state,
+                _ if is_prompt => Recovery::DoneAt(now + RECOVERY_US + votes_after_us[intake]),
+                _ if !may_go_on => Recovery::Waiting,
+                state @ Recovery::SweepingBy(_) => state,
+                _ => Recovery::SweepingBy(now + BARE_MAJORITY_US + votes_after_us[intake]),
             };
-            if let Recovery::FoundingBy(at) | Recovery::DoneAt(at) = recovery[intake] {
+            if let Recovery::SweepingBy(at) | Recovery::DoneAt(at) = recovery[intake] {
                 changes.insert(at);
             }
         }
@@ -258,28 +251,23 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         }
         // Reports follow an intake's own clock, so one that has all but stopped helps nobody to recover.
         let is_too_slow = |intake: usize| rates[intake].at(now).0 < SILENT_RATE;
-        // Links too poor to count on may still carry enough for an era.
-        let era_sides = groups.sides(intakes, &links, now_ns, |node| !halted_for_eras[node]);
-        for (intake, wait) in waits.iter_mut().enumerate() {
-            let side = || (0..intakes).filter(|&peer| is_near(&era_sides, intake, peer));
-            let away = || (0..intakes).filter(|&peer| side().all(|near| near != peer));
+        // Links too poor to count on may still carry enough for a sweep.
+        let poor_sides = groups.sides(intakes, &links, now_ns, |node| !halted_for_sweeps[node]);
+        is_in_doubt &= count(sides[0], &|intake| recovered[intake]) < intakes;
+        for intake in 0..intakes {
+            let side = || (0..intakes).filter(|&peer| is_near(&poor_sides, intake, peer));
             // It may have recovered as soon as it could reach a majority of others.
             is_empty[intake] &= halted[intake] || side().count() <= least_majority.min(intakes - 1);
-            let is_stuck = !halted[intake]
-                && matches!(recovery[intake], Recovery::Waiting | Recovery::FoundingBy(_))
-                && !is_empty[intake]
+            let helpers = side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count();
+            let is_bare = !is_empty[intake]
                 && side().filter(|&peer| !is_empty[peer]).count() >= least_majority
-                && side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count() < majority;
-            // One whose disk is full is missed too, if the rest could go on without it.
-            let is_full = |peer| {
-                faults.iter().any(|it| it.fills_disk() && it.overlaps(now, now) && it.victims.contains(&peer))
-            };
-            let with_room = side().filter(|&peer| !is_full(peer)).count();
-            let is_any_missed = away().next().is_some() || (majority..intakes).contains(&with_room);
-            if is_stuck && let Some(span_us) = wait.extend(now..until, is_any_missed) {
-                result.foundings.push((intake, span_us));
-                // An era ends every epoch, so an intake that is cut off from it recovers again when it returns.
-                away().for_each(|peer| recovery[peer] = Recovery::Waiting);
+                && helpers < majority;
+            let may_sweep = !halted[intake]
+                && matches!(recovery[intake], Recovery::Waiting | Recovery::SweepingBy(_))
+                && (is_bare || is_in_doubt && is_outdated[intake]);
+            if may_sweep && let Some(span_us) = sweep_within(now..until, started_us[intake], &rates[intake]) {
+                result.sweeps.push((intake, span_us));
+                is_in_doubt = true;
             }
         }
 

@@ -2,11 +2,11 @@
 
 mod clocks;
 mod connectivity;
-mod eras;
 mod freezes;
 mod groups;
 mod paths;
 mod physics;
+mod sweeps;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -151,8 +151,8 @@ pub struct Schedule {
     pub faults: Vec<ScheduledFault>,
     /// With every fault of links added, and zero at the start of the load.
     pub links: Links,
-    /// Each span in which an intake may found an era.
-    foundings: Vec<(usize, Range<Micros>)>,
+    /// Each span in which an intake may sweep.
+    sweeps: Vec<(usize, Range<Micros>)>,
     groups: Groups,
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
@@ -179,7 +179,7 @@ impl Schedule {
             );
         }
         scheduled.sort_by_key(|fault| fault.start_us);
-        let connectivity::Connectivity { standing, isolation, out_of_touch, lone_intake, foundings } =
+        let connectivity::Connectivity { standing, isolation, out_of_touch, lone_intake, sweeps } =
             connectivity::derive(world, &scheduled, &links)?;
         let mut bad_disks = Vec::new();
         for fault in scheduled.iter().filter(|fault| fault.spoils_disk()) {
@@ -199,7 +199,7 @@ impl Schedule {
             excused_freezes: Freezes::of_all(world, scheduled.iter().filter(is_excused), seed),
             faults: scheduled,
             links,
-            foundings,
+            sweeps,
             standing,
             isolation,
             out_of_touch,

@@ -54,23 +54,26 @@ fn a_restarted_intake_counts_once_it_has_been_able_to_recover() {
     let restart = "fault='kill', where='chicago-intake', at_ms=12000, for_ms=1000";
     assert_eq!(absences(&[restart], "chicago-intake"), [(12.0, 16.0)]);
     assert_eq!(absences(&[restart], "washington-0"), []);
-    // Of three intakes it needs both others, and Frankfurt is away.
-    assert_eq!(absences(&[restart, &partition("[['eu'], ['rest']]")], "washington-0"), [(12.0, 30.0)]);
+    // Of three intakes it first waits for both others, and Frankfurt is away.
+    assert_eq!(absences(&[restart, &partition("[['eu'], ['rest']]")], "washington-0"), [(12.0, 20.0)]);
     let blackout = "fault='kill', where='all', role='intake', at_ms=12000, for_ms=1000";
     assert_eq!(absences(&[blackout], "washington-0"), [(12.0, 16.0)]);
 }
 
 #[test]
-fn a_bare_majority_has_half_a_minute_to_recover_unless_it_needs_a_bad_disk() {
+fn a_bare_majority_has_seven_seconds_to_recover_unless_it_needs_a_bad_disk() {
     let stop =
         |kind, city, for_s| format!("fault='{kind}', where='{city}-intake', at_ms=10000, for_ms={for_s}000");
     let away = stop("kill", "frankfurt", 60);
-    assert_eq!(absences(&[&away, &stop("kill", "chicago", 1)], "washington-0"), [(10.0, 41.0)]);
+    assert_eq!(absences(&[&away, &stop("kill", "chicago", 1)], "washington-0"), [(10.0, 18.0)]);
+    for kind in ["crash", "leave"] {
+        assert_eq!(absences(&[&away, &stop(kind, "chicago", 1)], "washington-0"), [(10.0, 14.0)]);
+    }
     for kind in ["wipe", "rollback", "replace"] {
         assert_eq!(absences(&[&away, &stop(kind, "chicago", 1)], "washington-0"), [(10.0, 73.0)]);
     }
     let earlier = "fault='replace', where='chicago-intake', at_ms=1000, for_ms=1000";
-    assert_eq!(absences(&[earlier, &away, &stop("kill", "chicago", 1)], "washington-0"), [(10.0, 41.0)]);
+    assert_eq!(absences(&[earlier, &away, &stop("kill", "chicago", 1)], "washington-0"), [(10.0, 18.0)]);
 }
 
 #[test]

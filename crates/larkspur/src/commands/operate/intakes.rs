@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 #[cfg(feature = "lab")]
 use larkspur_harness::{IntakeStep, change_intake};
-use larkspur_intake::ROSTER_PATH;
+use larkspur_intake::{GIVE_UP_PATH, ROSTER_PATH};
 use larkspur_protocol::{PeerStatus, RosterChange, Standing};
 
 use super::asker::Operator;
@@ -17,6 +17,7 @@ use super::status::print_intakes;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// An intake that restarts is back within this. After it, none is taken to be running.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
+const NO_ANSWER: &str = "no intake answered: run this beside a running intake, or give --admin";
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -39,6 +40,8 @@ pub enum Action {
         #[command(flatten)]
         network: Network,
     },
+    /// Go on without the missing intakes, which must be off. A change to the publishers that only they hold is lost
+    GiveUp(Network),
     /// Add an intake in another city, and remove the old one once the new one votes
     Move {
         /// The city of the intake to remove
@@ -68,6 +71,7 @@ pub fn run(action: Action) -> Result<ExitCode> {
         }
         Action::Add { new, no_wait, network } => network.add(&new, !no_wait)?,
         Action::Remove { city, network } => network.remove(&city)?,
+        Action::GiveUp(network) => network.give_up()?,
         Action::Move { old, new, network } => {
             ensure!(find(&list(&network.operator)?, &old).is_some(), "there is no intake in {old:?}");
             ensure!(
@@ -81,8 +85,7 @@ pub fn run(action: Action) -> Result<ExitCode> {
 }
 
 fn list(operator: &Operator) -> Result<Vec<PeerStatus>> {
-    (operator.ask(ROSTER_PATH, &None::<RosterChange>)?)
-        .context("no intake answered: run this beside a running intake, or give --admin")
+    (operator.ask(ROSTER_PATH, &None::<RosterChange>)?).context(NO_ANSWER)
 }
 
 fn find(intakes: &[PeerStatus], city: &str) -> Option<(u8, Standing)> {
@@ -118,6 +121,20 @@ impl Network {
             };
             eprintln!("The intake in {} has caught up, and votes.", city.escape_debug());
         }
+        Ok(true)
+    }
+
+    /// Returns whether it is done.
+    fn give_up(&self) -> Result<bool> {
+        let began = Instant::now();
+        while !self.operator.ask(GIVE_UP_PATH, &())?.context(NO_ANSWER)? {
+            if began.elapsed().as_secs() >= self.timeout_s.into() {
+                eprintln!("The intakes have yet to go on. See `larkspur status`, and run this again.");
+                return Ok(false);
+            }
+            sleep(POLL_INTERVAL);
+        }
+        eprintln!("The intakes take purges and changes. Replace or remove each missing one.");
         Ok(true)
     }
 

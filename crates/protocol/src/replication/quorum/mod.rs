@@ -7,22 +7,21 @@
 //!
 //! A majority is one of the [`Voters`], and only of those that name the same voters in their reports.
 
-mod founding;
+mod basis;
 mod votes;
 
 use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::disk::{EraMarks, Fence};
-use crate::era::{Era, Home, Sender};
-use crate::network_id::NetworkId;
-use crate::position::{PerIntake, Positions};
+use crate::disk::Fence;
+use crate::home::{Home, Homes, Sender};
+use crate::position::{MAX_INTAKES, PerIntake, Position, Positions};
 use crate::roster::Voters;
 use crate::table::Registers;
 use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
-use crate::wire::{EraStanding, Nonce, Report};
-use founding::Founding;
+use crate::wire::{DiskStanding, Nonce, Report};
+pub(crate) use basis::Basis;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -35,10 +34,10 @@ pub(crate) enum Phase {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Recovery {
-    /// It holds every frame that was acknowledged in its era.
-    Copied,
-    /// It is one of the first to vote in a new era.
-    Founded,
+    /// It holds every acknowledged frame, or a sweep that stands in for it.
+    Whole,
+    /// It may lack some, so its epoch must open with a sweep.
+    Sweeping,
 }
 
 /// What a peer had synced at some time after this intake asked.
@@ -46,9 +45,9 @@ struct Answer {
     asked: Time,
     recovered: bool,
     lacks_frames: bool,
-    standing: EraStanding,
+    disk: DiskStanding,
     synced: Positions,
-    /// Only recovery needs these copied. A confirmation need not wait for a change that is only proposed.
+    /// Only recovery and verification need these copied. A confirmation need not wait for a change that is only proposed.
     table: Option<Registers>,
 }
 
@@ -73,7 +72,6 @@ pub(crate) struct Quorum {
     /// As synced.
     voters: Voters,
     incarnation: u64,
-    trust_disks: bool,
     /// Whether its own disk takes no writes.
     pub is_stuck: bool,
     phase: Phase,
@@ -81,7 +79,22 @@ pub(crate) struct Quorum {
     fences: PerIntake<Fence>,
     /// Peers are only ever told what is on disk.
     synced_fences: PerIntake<Fence>,
-    founding: Founding,
+    homes: Homes,
+    synced_homes: Homes,
+    /// Its disk is empty, or known to be an old copy.
+    is_outdated: bool,
+    /// It has yet to recover, its disk holds all that its last process voted for, and no other has claimed the index since.
+    is_proven: bool,
+    /// It is proven or recovered, and holds every change to the table that its index has voted for.
+    is_verified: bool,
+    /// Its claim passes over any epoch that only the missing intakes could know of.
+    has_skipped: bool,
+    /// The operator has given up the missing intakes. The word is spent once it is verified.
+    trusts_disks: bool,
+    /// The claims whose answers it counted when it was verified on that word, which therefore holds for them too.
+    trusted: [Option<Fence>; MAX_INTAKES],
+    /// Its opening has a sweep that is not yet on a majority. Until then a confirmation could rest on it and lack the sweep.
+    is_sweeping: bool,
     synced: Positions,
     synced_table: Registers,
     peers: Vec<Peer>,
@@ -92,27 +105,60 @@ impl Quorum {
         own: u8,
         voters: Voters,
         incarnation: u64,
-        trust_disks: bool,
-        (fences, era_marks): (PerIntake<Fence>, EraMarks),
+        (fences, homes): (PerIntake<Fence>, Homes),
         (synced, synced_table): (Positions, Registers),
     ) -> Self {
-        let mut quorum = Self {
+        Self {
             own: own.into(),
             voters,
             incarnation,
-            trust_disks,
             is_stuck: false,
             phase: Phase::Superseded,
             epoch: 0,
             peers: fences.iter().map(|_| Peer::default()).collect(),
             synced_fences: fences.clone(),
             fences,
-            founding: Founding::new(era_marks),
+            homes,
+            synced_homes: homes,
+            is_outdated: false,
+            is_proven: false,
+            is_verified: false,
+            has_skipped: false,
+            trusts_disks: false,
+            trusted: [None; _],
+            is_sweeping: false,
             synced,
             synced_table,
-        };
-        quorum.raise_fences_to_era();
-        quorum
+        }
+    }
+
+    /// Its disk holds all that its last process voted for. Call it before any input.
+    pub fn prove(&mut self, was_verified: bool) {
+        (self.is_proven, self.is_verified) = (true, was_verified);
+    }
+
+    /// Takes the operator's word that the missing intakes are off, and that their changes to the table may be lost.
+    pub fn trust_disks(&mut self) {
+        self.trusts_disks = !self.is_verified();
+    }
+
+    pub fn trusts_disks(&self) -> bool {
+        self.trusts_disks
+    }
+
+    /// Whether its reports are votes.
+    pub fn is_voting(&self) -> bool {
+        self.phase == Phase::Recovered && !self.is_sweeping
+    }
+
+    /// Whether it votes on the table too.
+    pub fn is_verified(&self) -> bool {
+        self.is_voting() && self.is_verified
+    }
+
+    /// If peers count on its disk, so that a record of its votes must be kept: whether that is verified.
+    pub fn proof(&self) -> Option<bool> {
+        (self.is_voting() || self.is_proven).then_some(self.is_verified)
     }
 
     pub fn phase(&self) -> Phase {
@@ -123,8 +169,8 @@ impl Quorum {
         self.epoch
     }
 
-    pub fn era_marks(&self) -> EraMarks {
-        self.founding.marks()
+    pub fn homes(&self) -> Homes {
+        self.homes
     }
 
     pub fn fences(&self) -> &PerIntake<Fence> {
@@ -176,7 +222,6 @@ impl Quorum {
             fences.extend((fences.len()..intakes).map(|_| Fence::default()));
         }
         self.synced.widen(intakes);
-        self.raise_fences_to_era();
     }
 
     fn forget_answers(&mut self) {
@@ -189,15 +234,12 @@ impl Quorum {
     }
 
     fn working_peers(&self, now: Time) -> impl Iterator<Item = u8> {
-        self.in_touch(now)
-            .filter(|report| report.recovered && !report.rider.is_stuck)
-            .map(|report| report.index)
+        self.in_touch(now).filter(|report| report.recovered && !report.is_stuck).map(|report| report.index)
     }
 
     /// The recovered intakes that are in touch and can save, this one included.
     pub fn working(&self, now: Time) -> impl Iterator<Item = u8> {
-        self.working_peers(now)
-            .chain((self.phase == Phase::Recovered && !self.is_stuck).then_some(self.index()))
+        self.working_peers(now).chain((self.is_voting() && !self.is_stuck).then_some(self.index()))
     }
 
     fn claim(&self) -> Fence {
@@ -205,71 +247,38 @@ impl Quorum {
     }
 
     pub fn claim_next_epoch(&mut self) {
-        if self.phase != Phase::Superseded {
-            return;
-        }
-        let next = Era::of_epoch(self.fences[self.own].epoch.saturating_add(1));
-        if next.number() > self.founding.era().number() {
-            self.meet_era(next);
-        }
-        if !self.founding.era().is_last() {
-            (self.phase, self.epoch) = (Phase::Recovering, self.fences[self.own].epoch + 1);
-            self.fences[self.own] = self.claim();
-            self.forget_answers();
+        if self.phase == Phase::Superseded && self.fences[self.own].epoch < Position::LAST_EPOCH {
+            self.has_skipped = false;
+            self.claim_epoch(self.fences[self.own].epoch + 1);
         }
     }
 
-    /// A higher era ends this process's epoch, and voids whatever its peers have said.
-    pub fn meet_era(&mut self, era: Era) {
-        if self.founding.meet(era) {
-            self.raise_fences_to_era();
-            self.start_over();
+    /// Stops waiting for the missing intakes. They and the edges may know of epochs that every disk here has forgotten,
+    /// and would take new frames in those for duplicates. So `skipped` must be more than can have been forgotten.
+    pub fn skip_epochs(&mut self, skipped: u32) {
+        if self.phase == Phase::Recovering {
+            self.has_skipped = true;
+            self.claim_epoch(self.epoch.saturating_add(skipped).min(Position::LAST_EPOCH));
         }
+    }
+
+    fn claim_epoch(&mut self, epoch: u32) {
+        (self.phase, self.epoch) = (Phase::Recovering, epoch);
+        self.fences[self.own] = self.claim();
+        self.forget_answers();
     }
 
     /// Only while its log is blank.
-    pub fn enter_network(&mut self, network: NetworkId) {
-        self.founding.enter(network);
-        self.start_over();
-    }
-
-    fn start_over(&mut self) {
+    pub fn enter_network(&mut self) {
         self.peers.fill_with(Peer::default);
         if self.phase != Phase::DiskFailed {
-            self.phase = Phase::Superseded;
+            self.supersede();
         }
     }
 
-    fn raise_fences_to_era(&mut self) {
-        let floor = Fence { epoch: self.founding.era().floor_epoch(), claimant: None };
-        self.fences.iter_mut().filter(|fence| fence.epoch < floor.epoch).for_each(|fence| *fence = floor);
-    }
-
-    /// Whether a majority has answered `since` then that can found an era, and has no other way to recover.
-    pub fn needs_era(&self, now: Time, since: Time) -> bool {
-        let answering = || self.answering(now);
-        let backers = answering().filter(|report| {
-            (self.hears_everyone(now) || self.may_found_with(report.index.into()))
-                && report.echo.is_some_and(|echo| echo.sent >= since)
-        });
-        self.phase == Phase::Recovering
-            && !self.founding.has_drawn()
-            && self.voters.contains(self.index())
-            && self.makes_majority(backers.map(|report| report.index))
-            && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
-    }
-
-    fn answering(&self, now: Time) -> impl Iterator<Item = &Report> + Clone {
-        self.in_touch(now).filter(|report| self.is_vote(report) && report.fences[self.own] == self.claim())
-    }
-
-    /// Then no missing intake can hold a change, so they may found an era whatever their disks are.
-    pub fn hears_everyone(&self, now: Time) -> bool {
-        self.answering(now).count() + 1 == self.voters.count()
-    }
-
-    pub fn set_unopened(&mut self, is_unopened: bool) {
-        self.founding.is_unopened = is_unopened;
+    /// Another process may vote in its index, so its disk proves nothing any more.
+    fn supersede(&mut self) {
+        (self.phase, self.is_proven, self.is_verified) = (Phase::Superseded, false, false);
     }
 
     fn is_vote(&self, report: &Report) -> bool {
@@ -277,47 +286,39 @@ impl Quorum {
     }
 
     pub fn is_outdated(&self) -> bool {
-        self.founding.is_outdated
+        self.is_outdated
     }
 
     pub fn set_outdated(&mut self, is_outdated: bool) {
-        self.founding.is_outdated = is_outdated;
-    }
-
-    /// An era stands in for lost purges, but not for a lost change to the table. Only a majority of sound disks is
-    /// sure to hold every one.
-    fn may_found_with(&self, index: usize) -> bool {
-        let is_sound =
-            self.peers[index].latest.as_ref().is_some_and(|(report, _)| !report.standing.is_outdated);
-        is_sound
-            && !self.founding.is_outdated
-            && self.founding.may_found(self.own)
-            && self.founding.may_found(index)
-    }
-
-    /// `name` is random, and not zero.
-    pub fn draw_era(&mut self, name: u32) {
-        if self.phase == Phase::Recovering {
-            self.meet_era(Era::new(self.founding.era().number() + 1, name));
-            self.founding.note_drawn();
+        self.is_outdated = is_outdated;
+        if is_outdated {
+            (self.is_proven, self.is_verified) = (false, false);
         }
     }
 
-    /// What to echo to a peer, and where the two stand. One from a new machine is answered only once that is on disk.
-    pub fn answer_for(&self, index: u8) -> (Option<Nonce>, EraStanding) {
+    /// Whether a crash would leave any doubt of this index standing.
+    fn is_doubt_synced(&self, index: usize) -> bool {
+        self.homes[index] != Home::IN_DOUBT || self.synced_homes[index] == Home::IN_DOUBT
+    }
+
+    /// What to echo to a peer, and what to say of this disk. One from a new machine is answered only once that is synced.
+    pub fn answer_for(&self, index: u8) -> (Option<Nonce>, DiskStanding) {
         let echo = self.latest(index).map(|(report, _)| report.nonce);
         let index = usize::from(index);
-        (
-            echo.filter(|_| self.founding.is_doubt_synced(index)),
-            self.founding.standing_for(index, self.fences[index]),
-        )
+        let standing = DiskStanding {
+            is_outdated: self.is_outdated,
+            is_proven: self.is_proven,
+            is_verified: self.is_verified(),
+            trusts_receiver: self.trusted[index] == Some(self.fences[index]),
+        };
+        (echo.filter(|_| self.is_doubt_synced(index)), standing)
     }
 
     /// Some other process has used `epoch` in this index, though no intake has it on record.
     pub fn give_way(&mut self, epoch: u32) {
         if matches!(self.phase, Phase::Recovering | Phase::Recovered) {
             self.fences[self.own] = Fence { epoch: epoch.max(self.epoch), claimant: None };
-            self.phase = Phase::Superseded;
+            self.supersede();
         }
     }
 
@@ -325,7 +326,7 @@ impl Quorum {
         self.phase = Phase::DiskFailed;
     }
 
-    /// Returns whether the report is the newest word of the process that holds its index. Meet its era first.
+    /// Returns whether the report is the newest word of the process that holds its index.
     pub fn hear(&mut self, now: Time, report: &Report, sender: Sender) -> bool {
         self.merge_fences(&report.fences);
         let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
@@ -333,7 +334,11 @@ impl Quorum {
         if index == self.own || !self.holds_index(report) {
             return false;
         }
-        let is_fenced_for_me = self.phase == Phase::Recovered || report.fences[self.own] == self.claim();
+        let is_fenced_for_me = match self.phase {
+            Phase::Recovered => self.is_verified || report.fences[self.own].epoch == self.epoch,
+            _ => report.fences[self.own] == self.claim(),
+        };
+        let needs_table = !self.is_verified();
         let is_answer = is_fenced_for_me && self.is_vote(report);
         let peer = &mut self.peers[index];
         match &peer.latest {
@@ -344,21 +349,22 @@ impl Quorum {
             _ => {}
         }
         peer.latest = Some((report.clone(), now));
-        self.founding.hear(index, sender, report.recovered);
+        self.homes[index].hear(sender, report.recovered);
         if let Some(echo) = echo.filter(|_| is_answer) {
             let answer = Answer {
                 asked: echo.sent,
                 recovered: report.recovered,
                 lacks_frames: report.lacks_frames,
-                standing: report.standing,
+                disk: report.disk,
                 synced: report.synced.clone(),
-                table: (self.phase != Phase::Recovered).then_some(report.table),
+                table: needs_table.then_some(report.table),
             };
             if answer.is_met_by(&self.synced, &self.synced_table) {
                 (peer.met, peer.unmet) = (Some(answer), None);
             } else {
                 peer.unmet.get_or_insert(answer);
             }
+            self.trusts_disks |= report.disk.trusts_receiver && !self.is_verified;
         }
         if self.phase == Phase::Recovering {
             self.adopt_doubts(index, &report.homes);
@@ -369,11 +375,11 @@ impl Quorum {
     /// A machine that was replaced is known for that only to the majority that its successor recovered from. So
     /// a starting intake doubts each home on which a peer differs, unless it has itself heard that index recovered.
     fn adopt_doubts(&mut self, peer: usize, theirs: &[Home]) {
-        let mine = self.founding.marks().homes;
+        let mine = self.homes;
         for (index, &theirs) in theirs.iter().enumerate().filter(|&(index, _)| index != peer) {
             let differs = if index == self.own { theirs == Home::IN_DOUBT } else { theirs != mine[index] };
             if differs && !self.peers[index].latest.as_ref().is_some_and(|(report, _)| report.recovered) {
-                self.founding.doubt(index);
+                self.homes[index] = Home::IN_DOUBT;
             }
         }
     }
@@ -385,6 +391,7 @@ impl Quorum {
     }
 
     fn merge_fences(&mut self, theirs: &[Fence]) {
+        let own = self.fences[self.own];
         for ((mine, theirs), peer) in self.fences.iter_mut().zip(theirs).zip(&mut self.peers) {
             if theirs.epoch > mine.epoch {
                 (*mine, *peer) = (*theirs, Peer::default());
@@ -396,17 +403,18 @@ impl Quorum {
         let is_superseded = match self.phase {
             Phase::Recovering => self.fences[self.own] != self.claim(),
             Phase::Recovered => self.fences[self.own].epoch > self.epoch,
-            Phase::Superseded | Phase::DiskFailed => false,
+            // No claim leaves this machine before it is on this disk, so one that is news was made on another.
+            Phase::Superseded => self.fences[self.own] != own,
+            Phase::DiskFailed => false,
         };
         if is_superseded {
-            self.phase = Phase::Superseded;
+            self.supersede();
         }
     }
 
-    pub fn handle_synced(&mut self, (fences, era_marks): (PerIntake<Fence>, EraMarks), synced: Positions) {
-        (self.synced_fences, self.synced) = (fences, synced);
+    pub fn handle_synced(&mut self, (fences, homes): (PerIntake<Fence>, Homes), synced: Positions) {
+        (self.synced_fences, self.synced_homes, self.synced) = (fences, homes, synced);
         self.widen(self.peers.len());
-        self.founding.handle_synced(era_marks);
         self.meet_answers();
     }
 
@@ -425,59 +433,57 @@ impl Quorum {
         }
     }
 
-    /// Whether answers from these voters, recovered or not, must between them include every frame that was
-    /// acknowledged in this era. A recovering intake's disk may be old or empty, so it takes a majority of recovered
-    /// ones, or else everyone. Everyone is not enough if one has strayed, since this era may be the older.
-    fn suffices(&self, answers: impl Iterator<Item = (bool, EraStanding)> + Clone) -> bool {
-        let recovered = answers.clone().filter(|&(recovered, _)| recovered).count();
-        let loyal = answers.clone().filter(|(_, standing)| !standing.has_strayed).count();
-        let own = self.voters.among([self.index()]);
-        let is_loyal = !self.founding.marks().has_strayed && !self.founding.is_unopened;
-        recovered >= self.voters.majority()
-            || loyal + own * usize::from(is_loyal) == self.voters.count().max(1)
-            || self.trust_disks && answers.count() + own >= self.voters.majority()
-    }
-
-    pub fn has_enough_answers(&self) -> bool {
-        let answers = self.peers.iter().filter_map(|peer| peer.unmet.as_ref().or(peer.met.as_ref()));
-        self.suffices(answers.map(|answer| (answer.recovered, answer.standing)))
-    }
-
-    /// Whether so many logs lack frames they once held that an acknowledged one may be in none. An intake that
-    /// recovers without some voters' answers has no frame of theirs either.
+    /// Whether so many logs lack frames they once held that an acknowledged one may be in none. Intakes that an operator
+    /// has given up will never mend this one's.
     pub fn majority_lacks_frames(&self, own_lacks_frames: bool) -> bool {
         let lacks = |peer: &&Peer| peer.met.iter().chain(&peer.unmet).any(|answer| answer.lacks_frames);
         let own = self.voters.among(own_lacks_frames.then_some(self.index()));
-        let lacking = self.peers.iter().filter(lacks).count() + own;
-        let answered = self.peers.iter().filter(|peer| peer.met.is_some() || peer.unmet.is_some()).count();
-        let missing = self.voters.count().saturating_sub(answered + self.voters.among([self.index()]));
-        lacking + if self.trust_disks && lacking > 0 { missing } else { 0 } >= self.voters.majority()
+        let missing = self.voters.count().saturating_sub(self.answers().count() + own);
+        let given_up = if self.trusts_disks && own_lacks_frames { missing } else { 0 };
+        self.peers.iter().filter(lacks).count() + own + given_up >= self.voters.majority()
+    }
+
+    fn are_marks_synced(&self) -> bool {
+        self.synced_fences == self.fences && (0..self.peers.len()).all(|index| self.is_doubt_synced(index))
     }
 
     /// Opens the epoch if the answers allow it, and says how.
     pub fn try_recover(&mut self) -> Option<Recovery> {
-        let is_synced = || (0..self.peers.len()).all(|index| self.founding.is_doubt_synced(index));
-        if self.phase != Phase::Recovering || self.synced_fences != self.fences || !is_synced() {
+        if self.phase != Phase::Recovering || !self.are_marks_synced() {
             return None;
         }
-        let met = || (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)));
-        let is_everyone = met().count() + 1 == self.voters.count();
-        let backers = met().filter(|&(index, _)| is_everyone || self.may_found_with(index));
-        let backers: PerIntake<usize> = backers.map(|(index, _)| index).collect();
-        let is_founder = met().any(|(_, answer)| answer.standing.is_receiver_founder);
-        let recovery =
-            if self.founding.has_drawn() && self.makes_majority(backers.iter().map(|&index| index as u8)) {
-                backers.into_iter().for_each(|index| self.founding.add_founder(index, self.fences[index]));
-                Recovery::Founded
-            } else if is_founder && self.makes_majority(met().map(|(index, _)| index as u8)) {
-                Recovery::Founded
-            } else {
-                let answers = met().map(|(_, answer)| (answer.recovered, answer.standing));
-                self.suffices(answers).then_some(Recovery::Copied)?
-            };
-        self.phase = Phase::Recovered;
-        self.founding.note_recovered(self.own);
-        Some(recovery)
+        let basis = self.basis(self.met()).filter(|basis| basis.knows_every_epoch() || self.has_skipped)?;
+        // An old disk's own frames are the likeliest to be on missing intakes alone, and its opening covers them.
+        self.is_sweeping = basis == Basis::Bare || basis == Basis::Recovered && self.is_outdated;
+        self.is_verified = basis == Basis::Verified || basis == Basis::Proven && self.is_verified;
+        (self.phase, self.is_proven, self.is_outdated) = (Phase::Recovered, false, false);
+        self.homes[self.own] = Home::default();
+        Some(if self.is_sweeping { Recovery::Sweeping } else { Recovery::Whole })
+    }
+
+    /// Lets a recovered intake begin to vote, and to vote on the table, as soon as it may. Returns whether it has just
+    /// been verified on the operator's word alone.
+    pub fn review_standing(&mut self) -> bool {
+        if self.phase != Phase::Recovered {
+            return false;
+        }
+        if self.is_sweeping {
+            let has_sweep = |synced: &Positions| synced[self.own] >= Position::new(self.epoch, 0);
+            let latest = self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0));
+            let holders = latest.filter(|report| self.is_vote(report) && has_sweep(&report.synced));
+            self.is_sweeping = !(has_sweep(&self.synced) && self.makes_majority(holders.map(|it| it.index)));
+        }
+        let may_verify = !self.is_verified && self.is_voting() && self.are_marks_synced();
+        let is_shown = may_verify && self.basis(self.met()) == Some(Basis::Verified);
+        let is_on_word = may_verify && !is_shown && self.has_operators_word(self.met());
+        if is_on_word {
+            for (index, peer) in self.peers.iter().enumerate() {
+                self.trusted[index] = peer.met.as_ref().map(|_| self.fences[index]);
+            }
+        }
+        self.is_verified |= is_shown || is_on_word;
+        self.trusts_disks &= !self.is_verified;
+        is_on_word
     }
 
     /// Whether the report answers a recent ask, and so is not a late packet from a process long dead.
@@ -485,12 +491,12 @@ impl Quorum {
         report.echo.is_some_and(|echo| echo.incarnation == self.incarnation && now - echo.sent < limit)
     }
 
-    /// Whether a majority of recovered intakes is in touch and has synced a peer's claim, so that it needs no era.
+    /// Whether a majority of recovered intakes is in touch and has synced a peer's claim, so that it needs no sweep.
     pub fn can_recover(&self, now: Time, index: u8) -> bool {
         let has_claim =
             |fences: &[Fence]| fences.get(usize::from(index)) == self.fences.get(usize::from(index));
         let helpers = self.in_touch(now).filter(|report| report.recovered && has_claim(&report.fences));
-        self.phase == Phase::Recovered
+        self.is_voting()
             && has_claim(&self.synced_fences)
             && self.makes_majority(helpers.map(|report| report.index))
     }

@@ -2,7 +2,7 @@
 
 use larkspur_types::Time;
 
-use super::{Phase, Quorum};
+use super::Quorum;
 use crate::position::{PerIntake, Position, Positions};
 use crate::table::Registers;
 use crate::wire::Report;
@@ -12,7 +12,7 @@ impl Quorum {
     fn reached_by_majority<T: Ord + Copy>(&self, own: T, peers: impl Iterator<Item = T>) -> Option<T> {
         let mut values: PerIntake<T> = peers.chain(self.own_vote(own)).collect();
         values.sort_unstable_by(|a, b| b.cmp(a));
-        values.get(self.voters.majority() - 1).copied().filter(|_| self.phase == Phase::Recovered)
+        values.get(self.voters.majority() - 1).copied().filter(|_| self.is_voting())
     }
 
     fn own_vote<T>(&self, vote: T) -> Option<T> {
@@ -32,7 +32,8 @@ impl Quorum {
     /// Whether this intake has synced every frame, epoch and version that a majority of any earlier voters had.
     /// Those get no more, since a majority of the present ones has answered it.
     pub fn is_caught_up(&self, now: Time) -> bool {
-        self.confirmed_as_of(now).is_some()
+        self.is_verified()
+            && self.confirmed_as_of(now).is_some()
             && self.synced_fences == self.fences
             && self.synced_version() >= self.voters.since
     }
@@ -64,10 +65,24 @@ impl Quorum {
         self.synced_table.committed.version
     }
 
-    /// The votes on the table, this intake's included. It counts none until it has recovered.
+    /// Every voter's registers, this intake's included. It counts none until it votes itself.
     pub fn table_votes(&self) -> PerIntake<Registers> {
         let votes = self.votes().map(|report| report.table).chain(self.own_vote(self.synced_table));
-        votes.filter(|_| self.phase == Phase::Recovered).collect()
+        votes.filter(|_| self.is_voting()).collect()
+    }
+
+    /// Those that count towards choosing a change. An intake that is not verified may have forgotten a promise.
+    pub fn verified_votes(&self) -> PerIntake<Registers> {
+        let theirs = self.votes().filter(|report| report.disk.is_verified).map(|report| report.table);
+        theirs.chain(self.own_vote(self.synced_table)).filter(|_| self.is_verified()).collect()
+    }
+
+    /// Whether a majority is at work, but too few of it are verified for the table to take a change.
+    pub fn is_table_frozen(&self, now: Time) -> bool {
+        let verified = self.in_touch(now).filter(|report| report.recovered && report.disk.is_verified);
+        self.is_voting()
+            && self.has_majority(now)
+            && !(self.is_verified && self.makes_majority(verified.map(|report| report.index)))
     }
 
     /// A time, and a version of the table that includes every one saved before then.

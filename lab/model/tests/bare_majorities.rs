@@ -1,16 +1,16 @@
-//! Any majority may found an era, whatever its disks hold.
+//! A bare majority may go on, however old its disks are.
 
 use larkspur_model::*;
 use stateright::{Checker, HasDiscoveries, Model};
 
 fn sample_runs(seats: usize, runs: u64) {
-    let bounds = Bounds::with_eras(seats);
+    let bounds = Bounds::with_skips(seats);
     let relies = |&seed: &u64| {
         let end = sample(&bounds, seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
-        relies_on_an_era(&bounds, &end)
+        relies_on_a_sweep(&bounds, &end)
     };
     let relied = (0..runs).filter(relies).count() as u64;
-    println!("{relied} of {runs} runs ended with an era standing in for a frame");
+    println!("{relied} of {runs} runs ended with a sweep standing in for a frame");
     assert!(relied > runs / 100, "the runs show little");
 }
 
@@ -43,22 +43,22 @@ fn search(bounds: Bounds) {
 }
 
 fn three(disks: &'static [Disk], victims: &'static [usize]) -> Bounds {
-    Bounds { disks, victims, eras: 1, max_epoch: 2, ..Bounds::new(3) }
+    Bounds { disks, victims, skips: 1, max_epoch: 3, ..Bounds::new(3) }
 }
 
 #[test]
-fn an_era_after_a_restart_on_any_disk() {
+fn a_sweep_after_a_restart_on_any_disk() {
     search(three(&[Disk::Kept, Disk::Wiped, Disk::RolledBack, Disk::Corrupted], &[0, 1]));
 }
 
 #[test]
 #[ignore = "slow"]
-fn an_era_through_two_wipes() {
-    search(Bounds { restarts: 2, ..three(&[Disk::Wiped], &[0, 1]) });
+fn a_sweep_beside_a_replaced_machine() {
+    search(three(&[Disk::Replaced], &[1]));
 }
 
 #[test]
 #[ignore = "slow"]
-fn two_eras_after_a_wipe() {
-    search(Bounds { eras: 2, ..three(&[Disk::Wiped], &[0]) });
+fn a_sweep_and_a_second_restart() {
+    search(Bounds { restarts: 2, max_epoch: 4, ..three(&[Disk::Proven, Disk::RolledBack], &[0]) });
 }

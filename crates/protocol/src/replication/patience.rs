@@ -1,0 +1,60 @@
+//! When a starting intake stops waiting for the missing ones, and how many epochs it then skips.
+
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use super::quorum::{Basis, Quorum};
+use crate::timing::MISSING_INTAKES_WAIT;
+
+const HOUR: Duration = Duration::from_secs(3600);
+/// A wall clock that has leapt ahead must not use up the epochs.
+const GREATEST_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
+
+/// The wait is not for safety. It gives the missing intakes a moment in which to spare every edge a sweep.
+#[derive(Default)]
+pub(super) struct Patience {
+    waits_since: Option<Time>,
+    /// It has skipped for a majority of recovered peers, and gives them until then to answer its new claim.
+    recovered_awaited_until: Time,
+}
+
+impl Patience {
+    pub fn has_run_out(&mut self, now: Time, quorum: &Quorum, lacks_table: bool) -> bool {
+        let basis_since = |since: Time| {
+            let is_present = |index| {
+                let mut reports = quorum.in_touch(now);
+                reports.any(|it| it.index == index && it.echo.is_some_and(|echo| echo.sent >= since))
+            };
+            quorum.basis_after_skip(is_present)
+        };
+        let basis = basis_since(Time::ZERO);
+        if quorum.trusts_disks() {
+            return basis.is_some();
+        }
+        // A majority that is at work needs no sweep, even if this intake reaches too little of it.
+        let is_needless = basis == Some(Basis::Bare) && quorum.in_touch(now).any(|it| it.has_majority);
+        let waits = basis.is_some() && !is_needless && !lacks_table;
+        self.waits_since = waits.then(|| self.waits_since.unwrap_or(now));
+        // A peer that has just been cut off still counts as in touch, so each must answer after the wait.
+        let basis = self.waits_since.and_then(|since| basis_since(since + MISSING_INTAKES_WAIT));
+        if basis == Some(Basis::Recovered) {
+            self.recovered_awaited_until = now + MISSING_INTAKES_WAIT;
+        }
+        basis.is_some()
+    }
+
+    /// The first answers to a claim always make a bare majority, and opening on those would cost a needless sweep.
+    pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
+        now >= self.recovered_awaited_until || !quorum.has_only_bare_majority()
+    }
+}
+
+/// More epochs than an index can have used since its disk last voted, which was `age` ago if that is known.
+///
+/// Restarts use fewer than two a second. A forgotten skip was for an outage within that age, so it was shorter.
+/// The count grows slowly after the first hour, since there are only 16 million epochs.
+pub(super) fn epochs_to_skip(age: Option<Duration>) -> u32 {
+    let age = age.unwrap_or(HOUR).clamp(MISSING_INTAKES_WAIT * 4, GREATEST_AGE);
+    (2 * age.min(HOUR).as_secs() + age.as_secs() / 30) as u32
+}

@@ -1,0 +1,435 @@
+//! A bare majority of intakes goes on after a power cut, while the rest stay away.
+
+use larkspur_protocol::{IntakeState, TableRefusal};
+use larkspur_types::{ends_leap, reports_loss};
+
+use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
+
+fn all_accept(net: &Net, intakes: std::ops::Range<NodeId>) -> bool {
+    intakes.into_iter().all(|intake| net.state(intake) == IntakeState::Accepting)
+}
+
+/// Intakes 0, 1 and 4 alone see what `act` does. Then 4 dies, and the other two come back on older disks.
+fn lose<T>(net: &mut Net, unaware: &[NodeId], act: impl FnOnce(&mut Net) -> T) -> T {
+    let disks = [0, 1].map(|intake| net[intake].host.disk.clone());
+    net.isolate(&[&[2, 3], unaware].concat());
+    let result = act(net);
+    [0, 1, 4].into_iter().for_each(|intake| net.crash(intake));
+    // Until nothing is left on the wire.
+    net.run(ms(100));
+    net.heal();
+    for (intake, disk) in disks.into_iter().enumerate() {
+        restore_unnoticed(net, intake, disk);
+    }
+    result
+}
+
+/// Runs until these intakes accept purges, and the edge has a lease from them.
+#[track_caller]
+fn await_service(net: &mut Net, intakes: &[NodeId], edge: NodeId) {
+    let (began, accepts) =
+        (net[edge].now(), |net: &Net, &intake| net.state(intake) == IntakeState::Accepting);
+    net.run_until(secs(7), |net| {
+        intakes.iter().all(|it| accepts(net, it)) && net[edge].host.confirmed() > Some(began + secs(1))
+    });
+}
+
+/// Restarts an intake on a disk whose age no peer can show. Purges must be safe even then.
+fn restore_unnoticed(net: &mut Net, intake: NodeId, mut disk: Disk) {
+    disk.marks.mileages.counts[intake] = net[intake].host.disk.marks.mileages.counts[intake];
+    net[intake].host.disk = disk;
+    net.restart(intake);
+}
+
+#[test]
+fn any_majority_goes_on_within_seven_seconds_drops_no_copy_and_the_rest_may_return() {
+    for (intakes, restarted) in [(3, 1), (3, 2), (5, 1), (5, 3), (7, 2), (7, 4)] {
+        let mut net = Net::new(intakes);
+        let [head, member] = net.add_city("north");
+        net.acknowledged_change(0, b"a");
+        let majority = intakes / 2 + 1;
+        (majority..intakes).for_each(|intake| net.crash(intake));
+        (0..restarted).for_each(|intake| net.restart(intake));
+        net.run_while(ms(2900), |net| net.state(0) == IntakeState::AwaitingPeers);
+        await_service(&mut net, &Vec::from_iter(0..majority), member);
+        net.acknowledged_purge(0);
+        let sweeps = net[member].host.sweeps();
+        assert!((1..=restarted).contains(&sweeps));
+
+        // Neither their return one by one, nor a later restart of one or of all, costs another sweep.
+        for restarted in (majority..intakes).map(|it| it..it + 1).chain([0..1, 0..intakes]) {
+            let last = restarted.end - 1;
+            restarted.for_each(|intake| net.restart(intake));
+            net.settle();
+            let purge = net.acknowledged_purge(last);
+            net.run_until(secs(11), |net| net.is_done(purge));
+        }
+        for edge in [head, member] {
+            assert_eq!((net[edge].host.sweeps(), net[edge].host.last_resorts()), (sweeps, vec![]));
+        }
+    }
+}
+
+/// Intake 0 goes on so many times with intake 1, which only the first edge sees. Then it is put back, and goes on with
+/// intake 2, which only the second sees. Returns both edges, and a purge that the first lacks.
+fn forget_epochs(net: &mut Net, times: usize) -> ([NodeId; 2], Ticket) {
+    let ([first], [second]) = (net.add_city("north"), net.add_city("south"));
+    net.crash(2);
+    net.isolate(&[second]);
+    let snapshot = net[0].host.disk.clone();
+    for _ in 0..times {
+        net.restart(0);
+        await_service(net, &[0, 1], first);
+        net.run_with_purges(ms(100), 0, ms(10));
+    }
+    [0, 1].into_iter().for_each(|intake| net.crash(intake));
+    net.run(secs(10 * times as u64));
+    net.heal();
+    net.isolate(&[first]);
+    restore_unnoticed(net, 0, snapshot);
+    net.restart(2);
+    await_service(net, &[0, 2], second);
+    ([first, second], net.acknowledged_purge(0))
+}
+
+#[test]
+fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
+    for (times, does_third_return) in [(1, false), (3, false), (1, true), (3, true)] {
+        let mut net = Net::new(3);
+        let ([first, _], purge) = forget_epochs(&mut net, times);
+        if does_third_return {
+            net.restart(1);
+        }
+        net.heal();
+        await_service(&mut net, &[0, 2], first);
+        assert!(net.has_applied(first, purge));
+        assert_eq!(net[first].host.last_resorts(), []);
+    }
+}
+
+#[test]
+fn a_replacement_does_not_go_on_while_the_old_machine_may_be_running() {
+    let mut net = Net::new(3);
+    net.isolate(&[0, 1]);
+    let successor = net.add_intake(0);
+    [0, 1].into_iter().for_each(|old| net.cut(old, successor));
+    net.run_while(secs(15), |net| net.state(successor) == IntakeState::AwaitingPeers);
+    net.acknowledged_purge(0);
+}
+
+#[test]
+fn nor_does_the_old_machine_while_its_replacement_may_be() {
+    let mut net = Net::new(3);
+    net.crash(0);
+    let successor = net.add_intake(0);
+    net.settle();
+    net.isolate(&[successor, 1]);
+    [0, 2].into_iter().for_each(|intake| net.restart(intake));
+    net.run_while(secs(15), |net| net.state(0) == IntakeState::AwaitingPeers);
+    net.acknowledged_purge(successor);
+}
+
+/// Replaces an intake, unseen by those that are down.
+fn replace(net: &mut Net, intake: NodeId) -> NodeId {
+    net.crash(intake);
+    let successor = net.add_intake(intake);
+    net.settle();
+    net.run(ms(200));
+    successor
+}
+
+#[test]
+fn nor_does_an_intake_that_missed_the_replacement_count_the_old_machine() {
+    let mut net = Net::new(5);
+    net.crash(0);
+    let successor = replace(&mut net, 1);
+    net.isolate(&[successor, 3, 4]);
+    [0, 1].into_iter().for_each(|intake| net.restart(intake));
+    net.run_while(secs(15), |net| net.state(0) == IntakeState::AwaitingPeers);
+    net.acknowledged_purge(successor);
+}
+
+#[test]
+fn a_replacement_that_has_once_recovered_counts_like_any_intake() {
+    for intakes in [3, 5] {
+        let mut net = Net::new(intakes);
+        let [edge] = net.add_city("north");
+        let mut majority = vec![replace(&mut net, 0), replace(&mut net, 1)];
+        majority.extend(2..=intakes / 2);
+        (intakes / 2 + 1..intakes).for_each(|intake| net.crash(intake));
+        majority.iter().for_each(|&intake| net.restart(intake));
+        await_service(&mut net, &majority, edge);
+    }
+}
+
+#[test]
+fn an_intake_that_hears_too_few_of_a_working_majority_does_not_sweep() {
+    let mut net = Net::new(3);
+    net.cut(0, 2);
+    net.drop_if(|packet| packet.kind() == kind::FORWARD);
+    net.restart(0);
+    net.run_while(secs(15), |net| net.state(0) == IntakeState::AwaitingPeers && all_accept(net, 1..3));
+}
+
+#[test]
+fn an_intake_whose_disk_is_stuck_counts_as_missing() {
+    let mut net = Net::new(3);
+    net[2].host.disk.is_held = true;
+    net.restart(0);
+    net.run(secs(7));
+    net.acknowledged_purge(0);
+}
+
+#[test]
+fn a_disk_that_is_empty_or_known_to_be_old_makes_up_no_majority() {
+    let harms: [fn(&mut Disk, Disk); 3] =
+        [|disk, _| *disk = Disk::empty(3), |disk, backup| *disk = backup, |disk, _| disk.table.clear()];
+    for harm in harms {
+        let mut net = Net::new(3);
+        let backup = net[2].host.disk.clone();
+        net.run(secs(2));
+        net.crash(1);
+        net.acknowledged_change(0, b"a");
+        net.run(ms(100));
+        net.isolate(&[0]);
+        harm(&mut net[2].host.disk, backup);
+        // The second time, its disk is no longer empty.
+        for _ in 0..2 {
+            [1, 2].into_iter().for_each(|intake| net.restart(intake));
+            net.run_while(secs(10), |net| (1..3).all(|it| net.state(it) == IntakeState::AwaitingPeers));
+        }
+        net.heal();
+        net.settle();
+        net.run_until(secs(1), |net| net.all_have(1));
+    }
+}
+
+#[test]
+fn an_intake_that_returns_in_time_saves_the_sweep() {
+    let mut net = Net::new(5);
+    let [edge] = net.add_city("north");
+    net.crash(4);
+    (0..2).for_each(|intake| net.restart(intake));
+    net.run(ms(2800));
+    net.restart(4);
+    net.settle();
+    net.run(secs(1));
+    assert_eq!(net[edge].host.sweeps(), 0);
+}
+
+#[test]
+fn a_purge_that_only_the_missing_intake_holds_has_its_copy_checked_and_then_dropped() {
+    for (owner, is_edge_away) in [(0, false), (0, true), (4, false), (4, true)] {
+        let mut net = Net::new(5);
+        let [edge] = net.add_city("north");
+        // They fill several chunks, in two epochs.
+        let purges = lose(&mut net, &[edge], |net| {
+            let mut purges = net.run_with_purges(ms(1200), owner, ms(2));
+            net.run(ms(100));
+            net.restart_process(owner);
+            net.run(ms(500));
+            purges.push(net.acknowledged_purge(owner));
+            purges
+        });
+        if is_edge_away {
+            net.isolate(&[edge]);
+        }
+        net.run_until(secs(7), |net| all_accept(net, 0..4));
+        net.heal();
+        await_service(&mut net, &[0], edge);
+        assert!(purges.iter().all(|&it| !net.lacks(edge, it) && !net.has_applied(edge, it)));
+        net.restart(4);
+        net.run(secs(5));
+        assert!(purges.iter().all(|&it| net.has_applied(edge, it)));
+        assert_eq!(net[edge].host.last_resorts(), []);
+    }
+}
+
+#[test]
+fn an_edge_that_was_away_gets_the_hard_purges_from_before_the_sweep() {
+    for has_restarted in [false, true] {
+        let mut net = Net::new(3);
+        let ([away], [other]) = (net.add_city("north"), net.add_city("south"));
+        let bookmark = net[away].edge().unwrap().bookmark();
+        net.isolate(&[away]);
+        let purge = net.acknowledged_purge(0);
+        net.crash(2);
+        (0..2).for_each(|intake| net.restart(intake));
+        await_service(&mut net, &[0, 1], other);
+        if has_restarted {
+            net.resume(away, bookmark);
+        }
+        net.heal();
+        await_service(&mut net, &[0, 1], away);
+        assert!(net.has_applied(away, purge) && net[away].host.sweeps() > 0);
+        assert_eq!(net[away].host.last_resorts(), []);
+    }
+}
+
+#[test]
+fn an_intake_with_a_full_disk_leaves_the_sweep_to_the_others() {
+    let mut net = Net::new(5);
+    let [edge] = net.add_city("north");
+    net.crash(4);
+    (0..4).for_each(|intake| net.restart(intake));
+    net.run(secs(1));
+    net[0].host.disk.is_held = true;
+    net.run(secs(1));
+    net.with_intake(0, |intake, _, _| intake.handle_disk_full());
+    await_service(&mut net, &[1, 2, 3], edge);
+}
+
+#[test]
+fn a_survivor_goes_on_with_two_empty_replacements() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.crash(1);
+    net.restart(0);
+    await_service(&mut net, &[0, 2], edge);
+    for intake in 0..2 {
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+    }
+    net.restart(2);
+    await_service(&mut net, &[0, 1, 2], edge);
+}
+
+/// Intakes 0 and 1 alone save a change. Both die, and 0 comes back beside 2 on a copy from before it.
+fn lose_change_to_a_copy(net: &mut Net, meanwhile: impl FnOnce(&mut Net)) {
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    net.crash(2);
+    net.run(secs(2));
+    let copy = net[0].host.disk.clone();
+    net.acknowledged_change(1, b"b");
+    net.run(secs(1));
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    meanwhile(net);
+    net[0].host.disk = copy;
+    [0, 2].into_iter().for_each(|intake| net.restart(intake));
+}
+
+fn is_refused_as_frozen(net: &mut Net, intake: NodeId) -> bool {
+    let change = net.propose(intake, b"refused");
+    net.run_until(secs(6), |net| net.table_outcome(change).is_some());
+    net.table_outcome(change) == Some(Err(TableRefusal::Frozen))
+}
+
+/// Nothing shows the copy for one, so its older table is in force for as long as no node with the later one is in reach.
+#[test]
+fn a_copied_disk_undoes_no_change_since_the_table_waits_for_the_missing_intake() {
+    let mut net = Net::new(3);
+    net.checks_promises = false;
+    lose_change_to_a_copy(&mut net, |_| ());
+    net.run_until(secs(7), |net| net.takes_tokens(0) && net.takes_tokens(2));
+    net.acknowledged_purge(0);
+    assert!(is_refused_as_frozen(&mut net, 0) && is_refused_as_frozen(&mut net, 2));
+    net.restart(1);
+    net.run_until(secs(2), |net| net.all_have(2) && !net.intake_status(0).is_table_frozen);
+    assert_eq!(net.acknowledged_change(2, b"c"), 3);
+    assert_eq!(net.table(2).public, b"abc");
+}
+
+#[test]
+fn an_edge_that_has_had_a_lost_change_holds_up_a_bare_majority_through_any_intake_and_after_a_restart() {
+    for is_restarted in [false, true] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        lose_change_to_a_copy(&mut net, |net| {
+            net.cut(0, edge);
+            if is_restarted {
+                let claim = net.status(edge).table_claim.unwrap();
+                net.restart(edge);
+                net[edge].edge_mut().unwrap().recall_table(claim);
+            }
+        });
+        net.run_while(secs(15), |net| !net.takes_tokens(0) && !net.takes_tokens(2));
+        assert_eq!([0, 2].map(|intake| net.state(intake)), [IntakeState::LacksTable; 2]);
+        net.heal();
+        net.restart(1);
+        net.run_until(secs(5), |net| net.all_have(2) && all_accept(net, 0..3));
+    }
+}
+
+#[test]
+fn intakes_that_have_gone_on_stop_when_an_edge_shows_a_later_table() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.checks_promises = false;
+    lose_change_to_a_copy(&mut net, |net| net.isolate(&[edge]));
+    net.run_until(secs(7), |net| net.takes_tokens(0));
+    net.heal();
+    net.run_until(secs(3), |net| [0, 2].iter().all(|&it| net.state(it) == IntakeState::LacksTable));
+    let refused = net.submit(0, 1);
+    assert!(matches!(net.outcome(refused), Some(Err(_))));
+    net.run_until(secs(8), |net| !net.is_serving(edge));
+    net.restart(1);
+    net.run_until(secs(5), |net| net.all_have(2) && all_accept(net, 0..3) && net.is_serving(edge));
+}
+
+fn give_up(net: &mut Net, intake: NodeId) {
+    net.with_intake(intake, |intake, _, _| intake.trust_disks());
+    net.run_until(secs(5), |net| net.takes_tokens(intake) && !net.intake_status(intake).is_table_frozen);
+}
+
+#[test]
+fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
+    for is_wiped in [false, true] {
+        let mut net = Net::new(5);
+        let [edge] = net.add_city("north");
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        (3..5).for_each(|intake| net.crash(intake));
+        if is_wiped {
+            net[2].host.disk = Disk::empty(5);
+        }
+        (0..3).for_each(|intake| net.restart(intake));
+        net.run(secs(5));
+        assert_eq!(all_accept(&net, 0..3), !is_wiped);
+        give_up(&mut net, 1);
+        await_service(&mut net, &[0, 1, 2], edge);
+        assert!(ends_leap(net.acknowledged_change(2, b"b")));
+
+        // The word is spent.
+        (0..3).for_each(|intake| net.restart(intake));
+        await_service(&mut net, &[0, 1, 2], edge);
+        assert!(is_refused_as_frozen(&mut net, 1));
+    }
+}
+
+#[test]
+fn a_change_that_was_given_up_returns_with_its_intake_unless_a_later_one_was_made() {
+    for (later_change, table) in [(None, "ab"), (Some(b"z"), "az")] {
+        let mut net = Net::new(3);
+        net.checks_promises = false;
+        lose_change_to_a_copy(&mut net, |_| ());
+        net.run(secs(5));
+        give_up(&mut net, 0);
+        let later = later_change.map(|text| net.acknowledged_change(0, text));
+        // The loss is reported once.
+        for _ in 0..2 {
+            net.restart(1);
+            net.run(secs(5));
+            assert!(net.ids().all(|node| net.table(node).public == table.as_bytes()));
+            assert!(net.all_have(later.map_or(2, |later| later + 2)), "{}", net.table(0).version);
+        }
+    }
+}
+
+#[test]
+fn an_edge_with_a_change_that_was_given_up_has_the_loss_reported() {
+    for is_in_reach in [true, false] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        net.checks_promises = false;
+        lose_change_to_a_copy(&mut net, |net| net.isolate(&Vec::from_iter((!is_in_reach).then_some(edge))));
+        net.run(secs(5));
+        give_up(&mut net, 0);
+        let base = if is_in_reach { 1 } else { net.acknowledged_change(0, b"c") };
+        net.heal();
+        net.run_until(secs(5), |net| {
+            reports_loss(base, net.table(0).version) && net.all_have(net.table(0).version)
+        });
+    }
+}

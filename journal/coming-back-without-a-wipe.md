@@ -1,0 +1,63 @@
+# Intakes come back without a wipe
+
+It replaces the eras of [missing-intakes.md](missing-intakes.md), and the guesses from birth times and turnout. The mileages of
+[sound-disks.md](sound-disks.md) and the homes of [claims-and-homes.md](claims-and-homes.md) stay.
+
+## The problem
+
+No start trusted its disk, so a starting intake needed a majority of recovered peers, or everyone. With two of seven dead, a graceful restart of two more
+gave 21 s without an acknowledgement, and then an era emptied every cache in the world. Eras and the guesses around them also made 29 of 288 bugs,
+and with network identities there were two ways to reset.
+
+Three different things were all treated as the worst: a restart of the process, a power cut, and an old copy of the disk. The first can be told from the others. The second and third cannot be told apart.
+
+## The rules
+
+| A starting intake has | It needs | Then |
+|---|---|---|
+| Any disk | A majority of verified peers, or everyone | It is *verified*, as before |
+| A *proven* disk | A majority, with itself, of recovered or proven intakes | It goes on at once, as verified as it was |
+| Any disk | A majority of recovered peers, and 3 s | It skips epochs, and votes on purges only |
+| A disk that is not known to be old | A majority of such, with itself, and 3 s | The same, and its epoch opens with a *sweep* |
+
+**The proof** is a record of all that the process has told its peers about its disk: fences, prefixes, the table's registers and its mileage. It lies in `/dev/shm`, under the
+folder's path and with the boot ID, and is written before a vote leaves the process. A disk that covers it has forgotten nothing, so the intake is one that was paused. It still claims a new epoch,
+since frames are pushed before they are saved. The record names contents and not files, so a folder that is put back, a damaged segment and another network's log all fail the same test.
+
+**A sweep** is a reserved soft purge that matches every copy, inside the frame that opens the epoch. It is sealed after any purge that the disk can have forgotten.
+It needs nothing new on an edge: the push, catch-up, dating, bookmarks, shields and receipts treat it as any frame. No log is cut, so a cut-off edge still gets every hard purge.
+The intake votes only once a majority has synced it.
+
+**Only verified intakes vote on the table,** so it takes no change until the missing ones return, and the highest version then wins. An intake that is not verified, and is shown
+a newer version by anyone, takes no purge and renews no lease. `larkspur intakes give-up` verifies those present on the operator's word, and versions then leap past any that the missing ones hold.
+
+**A purge that turns up later still applies.** In a missing intake's own stream it simply arrives. In a present one's it is covered by the opening, so the intake that returns with it sends it again in its own stream.
+
+## Options
+
+| For | Option | Verdict |
+|---|---|---|
+| The proof | A mark on disk at a clean stop | It covers no crash, and a snapshot keeps it |
+| | Serial numbers of the log and the table's file | An older log in the same place can have a higher one, and damage needs a second rule |
+| | **What was voted, in memory** | Chosen |
+| | `/run/larkspur` | Only root's units have it. The unit's `PrivateTmp` and `ProtectSystem` leave `/dev/shm` alone, and no `RuntimeDirectory` is cleaned at a stop |
+| The bare majority | Wait for an operator | Safe, but a power cut stops the world's caching |
+| | Eras, made soft | They drop the logs, so an edge that was behind misses hard purges. They stay a second reset, in every message |
+| | A new network identity on the same table | The same, and every edge begins again |
+| | **A sweep in an ordinary frame** | Chosen. One identity is left, and it changes only when every log is blank |
+| Unique positions | A name in every message | That is an era |
+| | A fixed skip of epochs | The same snapshot, restored twice, opens the same epoch twice |
+| | A random skip | It may land below a forgotten epoch, whose holders take every new frame for held |
+| | Epochs from the wall clock | 24 bits give one a minute, and one wrong clock uses them up |
+| | **A skip by the time since the disk last voted** | Chosen: two epochs a second for the first hour, and fewer after |
+| The table | Wait while a change may be missing | It is the power cut again |
+| | Go on and take changes, as eras did | A later change buries a lost revocation for good |
+| | **Freeze it, and stop when shown a newer one** | Chosen |
+
+## What it costs in assumptions
+
+- Eras needed no clock. A skip needs one, but only if an unnoticed old disk has forgotten more than 24 epochs that no present peer saw, as after an earlier bare majority. Frames in a forgotten epoch still make its intake give way.
+- Between an unnoticed snapshot and the first word from any node that has the later table, a token that was revoked since works. Turnout narrowed that, at the price of a list of all servers and of power cuts that needed an operator.
+  No rule can close it: the same messages come after a plain power cut, which must go on. It is no longer for good.
+- A snapshot of memory and disk together brings its record along, or its running process. It is a disk that lies. Any peer that has seen a later epoch or a higher mileage exposes it: the peer drops its votes,
+  and the intake gives up its epoch and opens the next with a sweep. If every peer in reach has been away since before the snapshot, nothing shows.
