@@ -260,9 +260,9 @@ impl Node {
                 }
             }
             Body::Repair => {
-                let repaired = self.accept_all(now, tail, Via::Repair);
-                self.cx.counters.frames_repaired += repaired;
-                self.multicast.notice_repair(now, from, repaired);
+                let first = self.arrivals.len();
+                self.cx.counters.frames_repaired += self.accept_all(now, tail, Via::Repair);
+                self.multicast.notice_repair(now, from, &self.arrivals[first..]);
             }
             Body::Pull(pull) => {
                 self.multicast.handle_pull(now, from, &pull, &self.streams, &mut self.cx, network)

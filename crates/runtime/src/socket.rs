@@ -18,6 +18,9 @@ use crate::batch::{Batch, Inbox, RECEIVE_BATCH, header_for};
 /// About 100 ms of catch-up traffic, so that a thread that was not scheduled loses nothing.
 pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
 
+/// From `linux/pkt_sched.h`.
+const TC_PRIO_BULK: c_int = 2;
+
 #[derive(Clone, Copy)]
 pub(crate) enum Lane {
     Prompt,
@@ -54,6 +57,8 @@ impl Socket {
             // so probes that left as one would cross a path on which single datagrams are lost.
             set_option(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
         }
+        // Linux's usual queueing disciplines then let the push and repair overtake catch-up.
+        set_option(&bulk, libc::SOL_SOCKET, libc::SO_PRIORITY, TC_PRIO_BULK)?;
         let socket = Self { lanes: Arc::new([prompt, patient, bulk]), sender: Lane::Prompt };
         socket.note_arrival_times(Lane::Bulk)?;
         Ok(socket)

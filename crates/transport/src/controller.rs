@@ -11,9 +11,9 @@
 //! - The rate depends on the present queue alone, so no past trouble keeps it low.
 //! - A delay that no reader can drain, as on a busy host, slows it in proportion and never stops it.
 //!
-//! Three cases need more. A long, empty path would take too many round trips to fill share by share, so growth
-//! speeds up while the share is unused. A queue too short to show as delay shows as heavy loss. And a long delay that
-//! never ends is a longer path.
+//! Four cases need more. A long, empty path would take too many round trips to fill share by share, so growth
+//! speeds up while the share is unused. A queue too short to show as delay shows as heavy loss. A long delay that
+//! never ends is a longer path. And a delay that lets later pieces pass is jitter.
 
 use std::time::Duration;
 
@@ -43,6 +43,9 @@ const ROUND_TRIPS_TO_DOUBLING: f32 = 4.0;
 const RANDOM_LOSS: f32 = 1.0 / 3.0;
 /// The share of lost pieces is an average over about so many.
 const PIECES_AVERAGED: f32 = 128.0;
+/// Any path has about this much, and allowing for it would hide the spacing of short trains.
+const SLIGHT_JITTER: Duration = Duration::from_millis(1);
+const JITTER_KEPT_FOR_PIECES: u32 = 1024;
 /// The pace is this much more than a window in each round trip, so that it spreads the window and does not limit it.
 const PACE_GAIN: f32 = 1.25;
 
@@ -74,6 +77,9 @@ pub(crate) struct Controller {
     /// When it last had half of its share in the queue.
     last_queued: Option<Time>,
     has_sample: bool,
+    /// When the source sent the newest piece that has come, on the reader's clock less the way there.
+    newest_sent: Time,
+    jitter: Duration,
 }
 
 impl Controller {
@@ -92,6 +98,8 @@ impl Controller {
             unsampled: 0,
             last_queued: None,
             has_sample: false,
+            newest_sent: Time::ZERO,
+            jitter: Duration::ZERO,
         }
     }
 
@@ -142,9 +150,21 @@ impl Controller {
         }
     }
 
+    /// How long a piece has lately been held back while later ones passed it. No queue does that.
+    pub fn jitter(&self) -> Duration {
+        self.jitter
+    }
+
+    /// Takes when each piece was sent, in the order in which they came.
+    pub fn notice_order(&mut self, sent: Time) {
+        let held = (self.newest_sent - sent).saturating_sub(SLIGHT_JITTER);
+        self.jitter = held.max(self.jitter - self.jitter / JITTER_KEPT_FOR_PIECES);
+        self.newest_sent = self.newest_sent.max(sent);
+    }
+
     /// Of the pieces that were `sent` in one answer, so many have `come`, the last of them `spread` after the first.
     pub fn end_answer(&mut self, sent: usize, come: usize, spread: Duration) {
-        self.capacity.measure(come, spread);
+        self.capacity.measure(come, spread.saturating_sub(self.jitter));
         self.unsampled += if come == 0 { sent } else { 0 };
         let lost_share = sent.saturating_sub(come) as f32 / sent.max(1) as f32;
         self.lost_share += (lost_share - self.lost_share) * (sent as f32 / PIECES_AVERAGED).min(1.0);
@@ -154,7 +174,8 @@ impl Controller {
         let Sample { load, pieces, round_trip, waited_at_source, sources } = sample;
         // A line that stands at a slow source is a queue too, in which lost pieces and urgent blobs would wait.
         let line = self.least_wait.add(now, waited_at_source).saturating_sub(USUAL_WAIT);
-        let queueing = self.queueing(now, round_trip) + line;
+        // Jitter strikes both ways.
+        let queueing = self.queueing(now, round_trip).saturating_sub(2 * self.jitter) + line;
         // The reader rests between its turns.
         let in_all = self.least_round_trip + waited_at_source.min(USUAL_WAIT) + BULK_BURST + queueing;
         let in_all_s = in_all.as_secs_f32();

@@ -154,16 +154,17 @@ impl<Name: Clone> Flow<Name> {
             return;
         };
         (self.last_active, self.probes) = (self.last_active.max(came), 0);
+        let waited_at_source = Duration::from_micros(piece.waited_us.into()).min(came - request.asked);
+        self.controller.notice_order(request.asked + waited_at_source);
         let pieces = piece.label.map_or(0, |label| label.pieces(self.limits.piece_bytes));
         let sent = request.indexes.iter().filter(|&&index| index < pieces);
         let is_last = sent.clone().next_back().is_none_or(|&last| last == piece.index);
         // Later pieces have queued behind the first, so only that shows the path's queue.
         let answer = request.answer.get_or_insert_with(|| {
-            let (in_all, waited_at_source) =
-                (came - request.asked, Duration::from_micros(piece.waited_us.into()));
+            let in_all = came - request.asked;
             self.round_trip = (self.round_trip * 3 + in_all.min(SOURCE_SILENT_AFTER)) / 4;
             let (load, pieces) = (request.load, request.indexes.len());
-            let round_trip = in_all.saturating_sub(waited_at_source);
+            let round_trip = in_all - waited_at_source;
             self.controller.measure(came, Sample { load, pieces, round_trip, waited_at_source, sources });
             Answer { sent: sent.count() * request.copies, come: 0, came: came..came }
         });
@@ -183,7 +184,7 @@ impl<Name: Clone> Flow<Name> {
 
     /// Pieces can overtake each other on the way.
     fn next_loss(&self) -> Time {
-        let allowance = self.round_trip / 16 + BULK_BURST / 8;
+        let allowance = self.round_trip / 16 + BULK_BURST / 8 + self.controller.jitter();
         self.requests.front().map_or(Time::NEVER, |request| request.answered + allowance)
     }
 

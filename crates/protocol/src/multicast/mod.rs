@@ -70,9 +70,10 @@ impl Multicast {
 
     /// Spares a feeder's link to other cities if that is full.
     pub fn follow_link(&mut self, overlay: Option<&Overlay>) {
-        let is_thin = overlay.is_some_and(Overlay::is_thin);
-        self.push.feeds_cities = !is_thin;
-        self.puller.follow_link(is_thin, overlay.map_or(Duration::ZERO, Overlay::standing_queue));
+        self.push.feeds_cities = !overlay.is_some_and(Overlay::is_thin);
+        // Elsewhere the delay is more likely a path that has grown.
+        let is_full = |overlay: &&Overlay| overlay.is_thin() || self.puller.leaves_backlog;
+        self.puller.queue = overlay.filter(is_full).map_or(Duration::ZERO, Overlay::standing_queue);
         if overlay.is_some_and(Overlay::is_overflowing) {
             self.puller.back_off();
         }
@@ -100,8 +101,8 @@ impl Multicast {
         self.puller.hear_push(now, new, next, streams);
     }
 
-    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, new_frames: u64) {
-        self.puller.hear_repair(now, from, new_frames as usize);
+    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, new: &[Arrival]) {
+        self.puller.hear_repair(now, from, new);
     }
 
     /// What it offers and this node lacks is pulled at the next poll.
@@ -121,8 +122,8 @@ impl Multicast {
         self.responder.answer(now, asker, pull, streams, cx, network);
     }
 
-    /// Sends the pushes and then the pulls that are due, and returns how many bytes it pushed. `repair_source`
-    /// names whom to ask for a stream on each try.
+    /// Sends the pushes and then the pulls that are due, and returns how many bytes it has pushed and repaired since
+    /// the last call. `repair_source` names whom to ask for a stream on each try.
     pub fn send(
         &mut self,
         now: Time,
@@ -136,7 +137,7 @@ impl Multicast {
             cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
             cx.counters.repair_requests_sent += 1;
         }
-        pushed_bytes
+        pushed_bytes + std::mem::take(&mut self.responder.bytes_sent)
     }
 
     pub fn due(&self) -> Time {

@@ -13,7 +13,7 @@ use crate::contact::{Need, Source};
 use crate::position::{MAX_INTAKES, PerIntake, Position};
 use crate::span::{Span, SpanSet};
 use crate::streams::{Arrival, LONG_GAP_FRAMES, Stream, Streams};
-use crate::timing::{BEAT, LONGEST_QUEUE, LONGEST_ROUND_TRIP_ALLOWANCE, PUSH_FLOWING_FOR, REPAIR_GRACE};
+use crate::timing::{BEAT, LATE_AFTER, LONGEST_QUEUE, PUSH_FLOWING_FOR, REPAIR_GRACE};
 use crate::wire::{Digest, Spacing};
 
 const MAX_WANTS: usize = 512;
@@ -58,10 +58,10 @@ pub(super) struct Puller {
     backoff: u32,
     /// Catch-up is reading a long gap.
     pub leaves_backlog: bool,
-    /// It does so over a thin link. A chunk crosses that once for a whole region, and a repair once for each feeder.
-    makes_way: bool,
-    /// How long answers queue meanwhile. A pull that is repeated sooner only lengthens that.
-    queue: Duration,
+    /// For each stream, the newest frame of a backlog that was pulled too late to be fresh.
+    newest_stale: [Position; MAX_INTAKES],
+    /// How long answers queue on a full link. A pull that is repeated sooner only lengthens that.
+    pub queue: Duration,
     /// Since the last review.
     pushed_frames: usize,
     ordered_frames: usize,
@@ -82,7 +82,7 @@ impl Puller {
             rests_until: Time::ZERO,
             backoff: 0,
             leaves_backlog: false,
-            makes_way: false,
+            newest_stale: Default::default(),
             queue: Duration::ZERO,
             pushed_frames: 0,
             ordered_frames: 0,
@@ -125,12 +125,27 @@ impl Puller {
         self.probe_due = next.map_or(Time::NEVER, |next| now + next + self.loss_delay());
     }
 
-    pub fn hear_repair(&mut self, now: Time, from: SocketAddr, new_frames: usize) {
-        self.repaired_frames += new_frames;
+    pub fn hear_repair(&mut self, now: Time, from: SocketAddr, new: &[Arrival]) {
+        self.repaired_frames += new.len();
+        for Arrival { frame, .. } in new.iter().filter(|arrival| !arrival.is_fresh) {
+            self.leave_older(frame.stream, frame.position);
+        }
         // While probes bring what no parent does, they go on.
-        if new_frames > 0 && self.probes > 0 {
+        if !new.is_empty() && self.probes > 0 {
             (self.probes, self.stand_in) = (1, Some(from));
             self.probe_due = self.probe_due.min(now + self.timeout(BEAT, 0));
+        }
+    }
+
+    /// A backlog is pulled only as far back as its frames can still be on time. A chunk crosses a link once for a whole
+    /// region, and a repair once for each feeder.
+    fn leave_older(&mut self, stream: u8, stale: Position) {
+        let is_older = |want: &Want| want.is_backlog && want.stream == stream && want.span.after < stale;
+        if self.wants.iter().any(is_older) {
+            let newest_stale = &mut self.newest_stale[usize::from(stream)];
+            *newest_stale = stale.max(*newest_stale);
+            self.wants.retain(|want| !is_older(want) || want.span.through > stale);
+            self.wants.iter_mut().filter(|want| is_older(want)).for_each(|want| want.span.after = stale);
         }
     }
 
@@ -157,12 +172,12 @@ impl Puller {
         if span.is_empty() || stream.held.contains(span) {
             return;
         }
-        let left = self.left_to_catch_up(stream, span.through);
+        let left = self.left_to_catch_up(index, stream, span.through);
         let mut settled = SpanSet::through(left);
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| stream.held.gaps(span));
-        let wants = lacking.filter(|gap| !self.makes_way || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
+        let wants = lacking.map(|span| Want {
             stream: index,
             span,
             holder,
@@ -175,10 +190,11 @@ impl Puller {
     }
 
     /// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
-    fn left_to_catch_up(&self, stream: &Stream, known: Position) -> Position {
+    fn left_to_catch_up(&self, index: u8, stream: &Stream, known: Position) -> Position {
         let newest = known.max(stream.held.highest());
         let is_left = self.leaves_backlog || has_long_gap(stream, newest);
-        Position(if is_left { newest.0.saturating_sub(LONG_GAP_FRAMES / 2) } else { 0 })
+        let older = Position(newest.0.saturating_sub(LONG_GAP_FRAMES / 2));
+        if is_left { older.max(self.newest_stale[usize::from(index)]) } else { Position(0) }
     }
 
     /// Backs off while much is ordered in vain. Then nodes are slow or the link is full, and asking more makes it worse.
@@ -194,15 +210,6 @@ impl Puller {
     /// A full link has little room for repairs.
     pub fn back_off(&mut self) {
         self.backoff = self.backoff.max(MAX_BACKOFF / 2);
-    }
-
-    pub fn follow_link(&mut self, is_thin: bool, queue: Duration) {
-        self.queue =
-            if self.leaves_backlog { queue.min(LONGEST_ROUND_TRIP_ALLOWANCE * 2) } else { Duration::ZERO };
-        self.makes_way = is_thin && self.leaves_backlog;
-        if self.makes_way {
-            self.wants.retain(|want| !want.is_backlog);
-        }
     }
 
     pub fn due(&self) -> Time {
@@ -271,8 +278,7 @@ impl Puller {
             let next = source(want.need(), want.tries).filter(|_| !is_offered);
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
             // A whole region pulls its backlog at once, and may share a link on which the answers queue.
-            let may_queue = want.is_backlog || self.makes_way;
-            let least = if may_queue { LONGEST_QUEUE } else { Duration::ZERO };
+            let least = if want.is_backlog { LONGEST_QUEUE } else { Duration::ZERO };
             want.due = now + self.timeout(round_trip, want.tries - 1).max(least);
         }
         remainders.append(&mut wants);
@@ -283,8 +289,8 @@ impl Puller {
     /// The tail-loss probe. In a spell of loss, or when a parent dies, nothing comes that could reveal a gap.
     fn probe(&mut self, now: Time, streams: &Streams, source: Option<Source>, pulls: &mut Pulls) {
         self.probe_due = Time::NEVER;
-        // On a full link the push is only queued, and the answer would repeat all that the queue holds.
-        let is_useful = self.probes < MAX_TRIES && !self.makes_way;
+        // Behind a long queue the push is only late, and the answer would repeat all that the queue holds.
+        let is_useful = self.probes < MAX_TRIES && self.queue < LATE_AFTER;
         let Some(source) = source.filter(|_| is_useful) else { return };
         self.probe_due = now + self.timeout(source.round_trip, self.probes);
         self.probes += 1;

@@ -13,11 +13,13 @@ use crate::wire::{Body, Pull};
 
 pub(super) struct Responder {
     budget: TokenBucket,
+    /// Since it was last taken.
+    pub bytes_sent: usize,
 }
 
 impl Responder {
     pub fn new(tuning: &Tuning) -> Self {
-        Self { budget: TokenBucket::with_mbit_s(tuning.repair_mbit_s, REPAIR_BURST) }
+        Self { budget: TokenBucket::with_mbit_s(tuning.repair_mbit_s, REPAIR_BURST), bytes_sent: 0 }
     }
 
     /// What is over budget is dropped, and the asker tries elsewhere. The newest go first, as they can still be on time.
@@ -43,6 +45,8 @@ impl Responder {
             packer.add(frame);
             self.budget.spend(now, packer.total_bytes() - before);
         }
-        cx.counters.repair_bytes_sent += packer.finish() as u64;
+        let bytes = packer.finish();
+        self.bytes_sent += bytes;
+        cx.counters.repair_bytes_sent += bytes as u64;
     }
 }

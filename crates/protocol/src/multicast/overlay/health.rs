@@ -22,8 +22,8 @@ const BAD_LATE_SHARES: [f32; 2] = [0.45, 0.3];
 /// Each frame comes several ways, so random loss seldom leaves this many gaps at once.
 const GAPS_IN_AN_OVERFLOW: usize = 3;
 /// A link has no room for catch-up below the first of these multiples of one feeder's push, until it is over the
-/// second. At the first, both feeders' copies take about half of it.
-const ROOMY_LINKS: [u64; 2] = [3, 5];
+/// second. At the first, both feeders' copies take about two thirds of it.
+const ROOMY_LINKS: [u64; 2] = [2, 4];
 
 /// The running share of answers that had some fault.
 #[derive(Default)]
@@ -151,9 +151,9 @@ impl Health {
         }
     }
 
-    /// It may be a path that has grown.
+    /// It may be a path that has grown. Answers that lay in a frozen process add only so much.
     pub fn standing_queue(&self) -> Duration {
-        self.queueings.into_iter().min().unwrap_or_default()
+        self.queueings.into_iter().fold(2 * DEEP_QUEUE, Duration::min)
     }
 
     pub fn is_lossy(&self) -> bool {
