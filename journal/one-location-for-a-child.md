@@ -1,7 +1,7 @@
 # Varnish and nginx as children, and nothing else
 
 **The problem.** A Varnish or nginx shield ran an operator's config a second time. To make two runs equal one, the modules read VCL and nginx's private
-settings, and model testers still showed wrong pages in every round: eleven scripts against 0.4.0. So only the built-in edge is a shield now, and both modules
+settings, and model testers still showed wrong pages in every round: ten scripts against 0.4.0. So only the built-in edge is a shield now, and both modules
 refuse a demand with 501. This entry is about what is left: how a child asks.
 
 ## nginx
@@ -11,7 +11,7 @@ location's key, bypasses and lifetimes over to the second, and still lost its `p
 
 | Option | C that it needs | Verdict |
 |---|---|---|
-| Keep the two locations | About 770 lines in `shields`, `cache_rules`, `demand` and `uncached`, with the layout of the proxy module's private settings | The shield gets another request than the origin would, by design |
+| Keep the two locations | 780 lines in `shields`, `cache_rules`, `demand` and `uncached`, with the layout of the proxy module's private settings | The shield gets another request than the origin would, by design |
 | A directive in the location, and run its handler again after a failure | Not built | nginx ends a failed upstream by finalising the request, and has no hook between that and the error page |
 | A directive in the origin's `upstream`, whose balancer gives the shield the first try | 339 lines | Chosen |
 
@@ -43,7 +43,7 @@ A shield stores a reply before the child's `proxy_no_cache` has judged it. If th
 replied: before, a `return (retry)` to a backend that VCL had chosen went to the first one.
 
 A copy's life was fitted to the shield's by four rules, one of which read the VCL. Now the object is backdated by the time for which the shield held it, after VCL has run.
-Varnish has no hook after VCL for a 304, so there the old object's ttl stands for VCL's verdict. Without that, a child with a ttl of 4 s renewed its page from the shield's copy for an hour.
+Varnish has no hook after VCL for a 304, so there the old object's ttl stands for VCL's verdict. Without that, a child with a ttl of 4 s would renew its page from the shield's copy for an hour.
 
 ## Result
 

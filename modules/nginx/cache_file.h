@@ -10,30 +10,22 @@
 /* A cache file gives the body's offset in 16 bits. */
 #define MAX_BODY_START 65535
 
-typedef struct {
-    larkspur_text stamp;
-    /* The header lines that 304s have changed, as renewal.c writes them. */
-    ngx_str_t changes;
-    /* For both together. */
-    size_t room;
-} note_t;
-
 /* Of the file that this request has opened. It is empty if it is missing or torn, and that reads as purged. */
-note_t ngx_larkspur_read_note(ngx_http_cache_t *c);
+larkspur_note ngx_larkspur_read_note(ngx_http_cache_t *c);
 
 /* The head of a new file with a note added, or NULL if that is too long. */
 ngx_buf_t *ngx_larkspur_add_note(ngx_pool_t *pool, const ngx_buf_t *head, larkspur_text stamp);
 
 /* Of whichever file has the request's key by now. */
-note_t ngx_larkspur_read_current_note(ngx_http_request_t *r);
+larkspur_note ngx_larkspur_read_current_note(ngx_http_request_t *r);
 
 /* False if it does not fit, or cannot be written. A file that has been replaced is left alone. */
-bool ngx_larkspur_rewrite_note(ngx_http_request_t *r, note_t note);
+bool ngx_larkspur_rewrite_note(ngx_http_request_t *r, larkspur_note note);
 
 /* Has whichever file has the request's key read as purged, with a note that is_condemned knows. */
 void ngx_larkspur_condemn_copy(ngx_http_request_t *r);
 
-static inline bool is_condemned(note_t note) {
+static inline bool is_condemned(larkspur_note note) {
     return note.room && !note.stamp.length;
 }
 

@@ -94,12 +94,6 @@ bool ngx_larkspur_is_intercepted(ngx_http_request_t *r) {
     return false;
 }
 
-/* It says nothing of the page. */
-static bool is_passing_failure(ngx_uint_t status) {
-    return status == NGX_HTTP_REQUEST_TIME_OUT || status == NGX_HTTP_TOO_MANY_REQUESTS ||
-           status >= NGX_HTTP_INTERNAL_SERVER_ERROR;
-}
-
 static bool forbids_storing(const ngx_http_upstream_t *u) {
 #if (nginx_version >= 1023000)
     return !u->cacheable || u->headers_in.no_cache || u->headers_in.expired;
@@ -179,10 +173,10 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     ngx_uint_t status = u->headers_in.status_n;
     if (is_renewal(u))
         return take_renewal(r, reader);
-    if (!is_passing_failure(status))
+    if (!larkspur_is_passing_failure(status))
         mind_variants(r->cache, reader);
     /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
-    if (reader->is_refused && !is_passing_failure(status))
+    if (reader->is_refused && !larkspur_is_passing_failure(status))
         ngx_larkspur_delete_copy(r->cache);
     /* nginx would keep an intercepted status in shared memory, and send an HTTP/0.9 copy unparsed. Neither is judged. */
     if (ngx_larkspur_is_intercepted(r) || r->http_version == NGX_HTTP_VERSION_9)
@@ -194,7 +188,7 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     if (ngx_larkspur_would_store(r) || ngx_larkspur_slice_range(r).length)
         stamp_reply(r, reader);
     u->cacheable &= larkspur_fetch_may_store(fetch->call);
-    if (!is_passing_failure(status) && fetch->is_for_cache)
+    if (!larkspur_is_passing_failure(status) && fetch->is_for_cache)
         ngx_larkspur_note_keeping(r->cache, larkspur_fetch_may_store(fetch->call));
     return NGX_OK;
 }

@@ -37,6 +37,18 @@ static inline ngx_table_elt_t *first_line(const ngx_list_t *lines, const char *n
     return next_line(&rest, name);
 }
 
+/* It has no `first` for want of memory. */
+static inline larkspur_lines lines_of(ngx_pool_t *pool, const ngx_list_t *list) {
+    size_t count = 0;
+    for (ngx_list_part_t rest = list->part; next_line(&rest, NULL);)
+        count++;
+    larkspur_header *first = ngx_palloc(pool, count * sizeof *first), *place = first;
+    ngx_list_part_t rest = list->part;
+    for (ngx_table_elt_t *line; first && (line = next_line(&rest, NULL));)
+        *place++ = (larkspur_header){text(line->key), text(line->value)};
+    return (larkspur_lines){first, count};
+}
+
 /* A line cannot be taken out of a request, so it becomes one that no proxy passes on. */
 static inline void erase_request_line(ngx_table_elt_t *line) {
     ngx_str_set(&line->key, "keep-alive");

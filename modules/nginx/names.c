@@ -89,14 +89,8 @@ static larkspur_text current_target(ngx_http_request_t *r) {
 
 static ngx_int_t note_reply(trail_t *trail, const ngx_http_upstream_t *u) {
     trail->upstream = u;
-    ngx_list_part_t rest = u->headers_in.headers.part;
-    for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));) {
-        larkspur_header *header = ngx_array_push(&trail->headers);
-        if (!header)
-            return NGX_ERROR;
-        *header = (larkspur_header){text(line->key), text(line->value)};
-    }
-    return NGX_OK;
+    larkspur_lines lines = lines_of(trail->headers.pool, &u->headers_in.headers);
+    return lines.first ? append(&trail->headers, &(ngx_array_t){(void *)lines.first, lines.count, .size = sizeof *lines.first}) : NGX_ERROR;
 }
 
 ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r) {

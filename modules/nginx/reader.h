@@ -15,7 +15,7 @@ typedef struct {
     void (*finalize_request)(ngx_http_request_t *, ngx_int_t);
     larkspur_request request;
     /* Of the copy that was found. */
-    note_t note;
+    larkspur_note note;
     larkspur_finding finding;
     larkspur_joint joint;
     bool is_judged, is_refused;

@@ -1,133 +1,37 @@
-/*
- * A 304 brings a copy's headers up to date. nginx keeps the old ones, as the origin's own bytes in the origin's own
- * protocol. So the lines that have changed go in the note, each as its name and its value, with a zero after both.
- */
+/* A 304 brings a copy's headers up to date. nginx keeps the old ones as the origin's own bytes, so the changes go in the note. */
 
 #include "headers.h"
 #include "no_cache.h"
 #include "shield.h"
 
-/* These describe the stored bytes, or one connection, or are orders that nginx has taken as it parsed them. */
-static bool may_change(const ngx_table_elt_t *line) {
-    static const char *const fixed[] = {
-        "content-encoding", "content-length", "content-md5", "content-range", "content-type", "etag", "last-modified",
-        "vary", "connection", "keep-alive", "transfer-encoding", "status", "larkspur-label", "x-accel-redirect",
-    };
-    for (size_t index = 0; index < sizeof fixed / sizeof *fixed; index++)
-        if (has_name(line, fixed[index]))
-            return false;
-    return true;
-}
+/* For the line that resets Age. */
+#define SPARE_BYTES 16
 
-static const char *name_of(const ngx_table_elt_t *line) {
-    return (const char *)line->key.data;
-}
-
-static bool have_same_lines(const ngx_list_t *one, const ngx_list_t *other, const char *name) {
-    ngx_list_part_t rest = one->part, other_rest = other->part;
-    for (;;) {
-        const ngx_table_elt_t *line = next_line(&rest, name), *other_line = next_line(&other_rest, name);
-        if (!line || !other_line)
-            return !line && !other_line;
-        if (!is_same_text(line->value, other_line->value))
-            return false;
-    }
-}
-
-static ngx_int_t add_line(ngx_pool_t *pool, ngx_list_t *lines, ngx_str_t name, ngx_str_t value) {
-    u_char *lower = ngx_pnalloc(pool, name.len);
-    ngx_table_elt_t *line = lower ? ngx_list_push(lines) : NULL;
-    if (!line)
-        return NGX_ERROR;
-    ngx_uint_t hash = ngx_hash_strlow(lower, name.data, name.len);
-    *line = (ngx_table_elt_t){.hash = hash, .key = name, .value = value, .lowcase_key = lower};
-    return NGX_OK;
-}
-
-static ngx_list_t *new_list(ngx_pool_t *pool) {
-    return ngx_list_create(pool, 8, sizeof(ngx_table_elt_t));
-}
-
-static ngx_str_t take_string(ngx_str_t *rest) {
-    ngx_str_t string = {ngx_strnlen(rest->data, rest->len), rest->data};
-    size_t taken = ngx_min(string.len + 1, rest->len);
-    *rest = (ngx_str_t){rest->len - taken, rest->data + taken};
-    return string;
-}
-
-static ngx_list_t *parse_changes(ngx_pool_t *pool, ngx_str_t rest) {
-    ngx_list_t *changes = new_list(pool);
-    while (changes && rest.len) {
-        ngx_str_t name = take_string(&rest);
-        if (add_line(pool, changes, name, take_string(&rest)) != NGX_OK)
-            return NULL;
-    }
-    return changes;
-}
-
-/* Only those that differ from the stored ones. It has no data if they take more than `room`. */
-static ngx_str_t write_changes(ngx_pool_t *pool, const ngx_list_t *changes, const ngx_list_t *stored, size_t room) {
-    ngx_str_t written = {0, ngx_pnalloc(pool, room)};
-    ngx_list_part_t rest = changes->part;
-    for (ngx_table_elt_t *line; written.data && (line = next_line(&rest, NULL));) {
-        if (have_same_lines(changes, stored, name_of(line)))
-            continue;
-        if (written.len + line->key.len + line->value.len + 2 > room)
-            return (ngx_str_t){0};
-        written.len = ngx_sprintf(written.data + written.len, "%V%Z%V%Z", &line->key, &line->value) - written.data;
-    }
-    return written;
-}
-
-/* The old lines whose names the new ones lack, and then the new ones. */
-static ngx_list_t *overlay(ngx_pool_t *pool, const ngx_list_t *old, const ngx_list_t *new) {
-    ngx_list_t *result = new_list(pool);
-    const ngx_list_t *sources[] = {old, new};
-    for (size_t source = 0; result && source < 2; source++) {
-        ngx_list_part_t rest = sources[source]->part;
-        for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));) {
-            if (sources[source] == old && first_line(new, name_of(line)))
-                continue;
-            ngx_table_elt_t *copy = ngx_list_push(result);
-            if (!copy)
-                return NULL;
-            *copy = *line;
-        }
-    }
-    return result;
-}
-
-static ngx_int_t apply(ngx_http_request_t *r, const ngx_list_t *changes) {
+static ngx_int_t apply(ngx_http_request_t *r, larkspur_text changes) {
     ngx_list_t *headers = &r->upstream->headers_in.headers;
-    const ngx_list_t *changed = changes ? overlay(r->pool, headers, changes) : NULL;
-    if (!changed)
+    ngx_list_part_t rest = headers->part;
+    if (ngx_list_init(headers, r->pool, 16, sizeof(ngx_table_elt_t)) != NGX_OK)
         return NGX_ERROR;
-    *headers = *changed;
+    for (ngx_table_elt_t *line, *copy; (line = next_line(&rest, NULL));) {
+        if (larkspur_is_changed(changes, text(line->key)))
+            continue;
+        if (!(copy = ngx_list_push(headers)))
+            return NGX_ERROR;
+        *copy = *line;
+    }
+    for (larkspur_header change = {0}; larkspur_next_change(&changes, &change);) {
+        ngx_str_t name = {change.name.length, (u_char *)change.name.data}, value = {change.value.length, (u_char *)change.value.data};
+        u_char *lower = ngx_pnalloc(r->pool, name.len);
+        ngx_table_elt_t *line = lower ? ngx_list_push(headers) : NULL;
+        if (!line)
+            return NGX_ERROR;
+        *line = (ngx_table_elt_t){.hash = ngx_hash_strlow(lower, name.data, name.len), .key = name, .value = value, .lowcase_key = lower};
+    }
     return NGX_OK;
 }
 
 ngx_int_t ngx_larkspur_apply_changes(ngx_http_request_t *r, const reader_t *reader) {
-    return reader->note.changes.len ? apply(r, parse_changes(r->pool, reader->note.changes)) : NGX_OK;
-}
-
-/* What this 304 and the earlier ones say. */
-static ngx_list_t *all_changes(ngx_http_request_t *r, const reader_t *reader) {
-    ngx_list_t *earlier = parse_changes(r->pool, reader->note.changes), *latest = new_list(r->pool);
-    if (!earlier || !latest)
-        return NULL;
-    ngx_list_part_t rest = reader->fetch->renewal->part;
-    for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
-        if (may_change(line) && add_line(r->pool, latest, line->key, line->value) != NGX_OK)
-            return NULL;
-    bool had_age = first_line(earlier, "Age") || first_line(&r->upstream->headers_in.headers, "Age");
-    if (had_age && !first_line(latest, "Age") &&
-        add_line(r->pool, latest, (ngx_str_t)ngx_string("Age"), (ngx_str_t)ngx_string("0")) != NGX_OK)
-        return NULL;
-    return overlay(r->pool, earlier, latest);
-}
-
-static bool has_new_vary(ngx_http_request_t *r, const fetch_t *fetch) {
-    return first_line(fetch->renewal, "Vary") && !have_same_lines(fetch->renewal, &r->upstream->headers_in.headers, "Vary");
+    return reader->note.changes.length ? apply(r, reader->note.changes) : NGX_OK;
 }
 
 /* As the 304 gives it, or else the stored headers, or else the config. */
@@ -148,39 +52,49 @@ static void extend_life(ngx_http_request_t *r, const fetch_t *fetch) {
     ngx_http_file_cache_update_header(r);
 }
 
-/* Whether proxy_no_cache holds for the page as the 304 would leave it. */
-static bool is_exempt(ngx_http_request_t *r, const ngx_list_t *changes) {
+/* Whether proxy_no_cache holds for the page as the 304 has left it. */
+static bool is_exempt(ngx_http_request_t *r) {
     ngx_http_upstream_t *u = r->upstream;
-    ngx_list_t stored = u->headers_in.headers;
     ngx_uint_t status = u->state->status;
     u->state->status = u->headers_in.status_n;
-    bool holds = apply(r, changes) != NGX_OK || ngx_larkspur_is_exempt(r);
+    bool holds = ngx_larkspur_is_exempt(r);
     u->state->status = status;
-    u->headers_in.headers = stored;
     return holds;
 }
 
+static void store(ngx_http_request_t *r, const reader_t *reader, larkspur_note note, bool has_new_vary) {
+    /* The old note may lack a tag that the page has now, and the copy may no longer be for all its readers. */
+    if (has_new_vary || !ngx_larkspur_rewrite_note(r, note))
+        ngx_larkspur_delete_copy(r->cache);
+    else
+        extend_life(r, reader->fetch);
+}
+
 ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
+    ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
-    r->upstream->cache_status = NGX_HTTP_CACHE_REVALIDATED;
-    const ngx_list_t *changes = all_changes(r, reader);
-    if (is_exempt(r, changes)) {
+    u->cache_status = NGX_HTTP_CACHE_REVALIDATED;
+    larkspur_lines stored = lines_of(r->pool, &u->headers_in.headers), latest = lines_of(r->pool, fetch->renewal);
+    size_t size = reader->note.changes.length + u->conf->buffer_size + SPARE_BYTES;
+    char *buffer = ngx_pnalloc(r->pool, size);
+    if (!stored.first || !latest.first || !buffer)
+        return NGX_ERROR;
+    larkspur_text changes = {buffer, larkspur_changes_after(stored, reader->note.changes, latest, buffer, size)};
+    ngx_list_t before = u->headers_in.headers;
+    if (changes.length > size || apply(r, changes) != NGX_OK)
+        return NGX_ERROR;
+    if (is_exempt(r)) {
         fetch->may_store_renewal = false;
         /* Otherwise every later reader would get this far. */
         if (!ngx_larkspur_is_withheld(r))
             ngx_larkspur_delete_copy(r->cache);
         /* The new lines may be another reader's. */
-        if (larkspur_fetch_is_shared(fetch->call))
+        if (larkspur_fetch_is_shared(fetch->call)) {
+            u->headers_in.headers = before;
             return ngx_larkspur_apply_changes(r, reader);
+        }
     }
-    if (changes && fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader)) {
-        note_t note = {.stamp = fetch->stamp, .room = reader->note.room};
-        note.changes = write_changes(r->pool, changes, &r->upstream->headers_in.headers, note.room);
-        /* The old note may lack a tag that the page has now, and the copy may no longer be for all its readers. */
-        if (!note.changes.data || has_new_vary(r, fetch) || !ngx_larkspur_rewrite_note(r, note))
-            ngx_larkspur_delete_copy(r->cache);
-        else
-            extend_life(r, fetch);
-    }
-    return apply(r, changes);
+    if (fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader))
+        store(r, reader, (larkspur_note){fetch->stamp, changes, reader->note.room}, larkspur_has_new_vary(stored, latest));
+    return NGX_OK;
 }

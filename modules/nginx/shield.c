@@ -7,6 +7,8 @@
 #include "headers.h"
 #include "no_cache.h"
 
+#include <math.h>
+
 #define CONNECT_TIMEOUT_MS 2000
 #define ANY_FAILURE (NGX_HTTP_UPSTREAM_FT_ERROR | NGX_HTTP_UPSTREAM_FT_TIMEOUT | NGX_HTTP_UPSTREAM_FT_INVALID_HEADER)
 
@@ -214,7 +216,7 @@ bool ngx_larkspur_accept_reply(ngx_http_request_t *r, reader_t *reader) {
     detour->has_replied = true;
     u->conf = detour->origins_settings;
     if (larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
-        fetch->held_s = larkspur_fetch_held_s(fetch->call);
+        fetch->held_s = ceil(larkspur_fetch_held_s(fetch->call));
         ngx_larkspur_give_headers(r, fetch);
         if (!larkspur_fetch_may_be_anothers(fetch->call, is_withheld(r, reader)))
             return true;

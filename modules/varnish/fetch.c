@@ -27,7 +27,7 @@ struct fetch {
     /* As the shield sent it. */
     const char *vary;
     /* For how long the shield had held its reply, until the object has been backdated by that. */
-    uint32_t held_s;
+    double held_s;
 };
 
 /* std.rollback(bereq) ends a task's state. A fetch keeps to one thread, so its state waits here for the next call. */
@@ -212,9 +212,12 @@ static void read_received_headers(const struct http_conn *connection, larkspur_f
 /* Whether the shield can stand in. It is asked once at most, and only for what it would send to the same origin. */
 static bool is_for_shield(VRT_CTX, const struct config *config, const struct fetch *state, VCL_BACKEND origin) {
     const struct http *bereq = ctx->http_bereq;
-    /* VCL may cache a POST, which a retry would send to the origin twice. With no Host, the backend would supply its own. */
-    return state->fetch && !state->shield && !ctx->bo->retries && VRT_r_bereq_backend(ctx) == origin &&
-           !strcmp(field(bereq, HTTP_HDR_METHOD).data, "GET") && header(bereq, H_Host) &&
+    const struct busyobj *bo = ctx->bo;
+    /* The origin is reached by a retry, which must neither repeat a POST that VCL caches nor need a body. */
+    bool can_retry = !bo->retries && cache_param->max_retries && !strcmp(field(bereq, HTTP_HDR_METHOD).data, "GET") &&
+                     !bo->req && !bo->bereq_body;
+    /* With no Host, the shield's backend would supply its own. */
+    return state->fetch && !state->shield && can_retry && VRT_r_bereq_backend(ctx) == origin && header(bereq, H_Host) &&
            !larkspur_vcl_goes_by_reader(config->reading);
 }
 
@@ -238,7 +241,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield, VC
     VRT_l_bereq_backend(ctx, state->shield = shield);
 }
 
-static bool has_outlived(VRT_CTX, float ttl, uint32_t held_s) {
+static bool has_outlived(VRT_CTX, float ttl, double held_s) {
     return ctx->bo->fetch_objcore->t_origin - held_s + ttl <= ctx->now;
 }
 
@@ -247,7 +250,7 @@ static bool takes_reply(VRT_CTX, struct fetch *state) {
     if (!larkspur_fetch_label(state->fetch, text(header(bo->beresp, H_LABEL))))
         return false;
     state->vary = header(bo->beresp, H_Vary);
-    uint32_t held_s = larkspur_fetch_held_s(state->fetch);
+    double held_s = larkspur_fetch_held_s(state->fetch);
     /* No hook follows VCL's verdict on a 304, so the old object's ttl stands for it. */
     if (bo->was_304) {
         read_headers(bo->beresp, state->fetch);
@@ -304,10 +307,6 @@ static void write_stamp(struct busyobj *bo, larkspur_fetch *fetch, const larkspu
     bo->uncacheable |= !fits || !larkspur_fetch_may_store(fetch);
 }
 
-static bool is_failure(unsigned status) {
-    return status == 408 || status == 429 || status >= 500;
-}
-
 /* Any reply replaces the old object, but an error of Varnish's own does not. It must leave no marker in front either. */
 static enum vfp_status spare_copy(struct busyobj *bo, struct fetch *state) {
     state->has_spared_copy = true;
@@ -323,7 +322,7 @@ static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_e
     /* vcl_backend_error follows, and retries. */
     if (state->route == SHIELD_ANSWERED && may_be_anothers(ctx, state))
         return VFP_Error(filters, "larkspur: the shield's copy may be another reader's page");
-    if (state->is_in_doubt && is_failure(http_GetStatus(filters->resp)))
+    if (state->is_in_doubt && larkspur_is_passing_failure(http_GetStatus(filters->resp)))
         return spare_copy(ctx->bo, state);
     backdate(state);
     write_stamp(ctx->bo, state->fetch, NULL);

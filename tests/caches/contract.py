@@ -195,6 +195,17 @@ class Contract(unittest.TestCase):
             self.assertEqual(self.get(path, Larkspur_Demand="any").status, 501)
         self.assertEqual(PAGES["/demanded/cold"].requests, [])
 
+    def test_a_reply_that_no_cdn_may_store_is_not_shared(self) -> None:
+        for name in "Cloudflare-CDN-Cache-Control", "Edge-Control":
+            with self.subTest(name):
+                page = PAGES[path := f"/unshared/{name}"]
+                self.warm(path)
+                page.headers = {name: "no-store"}
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                self.assertEqual(self.get(path).body, b"1", "a 304 says so first")
+                for page.version in 2, 3:
+                    self.assertEqual(int(self.get(path).body), page.version)
+
     def test_typo3_bans_a_page_by_its_number(self) -> None:
         for number in "7", "70":
             PAGES[f"/typo3/{number}"].headers["TYPO3-Pid"] = number

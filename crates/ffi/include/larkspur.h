@@ -175,6 +175,9 @@ larkspur_text larkspur_fetch_stamp(larkspur_fetch *fetch, const larkspur_text *r
 
 void larkspur_fetch_free(larkspur_fetch *fetch);
 
+/* Whether a reply with this status says nothing of the page, and so is no reason to drop a copy. */
+bool larkspur_is_passing_failure(unsigned status);
+
 /* Whether a request with this method is for an intake, and must never reach an origin. */
 bool larkspur_is_purge(larkspur_text method);
 
@@ -183,6 +186,38 @@ bool larkspur_is_purge(larkspur_text method);
 /* For the header Larkspur-Sender, on a PURGE that is passed to an intake. Writes a C string. */
 void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_text ip_address,
                      char buffer[LARKSPUR_SENDER_SIZE]);
+
+/* For a cache that keeps each copy in a file, with the headers as they first came. */
+
+typedef struct {
+    const larkspur_header *first;
+    size_t count;
+} larkspur_lines;
+
+/*
+ * How a copy differs from its `stored` headers after the `earlier` changes and this 304. It writes as much of that as fits,
+ * and returns the whole length.
+ */
+size_t larkspur_changes_after(larkspur_lines stored, larkspur_text earlier, larkspur_lines renewal, char *buffer, size_t size);
+
+/* If so, drop the copy. It may no longer be for all of its readers. */
+bool larkspur_has_new_vary(larkspur_lines stored, larkspur_lines renewal);
+
+/* A reader gets the stored lines of which the first is false, and then those that the second takes off `changes`. */
+bool larkspur_is_changed(larkspur_text changes, larkspur_text name);
+bool larkspur_next_change(larkspur_text *changes, larkspur_header *line);
+
+/* It lies at the end of a file's head, and takes its `room` and LARKSPUR_FOOTER_BYTES. */
+typedef struct {
+    larkspur_text stamp, changes;
+    /* For both together. At most 65,535. */
+    size_t room;
+} larkspur_note;
+#define LARKSPUR_FOOTER_BYTES 16
+
+/* It points into `head`. It is empty if it is missing or torn, and that reads as purged. */
+larkspur_note larkspur_note_read(larkspur_text head);
+void larkspur_note_write(larkspur_note note, char *buffer);
 
 /* Fetching through a shield. docs/shields.md has the rules. */
 

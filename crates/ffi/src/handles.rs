@@ -12,7 +12,11 @@ pub struct Text {
 
 impl Text {
     pub(crate) fn of(text: &str) -> Self {
-        Self { data: text.as_ptr(), length: text.len() }
+        Self::of_bytes(text.as_bytes())
+    }
+
+    pub(crate) fn of_bytes(bytes: &[u8]) -> Self {
+        Self { data: bytes.as_ptr(), length: bytes.len() }
     }
 
     pub(crate) unsafe fn bytes<'a>(self) -> &'a [u8] {
@@ -26,15 +30,31 @@ pub(crate) unsafe fn slice<'a, T>(first: *const T, length: usize) -> &'a [T] {
 }
 
 #[repr(C)]
-struct Url {
+pub struct Url {
     host: Text,
     path_and_query: Text,
 }
 
+impl Url {
+    pub(crate) unsafe fn spelling<'a>(&self) -> Spelling<'a> {
+        unsafe { Spelling { host: self.host.bytes(), target: self.path_and_query.bytes() } }
+    }
+}
+
 #[repr(C)]
-struct Header {
+pub struct Header {
     name: Text,
     value: Text,
+}
+
+impl Header {
+    pub(crate) fn of(line: HeaderLine<'_>) -> Self {
+        Self { name: Text::of_bytes(line.name), value: Text::of_bytes(line.value) }
+    }
+
+    pub(crate) unsafe fn line<'a>(&self) -> HeaderLine<'a> {
+        unsafe { HeaderLine { name: self.name.bytes(), value: self.value.bytes() } }
+    }
 }
 
 #[repr(C)]
@@ -52,11 +72,10 @@ impl Request {
     pub(crate) unsafe fn lend<T>(&self, to: impl FnOnce(&larkspur_shm::Request<'_>) -> T) -> T {
         // SAFETY: each pointer is null where the header allows that, and otherwise valid during the call.
         unsafe {
-            let spelling =
-                |url: &Url| Spelling { host: url.host.bytes(), target: url.path_and_query.bytes() };
-            let line = |line: &Header| HeaderLine { name: line.name.bytes(), value: line.value.bytes() };
-            let urls: SmallVec<[_; 4]> = slice(self.urls, self.url_count).iter().map(spelling).collect();
-            let headers: Vec<_> = slice(self.headers, self.header_count).iter().map(line).collect();
+            let urls: SmallVec<[_; 4]> =
+                slice(self.urls, self.url_count).iter().map(|url| url.spelling()).collect();
+            let headers: Vec<_> =
+                slice(self.headers, self.header_count).iter().map(|line| line.line()).collect();
             to(&larkspur_shm::Request {
                 urls: &urls,
                 front_host: self.front_host.bytes(),

@@ -1,7 +1,9 @@
 //! The C interface to `larkspur-shm`. `include/larkspur.h` describes each function.
 #![expect(clippy::missing_safety_doc, reason = "the header states what a caller must do")]
 
+mod changes;
 mod handles;
+mod note;
 mod own_answer;
 mod renewal;
 mod tier;

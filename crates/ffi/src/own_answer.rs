@@ -2,20 +2,14 @@
 
 use std::ffi::{CStr, c_char};
 
-use larkspur_shm::{Gate, Readiness, Request, Spelling};
+use larkspur_shm::{Gate, Readiness, Request};
 
-use crate::handles::Text;
+use crate::handles::{Text, Url};
 
 #[repr(C)]
 pub struct Answer {
     status: u16,
     body: *const c_char,
-}
-
-#[repr(C)]
-pub struct Target {
-    host: Text,
-    path_and_query: Text,
 }
 
 fn is_health_check(method: &[u8], target: &[u8]) -> bool {
@@ -35,16 +29,15 @@ fn answer_for(readiness: Readiness) -> (u16, &'static CStr) {
 pub unsafe extern "C" fn larkspur_own_answer(
     gate: &Gate,
     method: Text,
-    url: Target,
+    url: Url,
     forwarded_host: Text,
     has_demand: bool,
 ) -> Answer {
-    let [method, host, target, front_host] =
-        [method, url.host, url.path_and_query, forwarded_host].map(|text| unsafe { text.bytes() });
+    let (method, url, front_host) = unsafe { (method.bytes(), url.spelling(), forwarded_host.bytes()) };
     let answer = if has_demand {
         Some((501, c"only the built-in edge can be a shield\n"))
-    } else if is_health_check(method, target) {
-        let request = Request { urls: &[Spelling { host, target }], front_host, ..Request::default() };
+    } else if is_health_check(method, url.target) {
+        let request = Request { urls: &[url], front_host, ..Request::default() };
         gate.readiness(&request).map(answer_for)
     } else {
         None

@@ -4,8 +4,7 @@
 //! and keeps it however long the process goes without CPU, so the answer needs no timeout and does not flicker.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
@@ -58,7 +57,7 @@ impl Fault {
     }
 }
 
-/// When a process that attends last ran. A frozen one keeps its lock. Zero if none has said so, as a 0.3.0 module does not.
+/// When a process that attends last ran. A frozen one keeps its lock.
 #[repr(C)]
 pub struct Heartbeat(AtomicU64);
 
@@ -67,7 +66,6 @@ impl Heartbeat {
         self.0.store(boot_time().as_nanos(), Relaxed);
     }
 
-    /// The next cache may have an older module.
     pub fn forget(&self) {
         self.0.store(0, Relaxed);
     }
@@ -107,7 +105,7 @@ impl Sockets {
 }
 
 /// When each of [`Sockets`] last had a process that ran, so that one cache cannot hide that another is frozen. Each
-/// has its inode again, since an older module may give the place to another socket.
+/// has its inode again, since its place may go to another socket.
 #[repr(C)]
 pub struct SocketBeats([SocketBeat; MAX_SOCKETS]);
 
@@ -134,13 +132,6 @@ impl SocketBeats {
         let beats = self.0.iter().map(|SocketBeat(inode, heartbeat)| (inode.load(Acquire), heartbeat));
         beats.filter(|(_, heartbeat)| heartbeat.has_stopped()).map(|(inode, _)| inode).collect()
     }
-}
-
-/// Whether another process has the file open or mapped. Only then does the kernel refuse a lease, which ends with `file`.
-pub fn is_in_use(file: File) -> bool {
-    // SAFETY: the descriptor is open, and the call takes no pointer.
-    let outcome = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK) };
-    outcome == -1 && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
 }
 
 fn inode_if_listening(number: i32) -> Option<u64> {

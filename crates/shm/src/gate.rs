@@ -83,12 +83,7 @@ impl Gate {
 
     /// Says that this process takes no new readers.
     pub fn leave(&self) {
-        // A process that stays beats again at once, unless its module is from 0.3.0 and never does.
-        if self.seat.leave()
-            && let Some(region) = &*self.region(boot_time())
-        {
-            region.header().heartbeat.forget();
-        }
+        self.seat.leave();
     }
 
     fn reopen(&self) -> io::Result<()> {

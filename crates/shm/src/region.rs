@@ -28,8 +28,6 @@ use crate::recent::{Recent, RecentEntry};
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
 const MAGIC: u64 = u64::from_le_bytes(*b"larkspr3");
-/// Release 0.2.0's file is the same but for the ledger, the holdings and the end of the header.
-const MAGIC_WITHOUT_LEDGER: u64 = u64::from_le_bytes(*b"larkspr2");
 const HEADER_BYTES: usize = 4096;
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 
@@ -226,15 +224,6 @@ impl Region {
     }
 
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::open_as(path, MAGIC, file_bytes)
-    }
-
-    /// It is fit only to be saved as a checkpoint.
-    pub fn open_without_ledger(path: &Path) -> io::Result<Self> {
-        Self::open_as(path, MAGIC_WITHOUT_LEDGER, ledger_offset)
-    }
-
-    fn open_as(path: &Path, magic: u64, file_bytes: fn(usize) -> usize) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         let require = |holds: bool, or_else| holds.then_some(()).ok_or_else(|| io::Error::other(or_else));
         require(file.metadata()?.len() >= HEADER_BYTES as u64, "it is not an agent's gate")?;
@@ -245,7 +234,7 @@ impl Region {
             freezes: FreezeWatch::new(Clock::default()),
         };
         let header = region.header();
-        require(header.magic.load(Acquire) == magic, "it is not the gate of an agent of this release")?;
+        require(header.magic.load(Acquire) == MAGIC, "it is not the gate of an agent of this release")?;
         require(header.clock_id.load(Relaxed) == *CLOCK_ID, "it is from another boot or time namespace")?;
         let slots = header.slots.load(Relaxed) as u32 as usize;
         require(slots >= 8 * WAYS && file_bytes(slots) == region.map.length(), "it has the wrong length")?;

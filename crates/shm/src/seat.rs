@@ -40,8 +40,9 @@ impl Seat {
         header.socket_beats.beat(&header.cache_sockets, sockets);
     }
 
-    /// Returns whether it was taken.
-    pub fn leave(&self) -> bool {
-        self.taken().take().inspect(|it| it.region.header().socket_beats.forget(&it.sockets)).is_some()
+    pub fn leave(&self) {
+        if let Some(taken) = self.taken().take() {
+            taken.region.header().socket_beats.forget(&taken.sockets);
+        }
     }
 }

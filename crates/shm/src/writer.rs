@@ -15,13 +15,10 @@ use larkspur_tier::{Holdings, Source, TierKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::attendance::{Attendance, is_in_use};
+use crate::attendance::Attendance;
 use crate::checkpoint::{Checkpoints, Commit, DRAFT, Saved};
 use crate::purger::Purger;
 use crate::region::{Layout, Region};
-
-/// Added to the gate's name, for a link to release 0.2.0's file.
-const OUTDATED: &str = "outdated";
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
@@ -33,8 +30,6 @@ pub struct Writer {
     /// The gate's, on which caches hold their locks.
     file: File,
     _lock: File,
-    /// Until no cache has that file.
-    outdated: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,27 +74,15 @@ impl Writer {
             file.set_len(0)?;
             file.set_permissions(Permissions::from_mode(0o660))?;
             let region = Region::create(&file, layout)?;
-            let inheritance = inherit(&region, layout, path, checkpoint)?;
+            let inheritance = inherit(&region, layout, checkpoint)?;
             region.ledger().reopen(region.lineage().time(boot_time()));
             fs::rename(draft, path)?;
             (region, inheritance)
         };
         region.holdings().expect_through(Source::Table, region.header().bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
-        let (purger, outdated) =
-            (Purger::new(Arc::clone(&region)), Some(path.with_added_extension(OUTDATED)));
-        Ok((
-            Self {
-                region,
-                purger,
-                waiting,
-                is_retired: false,
-                file: File::open(path)?,
-                _lock: lock,
-                outdated,
-            },
-            inheritance,
-        ))
+        let (purger, file) = (Purger::new(Arc::clone(&region)), File::open(path)?);
+        Ok((Self { region, purger, waiting, is_retired: false, file, _lock: lock }, inheritance))
     }
 
     /// As `larkspur_gate::Gate::apply`.
@@ -244,35 +227,17 @@ impl Writer {
 
     /// It takes a system call or two.
     pub fn attendance(&self) -> Attendance {
-        let header = self.region.header();
-        let attendance = header.fault.attendance(&self.file);
-        if attendance == Attendance::Absent {
-            header.heartbeat.forget();
-        }
-        attendance
+        self.region.header().fault.attendance(&self.file)
     }
 
-    /// Whether caches attend, but none has run for seconds.
+    /// Whether no cache has run for seconds. Ask while one attends.
     pub fn is_cache_frozen(&self) -> bool {
         self.region.header().heartbeat.has_stopped()
-    }
-
-    /// Whether a cache still has release 0.2.0's gate. It cannot attend or open this one, and is never confirmed again.
-    pub fn has_outdated_cache(&mut self) -> bool {
-        if let Some(path) = self.outdated.take_if(|path| !File::open(path).is_ok_and(is_in_use)) {
-            _ = fs::remove_file(path);
-        }
-        self.outdated.is_some()
     }
 
     /// The inodes of sockets for which no process has run for seconds. Their caches are frozen, or gone.
     pub fn silent_sockets(&self) -> Vec<u64> {
         self.region.header().socket_beats.stopped()
-    }
-
-    /// Of the file on which caches hold their locks.
-    pub fn inode(&self) -> u64 {
-        self.region.file.inode
     }
 
     /// The inodes of listening sockets whose caches attend, or did.
@@ -292,33 +257,11 @@ impl Writer {
     }
 }
 
-/// Fills a new gate from release 0.2.0's at `path`, or else from the checkpoint.
-fn inherit(
-    region: &Region,
-    layout: Layout,
-    path: &Path,
-    checkpoint: Option<&Path>,
-) -> io::Result<Inheritance> {
-    let (saved, inheritance) = match Region::open_without_ledger(path) {
-        Ok(old) => {
-            // Its caches may go on giving out its slots, which is just what a checkpoint allows for.
-            old.withdraw_confirmation();
-            // Without the link, such a cache only counts as unguarded.
-            _ = fs::remove_file(path.with_added_extension(OUTDATED));
-            _ = fs::hard_link(path, path.with_added_extension(OUTDATED));
-            let (commit, transfer) = (Commit::of(&old), path.with_added_extension("transfer"));
-            Checkpoints::new(Arc::new(old), transfer.clone()).save(commit)?;
-            let saved = Saved::open(&transfer);
-            fs::remove_file(transfer)?;
-            (saved, Inheritance::Gate)
-        }
-        Err(_) => {
-            let checkpoint = checkpoint.ok_or_else(|| io::Error::other("none is configured"));
-            (checkpoint.and_then(Saved::open), Inheritance::Checkpoint)
-        }
-    };
-    match saved.and_then(|saved| saved.fitting(layout)) {
-        Ok(saved) => saved.restore(region).map(|()| inheritance),
+/// Fills a new gate from the checkpoint.
+fn inherit(region: &Region, layout: Layout, checkpoint: Option<&Path>) -> io::Result<Inheritance> {
+    let checkpoint = checkpoint.ok_or_else(|| io::Error::other("none is configured"));
+    match checkpoint.and_then(Saved::open).and_then(|saved| saved.fitting(layout)) {
+        Ok(saved) => saved.restore(region).map(|()| Inheritance::Checkpoint),
         Err(error) => Ok(Inheritance::Nothing(error)),
     }
 }

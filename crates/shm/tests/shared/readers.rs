@@ -283,11 +283,11 @@ fn a_copy_that_publishers_share_is_held_to_the_bound_of_each_reader() {
 }
 
 #[test]
-fn a_cache_that_has_left_is_not_taken_for_frozen() {
+fn a_cache_is_frozen_only_until_it_runs_again() {
     let Site { agent, cache, _folder, .. } = Site::new(ROOMY);
     cache.0.attend(None);
     sleep(Duration::from_millis(3100));
     assert!(agent.is_cache_frozen());
-    cache.0.leave();
+    cache.0.attend(None);
     assert!(!agent.is_cache_frozen());
 }

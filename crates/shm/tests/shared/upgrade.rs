@@ -39,32 +39,14 @@ fn a_checkpoint_from_0_2_0_keeps_its_copies_and_purges() {
     assert_judges_the_old_copies(from_the_old_checkpoint());
 }
 
-/// A gate belongs to one boot, so none can be kept as a sample. That release's is today's without the ledger.
-fn with_the_old_gate() -> TempDir {
-    const OLD_LENGTH: usize = 17_024;
-    let mut bytes = fs::read(&from_the_old_checkpoint().path).unwrap();
+/// That release's gate began with other bytes, and is not read.
+#[test]
+fn it_is_used_though_that_releases_gate_is_still_there() {
+    let Site { path, _folder: folder, .. } = from_the_old_checkpoint();
+    let mut bytes = fs::read(&path).unwrap();
     bytes[..8].copy_from_slice(b"larkspr2");
-    let folder = tempfile::tempdir().unwrap();
-    fs::write(folder.path().join("gate"), &bytes[..OLD_LENGTH]).unwrap();
-    folder
-}
-
-#[test]
-fn so_does_a_gate() {
-    let (site, inheritance) = take_over(with_the_old_gate());
-    assert!(matches!(inheritance, Inheritance::Gate), "{inheritance:?}");
-    assert_judges_the_old_copies(site);
-}
-
-#[test]
-fn agents_know_of_a_cache_for_as_long_as_it_has_the_old_gate() {
-    let folder = with_the_old_gate();
-    let cache = fs::File::options().read(true).write(true).open(folder.path().join("gate")).unwrap();
-    let Site { mut agent, path, _folder, .. } = take_over(folder).0;
-    assert!(agent.has_outdated_cache());
-    drop(agent);
-    let mut agent = open(&path, TINY, None).unwrap().0;
-    assert!(agent.has_outdated_cache());
-    drop(cache);
-    assert!(!agent.has_outdated_cache() && !path.with_added_extension("outdated").exists());
+    let other = tempfile::tempdir().unwrap();
+    fs::write(other.path().join("gate"), bytes).unwrap();
+    fs::copy(folder.path().join("checkpoint"), other.path().join("checkpoint")).unwrap();
+    assert_judges_the_old_copies(take_over(other).0);
 }
