@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 import unittest
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -192,10 +193,47 @@ class FastlyPurge(unittest.TestCase):
         self.assertEqual(javascript("fastly-purge", "url", options), {"refused": 403})
 
         cluster.set_publisher("p2", "--purge-from", "127.0.0.1")
+        self.assertEqual(javascript("fastly-purge", "url", options), {"refused": 403})
+
+        cluster.set_publisher("p2", "--purge-at-edges", "true")
         for soft in [False, True]:
             with purging("/own?a=1", host=edge, soft=soft):
                 reply = javascript("fastly-purge", "url", options | {"softPurge": soft})
                 self.assertEqual(reply["status"], "ok")
+
+
+class Generated(unittest.TestCase):
+    """A client that openapi-python-client generates from the document that an intake serves."""
+
+    def test_every_operation_gives_its_whole_reply(self) -> None:
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        tools = Path(sys.executable).parent
+        command = ["openapi-python-client", "generate", "--meta", "none", "--fail-on-warning"]
+        command += ["--url", f"{cluster.intake}/v1/openapi.json", "--output-path", f"{folder}/generated"]
+        subprocess.run(command, check=True, cwd=folder, env=os.environ | {"PATH": str(tools)})
+        sys.path.append(folder)
+        models = import_module("generated.models")
+        client = import_module("generated").AuthenticatedClient(cluster.intake, cluster.token)
+
+        def call(operation: str, **arguments: Any) -> Any:
+            module = import_module(f"generated.api.default.{operation}")
+            reply = module.sync_detailed(client=client, **arguments)
+            self.assertEqual(reply.parsed.to_dict().keys(), json.loads(reply.content).keys())
+            return reply.parsed
+
+        url = f"https://{HOST}/generated"
+        body, wait = models.Request(urls=[url]), models.PurgeWait.APPLIED
+        with purging("/generated"):
+            waited = call("purge", body=body, wait=wait)
+            self.assertEqual((waited.done, waited.servers.pending, waited.lagging), (True, 0, []))
+            self.assertEqual(cluster.versions(HOST, "/generated"), {Origin.version})
+        self.assertIsInstance(call("purge", body=body, wait=wait, timeout_s=0).done, bool)
+        saved = call("purge", body=body)
+        self.assertEqual((saved.understood.urls, bool(saved.done)), ([url], False))
+        self.assertTrue(call("receipt", id=saved.id, wait=models.ReceiptWait.APPLIED).done)
+        self.assertEqual(call("history", url_query=url).purges[0].id, saved.id)
+        self.assertEqual(call("explain", url_query=url).edges[0].findings[0].verdict, "purged")
+        self.assertEqual(call("purge", body=models.Request(urls=["/no-host"])).code, "bad_key")
 
 
 class Wagtail(unittest.TestCase):

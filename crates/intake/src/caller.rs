@@ -55,6 +55,7 @@ impl Caller {
             || table.by_id(&self.id).is_some_and(|now| {
                 self.tokens.iter().all(|token| now.tokens.contains(token))
                     && self.purge_from.iter().all(|network| now.purge_from.contains(network))
+                    && (now.purge_at_edges || !self.is_vouched_for)
             })
     }
 }

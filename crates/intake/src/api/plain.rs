@@ -68,9 +68,17 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
     let (publishers, method) = (service.publishers()?, &head.method);
     let owner = publishers.by_host(host.as_str()).map(|site| site.publisher);
     let sender = sender(service, head, owner)?;
+    let is_vouched_for = head.header(SENDER_HEADER).is_some();
+    // Only the edge has seen the sender's address, and a stolen one can name any.
+    if is_vouched_for && owner.is_some_and(|owner| !owner.purge_at_edges) {
+        return Err(Failure::Forbidden(format!(
+            "{method} needs a token when it is sent to an edge, unless the publisher that owns {host} has purge_from \
+             and purge_at_edges"
+        )));
+    }
     let caller = |publisher| {
         let mut caller = Caller::new(&publishers, publisher, None, sender);
-        caller.is_vouched_for = head.header(SENDER_HEADER).is_some();
+        caller.is_vouched_for = is_vouched_for;
         caller
     };
     if let Some(owner) = owner {

@@ -1,9 +1,16 @@
 //! A key as it was sent: its kind, and why it may be refused.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 
 use larkspur_keys::KeyError;
+use larkspur_protocol::MAX_REQUEST_PURGES;
 
+use crate::settings::MAX_BODY_BYTES;
+
+/// A request's limits are on the keys as they were written. These leave a full one four readings of each.
+pub const MAX_READINGS: usize = 4 * MAX_REQUEST_PURGES;
+pub const MAX_READINGS_BYTES: usize = 4 * MAX_BODY_BYTES;
 /// An edge takes no reply with more bytes of headers.
 pub const MAX_TAG_BYTES: usize = 400 << 10;
 
@@ -32,6 +39,22 @@ impl Kind {
 
 /// A key to take literally.
 pub type Key<'a> = (Kind, Cow<'a, [u8]>);
+
+/// A key's readings in order, each once. It stops growing once it has enough to refuse the request.
+#[derive(Default)]
+pub struct Distinct {
+    pub keys: Vec<Key<'static>>,
+    seen: HashSet<Key<'static>>,
+}
+
+impl Distinct {
+    pub fn add(&mut self, kind: Kind, text: &[u8]) {
+        let key: Key = (kind, text.to_vec().into());
+        if self.keys.len() <= MAX_READINGS && self.seen.insert(key.clone()) {
+            self.keys.push(key);
+        }
+    }
+}
 
 /// Why a key is refused, and what to send instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -10,19 +10,10 @@ mod several;
 mod urls;
 mod wildcards;
 
-use std::collections::HashSet;
-
-use key::MAX_TAG_BYTES;
-pub use key::{Key, Kind, Unclear, without_comment};
+use key::{Distinct, MAX_TAG_BYTES};
+pub use key::{Key, Kind, MAX_READINGS, MAX_READINGS_BYTES, Unclear, without_comment};
 use larkspur_keys::{KeyError, Tag, refuse_controls};
-use larkspur_protocol::MAX_REQUEST_PURGES;
 pub use wildcards::{ends_in_wildcard, sign_in_tag};
-
-use crate::settings::MAX_BODY_BYTES;
-
-/// A request's limits are on the keys as they were written. These leave a full one four readings of each.
-pub const MAX_READINGS: usize = 4 * MAX_REQUEST_PURGES;
-pub const MAX_READINGS_BYTES: usize = 4 * MAX_BODY_BYTES;
 
 /// Whether a key has only its literal reading. Nearly every key does, so this is quick.
 pub fn is_plain(kind: Kind, text: &[u8]) -> bool {
@@ -46,22 +37,6 @@ pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
         Kind::Queries | Kind::Host | Kind::Everything => found.add(kind, text),
     }
     if found.keys.is_empty() { Err(KeyError::EmptyTag.into()) } else { Ok(found.keys) }
-}
-
-/// A key's readings in order, each once. It stops growing once it has enough to refuse the request.
-#[derive(Default)]
-struct Distinct {
-    keys: Vec<Key<'static>>,
-    seen: HashSet<Key<'static>>,
-}
-
-impl Distinct {
-    fn add(&mut self, kind: Kind, text: &[u8]) {
-        let key: Key = (kind, text.to_vec().into());
-        if self.keys.len() <= MAX_READINGS && self.seen.insert(key.clone()) {
-            self.keys.push(key);
-        }
-    }
 }
 
 impl Kind {

@@ -2,8 +2,8 @@
 
 use larkspur_keys::{Escape, KeyError, Url, is_invisible};
 
-use super::key::{Kind, Unclear, without_comment};
-use super::{Distinct, query, several, wildcards};
+use super::key::{Distinct, Kind, Unclear, without_comment};
+use super::{query, several, wildcards};
 
 pub fn is_plain(text: &[u8]) -> bool {
     let is_plain = |byte: u8| {
@@ -14,7 +14,7 @@ pub fn is_plain(text: &[u8]) -> bool {
         && query::is_plain(text)
 }
 
-pub(super) fn read(kind: Kind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
+pub fn read(kind: Kind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
     // This also bounds the length, and with it the work below.
     if let Err(cause @ (KeyError::TooLong | KeyError::ControlCharacter)) = Url::parse(text) {
         return Err(cause.into());

@@ -16,6 +16,10 @@ fn check(document: &Value, operation: &str, reply: &Reply) {
     let described = described.unwrap_or_else(|| panic!("{operation} does not describe {reply:?}"));
     let mut schema = described["content"][&reply.headers["content-type"]]["schema"].clone();
     schema["components"] = document["components"].clone();
+    // Generated clients must take fields that a later release adds, but the document must name all of today's.
+    for component in schema["components"]["schemas"].as_object_mut().unwrap().values_mut() {
+        component["additionalProperties"] = false.into();
+    }
     jsonschema::validate(&schema, &reply.json()).unwrap_or_else(|error| panic!("{error}: {reply:?}"));
     assert_eq!(described["headers"]["Retry-After"].is_object(), reply.headers.contains_key("retry-after"));
 }

@@ -22,15 +22,19 @@ fn purge_as(intake: &Fixture, publisher: usize, tags: &[String]) -> Reply {
 fn they_do_not_use_up_the_rate_of_the_publishers_own() {
     let mut intake = Fixture::start();
     intake.publishers[2].purge_from = intake.publishers[0].purge_from.clone();
+    intake.publishers[2].purge_at_edges = true;
     intake.push_publishers();
     eventually("the thief is over the rate", || purge_as(&intake, 2, &tags(1000)).status == 429);
     intake.purge(2, json!({"all": true})).expect(200, "id");
 }
 
-/// Only the edge sees the sender's address, so the intake cannot tell this from a purge that was really passed on.
 #[test]
-#[should_panic(expected = "a stolen edge has purged for a publisher")]
-fn known_issue_they_are_taken_until_the_edge_is_revoked() {
-    let intake = Fixture::start();
-    assert_ne!(purge_as(&intake, 0, &tags(1)).status, 200, "a stolen edge has purged for a publisher");
+fn they_are_refused_unless_the_publisher_has_chosen_to_trust_edges() {
+    let mut intake = Fixture::start();
+    purge_as(&intake, 0, &tags(1)).expect(403, "purge_at_edges");
+    intake.assert_nothing_was_purged();
+
+    intake.publishers[0].purge_at_edges = true;
+    intake.push_publishers();
+    eventually("the edge's word is taken", || purge_as(&intake, 0, &tags(1)).status == 200);
 }
