@@ -6,6 +6,8 @@ at `ab9aa33`, reading every edge afterwards. All 32 got a 200 and left the old p
 
 ## The rule
 
+Its refusals, its two ways to split tags and the last section have [since been replaced](one-reading-of-keys.md).
+
 Purging too much costs a fetch, and purging too little is a wrong answer. So every reading of a key is purged, and a key
 is refused only if a likely reading cannot be expressed. These options were weighed, not measured.
 

@@ -38,7 +38,11 @@ Edges would have to take unsigned frames until the last such node and log had go
 So it was not kept. No other way is left within that wire. A frame's tag is under a key that only intakes have, and a thief has all that an edge could check it with. So until an intake's next word comes,
 an edge cannot tell a made-up frame from a true one, and must apply both or neither.
 
-**Test.** `they_do_not_use_up_the_rate_of_the_publishers_own` and `a_revoked_edge_holds_up_no_receipt`. Expected to fail: `known_issue_they_are_taken_until_the_edge_is_revoked`,
+**Then the default changed.** The first row's proof holds only while edges take `PURGE` by address, and most publishers with a `purge_from` send straight to an intake.
+So an intake now takes an edge's word only for a publisher with `purge_at_edges`, which is off, also after an upgrade. Leaving it on for those would have kept every one of them open,
+while the few that need it get a 403 that names it. Dropping the feature would have lost Magento's Fastly module and `fastly-purge`, which cannot send a token there.
+
+**Test.** `they_are_refused_unless_the_publisher_has_chosen_to_trust_edges`, `they_do_not_use_up_the_rate_of_the_publishers_own` and `a_revoked_edge_holds_up_no_receipt`. Expected to fail: 
 `known_issue_a_stolen_edge_can_hold_up_every_receipt` and `known_issue_a_stolen_edge_can_empty_other_caches_with_false_purges`.
 
 Writing the last showed that the scripted impostors had been in another network ever since networks have identities, so some of their messages were dropped for that alone. They are now in the same one, and their tests still pass.

@@ -125,12 +125,13 @@ fn shopware_names_the_intake_and_sends_no_token() {
 fn an_edge_passes_a_purge_on_with_its_senders_address() {
     let site = Site::start();
     let (purged, kept) = ([page("/a/b")], [page("/c")]);
-    assert_refused(to_edge(&site, "PURGE", "/a/b"), 403, "127.0.0.1 in the purge_from");
+    site.set("p0 --purge-from 127.0.0.1");
+    assert_refused(to_edge(&site, "PURGE", "/a/b"), 403, "purge_at_edges");
     assert_refused(to_edge(&site, "PURGE", "/a/b").bearer_auth("wrong"), 401, "wrong");
     assert_refused(to_edge(&site, "PURGE", "/").bearer_auth(site.token()).body("/a/b"), 400, "no body");
 
     // The edges' own address is trusted too, and must not rub off on a stranger.
-    site.set("p0 --purge-from 127.0.0.1");
+    site.set("p0 --purge-at-edges");
     let stranger =
         Client::builder().no_proxy().local_address(Some(Ipv4Addr::new(127, 0, 0, 2).into())).build().unwrap();
     let forged = to_edge(&site, "PURGE", "/c")
