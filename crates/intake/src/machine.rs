@@ -329,7 +329,7 @@ impl Machine for IntakeMachine {
             Command::TableInstalled { snapshot } => {
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.handle_table_installed(now, snapshot);
-                self.intake.notice_first_table();
+                self.intake.notice_table(now, self.table.publishers.current().is_restored());
             }
         }
     }

@@ -8,6 +8,7 @@ mod invariants;
 pub mod leases;
 mod lockstep;
 pub mod networks;
+pub mod origins;
 #[path = "../../../crates/protocol/src/lease/peer_clocks.rs"]
 #[allow(dead_code, reason = "the model shows no disagreements")]
 mod peer_clocks;

@@ -199,6 +199,10 @@ impl Plan {
         self.scenario.agents_percent
     }
 
+    pub fn origin_lease_us(&self) -> Micros {
+        Micros::from(self.scenario.origin_lease_s.unwrap_or(3600)) * SECOND
+    }
+
     pub fn may_be_restored(&self) -> bool {
         self.scenario.may_be_restored
     }

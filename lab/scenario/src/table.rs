@@ -15,6 +15,8 @@ use crate::{Micros, PUBLISHERS, SECOND, ms_to_us};
 /// The pause before a refused change goes to the next intake, and between two tries of revoked tokens.
 pub const OPERATOR_GAP_US: Micros = SECOND / 10;
 
+/// Begins the name of the origin that a `set_origin` gives.
+const NEW_ORIGIN: &str = "origin-of-change-";
 const MAX_CHANGES: usize = 1000;
 const USUAL_BOUND_S: u32 = (crate::check::BOUND_US / crate::SECOND) as u32;
 
@@ -41,6 +43,8 @@ pub enum Edit {
     MoveHost,
     /// Of the site's owner at the time.
     SetBound,
+    /// Of the site's owner at the time, to one that no publisher has had. Only the simulator has such origins.
+    SetOrigin,
     /// A spare token of its own, which the load does not use.
     RevokeToken,
 }
@@ -66,14 +70,20 @@ impl Owner {
     }
 }
 
-/// Who owns a site, and under which bound.
+/// Who owns a site, under which bound, and where its pages come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure {
     pub owner: Owner,
     pub bound_s: u32,
+    /// The change that gave the owner its origin, unless that is still the first.
+    pub origin: Option<u16>,
 }
 
 impl Tenure {
+    fn first(owner: Owner, bound_s: u32) -> Self {
+        Self { owner, bound_s, origin: None }
+    }
+
     pub fn own_bound_s(self) -> Option<u32> {
         (self.bound_s < USUAL_BOUND_S).then_some(self.bound_s)
     }
@@ -86,7 +96,7 @@ pub struct Change {
     pub intake: usize,
     /// It waits until this earlier change is acknowledged, so that a site's tenures come in a known order.
     pub follows: Option<usize>,
-    /// What a move or a new bound leads to.
+    /// What it leads to, unless it is a revocation.
     pub tenure: Option<Tenure>,
 }
 
@@ -128,16 +138,17 @@ impl Table {
             check_range("a change's `publisher`", Some(wish.publisher.into()), 0.0, (PUBLISHERS - 1).into())?;
             let site = wish.publisher;
             let earlier = || [table.first_tenure(site)].into_iter().chain(table.tenures(site).map(|it| it.1));
-            let owner = earlier().last().map_or(Owner { site, is_heir: false }, |tenure| tenure.owner);
+            let last @ Tenure { owner, .. } = earlier().last().expect("there is a first tenure");
             let tenure = match (wish.change, wish.seconds) {
                 (Edit::RevokeToken, None) => None,
                 (Edit::SetBound, Some(bound_s)) => {
-                    check_bound(bound_s).map(|()| Some(Tenure { owner, bound_s }))?
+                    check_bound(bound_s).map(|()| Some(Tenure { bound_s, ..last }))?
                 }
+                (Edit::SetOrigin, None) => Some(Tenure { origin: Some(table.changes.len() as u16), ..last }),
                 (Edit::MoveHost, None) => {
                     let owner = Owner { is_heir: !owner.is_heir, site };
                     let last = earlier().filter(|tenure| tenure.owner == owner).last();
-                    Some(last.unwrap_or(Tenure { owner, bound_s: USUAL_BOUND_S }))
+                    Some(last.unwrap_or(Tenure::first(owner, USUAL_BOUND_S)))
                 }
                 _ => bail!("`set_bound` needs `seconds`, and no other change takes it"),
             };
@@ -162,7 +173,7 @@ impl Table {
 
     pub fn first_tenure(&self, site: u32) -> Tenure {
         let bound_s = self.bounds_s.get(site as usize).copied().unwrap_or(USUAL_BOUND_S);
-        Tenure { owner: Owner { site, is_heir: false }, bound_s }
+        Tenure::first(Owner { site, is_heir: false }, bound_s)
     }
 
     /// The site's later tenures in order, each with the change that starts it.
@@ -175,6 +186,14 @@ impl Table {
     pub fn tenure_at(&self, site: u32, at_us: Micros) -> Tenure {
         let due = self.tenures(site).take_while(|&(change, _)| self.changes[change].at_us <= at_us);
         due.last().map_or(self.first_tenure(site), |(_, tenure)| tenure)
+    }
+
+    /// The changes that send a site's readers to another origin. A move does if its two owners' origins differ.
+    pub fn reroutes(&self, site: u32) -> impl Iterator<Item = usize> {
+        let mut origin = None;
+        self.tenures(site)
+            .filter(move |(_, it)| std::mem::replace(&mut origin, it.origin) != it.origin)
+            .map(|it| it.0)
     }
 
     pub fn revocations(&self) -> impl Iterator<Item = usize> {
@@ -215,6 +234,10 @@ impl Table {
         match (self.changes[change].tenure, self.changes[change].wish.change) {
             (None, _) => vec![Operation::RevokeToken { token_id: Self::spare_hash(change, tokens).id() }],
             (Some(tenure), Edit::SetBound) => vec![set_bound(tenure)],
+            (Some(Tenure { owner, .. }), Edit::SetOrigin) => {
+                let origin = format!("http://{NEW_ORIGIN}{change}.example").parse().ok();
+                vec![Operation::Set { id: owner.id(), fields: Fields { origin, ..Fields::default() } }]
+            }
             (Some(Tenure { owner, .. }), _) => {
                 let former = Owner { is_heir: !owner.is_heir, ..owner };
                 vec![set_host(former, former.parked_host()), set_host(owner, owner.host())]
@@ -227,10 +250,10 @@ impl Table {
             let first = Owner { site, is_heir: false };
             let held = table.by_host(&first.host())?;
             let owner = Owner { site, is_heir: held.publisher.id != first.id() };
-            Some((
-                Tenure { owner, bound_s: held.publisher.staleness_bound().as_secs() as u32 },
-                held.generation,
-            ))
+            let name = held.publisher.origin.host_str().and_then(|it| it.strip_prefix(NEW_ORIGIN));
+            let origin = name.and_then(|it| it.strip_suffix(".example")?.parse().ok());
+            let bound_s = held.publisher.staleness_bound().as_secs() as u32;
+            Some((Tenure { owner, bound_s, origin }, held.generation))
         };
         let is_live = |&change: &usize| table.by_token_hash(&Self::spare_hash(change, tokens)).is_some();
         Content {
@@ -240,7 +263,7 @@ impl Table {
     }
 }
 
-fn set_bound(Tenure { owner, bound_s }: Tenure) -> Operation {
+fn set_bound(Tenure { owner, bound_s, .. }: Tenure) -> Operation {
     Operation::Set {
         id: owner.id(),
         fields: Fields { staleness_bound_s: Some(bound_s), ..Fields::default() },

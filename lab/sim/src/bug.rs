@@ -23,4 +23,6 @@ pub enum Bug {
     BookmarkAhead,
     /// An agent has no bookmark when it restarts.
     ForgetBookmark,
+    /// An edge goes on asking origins after its lease for that has run out.
+    OutstayOriginLease,
 }

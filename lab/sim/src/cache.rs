@@ -20,6 +20,8 @@ const ORIGIN_NS: u64 = 1_000_000;
 #[derive(Default)]
 pub struct Cache {
     gate: Gate,
+    /// The end of its origin lease. `None` for an agent's cache, which needs none.
+    pub origins_until: Option<Time>,
     audit: CacheAudit,
     copies: FxHashMap<Key, Copy>,
     /// In the order in which they began.
@@ -133,7 +135,9 @@ impl Cache {
     /// A site that the plan leaves out of the table is taken to be there, unchanged.
     pub fn read(&mut self, now: Time, read: u32, table: &Publishers, host: &mut Host) {
         let plan = host.env.shared.plan;
-        if table.version() == 0 && !plan.table.is_empty() {
+        let has_run_out = |until| until <= now && !host.has_bug(Bug::OutstayOriginLease);
+        let lacks_lease = self.origins_until.is_some_and(has_run_out) && !self.gate.is_confirmed(now);
+        if lacks_lease || table.version() == 0 && !plan.table.is_empty() {
             return host.env.end_read(read, None);
         }
         let object = plan.readers.reads[read as usize].object;

@@ -80,7 +80,8 @@ impl IntakeProcess {
         host.notify(Notice::Opened(stored.held.clone()));
         let wall_time = host.clock.wall(host.env.now_ns);
         let has_fresh_keys = !host.env.shared.plan.may_be_restored();
-        let own = IntakeConfig { wall_time, has_fresh_keys, ..IntakeConfig::new(index) };
+        let origin_lease = Duration::from_micros(host.env.shared.plan.origin_lease_us() as u64);
+        let own = IntakeConfig { wall_time, has_fresh_keys, origin_lease, ..IntakeConfig::new(index) };
         let mut core = Intake::new(config, own, stored, stored_table, now);
         if let Some(record) = disk.votes.borrow().clone() {
             core.recall_votes(record);
@@ -185,6 +186,7 @@ impl IntakeProcess {
             Input::TableSynced => core.handle_table_synced(now),
             Input::Install(update) => {
                 core.handle_table_installed(now, table::install(&mut daemon.table, &update, host));
+                core.notice_table(now, daemon.table.is_restored());
                 // An offer is carried only on the version that it was made on, or the next.
                 for edit in daemon.edits.clone() {
                     offer(core, edit, &mut DiskHost { host, now, disk, daemon });

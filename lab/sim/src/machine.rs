@@ -319,7 +319,8 @@ impl Machine {
             Role::Edge => {
                 let is_read = shared.plan.readers.servers.binary_search(&node).is_ok();
                 let new = || Kept { cache: is_read.then(|| Cache::new(env.now_ns)), bookmark: None };
-                Some(Process::edge(config, now, self.kept.take().unwrap_or_else(new), env.payloads.clone()))
+                let kept = self.kept.take().unwrap_or_else(new);
+                Some(Process::edge(config, now, kept, self.is_agent, env.payloads.clone()))
             }
             Role::Intake => {
                 let host = &mut self.platform.host(env);

@@ -54,9 +54,18 @@ pub struct Kept {
 }
 
 impl Process {
-    pub fn edge(config: Config, now: Time, Kept { cache, bookmark }: Kept, payloads: Arc<Payloads>) -> Self {
+    pub fn edge(
+        config: Config,
+        now: Time,
+        Kept { mut cache, bookmark }: Kept,
+        is_agent: bool,
+        payloads: Arc<Payloads>,
+    ) -> Self {
         let mut core = Edge::resume(config, now, bookmark.clone()).sharing_payloads(payloads);
-        core.use_origins();
+        if !is_agent {
+            core.use_origins();
+            cache.iter_mut().for_each(|cache| cache.origins_until = Some(Time::ZERO));
+        }
         Self::Edge(Box::new(EdgeProcess {
             core,
             server: Server { cache, bookmark, skipped_us: None, liar: None },
@@ -258,6 +267,10 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         if cause == Skip::FreshStart {
             self.server.skipped_us = Some(self.host.env.timebase.harness_us(self.host.env.now_ns));
         }
+    }
+
+    fn lease_origins(&mut self, until: Time) {
+        self.server.cache.iter_mut().for_each(|cache| cache.origins_until = Some(until));
     }
 
     fn withdraw_confirmation(&mut self) {

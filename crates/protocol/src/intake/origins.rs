@@ -38,9 +38,13 @@ impl Intake {
         self.origins.recall(stored);
     }
 
-    /// The installed table was begun afresh, and not from a backup. So no edge holds a lease from a network before it.
-    pub fn notice_first_table(&mut self) {
-        self.has_first_table = true;
+    /// Call it for each table that is installed. One that `is_restored` came from an earlier network, whose leases edges
+    /// may still hold.
+    pub fn notice_table(&mut self, now: Time, is_restored: bool) {
+        self.has_first_table = !is_restored;
+        if is_restored {
+            self.origins.notice_restore(now);
+        }
     }
 
     /// What is to replace the stored leases. Take it after each poll, and call [`Self::handle_origin_write`] once it is synced.
@@ -79,7 +83,7 @@ impl Intake {
         };
         let is_first_network = self.has_fresh_keys || self.has_first_table && !self.began_with_table;
         if is_first_network && quorum.epoch() == 1 && outlook.voters.since == 0 {
-            self.origins.know_all();
+            self.origins.notice_birth();
         }
         self.origins.tick(now, &outlook);
     }

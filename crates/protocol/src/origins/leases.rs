@@ -38,13 +38,16 @@ pub(crate) struct OriginLeases {
     term: Duration,
     network: NetworkId,
     voters: Voters,
+    /// Whether the table has shown that an earlier network had these keys.
+    is_restored: bool,
     knowledge: Knowledge,
     holders: Holders,
     /// When the present step began, and when this process last recovered.
     step_began: Time,
     recovered: Time,
-    /// The step by which every lease that it does not know of has run out.
-    unknown_until: u64,
+    /// The step by which every lease that it does not know of has run out. Until a majority has confirmed it under the
+    /// present voters, earlier ones may still grant such leases.
+    unknown_until: Option<u64>,
     /// It is `None` until the grants that an earlier process noted are too late to adopt.
     copying: Option<Copying>,
     rounds: Rounds,
@@ -70,11 +73,12 @@ impl OriginLeases {
             term,
             network: NetworkId::default(),
             voters: Voters::default(),
+            is_restored: false,
             knowledge: Knowledge::Partial,
             holders: Holders::default(),
             step_began: Time::NEVER,
             recovered: Time::NEVER,
-            unknown_until: u64::MAX,
+            unknown_until: None,
             copying: None,
             rounds: Rounds::default(),
             unanswered: BTreeMap::new(),
@@ -90,7 +94,8 @@ impl OriginLeases {
 
     /// Call it before [`Self::recover`].
     pub fn recall(&mut self, stored: StoredOriginLeases) {
-        let StoredOriginLeases { network, voters, knowledge, done, holders } = stored;
+        let StoredOriginLeases { network, voters, is_restored, knowledge, done, holders } = stored;
+        self.is_restored = is_restored;
         (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
         holders.into_iter().for_each(|holder| self.holders.merge(holder));
     }
@@ -117,14 +122,29 @@ impl OriginLeases {
 
     fn begin_copying(&mut self, knowledge: Knowledge) {
         (self.knowledge, self.copying, self.rounds) = (knowledge, None, Rounds::default());
-        self.unknown_until = self.holders.step + u64::from(self.full_steps());
+        self.unknown_until = None;
         self.unanswered.clear();
         self.released.clear();
         self.has_news_for_disk = true;
     }
 
-    /// This index has noted no lease before this process, and there have been no earlier voters and no earlier network.
-    pub fn know_all(&mut self) {
+    /// No intake knows the leases of the network from which the table came. That may show only after a while, so it
+    /// waits as a new process does before it copies the others. By then they have the table that shows it.
+    pub fn notice_restore(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.is_restored, true) {
+            self.recovered = self.recovered.max(now);
+            self.begin_copying(Knowledge::Partial);
+        }
+    }
+
+    /// This index has had no earlier process, the voters are the first, and the disks were blank.
+    pub fn notice_birth(&mut self) {
+        if !self.is_restored {
+            self.know_all();
+        }
+    }
+
+    fn know_all(&mut self) {
         if self.knowledge != Knowledge::Whole {
             (self.knowledge, self.copying, self.has_news_for_disk) = (Knowledge::Whole, None, true);
         }
@@ -214,12 +234,15 @@ impl OriginLeases {
             self.holders.end_step();
             self.has_news_for_disk |= self.holders.step.is_multiple_of(STEPS_BETWEEN_WRITES);
         }
+        if outlook.confirmed_as_of.is_some() {
+            self.unknown_until.get_or_insert(self.holders.step + u64::from(self.full_steps()));
+        }
         let mut topics = self.rounds.tick(now, outlook, &mut self.rng);
         if self.knowledge != Knowledge::Whole && self.recovered < outlook.lease_horizon {
             let copying = self.copying.get_or_insert_default();
             topics.extend(copying.take_fetches(now));
             if copying.suffices(self.voters, (self.index, self.knowledge))
-                || self.unknown_until <= self.holders.step
+                || self.unknown_until.is_some_and(|step| step <= self.holders.step)
             {
                 self.know_all();
             }
@@ -271,7 +294,9 @@ impl OriginLeases {
     pub fn longest_wait(&self, version: u64) -> Duration {
         let unknown = match self.knowledge {
             Knowledge::Whole => 0,
-            _ => self.unknown_until.saturating_sub(self.holders.step).min(self.full_steps().into()) as u32,
+            _ => {
+                self.unknown_until.map_or(self.full_steps(), |it| it.saturating_sub(self.holders.step) as u32)
+            }
         };
         ORIGIN_STEP * self.lacking(version).map(|holder| holder.steps).fold(unknown, u32::max)
     }
@@ -284,8 +309,8 @@ impl OriginLeases {
         (self.has_news_for_disk, self.next_write) = (false, Time::NEVER);
         let recent = steps_in(2 * renewal_interval(self.term)).into();
         let holders = self.holders.begin_write(recent, self.full_steps());
-        let Self { network, voters, knowledge, done, .. } = *self;
-        Some(StoredOriginLeases { network, voters, knowledge, done, holders })
+        let Self { network, voters, is_restored, knowledge, done, .. } = *self;
+        Some(StoredOriginLeases { network, voters, is_restored, knowledge, done, holders })
     }
 
     pub fn handle_written(&mut self, now: Time) {

@@ -83,9 +83,17 @@ pub(crate) enum Topic {
 pub struct StoredOriginLeases {
     pub(super) network: NetworkId,
     pub(super) voters: Voters,
+    pub(super) is_restored: bool,
     pub(super) knowledge: Knowledge,
     pub(super) done: u64,
     pub(super) holders: Vec<OriginHolder>,
+}
+
+impl StoredOriginLeases {
+    /// How many processes it lists.
+    pub fn holders(&self) -> usize {
+        self.holders.len()
+    }
 }
 
 #[cfg(test)]

@@ -90,6 +90,13 @@ impl Machine {
         self.clock.set_rate(self.host.now, rate);
     }
 
+    /// Shows an edge a sign that its machine has been frozen.
+    pub fn lose_time(&mut self) {
+        let now = self.now();
+        let Process::Edge(edge) = &mut self.process else { panic!("it is no running edge") };
+        edge.handle_lost_time(now, &mut self.host);
+    }
+
     pub fn jump_clock(&mut self, by: Duration) {
         self.clock.jump(by);
     }

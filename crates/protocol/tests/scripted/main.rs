@@ -20,6 +20,7 @@ mod leases;
 mod lost_frames;
 mod networks;
 mod newer_releases;
+mod origins;
 mod outages;
 mod proofs;
 mod quorum;

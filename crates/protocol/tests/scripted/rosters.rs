@@ -52,14 +52,14 @@ fn start_adding(net: &mut Net, at: NodeId, city: &str) -> (NodeId, RosterChange)
 }
 
 #[track_caller]
-fn add(net: &mut Net, at: NodeId, city: &str) -> NodeId {
+pub fn add(net: &mut Net, at: NodeId, city: &str) -> NodeId {
     let (node, addition) = start_adding(net, at, city);
     change(net, at, addition, city, Standing::Voting);
     node
 }
 
 #[track_caller]
-fn remove(net: &mut Net, at: NodeId, node: NodeId) {
+pub fn remove(net: &mut Net, at: NodeId, node: NodeId) {
     let city = net[node].config.city.name.clone();
     change(net, at, removal(&city), &city, Standing::Leaving);
     net.stop_intake(node);

@@ -60,6 +60,14 @@ impl Operators {
 
     /// Returns once the plan's first table is in force everywhere.
     pub async fn prepare(&self) -> Result<()> {
+        let reroutes = self
+            .stage
+            .plan
+            .table
+            .changes
+            .iter()
+            .any(|it| it.wish.change == larkspur_scenario::Edit::SetOrigin);
+        ensure!(!reroutes, "only `larkspur sim` can run a `set_origin`");
         let blueprint = &self.fleet.blueprint;
         let operations =
             self.stage.plan.table.preparation(&blueprint.origin, &|holder| blueprint.key.token(holder));

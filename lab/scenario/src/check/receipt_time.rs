@@ -1,5 +1,5 @@
 //! A receipt finishes within its publisher's bound, whichever servers are dead or cut off. While the bound or
-//! the host's owner changes, it may take the default one.
+//! the host's owner changes, it may take the default one. After a change of origin it may wait for origin leases too.
 
 use super::bounded_staleness::BOUND_US;
 use super::{Evidence, Verdict};
@@ -16,6 +16,11 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let own_us = tenures.bound_us(site, acknowledged_us, acknowledged_us);
         let bound_us = tenures.steady_bound_us(site, from_us, acknowledged_us + own_us).unwrap_or(BOUND_US);
         let due_us = plan.schedule.witnessed_by_us(acknowledged_us, bound_us);
+        if !plan.schedule.faults.is_empty()
+            && plan.table.reroutes(site).any(|it| plan.table.changes[it].at_us < due_us)
+        {
+            continue;
+        }
         if due_us < plan.end_us
             && plan.schedule.standing(attempt.intake).worst(from_us, due_us) == Standing::Fair
             && plan.schedule.publisher_stays_in_reach(

@@ -8,6 +8,7 @@ use crate::{ChangeRecord, Edit, Micros, Plan, Read, Record, SECOND, Sighting};
 /// One tenure that an operator asked for.
 #[derive(Clone, Copy)]
 struct Term {
+    /// To another owner or origin, which ends every copy.
     is_move: bool,
     bound_us: Micros,
     sent_us: Micros,
@@ -49,7 +50,7 @@ impl<'a> Tenures<'a> {
             let later = table.tenures(site).filter_map(|(number, tenure)| {
                 let change = record.changes.iter().find(|change| change.change == number)?;
                 Some(Term {
-                    is_move: table.changes[number].wish.change == Edit::MoveHost,
+                    is_move: table.changes[number].wish.change != Edit::SetBound,
                     bound_us: in_us(tenure.bound_s),
                     sent_us: change.sent_us - record.clock_error_us,
                     saved_us: change
@@ -114,6 +115,14 @@ impl<'a> Tenures<'a> {
         let due_us = settled_us + self.plan.schedule.lease_overrun_us(read.server, read.started_us, BOUND_US);
         let held = self.sightings[read.server].iter().filter(|sighting| sighting.version >= version);
         held.map(|sighting| sighting.at_us).fold(due_us, Micros::min)
+    }
+
+    /// The version of the table that a server had in force.
+    pub fn version_at(&self, server: usize, at_us: Micros) -> u64 {
+        let earlier = self.sightings[server].iter().filter(|sighting| sighting.at_us <= at_us);
+        earlier
+            .max_by_key(|sighting| (sighting.at_us, sighting.version))
+            .map_or(0, |sighting| sighting.version)
     }
 
     /// Whether a move can have reached the server in this span, and so ended the copies that it held.

@@ -17,6 +17,9 @@ pub(super) fn draw(random: &mut Rng, scenario: &mut Scenario, world: &World, fau
     for _ in 0..count {
         let edits = [Edit::MoveHost, Edit::MoveHost, Edit::SetBound, Edit::SetBound, Edit::RevokeToken];
         let (mut change, mut publisher) = (*pick(random, &edits), *pick(random, &SITES));
+        if scenario.origin_lease_s.is_some() && random.bool() {
+            change = Edit::SetOrigin;
+        }
         let (previous, fault) = (scenario.changes.last(), random.choice(faults));
         let at_ms = match (random.u8(..6), previous, fault) {
             (0, Some(previous), _) => previous.at_ms,

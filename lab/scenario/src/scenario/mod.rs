@@ -79,6 +79,8 @@ pub struct Scenario {
     pub(crate) region: Option<String>,
     /// For harnesses that can shorten the intakes' retention.
     pub(crate) retention_s: Option<f64>,
+    /// In the simulator, how long an edge that is cut off asks origins. With it, chaos changes origins too.
+    pub(crate) origin_lease_s: Option<u32>,
     /// In the simulator, this share of the edges keep their caches through `kill` and `leave`, as agents do.
     #[serde(default)]
     pub(crate) agents_percent: u8,
@@ -188,6 +190,7 @@ impl Scenario {
     fn checked(self) -> Result<Self> {
         check_range("`seconds`", Some(self.seconds), 1.0, MAX_SECONDS)?;
         check_range("`retention_s`", self.retention_s, 1.0, MAX_SECONDS)?;
+        check_range("`origin_lease_s`", self.origin_lease_s.map(f64::from), 10.0, MAX_SECONDS)?;
         ensure!(!self.loads.is_empty() || self.chaos.is_some(), "it has no [[load]]");
         for load in &self.loads {
             check_range("`purges_per_s`", Some(load.purges_per_s), 0.1, MAX_PURGES_PER_S)?;

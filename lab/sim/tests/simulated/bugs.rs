@@ -41,6 +41,10 @@ fn trial_for(bug: Bug) -> (Trial, &'static str) {
         Bug::AlwaysRevalidate => (trial, "not-hiding"),
         Bug::BookmarkAhead => (restarting_agents(trial), "never-lost"),
         Bug::ForgetBookmark => (restarting_agents(trial), "no-over-purge"),
+        Bug::OutstayOriginLease => {
+            let trial = Trial::lasting(60).args(|args| args.servers = Some(16)).origin_lease_s(10);
+            (trial.cut_off(2.0..58.0, &["eu"]).change("set_origin", 3.0, "publisher = 0"), "receipt")
+        }
     }
 }
 
@@ -59,6 +63,7 @@ fn each_broken_build_fails_a_trial_that_the_sound_build_passes() {
         AlwaysRevalidate,
         BookmarkAhead,
         ForgetBookmark,
+        OutstayOriginLease,
     ] {
         let (trial, check) = trial_for(bug);
         trial.run().is_safe().passes(&[check]);

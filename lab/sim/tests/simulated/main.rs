@@ -8,6 +8,7 @@ mod clocks;
 mod edges;
 mod known_issues;
 mod liars;
+mod origins;
 mod recovery;
 mod returns;
 mod rosters;

@@ -43,6 +43,11 @@ impl Trial {
         self
     }
 
+    pub fn origin_lease_s(mut self, seconds: u32) -> Self {
+        self.settings += &format!("\norigin_lease_s = {seconds}");
+        self
+    }
+
     /// Every edge keeps its cache when it restarts.
     pub fn agents(mut self) -> Self {
         self.settings += "\nagents_percent = 100";

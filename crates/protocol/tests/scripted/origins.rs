@@ -1,0 +1,299 @@
+//! When a change of origin is done. The network fails any script in which an edge has an origin lease without such a change.
+
+use std::time::Duration;
+
+use larkspur_protocol::{Credentials, EdgeId};
+
+use crate::network::{Disk, Net, NodeId, address, intake_keys, kind, ms, secs};
+use crate::rosters::{add, remove};
+
+const MINUTE: Duration = secs(60);
+
+/// Returns two edges, each alone in its city and with a lease.
+fn network(intakes: usize) -> (Net, [NodeId; 2]) {
+    let mut net = Net::new(intakes);
+    net.acknowledged_change(0, b"a");
+    let edges = ["north", "south"].map(|city| net.add_city::<1>(city)[0]);
+    net.run_until(secs(1), |net| edges.iter().all(|&edge| net.has_origin_lease(edge)));
+    net.step = ms(5);
+    (net, edges)
+}
+
+#[track_caller]
+fn assert_change_is_done_within(net: &mut Net, at: NodeId, limit: Duration) {
+    let version = net.acknowledged_change(at, b"b");
+    net.run_until(limit, |net| net.routes_done() >= version);
+}
+
+/// Makes a change that waits for the edge, and then lets it hear.
+#[track_caller]
+fn assert_change_waits_for(net: &mut Net, at: NodeId, edge: NodeId) {
+    let version = net.acknowledged_change(at, b"b");
+    net.run_while(secs(40), |net| net.routes_done() < version);
+    assert!(net.table_done() >= version && net.has_origin_lease(edge), "the script has missed its aim");
+    net.heal();
+    net.run_until(secs(5), |net| net.routes_done() >= version);
+}
+
+/// Cuts the edge off with a new lease, which as few intakes as possible have noted.
+fn cut_off_with_a_lease_from(net: &mut Net, edge: NodeId, unaware: &[NodeId]) {
+    net.leave(edge);
+    net.run(secs(1));
+    net.isolate(unaware);
+    net.restart(edge);
+    net.run_until(secs(5), |net| net.has_origin_lease(edge));
+    net.heal();
+    net.isolate(&[edge]);
+    net.run(secs(2));
+}
+
+#[test]
+fn a_change_is_done_within_a_second_when_every_edge_answers() {
+    for intakes in [1, 3, 5] {
+        assert_change_is_done_within(&mut network(intakes).0, 0, secs(1));
+    }
+}
+
+#[test]
+fn an_edge_that_is_cut_off_asks_origins_for_an_hour_and_is_waited_for_80_minutes_at_most() {
+    let (mut net, [edge, other]) = network(3);
+    net.step = ms(20);
+    // Its renewal is nearly due.
+    net.run(secs(58));
+    net.isolate(&[edge]);
+    let version = net.acknowledged_change(0, b"b");
+    net.run_while(60 * MINUTE, |net| net.has_origin_lease(edge) && net.has_origin_lease(other));
+    let (places, wait) = net[0].intake().unwrap().misrouting(version);
+    assert!(places.len() == 1 && (12 * MINUTE..20 * MINUTE).contains(&wait), "{places:?} for {wait:?}");
+    net.run_until(MINUTE, |net| !net.has_origin_lease(edge));
+    net.run_until(19 * MINUTE, |net| net.routes_done() >= version);
+}
+
+#[test]
+fn a_clock_that_races_ends_no_wait() {
+    let (mut net, [edge, _]) = network(3);
+    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    net[0].jump_clock(200 * MINUTE);
+    net[0].set_clock_rate(5.0);
+    net.step = ms(20);
+    let version = net.acknowledged_change(1, b"b");
+    net.run_while(20 * MINUTE, |net| net.routes_done() < version);
+}
+
+#[test]
+fn an_edge_whose_cache_has_its_own_origins_is_not_waited_for() {
+    let (mut net, [edge, _]) = network(3);
+    net.leave(edge);
+    net[edge].uses_origins = false;
+    net.restart(edge);
+    net.settle();
+    net.isolate(&[edge]);
+    assert_change_is_done_within(&mut net, 0, secs(10));
+}
+
+#[test]
+fn an_edge_gets_no_lease_until_a_majority_has_it_on_disk() {
+    let (mut net, [edge, _]) = network(3);
+    net.leave(edge);
+    [1, 2].into_iter().for_each(|intake| net[intake].host.disk.is_held = true);
+    net.restart(edge);
+    net.run_while(secs(8), |net| !net.has_origin_lease(edge));
+    assert!(net.is_serving(edge), "the script has missed its aim");
+    net[2].host.disk.is_held = false;
+    net.run_until(secs(1), |net| net.has_origin_lease(edge));
+}
+
+#[test]
+fn intakes_that_come_back_empty_or_old_one_by_one_still_wait() {
+    for is_wiped in [true, false] {
+        let (mut net, [edge, _]) = network(3);
+        let old = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
+        cut_off_with_a_lease_from(&mut net, edge, &[2]);
+        for (intake, old) in old.into_iter().enumerate() {
+            net.crash(intake);
+            net[intake].host.disk = if is_wiped { Disk::empty(3) } else { old };
+            net.restart(intake);
+            net.run(secs(12));
+        }
+        assert_change_waits_for(&mut net, 0, edge);
+    }
+}
+
+#[test]
+fn so_do_intakes_that_all_lose_power_with_one_disk() {
+    let (mut net, [edge, _]) = network(3);
+    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    (0..3).for_each(|intake| net.crash(intake));
+    net[0].host.disk = Disk::empty(3);
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run(secs(3));
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
+fn so_do_intakes_that_have_all_been_added_since() {
+    let (mut net, [edge, _]) = network(3);
+    net.step = ms(1);
+    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    net.heal();
+    net[edge].is_paused = true;
+    let mut last = 2;
+    for (old, city) in ["a", "b", "c"].into_iter().enumerate() {
+        last = add(&mut net, last, city);
+        remove(&mut net, last, old);
+    }
+    let version = net.acknowledged_change(last, b"b");
+    net.run_while(secs(20), |net| net.routes_done() < version);
+    net[edge].config.seeds = vec![address(last)];
+    net.restart(edge);
+    net.run_until(secs(15), |net| net.routes_done() >= version);
+}
+
+#[test]
+fn restarts_of_the_intakes_cost_a_change_only_seconds_while_every_edge_is_in_touch() {
+    let (mut net, _) = network(3);
+    for intakes in [&[0][..], &[1], &[2], &[0, 1, 2]] {
+        intakes.iter().for_each(|&intake| net.restart(intake));
+        net.settle();
+        net.run(ms(200));
+    }
+    assert_change_is_done_within(&mut net, 0, secs(11));
+}
+
+#[test]
+fn a_new_process_copies_hundreds_of_leases_in_seconds_under_loss() {
+    let (mut net, [edge, _]) = network(3);
+    net.step = ms(1);
+    // Each is a process that dies with a lease.
+    for number in 0..400 {
+        let keys = intake_keys().enrol(EdgeId::named(&format!("edge-{number}")));
+        net[edge].config.credentials = Credentials::Edge(keys);
+        net.restart(edge);
+        net.run_until(secs(5), |net| net.has_origin_lease(edge));
+    }
+    let mut random = fastrand::Rng::with_seed(1);
+    net.drop_if(move |packet| packet.kind() == kind::ORIGINS && random.u8(..10) == 0);
+    net.crash(0);
+    net[0].host.disk = Disk::empty(3);
+    net.restart(0);
+    net.run(secs(12));
+    assert_eq!(net[0].host.disk.origin_leases.holders(), net[1].host.disk.origin_leases.holders());
+}
+
+#[test]
+fn an_intake_that_missed_a_goodbye_or_a_change_brings_back_no_wait() {
+    let (mut net, [retired, dead]) = network(5);
+    net.crash(0);
+    for _ in 0..6 {
+        net.leave(retired);
+        net.restart(retired);
+        net.run_until(secs(5), |net| net.has_origin_lease(retired));
+    }
+    net.leave(retired);
+    assert_change_is_done_within(&mut net, 1, secs(10));
+    let version = net.routes_done();
+    net.leave(dead);
+    for intake in 0..5 {
+        net.restart(intake);
+        net.run(secs(12));
+        assert!((0..5).all(|intake| net[intake].intake().unwrap().routes_done() == version));
+    }
+    assert_change_is_done_within(&mut net, 0, secs(1));
+}
+
+#[test]
+fn a_change_that_was_done_stays_done_when_every_log_is_lost_and_the_next_waits() {
+    let (mut net, [edge, _]) = network(3);
+    assert_change_is_done_within(&mut net, 0, secs(1));
+    let version = net.routes_done();
+    net.run(secs(1));
+    net.crash(edge);
+    (0..3).for_each(|intake| net.crash(intake));
+    net.forget_network();
+    for intake in 0..3 {
+        let disk = &mut net[intake].host.disk;
+        let kept = disk.origin_leases.clone();
+        *disk = disk.without_log();
+        disk.origin_leases = kept;
+        net.restart(intake);
+    }
+    net.run(secs(15));
+    assert_eq!(net.routes_done(), version);
+    let next = net.acknowledged_change(0, b"c");
+    net.run_while(MINUTE, |net| net.routes_done() < next);
+}
+
+#[test]
+fn only_a_network_whose_table_was_begun_afresh_knows_of_no_earlier_leases() {
+    for is_restored in [false, true] {
+        let (mut net, [edge, other]) = network(3);
+        [edge, other, 0, 1, 2].into_iter().for_each(|node| net.crash(node));
+        net.forget_network();
+        for intake in 0..3 {
+            net[intake].host.disk = Disk::empty(3);
+            net.restart(intake);
+        }
+        net.run(secs(15));
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        // An edge may show only later that the table is a restored one.
+        for is_restored in [false, is_restored] {
+            (0..3).for_each(|intake| {
+                net.with_intake(intake, |intake, now, _| intake.notice_table(now, is_restored))
+            });
+            net.run(secs(1));
+        }
+        net.restart(0);
+        net.settle();
+        let version = net.acknowledged_change(0, b"b");
+        assert_eq!(net.time_until(MINUTE, |net| net.routes_done() >= version).is_none(), is_restored);
+    }
+}
+
+#[test]
+fn a_late_goodbye_or_ask_speaks_only_for_its_own_process() {
+    let (mut net, [edge, _]) = network(3);
+    net.hold_if(move |packet| packet.from == edge);
+    net.run(secs(1));
+    net.leave(edge);
+    net.heal();
+    net.restart(edge);
+    net.run_until(secs(5), |net| net.has_origin_lease(edge));
+    net[edge].is_paused = true;
+    net.release();
+    let version = net.acknowledged_change(0, b"b");
+    net.run_while(secs(20), |net| net.routes_done() < version);
+    net[edge].is_paused = false;
+    net.run(secs(1));
+
+    // Nor does a killed process come back to be waited for.
+    net.hold_if(move |packet| packet.from == edge);
+    net.run(secs(1));
+    net.heal();
+    net.restart(edge);
+    net.run(secs(3));
+    net.leave(edge);
+    net.release();
+    assert_change_is_done_within(&mut net, 0, secs(10));
+}
+
+#[test]
+fn a_replacement_under_the_same_name_does_not_speak_for_an_edge_at_another_address() {
+    let (mut net, [edge, _]) = network(3);
+    let twin = net.add_edge("north");
+    net[twin].config.credentials = net[edge].config.credentials.clone();
+    net.restart(twin);
+    net.isolate(&[edge]);
+    net.run_until(secs(5), |net| net.has_origin_lease(twin));
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
+fn an_edge_that_finds_its_clock_has_lost_time_gives_up_its_lease() {
+    let (mut net, [edge, _]) = network(3);
+    net.isolate(&[edge]);
+    net[edge].lose_time();
+    net.run_while(secs(5), |net| !net.has_origin_lease(edge));
+    net.heal();
+    net.run_until(secs(5), |net| net.has_origin_lease(edge));
+}

@@ -1,0 +1,309 @@
+//! One origin lease and one change of origin, while intakes restart, lose their disks and change.
+//!
+//! Time appears only as the order of three things: the ask, the end of the time in which its grant may be adopted, and the
+//! end of the lease. The other models show that a version which is done for confirmations bars every edge without it.
+
+use stateright::{Model, Property};
+
+pub const DONE_IS_TRUE: &str = "the edge does not ask the former origin once the change is done";
+/// Guards against a search in which nothing but the end of the lease lets a restarted intake go on.
+pub const DONE_EARLY: &str = "after every fault and roster, the change is done while the lease lasts";
+
+const MAX_INTAKES: usize = 5;
+
+/// The rules that a test can remove, one at a time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    MajorityNotes,
+    MajorityReleases,
+    /// An intake answers a note only once its disk has it.
+    NotedOnDisk,
+    /// An intake releases a version only once no edge without it can be confirmed.
+    ReleasedAfterConfirmations,
+    AdoptedWhileConfirmed,
+    /// An edge refuses a late grant.
+    AdoptedSoon,
+    /// A new process copies the others only once the grants that its predecessor noted are too late to adopt.
+    CopiedAfterWait,
+    /// A new process does not trust its file alone.
+    FileMayBeOld,
+    /// Files count only if every voter has been read.
+    FilesOfEveryone,
+    /// And only if a majority has one that had every lease.
+    MostHaveFiles,
+    CopiedAfterNewVoters,
+    /// What an intake knew counts only under the very next voters.
+    OnlyVotersJustBefore,
+    /// The wait for unknown leases begins once a majority has the same voters.
+    WaitAfterConfirmation,
+}
+
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    /// The voters, in the order in which they are chosen.
+    pub rosters: &'static [&'static [usize]],
+    pub restarts: u8,
+    /// How many of those may be on an empty disk, and how many on an old one.
+    pub wipes: u8,
+    pub rollbacks: u8,
+    pub without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Disk {
+    Kept,
+    Wiped,
+    /// It is from before the ask.
+    RolledBack,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    /// The edge asks an intake that has this roster.
+    Ask(usize),
+    Note(usize),
+    Adopt,
+    Confirm,
+    Lapse,
+    Learn,
+    /// No edge without the change can be confirmed any longer.
+    TableDone,
+    /// The grant becomes too late to adopt, or else the lease ends.
+    Age,
+    Restart(usize, Disk),
+    /// The first reads all of the second's holders.
+    Copy(usize, usize),
+    BeginWait(usize),
+    EndWait(usize),
+    Release(usize),
+    /// The intake syncs the next roster.
+    Switch(usize),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Knowledge {
+    #[default]
+    Partial,
+    Stored,
+    Earlier,
+    Whole,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Age {
+    #[default]
+    Unasked,
+    Adoptable,
+    Lasting,
+    Ended,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Intake {
+    roster: usize,
+    knowledge: Knowledge,
+    has_holder: bool,
+    /// Whether its process, and its wait for unknown leases, began after the ask.
+    started_late: bool,
+    wait_began_late: Option<bool>,
+    /// What each other intake knew when this one read it.
+    passes: [Option<Knowledge>; MAX_INTAKES],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct World {
+    intakes: [Intake; MAX_INTAKES],
+    age: Age,
+    /// The roster under which the lease is noted, and by whom.
+    asked_under: usize,
+    noted: [bool; MAX_INTAKES],
+    has_lease: bool,
+    is_confirmed: bool,
+    has_change: bool,
+    is_table_done: bool,
+    /// By roster. A release stays true when its intake restarts.
+    released: Vec<[bool; MAX_INTAKES]>,
+    restarts: u8,
+    wipes: u8,
+    rollbacks: u8,
+}
+
+impl Bounds {
+    fn has(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn count(&self, roster: usize, is_counted: impl Fn(usize) -> bool) -> usize {
+        self.rosters[roster].iter().filter(|&&index| is_counted(index)).count()
+    }
+
+    fn are_most(&self, roster: usize, is_counted: impl Fn(usize) -> bool) -> bool {
+        2 * self.count(roster, is_counted) > self.rosters[roster].len()
+    }
+
+    /// Any one will do without the rule.
+    fn are_enough(&self, rule: Rule, roster: usize, set: &[bool]) -> bool {
+        if self.has(rule) { self.are_most(roster, |it| set[it]) } else { set.contains(&true) }
+    }
+
+    fn is_done(&self, world: &World) -> bool {
+        (0..).zip(&world.released).any(|(roster, set)| self.are_enough(Rule::MajorityReleases, roster, set))
+    }
+
+    fn is_in_force(&self, world: &World, roster: usize) -> bool {
+        self.are_most(roster, |index| world.intakes[index].roster >= roster)
+    }
+
+    fn may_copy(&self, world: &World, intake: &Intake) -> bool {
+        let has_waited =
+            !intake.started_late || world.age > Age::Adoptable || !self.has(Rule::CopiedAfterWait);
+        intake.knowledge != Knowledge::Whole && has_waited
+    }
+
+    fn copies_suffice(&self, own: usize, intake: &Intake) -> bool {
+        let read = |index| if index == own { Some(intake.knowledge) } else { intake.passes[index] };
+        let most_have = |least| self.are_most(intake.roster, |index| read(index) >= Some(least));
+        let is_everyone = self.count(intake.roster, |index| read(index).is_none()) == 0;
+        most_have(Knowledge::Earlier)
+            || (is_everyone || !self.has(Rule::FilesOfEveryone))
+                && (most_have(Knowledge::Stored) || !self.has(Rule::MostHaveFiles))
+    }
+
+    fn restart(&self, world: &mut World, index: usize, disk: Disk) {
+        let Intake { roster, knowledge, has_holder, .. } = world.intakes[index];
+        let knowledge = match knowledge {
+            _ if disk == Disk::Wiped => Knowledge::Partial,
+            Knowledge::Whole if !self.has(Rule::FileMayBeOld) => Knowledge::Whole,
+            Knowledge::Whole | Knowledge::Stored => Knowledge::Stored,
+            Knowledge::Partial | Knowledge::Earlier => Knowledge::Partial,
+        };
+        let has_holder = has_holder && disk == Disk::Kept && self.has(Rule::NotedOnDisk);
+        let started_late = world.age > Age::Unasked;
+        world.intakes[index] = Intake { roster, knowledge, has_holder, started_late, ..Intake::default() };
+        world.restarts += 1;
+        world.wipes += u8::from(disk == Disk::Wiped);
+        world.rollbacks += u8::from(disk == Disk::RolledBack);
+    }
+
+    fn switch(&self, intake: &mut Intake) {
+        let knowledge = match intake.knowledge {
+            Knowledge::Whole if !self.has(Rule::CopiedAfterNewVoters) => Knowledge::Whole,
+            Knowledge::Whole => Knowledge::Earlier,
+            Knowledge::Earlier if !self.has(Rule::OnlyVotersJustBefore) => Knowledge::Earlier,
+            _ => Knowledge::Partial,
+        };
+        let (wait_began_late, passes) = Default::default();
+        *intake = Intake { roster: intake.roster + 1, knowledge, wait_began_late, passes, ..*intake };
+    }
+
+    /// Those that vote under this roster or a later one.
+    fn members(&self, roster: usize) -> impl Iterator<Item = usize> {
+        (0..MAX_INTAKES).filter(move |index| self.rosters[roster..].iter().any(|it| it.contains(index)))
+    }
+}
+
+impl Model for Bounds {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        let mut world = World { released: vec![Default::default(); self.rosters.len()], ..World::default() };
+        self.members(0).for_each(|index| world.intakes[index].knowledge = Knowledge::Whole);
+        vec![World { is_confirmed: true, ..world }]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        let mut allow = |action, is_allowed: bool| actions.extend(is_allowed.then_some(action));
+        (0..self.rosters.len()).for_each(|roster| allow(Action::Ask(roster), world.age == Age::Unasked));
+        let is_soon =
+            world.age == Age::Adoptable || world.age == Age::Lasting && !self.has(Rule::AdoptedSoon);
+        let is_noted = self.are_enough(Rule::MajorityNotes, world.asked_under, &world.noted);
+        let may_adopt = world.is_confirmed || !self.has(Rule::AdoptedWhileConfirmed);
+        allow(Action::Adopt, is_soon && is_noted && may_adopt && !world.has_lease);
+        allow(Action::Confirm, !world.is_confirmed && (world.has_change || !world.is_table_done));
+        allow(Action::Lapse, world.is_confirmed);
+        allow(Action::Learn, !world.has_change);
+        allow(Action::TableDone, !world.is_table_done && (world.has_change || !world.is_confirmed));
+        allow(Action::Age, matches!(world.age, Age::Adoptable | Age::Lasting));
+        for index in self.members(0) {
+            let intake = &world.intakes[index];
+            let is_voter = self.rosters[intake.roster].contains(&index);
+            allow(Action::Note(index), is_soon && is_voter && intake.roster == world.asked_under);
+            if is_voter && world.restarts < self.restarts {
+                allow(Action::Restart(index, Disk::Kept), true);
+                allow(Action::Restart(index, Disk::Wiped), world.wipes < self.wipes);
+                allow(Action::Restart(index, Disk::RolledBack), world.rollbacks < self.rollbacks);
+            }
+            for &other in self.rosters[intake.roster].iter().filter(|&&other| other != index) {
+                let has_same_voters = world.intakes[other].roster == intake.roster;
+                allow(
+                    Action::Copy(index, other),
+                    is_voter && has_same_voters && self.may_copy(world, intake),
+                );
+            }
+            let may_wait = is_voter && intake.knowledge != Knowledge::Whole;
+            let is_confirmed =
+                self.is_in_force(world, intake.roster) || !self.has(Rule::WaitAfterConfirmation);
+            allow(Action::BeginWait(index), may_wait && is_confirmed && intake.wait_began_late.is_none());
+            let has_passed = |began_late: bool| !began_late || world.age == Age::Ended;
+            allow(Action::EndWait(index), may_wait && intake.wait_began_late.is_some_and(has_passed));
+            let waits_for_edge = intake.has_holder && world.age < Age::Ended && !world.has_change;
+            let is_barred = world.is_table_done || !self.has(Rule::ReleasedAfterConfirmations);
+            let knows_all = intake.knowledge == Knowledge::Whole;
+            allow(Action::Release(index), is_voter && knows_all && is_barred && !waits_for_edge);
+            let has_next = intake.roster + 1 < self.rosters.len();
+            allow(Action::Switch(index), has_next && self.is_in_force(world, intake.roster));
+        }
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut next = world.clone();
+        match action {
+            Action::Ask(roster) => (next.age, next.asked_under) = (Age::Adoptable, roster),
+            Action::Note(index) => (next.noted[index], next.intakes[index].has_holder) = (true, true),
+            Action::Adopt => next.has_lease = true,
+            Action::Confirm => next.is_confirmed = true,
+            Action::Lapse => next.is_confirmed = false,
+            Action::Learn => next.has_change = true,
+            Action::TableDone => next.is_table_done = true,
+            Action::Age if world.age == Age::Adoptable => next.age = Age::Lasting,
+            Action::Age => (next.age, next.has_lease) = (Age::Ended, false),
+            Action::Restart(index, disk) => self.restart(&mut next, index, disk),
+            Action::Copy(index, other) => {
+                let (intake, source) = (&mut next.intakes[index], &world.intakes[other]);
+                intake.has_holder |= source.has_holder;
+                intake.passes[other] = Some(source.knowledge);
+            }
+            Action::BeginWait(index) => next.intakes[index].wait_began_late = Some(world.age > Age::Unasked),
+            Action::EndWait(index) => next.intakes[index].knowledge = Knowledge::Whole,
+            Action::Release(index) => next.released[world.intakes[index].roster][index] = true,
+            Action::Switch(index) => self.switch(&mut next.intakes[index]),
+        }
+        for index in self.members(0) {
+            let intake = next.intakes[index];
+            let has_copied = self.may_copy(&next, &intake) && self.copies_suffice(index, &intake);
+            if has_copied || intake.knowledge == Knowledge::Whole {
+                let (knowledge, has_holder) = (Knowledge::Whole, intake.has_holder);
+                next.intakes[index] =
+                    Intake { roster: intake.roster, knowledge, has_holder, ..Intake::default() };
+            }
+        }
+        // Once the lease has ended, nothing more can go wrong.
+        (next.age < Age::Ended).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(DONE_IS_TRUE, |bounds, world| {
+                !(bounds.is_done(world) && (world.has_lease || world.is_confirmed) && !world.has_change)
+            }),
+            Property::<Self>::sometimes(DONE_EARLY, |bounds, world| {
+                let last = bounds.rosters.len() - 1;
+                let has_copied = |index: usize| world.intakes[index].knowledge == Knowledge::Whole;
+                world.has_lease
+                    && world.restarts == bounds.restarts
+                    && bounds.are_most(last, |index| world.released[last][index] && has_copied(index))
+            }),
+        ]
+    }
+}
