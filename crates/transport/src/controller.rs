@@ -38,7 +38,7 @@ const MOST_GAIN: f32 = 4.0;
 /// The gain that is left near the link's capacity.
 const LEAST_GAIN: f32 = 1.25;
 /// After so many round trips with its share unused, the window doubles in each.
-const ROUND_TRIPS_TO_DOUBLING: f32 = 4.0;
+const ROUND_TRIPS_TO_DOUBLING: f32 = 3.0;
 /// Loss up to this is the path's own. The promises hold to 10%.
 const RANDOM_LOSS: f32 = 1.0 / 3.0;
 /// The share of lost pieces is an average over about so many.
@@ -46,7 +46,7 @@ const PIECES_AVERAGED: f32 = 128.0;
 /// Any path has about this much, and allowing for it would hide the spacing of short trains.
 const SLIGHT_JITTER: Duration = Duration::from_millis(1);
 const JITTER_KEPT_FOR_PIECES: u32 = 1024;
-/// The pace is this much more than a window in each round trip, so that it spreads the window and does not limit it.
+/// The pace is at least this much more than a window in each round trip, so that it spreads the window and does not limit it.
 const PACE_GAIN: f32 = 1.25;
 
 /// What the first piece of an answer shows.
@@ -69,12 +69,14 @@ pub(crate) struct Controller {
     most_rate: f32,
     capacity: Capacity,
     least_round_trip: Duration,
-    least_queueing: LeastDelay,
+    least_delay: LeastDelay,
     least_wait: LeastDelay,
+    last_queueing: Duration,
     lost_share: f32,
     /// The pieces of requests that brought no sample, since the last one. The next speaks for them too.
     unsampled: usize,
-    /// When it last had half of its share in the queue.
+    /// When it last had under half of its share in the queue, and when it had more for some time.
+    last_clear: Time,
     last_queued: Option<Time>,
     has_sample: bool,
     /// When the source sent the newest piece that has come, on the reader's clock less the way there.
@@ -92,10 +94,12 @@ impl Controller {
             most_rate,
             capacity: Capacity::default(),
             least_round_trip: round_trip,
-            least_queueing: LeastDelay::new(now, QUEUE_STANDS_AFTER),
+            least_delay: LeastDelay::new(now, QUEUE_STANDS_AFTER),
             least_wait: LeastDelay::new(now, QUEUE_STANDS_AFTER / 8),
+            last_queueing: Duration::ZERO,
             lost_share: 0.0,
             unsampled: 0,
+            last_clear: now,
             last_queued: None,
             has_sample: false,
             newest_sent: Time::ZERO,
@@ -109,7 +113,7 @@ impl Controller {
 
     /// What it would ask for, once an answer has come.
     pub fn rate(&self) -> Option<f32> {
-        self.has_sample.then_some(self.rate / PACE_GAIN)
+        self.has_sample.then_some(self.rate)
     }
 
     pub fn capacity(&self) -> Option<f32> {
@@ -174,49 +178,70 @@ impl Controller {
         let Sample { load, pieces, round_trip, waited_at_source, sources } = sample;
         // A line that stands at a slow source is a queue too, in which lost pieces and urgent blobs would wait.
         let line = self.least_wait.add(now, waited_at_source).saturating_sub(USUAL_WAIT);
-        // Jitter strikes both ways.
-        let queueing = self.queueing(now, round_trip).saturating_sub(2 * self.jitter) + line;
+        let queueing = self.queueing(now, round_trip) + line;
         // The reader rests between its turns.
         let in_all = self.least_round_trip + waited_at_source.min(USUAL_WAIT) + BULK_BURST + queueing;
-        let in_all_s = in_all.as_secs_f32();
         let queued = load * queueing.div_duration_f32(in_all);
-        let kept = ((1.0 - self.lost_share) / (1.0 - RANDOM_LOSS)).min(1.0);
+        let kept = self.share_kept(queueing);
 
         // No train gets through a queue that overflows, so the link may have become thinner unseen.
         let overflows = kept < 1.0 && queueing > QUEUE_SHARE;
         let capacity = self.capacity.pieces_per_s().filter(|_| !overflows).map(|it| it.min(self.most_rate));
-        let share = capacity.map_or(0.0, |capacity| capacity * QUEUE_SHARE.as_secs_f32());
-        let share = share.max(SHORTEST_TRAIN as f32) / sources as f32;
+        let pieces_in = |time: Duration| capacity.map(|rate| rate * time.as_secs_f32() / sources as f32);
+        let share = pieces_in(QUEUE_SHARE).unwrap_or(0.0).max(SHORTEST_TRAIN as f32 / sources as f32);
 
-        if queued > share / 2.0 || kept < 1.0 {
-            self.last_queued = Some(now);
-        }
-        let unused_for = self.last_queued.map_or(f32::INFINITY, |at| (now - at).div_duration_f32(in_all));
-        let spare = capacity.map_or(f32::INFINITY, |capacity| capacity * in_all_s / (load * sources as f32));
-        let gain = (1.0 + (unused_for / ROUND_TRIPS_TO_DOUBLING).powi(3)).min(spare.sqrt().max(LEAST_GAIN));
-        // One long wait may be a stall or the start of a line.
-        let most_gain = if waited_at_source > USUAL_WAIT { 1.0 } else { MOST_GAIN };
-
+        let clear_for = self.clear_for(now, queued <= share / 2.0 && kept == 1.0, in_all);
+        let spare = pieces_in(in_all).map_or(MOST_GAIN, |all| all / load);
+        let gain = (1.0 + (clear_for / ROUND_TRIPS_TO_DOUBLING).powi(3)).min(spare.sqrt().max(LEAST_GAIN));
+        let most = match () {
+            // One long wait may be a stall or the start of a line.
+            () if waited_at_source > USUAL_WAIT => load,
+            () if self.capacity.is_settled() => load * MOST_GAIN + share,
+            () => load * MOST_GAIN,
+        };
         // The aim rests on the window that caused this answer, so several answers from one queue cut only once.
-        let aim = ((load - queued) * kept * gain + share).clamp(load / MOST_GAIN, load * most_gain);
+        let aim = ((load - queued) * kept * gain + share).clamp(load / MOST_GAIN, most);
         let pieces = pieces + std::mem::take(&mut self.unsampled);
         // A window that was not in use is no reason to change it.
         if aim > self.window.max(load) || aim < self.window.min(load) {
             self.window += (aim - self.window) * (2.0 * pieces as f32 / load).min(1.0);
         }
-        self.window = self.window.max(LEAST_PIECES_PER_S * in_all_s);
+        self.window = self.window.max(LEAST_PIECES_PER_S * in_all.as_secs_f32());
         debug_assert!(self.window.is_finite() && self.window > 0.0);
-        self.rate = (PACE_GAIN * self.window / in_all_s).min(self.most_rate);
-        self.pace.set_rate(self.rate as u64, 2 * BULK_BURST);
+        self.rate = (self.window / in_all.as_secs_f32()).min(self.most_rate);
+        self.pace.set_rate((self.rate * gain.clamp(PACE_GAIN, MOST_GAIN / 2.0)) as u64, 2 * BULK_BURST);
         self.has_sample = true;
     }
 
     /// How much of a round trip was spent in queues.
     fn queueing(&mut self, now: Time, round_trip: Duration) -> Duration {
         self.least_round_trip = self.least_round_trip.min(round_trip);
-        let queueing = round_trip - self.least_round_trip;
-        let standing = self.least_queueing.add(now, queueing);
-        if standing > LONGEST_STANDING_QUEUE { queueing - standing.min(LONGEST_DETOUR) } else { queueing }
+        let delay = round_trip - self.least_round_trip;
+        let standing = self.least_delay.add(now, delay);
+        // On a very thin link a few pieces are a long queue.
+        let few_pieces_s = self.capacity.pieces_per_s().map_or(0.0, |rate| FIRST_PIECES / rate.max(1.0));
+        let is_detour = standing > LONGEST_STANDING_QUEUE + Duration::from_secs_f32(few_pieces_s);
+        let detour = if is_detour { standing.min(LONGEST_DETOUR) } else { Duration::ZERO };
+        // Jitter strikes both ways.
+        delay.saturating_sub(detour + 2 * self.jitter)
+    }
+
+    /// How much of the window the loss leaves. Loss behind a queue says nothing once that has drained.
+    fn share_kept(&mut self, queueing: Duration) -> f32 {
+        if std::mem::replace(&mut self.last_queueing, queueing) > 4 * QUEUE_SHARE && queueing < QUEUE_SHARE {
+            self.lost_share = 0.0;
+        }
+        ((1.0 - self.lost_share) / (1.0 - RANDOM_LOSS)).min(1.0)
+    }
+
+    /// For how many round trips the way has been clear. The brief queue behind a burst does not count.
+    fn clear_for(&mut self, now: Time, is_clear: bool, round_trip: Duration) -> f32 {
+        if is_clear {
+            self.last_clear = now;
+        } else if now - self.last_clear > round_trip / 4 {
+            self.last_queued = Some(now);
+        }
+        self.last_queued.map_or(f32::INFINITY, |queued| (now - queued).div_duration_f32(round_trip))
     }
 }
 
