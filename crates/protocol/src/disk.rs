@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
@@ -151,21 +150,4 @@ impl Stored {
 pub struct Read {
     pub stream: u8,
     pub span: Span,
-}
-
-/// What an edge asks of its spool: a scratch file for the chunks that it passes on. Jobs are done in order. Any write
-/// may fail or be left out, since what is read back is checked.
-#[derive(Clone, Debug)]
-pub enum SpoolJob {
-    Write {
-        offset: u64,
-        bytes: Bytes,
-    },
-    /// Ends with a call of [`crate::Edge::handle_spool_read`], with no bytes if it has failed.
-    Read {
-        offset: u64,
-        length: usize,
-    },
-    /// Frees all the space.
-    Clear,
 }

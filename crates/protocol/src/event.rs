@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use larkspur_catch_up::Account;
 use larkspur_types::Time;
 use serde::Serialize;
 
@@ -50,6 +51,8 @@ pub enum Event {
     /// The edge has given up its lease, because its clock seems to have stood still.
     TimeLost,
     CatchUpBegan,
+    /// Every few seconds of a catch-up, and once more when no chunk is wanted.
+    CatchUpWentOn(Account),
     /// It is not complete if no source could be heard any longer.
     CatchUpEnded {
         took_ms: u64,

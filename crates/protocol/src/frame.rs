@@ -1,6 +1,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use larkspur_catch_up::CHUNK_FRAMES;
 use larkspur_types::Purge;
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +14,6 @@ pub const MAX_FRAME_PURGES: usize = 137;
 pub(crate) const FRAME_HEADER_BYTES: usize = 16;
 /// Logs may hold frames this large, which travel in fragments.
 pub const MAX_STORED_FRAME_PURGES: usize = 160;
-
-/// Catch-up reads a stream in spans that start at a multiple of this many positions.
-pub const CHUNK_FRAMES: u64 = 256;
 
 /// A forger gets one guess for each datagram.
 pub(crate) const FRAME_TAG_BYTES: usize = 8;

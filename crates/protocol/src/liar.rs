@@ -59,7 +59,7 @@ impl Liar {
                 self.inflate(&mut answer.digest);
                 network.send(to, outbox.encode(&body, tail));
             }
-            Body::ChunkPiece(_) if tail.len() > UNSEEN_BY_CRC.len() => {
+            Body::CatchUp(_) if tail.len() > UNSEEN_BY_CRC.len() => {
                 let mut message = message.to_vec();
                 let at = message.len() - self.rng.usize(UNSEEN_BY_CRC.len()..=tail.len());
                 for (byte, change) in message[at..].iter_mut().zip(UNSEEN_BY_CRC) {

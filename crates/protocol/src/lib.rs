@@ -49,7 +49,7 @@ use larkspur_types::{position, span};
 pub use catch_up::{Brief, ChunkWorker, Note};
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use datagram::{BULK_MARKS, MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_bulk, is_patient};
-pub use disk::{Batch, ClockReading, Fence, Marks, NetworkMarks, Read, SpoolJob, Stored};
+pub use disk::{Batch, ClockReading, Fence, Marks, NetworkMarks, Read, Stored};
 pub use edge::Edge;
 pub use era::Era;
 pub use event::{Event, EventCursor, Events, HeadCause, RouteCause};
@@ -59,6 +59,7 @@ pub use frame::{
 pub use home::{Home, Homes, Sender};
 pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHost};
 pub use intake::Intake;
+pub use larkspur_catch_up::{Account, SpoolJob};
 pub use larkspur_credentials::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Mac, MacKey};
 pub use larkspur_transport as bulk;
 pub use lease::{Succession, Terms};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_protocol::{Event, EventCursor, Events};
+use larkspur_protocol::{Account, Event, EventCursor, Events};
 use larkspur_types::{Time, TokenBucket};
 use tracing::{debug, field, info, warn};
 
@@ -21,6 +21,7 @@ fn topic(event: &Event) -> &'static str {
         Event::IntakeChosen { .. } => "intake",
         Event::LeaseGained | Event::LeaseLost | Event::TimeLost => "lease",
         Event::CatchUpBegan | Event::CatchUpEnded { .. } => "catch_up",
+        Event::CatchUpWentOn(_) => "chunks",
         Event::LastResort { .. } => "last_resort",
         Event::StartedLate => "start",
         Event::EpochOpened { .. } => "epoch",
@@ -111,6 +112,31 @@ fn write((event, skipped): (Event, u64)) {
         Event::TimeLost => warn!(topic, skipped, "this machine seems to have been frozen with its clock"),
         Event::LeaseLost => warn!(topic, skipped, "unconfirmed: this node may lack an acknowledged purge"),
         Event::CatchUpBegan => info!(topic, skipped, "catching up on missed purges"),
+        Event::CatchUpWentOn(account) => {
+            let Account { wanted, offered, fetching, slowest, slowest_ms, bytes, out_of_turn, moved, failed } =
+                account;
+            let [host_kb, city_kb, feeders_kb, region_kb, logs_kb, far_kb] = bytes.map(|bytes| bytes / 1000);
+            let slowest = slowest.map(field::display);
+            info!(
+                topic,
+                wanted,
+                offered,
+                fetching,
+                slowest,
+                slowest_ms,
+                host_kb,
+                city_kb,
+                feeders_kb,
+                region_kb,
+                logs_kb,
+                far_kb,
+                out_of_turn,
+                moved,
+                failed,
+                skipped,
+                "catch-up's chunks so far"
+            );
+        }
         Event::CatchUpEnded { took_ms, is_complete } => {
             info!(topic, took_ms, is_complete, skipped, "catch-up has ended")
         }

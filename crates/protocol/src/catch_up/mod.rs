@@ -1,38 +1,36 @@
 //! Catch-up beyond the history, as the download of a file.
 //!
-//! The file is the intakes' logs, in [`Chunk`]s that are named by position. All the work on them is the
-//! [`ChunkWorker`]'s, which has a thread of its own below the protocol's. The node only decides when it is behind, in
+//! The file is the intakes' logs, in chunks that are named by position, and [`larkspur_catch_up`] decides who fetches
+//! each from whom. All the work on them is the [`ChunkWorker`]'s, which has a thread of its own below the protocol's.
+//! The node only decides when it is behind, in
 //! its [`Backlog`], shows the worker what it holds, and takes note of what has come.
 
 mod backlog;
 mod brief;
 mod chunk;
-mod orders;
-mod shelf;
-mod sources;
-mod waiters;
 mod worker;
 
 use std::collections::VecDeque;
 
+pub(crate) use larkspur_catch_up::Surroundings;
+use larkspur_catch_up::{CHUNKS_KEPT_FOR, ChunkName, StreamView, VIEW_INTERVAL, View};
 use larkspur_types::Time;
 
 use crate::config::Config;
 use crate::context::Context;
 use crate::disk::Read;
-use crate::event::Events;
+use crate::event::{Event, Events};
 use crate::frame::Frame;
 use crate::host::Skip;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::streams::{Stream, Streams};
-use crate::timing::{CHUNKS_KEPT_FOR, ORDER_INTERVAL};
-use crate::wire::{ChunkName, Nonce};
+use crate::timing::ACCOUNT_INTERVAL;
+use crate::wire::Nonce;
 use backlog::Backlog;
 pub(crate) use brief::Delivery;
 pub use brief::{Brief, Note};
-use brief::{FromWorker, StreamView, Tally, ToWorker, View};
-pub(crate) use chunk::Chunk;
-pub(crate) use sources::Surroundings;
+use brief::{FromWorker, Round, Tally, ToWorker};
+use chunk::CheckedChunk;
 pub use worker::ChunkWorker;
 
 pub(crate) struct CatchUp {
@@ -52,6 +50,8 @@ pub(crate) struct CatchUp {
     awaits_tally: bool,
     is_worker_busy: bool,
     worker_bytes: usize,
+    /// While the worker wants chunks: when it last gave an account or began, and whether it has given one.
+    accounted: Option<(Time, bool)>,
     is_reading: bool,
     link_bytes_per_s: Option<u64>,
     /// How far the last view let the worker apply each stream, and how far it may be doing so.
@@ -62,7 +62,7 @@ pub(crate) struct CatchUp {
     reading: Vec<ChunkName>,
     /// A chunk that the log could not supply, and those that peers have sent in place of such since the last tick.
     unreadable: Option<ChunkName>,
-    replacements: Vec<Chunk>,
+    replacements: Vec<CheckedChunk>,
 }
 
 impl CatchUp {
@@ -80,6 +80,7 @@ impl CatchUp {
             awaits_tally: false,
             is_worker_busy: false,
             worker_bytes: 0,
+            accounted: None,
             is_reading: false,
             link_bytes_per_s: None,
             allowed: Default::default(),
@@ -185,7 +186,7 @@ impl CatchUp {
         self.unreadable.take()
     }
 
-    pub fn replacement(&self, name: ChunkName) -> Option<&Chunk> {
+    pub fn replacement(&self, name: ChunkName) -> Option<&CheckedChunk> {
         self.replacements.iter().find(|chunk| chunk.names().contains(&name))
     }
 
@@ -221,6 +222,13 @@ impl CatchUp {
         }
         cx.counters.catch_up_bytes_sent += tally.bytes_sent;
         cx.counters.malformed_messages += tally.malformed_messages;
+        let (since, has_given_one) = self.accounted.unwrap_or((now, false));
+        let is_done = tally.account.wanted == 0;
+        let is_due = if is_done { has_given_one } else { now - since >= ACCOUNT_INTERVAL };
+        self.accounted = (!is_done).then_some(if is_due { (now, true) } else { (since, has_given_one) });
+        if is_due {
+            cx.events.emit(now, Event::CatchUpWentOn(tally.account));
+        }
     }
 
     fn read(&mut self, name: ChunkName, streams: &Streams) {
@@ -259,7 +267,7 @@ impl CatchUp {
     ) {
         self.replacements.clear();
         let (target, elapsed) = (self.backlog.target(), now - self.round_began);
-        let interval = if target.is_some() || self.is_worker_busy { ORDER_INTERVAL } else { CHUNKS_KEPT_FOR };
+        let interval = if target.is_some() || self.is_worker_busy { VIEW_INTERVAL } else { CHUNKS_KEPT_FOR };
         if self.awaits_tally || elapsed < interval {
             return;
         }
@@ -267,33 +275,40 @@ impl CatchUp {
         let is_wary = is_edge && streams.is_wary(now);
         let show = |(index, stream): (u8, &Stream)| {
             let discarded = self.discarded.as_ref().map(|discarded| discarded[usize::from(index)]);
-            // An intake saves each frame, and a wary edge weighs each.
-            let dater = (is_edge && !is_wary && target.is_some())
-                .then(|| stream.dater(self.reserved[usize::from(index)]));
             StreamView {
                 held: stream.held.clone(),
                 floor: stream.history.floor().min(discarded.unwrap_or(Position(u64::MAX))),
                 discarded,
                 gone: self.gone[usize::from(index)],
-                dater: dater.filter(|dater| dater.through > stream.held.prefix()),
             }
         };
         let view = View {
-            era: cx.outbox.era,
             streams: streams.iter().map(show).collect(),
             target: target.filter(|_| !self.is_paused).cloned(),
             around: around(cx.config()),
             is_wary,
-            key: cx.intake_keys().map(|keys| keys.shared().clone()),
             pushed_bytes_per_s: (std::mem::take(&mut self.pushed_bytes) as f32 / elapsed.as_secs_f32())
                 as u64,
         };
-        for (index, stream) in view.streams.iter().enumerate() {
-            self.allowed[index] = stream.dater.as_ref().map_or(Position(0), |dater| dater.through);
+        // An intake saves each frame, and a wary edge weighs each.
+        let dater = |(index, stream): (u8, &Stream)| {
+            (is_edge && !is_wary && target.is_some())
+                .then(|| stream.dater(self.reserved[usize::from(index)]))
+                .filter(|dater| dater.through > stream.held.prefix())
+        };
+        let daters = Vec::from_iter(streams.iter().map(dater));
+        for (index, dater) in daters.iter().enumerate() {
+            self.allowed[index] = dater.as_ref().map_or(Position(0), |dater| dater.through);
             self.applying[index] = self.applying[index].max(self.allowed[index]);
         }
-        self.round_began = (self.round_began + ORDER_INTERVAL).max(now - ORDER_INTERVAL / 2);
+        let round = Round {
+            era: cx.outbox.era,
+            view,
+            daters,
+            key: cx.intake_keys().map(|keys| keys.shared().clone()),
+        };
+        self.round_began = (self.round_began + VIEW_INTERVAL).max(now - VIEW_INTERVAL / 2);
         self.awaits_tally = true;
-        self.briefs.push_back(Brief(ToWorker::View(Box::new(view))));
+        self.briefs.push_back(Brief(ToWorker::Round(Box::new(round))));
     }
 }

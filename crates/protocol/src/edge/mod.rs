@@ -320,7 +320,6 @@ impl Edge {
                 Some(overlay) => overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
                 None => config.present_intakes().collect(),
             },
-            ..Surroundings::default()
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
     }

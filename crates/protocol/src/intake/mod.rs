@@ -187,8 +187,7 @@ impl Intake {
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
             Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
             Body::TableOffer => self.table.hear_offer(now, tail),
-            Body::Push { .. } | Body::DirectPush | Body::Repair | Body::ChunkPiece { .. }
-                if self.replication.is_full() => {}
+            Body::Push { .. } | Body::DirectPush | Body::Repair if self.replication.is_full() => {}
             body => node.handle_transfer(now, Message { from, body, tail }, host),
         }
     }
@@ -418,15 +417,12 @@ impl Intake {
             &node.clocks,
         );
         self.replication.backfill(now, &node.streams, &mut node.catch_up, &mut node.cx.events);
-        let (overlay, reports) = (&self.overlay, self.replication.quorum().in_touch(now));
+        let overlay = &self.overlay;
         let around = |_: &Config| Surroundings {
             feeders: Vec::new(),
             sites: Some(overlay.sites(now)),
             upstreams: overlay.upstreams(now),
             intakes: overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
-            synced: reports.map(|it| (overlay.intake_address(it.index), it.synced.clone())).collect(),
-            is_recovering: !self.replication.is_recovered(),
-            is_unconfirmed: !node.lease.is_valid(now),
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
         // An acknowledgement waits for this intake's vote, and beside a short round trip a beat is long.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larkspur_catch_up::ChunkName;
 use larkspur_types::Time;
 
 use super::quorum::Quorum;
@@ -11,7 +12,6 @@ use crate::event::Events;
 use crate::position::{Position, Positions};
 use crate::streams::Streams;
 use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
-use crate::wire::ChunkName;
 
 const MAX_DAMAGED_CHUNKS: usize = 1024;
 

@@ -23,6 +23,7 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_catch_up::ChunkName;
 use larkspur_types::{Purge, Time, VERSIONS_IN_A_LEAP};
 
 pub use mileage::Mileages;
@@ -45,7 +46,6 @@ use crate::status::IntakeState;
 use crate::streams::Streams;
 use crate::table::Registers;
 use crate::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
-use crate::wire::ChunkName;
 use backfill::Backfill;
 use birth::Birth;
 use claimer::Claimer;

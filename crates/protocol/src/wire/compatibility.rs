@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_catch_up::{self as catch_up, ChunkName, Log, Neighbours, Offer, PackedSpans};
 use larkspur_credentials::{EdgeId, IntakeKeys, MacKey};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::ask_batch::{AskBatch, PackedAsks};
-use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Log, Reading, Standing};
 use super::city::{CityId, CityView, Join, MemberReport, Placement};
 use super::digest::{Digest, StreamDigest};
 use super::envelope::{Envelope, Undecodable};
@@ -294,22 +294,20 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         waited_us: 55,
         sent_us: 66,
     };
-    let bundles = [("chunk_piece", Body::ChunkPiece(piece), frame)];
+    let bundles = [("chunk_piece", Body::CatchUp(catch_up::Message::Piece(piece)), frame)];
     let logs = [Log { address: address(0), round_trip_ms: 80 }].into_iter().collect();
-    let order = ChunkOrder {
-        names: vec![name],
-        lacking: 7,
-        standing: Standing::Feeder,
-        relays: Some(1),
+    let spans = || PackedSpans::new([(1, SPAN)]);
+    let neighbours =
+        Neighbours { host: vec![address(2)], city: vec![address(3)], seeders: vec![address(4)], logs };
+    let chunk_ask = catch_up::Ask {
+        wanted: spans(),
         sent: Time::ZERO,
+        copies: 2,
+        wants_neighbours: true,
+        relays: Some(1),
     };
-    let offer = ChunkOffer {
-        ready: vec![name],
-        awaited: vec![name],
-        declined: vec![name],
-        gone: Some(Positions::zero(INTAKES)),
-        ordered: Some(Time::ZERO),
-    };
+    let gone = Some(Positions::zero(INTAKES));
+    let offer = Offer { asked: Time::ZERO, ready: spans(), coming: spans(), declined: spans(), gone };
     let fetch = Fetch { name, ticket, copies: 2, indexes: [2, 200].into_iter().collect() };
     let parcel = |base| Parcel { base, through: NEXT_REVISION, has_secrets: true, bytes: 3000 };
     let table_request = TableRequest { held: REVISION, wants_secrets: false, wants_snapshot: true };
@@ -337,14 +335,10 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("peers", Body::Peers(vec![address(2), ipv6])),
         ("report", report(true, false)),
         ("report_to_a_rival", report(false, true)),
-        (
-            "reading",
-            Body::Reading(Reading { is_done: false, standing: Standing::Member, wants_neighbours: true }),
-        ),
-        ("chunk_sources", Body::ChunkSources(Box::new(ChunkSources { readers: vec![address(2)], logs }))),
-        ("chunk_order", Body::ChunkOrder(order)),
-        ("chunk_offer", Body::ChunkOffer(Box::new(offer))),
-        ("chunk_fetch", Body::ChunkFetch(Box::new(fetch))),
+        ("chunk_ask", Body::CatchUp(catch_up::Message::Ask(Box::new(chunk_ask)))),
+        ("chunk_offer", Body::CatchUp(catch_up::Message::Offer(Box::new(offer)))),
+        ("chunk_neighbours", Body::CatchUp(catch_up::Message::Neighbours(Box::new(neighbours)))),
+        ("chunk_fetch", Body::CatchUp(catch_up::Message::Fetch(Box::new(fetch)))),
         ("table_request", Body::TableRequest(Box::new(table_request))),
         ("intake_leave", Body::IntakeLeave { incarnation: 7 }),
         (

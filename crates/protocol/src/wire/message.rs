@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::ask_batch::AskBatch;
-use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Reading};
 use super::city::Join;
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce};
@@ -15,7 +14,7 @@ use super::parity::Parity;
 use super::plan::{Advice, Links};
 use super::sightings::Sightings;
 use super::vouch::StreamTime;
-use crate::bulk::{Fetch, Piece};
+use crate::bulk::Fetch;
 use crate::disk::Fence;
 use crate::era::Era;
 use crate::home::Home;
@@ -56,13 +55,8 @@ pub(crate) enum Body {
         intake: u8,
         hops_left: u8,
     },
-    Reading(Reading),
-    ChunkSources(Box<ChunkSources>),
-    ChunkOrder(ChunkOrder),
-    ChunkOffer(Box<ChunkOffer>),
-    ChunkFetch(Box<Fetch<ChunkName>>),
-    /// The piece's bytes follow.
-    ChunkPiece(Piece),
+    /// For the chunk worker. A piece's bytes follow.
+    CatchUp(larkspur_catch_up::Message),
     /// The XOR of the frames' payloads follows.
     Parity(Parity),
     Links(Links),
@@ -219,24 +213,13 @@ impl Body {
     }
 
     pub(super) fn is_about_chunks(&self) -> bool {
-        matches!(
-            self,
-            Self::Reading(_)
-                | Self::ChunkSources(_)
-                | Self::ChunkOrder(_)
-                | Self::ChunkOffer(_)
-                | Self::ChunkFetch(_)
-                | Self::ChunkPiece(_)
-        )
+        matches!(self, Self::CatchUp(_))
     }
 
     fn fits(&self, intakes: usize) -> bool {
         let exists = |stream: u8| usize::from(stream) < intakes;
         match self {
             Self::Pull(pull) => pull.wanted.iter().all(|&(stream, _)| exists(stream)),
-            Self::ChunkOrder(order) => order.names.iter().all(|name| name.fits(intakes)),
-            Self::ChunkOffer(offer) => offer.gone.as_ref().is_none_or(|gone| gone.len() <= intakes),
-            Self::ChunkFetch(fetch) => fetch.name.fits(intakes),
             // It may come from an intake that was added, of which the receiver has yet to learn.
             Self::Blank(blank) => usize::from(blank.index) < crate::position::MAX_INTAKES,
             Self::Seat(seat) => exists(seat.index),

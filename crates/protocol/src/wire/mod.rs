@@ -1,7 +1,6 @@
 //! Messages as they travel. [`envelope`] has their layout, and the rule by which later releases add to them.
 
 mod ask_batch;
-mod chunks;
 mod city;
 #[cfg(test)]
 mod compatibility;
@@ -22,10 +21,6 @@ mod subscription;
 mod vouch;
 
 pub(crate) use ask_batch::{AskBatch, PackedAsks};
-pub(crate) use chunks::{
-    ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Log, NAMES_IN_A_MESSAGE, READERS_IN_A_MESSAGE, Reading,
-    Standing,
-};
 pub(crate) use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, Neighbours, Placement};
 pub(crate) use digest::{Digest, StreamDigest};
 pub(crate) use envelope::{Undecodable, append};

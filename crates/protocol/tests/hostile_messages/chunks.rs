@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use larkspur_protocol::bulk::{Blob, Fetch, Label, Piece};
+use larkspur_catch_up::{Ask, ChunkName, Log, Message, Neighbours, Offer, PackedSpans};
+use larkspur_protocol::bulk::{Blob, Fetch, Label, Piece, Ticket};
 use larkspur_protocol::{BULK_MARKS, Position};
+use larkspur_types::Time;
 use serde::Serialize;
 
-use crate::network::kind::{CHUNK_FETCH, CHUNK_OFFER, CHUNK_ORDER, CHUNK_PIECE, CHUNK_SOURCES, READING};
+use crate::network::kind::CATCH_UP;
 use crate::network::{Net, Packet, address, ms};
-
-type Name = (u8, u64);
 
 /// Near the start, an epoch's end or the last position, so that messages often name the same chunks.
 fn position(random: &mut Rng) -> u64 {
@@ -26,13 +26,13 @@ fn encode(fields: impl Serialize) -> Vec<u8> {
 }
 
 /// A body, to which no later release has appended anything.
-fn body(fields: impl Serialize) -> Vec<u8> {
-    encode((fields, 0u8))
+fn body(message: Message) -> Vec<u8> {
+    encode((CATCH_UP, message, 0u8))
 }
 
 /// Answers with a few frames or with noise, whole or as a piece that claims to be part of more.
-fn piece(random: &mut Rng, fetch: Fetch<Name>) -> Vec<u8> {
-    let (stream, first) = fetch.name;
+fn piece(random: &mut Rng, fetch: Fetch<ChunkName>) -> Vec<u8> {
+    let ChunkName { stream, position: Position(first) } = fetch.name;
     // An edge puts no MAC before the frames.
     let mut bytes = vec![0; 16];
     for number in 0..random.u64(..5) {
@@ -52,32 +52,73 @@ fn piece(random: &mut Rng, fetch: Fetch<Name>) -> Vec<u8> {
         waited_us: random.u32(..),
         sent_us: random.u32(..),
     };
-    [body((CHUNK_PIECE, piece)), bytes].concat()
+    [body(Message::Piece(piece)), bytes].concat()
+}
+
+/// Any numbers at all, for up to more streams than a network can have.
+fn spans(random: &mut Rng) -> PackedSpans {
+    let code = |random: &mut Rng| match random.u8(..8) {
+        0 => u128::MAX,
+        1..4 => random.u128(..600),
+        _ => u128::from(position(random)) << 1 | 1,
+    };
+    let streams = (0..random.choice([1, 3, 3, 20]).unwrap())
+        .map(|_| Vec::from_iter((0..random.usize(..6)).map(|_| code(random))));
+    postcard::from_bytes(&encode(Vec::from_iter(streams))).unwrap()
 }
 
 /// Whatever a reader or a source might say unasked.
-fn remark(random: &mut Rng, names: &[Name]) -> Vec<u8> {
-    let relays = random.choice([None, Some(0u8), Some(0), Some(u8::MAX)]).unwrap();
+fn remark(random: &mut Rng) -> Vec<u8> {
     let nodes = Vec::from_iter((0..random.usize(..6)).map(address));
-    match random.u8(..6) {
-        0 => body((READING, random.bool(), random.u8(..3), random.bool())),
-        1 => body((CHUNK_SOURCES, &nodes, Vec::from_iter(nodes.iter().map(|&it| (it, random.u16(..)))))),
-        2 => {
-            body((CHUNK_OFFER, names, names, names, Some(vec![position(random); 3]), Some(position(random))))
+    let time = Time::from_nanos(position(random));
+    body(match random.u8(..6) {
+        0 => {
+            let logs = nodes.iter().map(|&address| Log { address, round_trip_ms: random.u16(..) }).collect();
+            Message::Neighbours(Box::new(Neighbours {
+                host: nodes.clone(),
+                city: nodes.clone(),
+                seeders: nodes,
+                logs,
+            }))
         }
-        3 => body((CHUNK_FETCH, names[0], [0u8; 8], random.u8(..), vec![0, 1, u32::MAX])),
-        _ => body((CHUNK_ORDER, names, random.u32(..), random.u8(..3), relays, position(random))),
-    }
+        1 => {
+            let [ready, coming, declined] = [(); 3].map(|()| spans(random));
+            let gone = Some((0..random.usize(..6)).map(|_| Position(position(random))).collect());
+            Message::Offer(Box::new(Offer { asked: time, ready, coming, declined, gone }))
+        }
+        2 => Message::Fetch(Box::new(Fetch {
+            name: ChunkName {
+                stream: random.choice([0, 2, 3, u8::MAX]).unwrap(),
+                position: Position(position(random)),
+            },
+            ticket: Ticket { transfer: 0, request: random.u32(..) },
+            copies: random.u8(..),
+            indexes: [0, 1, u32::MAX].into_iter().collect(),
+        })),
+        _ => Message::Ask(Box::new(Ask {
+            wanted: spans(random),
+            sent: time,
+            copies: random.u8(..),
+            wants_neighbours: random.bool(),
+            relays: random.choice([None, Some(0), Some(0), Some(u8::MAX)]).unwrap(),
+        })),
+    })
 }
 
 /// The reply of a source that claims to have everything.
 fn reply(random: &mut Rng, packet: &Packet) -> Option<Vec<u8>> {
-    match packet.kind() {
-        CHUNK_ORDER => {
-            let names: Vec<Name> = postcard::from_bytes(packet.fields()).ok()?;
-            Some(body((CHUNK_OFFER, names, 0u8, 0u8, None::<u8>, None::<u8>)))
+    match postcard::from_bytes(packet.fields()).ok()? {
+        Message::Ask(ask) => {
+            let (coming, declined) = Default::default();
+            Some(body(Message::Offer(Box::new(Offer {
+                asked: ask.sent,
+                ready: ask.wanted,
+                coming,
+                declined,
+                gone: None,
+            }))))
         }
-        CHUNK_FETCH => Some(piece(random, postcard::from_bytes(packet.fields()).ok()?)),
+        Message::Fetch(fetch) => Some(piece(random, *fetch)),
         _ => None,
     }
 }
@@ -100,15 +141,13 @@ fn made_up_catch_up_causes_no_panic() {
         let heard = Rc::new(RefCell::new(Vec::new()));
         let tap = heard.clone();
         net.drop_if(move |packet| {
-            let is_catch_up = (READING..=CHUNK_PIECE).contains(&packet.kind());
+            let is_catch_up = packet.is_catch_up();
             tap.borrow_mut().extend(is_catch_up.then(|| packet.clone()));
             is_catch_up
         });
         for _ in 0..40 {
-            let names =
-                Vec::from_iter((0..random.usize(1..9)).map(|_| (random.u8(..3), position(&mut random))));
             let (from, to) = (random.usize(net.ids()), random.usize(net.ids()));
-            net.inject(to, &[&headers[from][..], &remark(&mut random, &names)].concat());
+            net.inject(to, &[&headers[from][..], &remark(&mut random)].concat());
             net.run(ms(20));
             for packet in heard.take() {
                 kinds.insert(packet.kind());
@@ -119,6 +158,6 @@ fn made_up_catch_up_causes_no_panic() {
         }
         frames_taken += net.ids().map(|node| net.status(node).counters.frames_caught_up).sum::<u64>();
     }
-    assert!((READING..=CHUNK_PIECE).all(|kind| kinds.contains(&kind)), "nodes sent only {kinds:?}");
+    assert!(kinds.len() == 5, "nodes sent only {kinds:?}");
     assert!(frames_taken > 0, "no made-up chunk was taken");
 }

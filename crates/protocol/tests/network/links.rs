@@ -18,25 +18,23 @@ pub mod kind {
     pub const LEASE_ASK: u8 = 9;
     pub const REPORT: u8 = 10;
     pub const FORWARD: u8 = 11;
-    pub const READING: u8 = 12;
-    pub const CHUNK_SOURCES: u8 = 13;
-    pub const CHUNK_ORDER: u8 = 14;
-    pub const CHUNK_OFFER: u8 = 15;
-    pub const CHUNK_FETCH: u8 = 16;
-    pub const CHUNK_PIECE: u8 = 17;
-    pub const PARITY: u8 = 18;
-    pub const LINKS: u8 = 19;
-    pub const ADVICE: u8 = 20;
-    pub const TABLE_REQUEST: u8 = 21;
-    pub const TABLE_PARCEL: u8 = 22;
-    pub const LEASE_ASKS: u8 = 24;
-    pub const LEASE_GRANTS: u8 = 26;
-    pub const LEASE_GRANT: u8 = 27;
-    pub const DIRECT_PUSH: u8 = 30;
-    pub const TABLE_FETCH: u8 = 33;
-    pub const TABLE_PIECE: u8 = 34;
-    pub const BLANK: u8 = 38;
-    pub const ORIGINS: u8 = 40;
+    pub const CATCH_UP: u8 = 12;
+    pub const PARITY: u8 = 13;
+    pub const LINKS: u8 = 14;
+    pub const ADVICE: u8 = 15;
+    pub const TABLE_REQUEST: u8 = 16;
+    pub const TABLE_PARCEL: u8 = 17;
+    pub const LEASE_ASKS: u8 = 19;
+    pub const LEASE_GRANTS: u8 = 21;
+    pub const LEASE_GRANT: u8 = 22;
+    pub const DIRECT_PUSH: u8 = 25;
+    pub const TABLE_FETCH: u8 = 28;
+    pub const TABLE_PIECE: u8 = 29;
+    pub const BLANK: u8 = 33;
+    pub const ORIGINS: u8 = 35;
+    /// Catch-up has kinds of its own, which are counted from here.
+    pub const CHUNK_ASK: u8 = 200;
+    pub const CHUNK_PIECE: u8 = CHUNK_ASK + 4;
 }
 
 /// The version and the sender come before the era, which is a varint, and the kind.
@@ -72,7 +70,14 @@ impl Packet {
     pub fn kind(&self) -> u8 {
         let mut after_era =
             self.bytes.iter().skip(self.era_offset()).skip_while(|&&byte| byte >= 0x80).skip(1);
-        after_era.next().copied().unwrap_or(u8::MAX)
+        match [after_era.next(), after_era.next()] {
+            [Some(&kind::CATCH_UP), Some(own)] => kind::CHUNK_ASK.saturating_add(*own),
+            [kind, _] => kind.copied().unwrap_or(u8::MAX),
+        }
+    }
+
+    pub fn is_catch_up(&self) -> bool {
+        (kind::CHUNK_ASK..=kind::CHUNK_PIECE).contains(&self.kind())
     }
 
     /// All that follows the kind.

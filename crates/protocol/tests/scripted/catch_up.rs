@@ -60,7 +60,7 @@ fn time_to_catch_up_under_heavy_loss(seed: u64) -> Duration {
     net.run_with_purges(secs(70), 0, ms(4));
     net.heal();
     let mut random = fastrand::Rng::with_seed(seed);
-    let is_catch_up = |packet: &Packet| (kind::READING..=kind::CHUNK_PIECE).contains(&packet.kind());
+    let is_catch_up = |packet: &Packet| packet.is_catch_up();
     net.drop_if(move |packet| (is_catch_up(packet) || packet.kind() == kind::REPAIR) && random.u8(..5) > 0);
     let took = net.run_until(secs(9), |net| net.is_serving(edges[0]));
     assert_eq!(net[edges[0]].host.last_resorts(), []);
@@ -101,7 +101,7 @@ fn return_at_the_edge_of_retention(frames_lost: i64) -> (Vec<Skip>, usize) {
     let wants = Rc::new(Cell::new(0));
     let counter = wants.clone();
     net.drop_if(move |packet| {
-        counter.set(counter.get() + usize::from(packet.kind() == kind::CHUNK_ORDER));
+        counter.set(counter.get() + usize::from(packet.kind() == kind::CHUNK_ASK));
         false
     });
     net.run_until(secs(2), |net| net.is_serving(edges[0]));
@@ -199,7 +199,7 @@ fn a_short_stall_in_a_burst_starts_no_catch_up() {
         }
     });
     assert!(net.status(stalled).counters.frames_repaired > 500, "the script has missed its aim");
-    assert!(!packets.iter().any(|packet| (kind::READING..=kind::CHUNK_PIECE).contains(&packet.kind())));
+    assert!(!packets.iter().any(|packet| packet.is_catch_up()));
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn an_order_that_no_log_can_meet_ends_with_its_reader() {
     net.heal();
     let is_passed_on = |net: &mut Net| {
         let packets = net.record(|net| net.run(ms(500)));
-        packets.iter().any(|packet| packet.from < 3 && packet.kind() == kind::CHUNK_ORDER)
+        packets.iter().any(|packet| packet.from < 3 && packet.kind() == kind::CHUNK_ASK)
     };
     net.run(secs(1));
     assert!(is_passed_on(&mut net), "the script has missed its aim");

@@ -1,6 +1,7 @@
 //! Which other city a feeder or an intake turns to for each need, apart from the push.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
@@ -57,11 +58,8 @@ impl Overlay {
     }
 
     /// The other sites that answer, each with its least recent round trip.
-    pub fn sites(&self, now: Time) -> Vec<Source> {
-        let site = |(contact, _): (&Contact, _)| Source {
-            address: contact.address,
-            round_trip: contact.round_trip(),
-        };
+    pub fn sites(&self, now: Time) -> Vec<(SocketAddr, Duration)> {
+        let site = |(contact, _): (&Contact, _)| (contact.address, contact.round_trip());
         self.peers.live(now).map(site).collect()
     }
 

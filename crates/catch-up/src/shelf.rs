@@ -1,26 +1,41 @@
-//! The chunks that a node can send: the latest in memory, and the rest in an edge's spool or an intake's log.
+//! The chunks that a node can send: the latest in memory, and the rest in an edge's spool, its history or an intake's log.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
 
 use bytes::Bytes;
+use larkspur_transport::{Blob, Label, Stock};
 use larkspur_types::Time;
+use larkspur_types::position::Position;
+use larkspur_types::span::Span;
 
-use super::brief::View;
-use super::chunk::Chunk;
-use crate::bulk::{Blob, Label, Stock};
-use crate::disk::SpoolJob;
-use crate::frame::Frame;
-use crate::position::Position;
-use crate::timing::CHUNKS_KEPT_FOR;
-use crate::wire::ChunkName;
+use crate::chunk::{Chunk, ChunkName};
+use crate::spans::StreamSets;
+use crate::timing::{FAILURE_COUNTS_FOR, SPREADS_WITHIN, UNREADABLE_FOR};
+use crate::view::View;
 
-/// About a sixth of a second at full speed. Most chunks are passed on within that.
-pub(super) const MEMORY_BYTES: usize = 12 << 20;
+/// Most chunks are passed on before so many more have come.
+pub(crate) const MEMORY_BYTES: usize = 16 << 20;
 /// A spool takes no more. That is about an hour of 40,000 purges a second.
 const SPOOL_BYTES: u64 = 1 << 30;
 /// No further read of a disk begins while so many are under way.
 const MOST_READS: usize = 16;
+
+/// What an edge asks of its spool: a scratch file for the chunks that it passes on. Jobs are done in order. Any write
+/// may fail or be left out, since what is read back is checked.
+#[derive(Clone, Debug)]
+pub enum SpoolJob {
+    Write {
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// Ends with a call of [`crate::Swarm::handle_spool_read`], with no bytes if it has failed.
+    Read {
+        offset: u64,
+        length: usize,
+    },
+    /// Frees all the space.
+    Clear,
+}
 
 struct Entry {
     after: Position,
@@ -28,14 +43,16 @@ struct Entry {
     in_memory: Option<Bytes>,
     /// The write may have failed, which the label shows when it is read.
     spooled_at: Option<u64>,
-    /// Readers that have been offered it, and have yet to fetch it.
-    owed: Vec<SocketAddr>,
+    /// If it leaves memory before this, it goes to the spool.
+    needed_until: Time,
 }
 
 #[derive(Default)]
-pub(super) struct Shelf {
+pub(crate) struct Shelf {
     /// By the last name of each. None lies within another.
     entries: BTreeMap<ChunkName, Entry>,
+    /// What the node offers. A fetch of it may still fail.
+    pub offered: StreamSets,
     /// The last name and the size of each chunk in memory, from the one that has been unused for longest.
     in_memory: VecDeque<(ChunkName, usize)>,
     memory_bytes: usize,
@@ -43,15 +60,11 @@ pub(super) struct Shelf {
     reading: Vec<(ChunkName, Option<u64>)>,
     /// When the node last failed to supply each.
     unreadable: BTreeMap<ChunkName, Time>,
-    /// The same for earlier failures, after which it may be tried again.
-    suspect: BTreeMap<ChunkName, Time>,
     has_spool: bool,
-    /// A feeder is where latecomers turn, so it keeps every chunk. A member keeps those that it owes.
-    pub spools_all: bool,
     spool_end: u64,
     pub spool_jobs: VecDeque<SpoolJob>,
     /// What to ask the node for.
-    pub reads: Vec<ChunkName>,
+    pub reads: VecDeque<ChunkName>,
 }
 
 impl Shelf {
@@ -61,6 +74,15 @@ impl Shelf {
 
     pub fn bytes(&self) -> usize {
         self.memory_bytes + self.entries.len() * size_of::<(ChunkName, Entry)>()
+    }
+
+    pub fn review(&mut self, now: Time, view: &View) {
+        self.unreadable.retain(|_, failed| now - *failed < UNREADABLE_FOR);
+        self.offered = view.offered().collect();
+        self.unreadable.keys().for_each(|name| self.offered.get_mut(name.stream).remove(name.span()));
+        for (last, entry) in &self.entries {
+            self.offered.get_mut(last.stream).insert(Span { after: entry.after, through: last.position });
+        }
     }
 
     fn entry(&self, name: ChunkName) -> Option<(ChunkName, &Entry)> {
@@ -92,7 +114,7 @@ impl Shelf {
             _ if !self.has(name, view) => return Stock::Missing,
             _ => {
                 if self.begin_read(name, None) {
-                    self.reads.push(name);
+                    self.reads.push_back(name);
                 }
             }
         }
@@ -106,36 +128,30 @@ impl Shelf {
         is_new
     }
 
-    /// The reader has been offered the chunk, or has begun to fetch it.
-    pub fn set_owed(&mut self, name: ChunkName, reader: SocketAddr, is_owed: bool) {
-        if let Some(entry) =
-            self.entry(name).map(|(last, _)| last).and_then(|last| self.entries.get_mut(&last))
-        {
-            entry.owed.retain(|&other| other != reader);
-            entry.owed.extend(Some(reader).filter(|_| is_owed && entry.spooled_at.is_none()));
-        }
+    /// Keeps a chunk that has come. Its *keeper* is where slower readers nearby will turn for it.
+    pub fn keep(&mut self, now: Time, chunk: &Chunk, is_keeper: bool) {
+        self.add(now, chunk, if is_keeper { Time::NEVER } else { now + SPREADS_WITHIN });
     }
 
-    pub fn keep(&mut self, chunk: &Chunk) {
+    fn add(&mut self, now: Time, chunk: &Chunk, needed_until: Time) {
         let (after, last) = (chunk.span.after, *chunk.names().end());
         if self.entry(last).is_some_and(|(other, entry)| other > last && entry.after <= after) {
             return;
         }
         self.entries.extract_if(chunk.names(), |it, entry| *it == last || entry.after >= after).count();
-        self.entries.insert(
-            last,
-            Entry { after, label: chunk.blob.label, in_memory: None, spooled_at: None, owed: Vec::new() },
-        );
-        self.hold_in_memory(last, chunk.blob.bytes.clone());
+        let label = chunk.blob.label;
+        self.entries.insert(last, Entry { after, label, in_memory: None, spooled_at: None, needed_until });
+        self.offered.get_mut(chunk.stream).insert(chunk.span);
+        self.hold_in_memory(now, last, chunk.blob.bytes.clone());
     }
 
-    fn hold_in_memory(&mut self, last: ChunkName, bytes: Bytes) {
+    fn hold_in_memory(&mut self, now: Time, last: ChunkName, bytes: Bytes) {
         while self.memory_bytes + bytes.len() > MEMORY_BYTES
             && let Some((oldest, size)) = self.in_memory.pop_front()
         {
             self.memory_bytes -= size;
             if oldest != last {
-                self.evict(oldest);
+                self.evict(now, oldest);
             }
         }
         self.memory_bytes += bytes.len();
@@ -145,11 +161,11 @@ impl Shelf {
         }
     }
 
-    fn evict(&mut self, last: ChunkName) {
+    fn evict(&mut self, now: Time, last: ChunkName) {
         let Some(entry) = self.entries.get_mut(&last) else { return };
-        let is_wanted = self.has_spool && (self.spools_all || !entry.owed.is_empty());
         if let Some(bytes) = entry.in_memory.take()
-            && is_wanted
+            && self.has_spool
+            && now < entry.needed_until
             && entry.spooled_at.is_none()
             && self.spool_end < SPOOL_BYTES
         {
@@ -158,46 +174,48 @@ impl Shelf {
             self.spool_end += u64::from(entry.label.length);
         }
         if entry.spooled_at.is_none() {
-            self.entries.remove(&last);
+            self.remove(last);
         }
     }
 
-    pub fn handle_spool_read(&mut self, offset: u64, bytes: Bytes) {
+    /// If the history or the log has it too, the next review offers it again.
+    fn remove(&mut self, last: ChunkName) {
+        if let Some(entry) = self.entries.remove(&last).filter(|_| self.has_spool) {
+            self.offered.get_mut(last.stream).remove(Span { after: entry.after, through: last.position });
+        }
+    }
+
+    pub fn handle_spool_read(&mut self, now: Time, offset: u64, bytes: Bytes) {
         let Some((last, _)) = self.reading.extract_if(.., |(_, at)| *at == Some(offset)).next() else {
             return;
         };
         let blob = Blob::new(bytes);
         match self.entries.get(&last).filter(|entry| entry.spooled_at == Some(offset)) {
-            Some(entry) if entry.label == blob.label => self.hold_in_memory(last, blob.bytes),
-            Some(_) => _ = self.entries.remove(&last),
+            Some(entry) if entry.label == blob.label => self.hold_in_memory(now, last, blob.bytes),
+            Some(_) => self.remove(last),
             None => {}
         }
     }
 
-    /// Returns whether the frames hold the name's position.
-    pub fn handle_read(&mut self, now: Time, name: ChunkName, mut frames: Vec<Frame>, view: &View) -> bool {
+    pub fn handle_read(&mut self, now: Time, name: ChunkName, chunk: Option<&Chunk>) {
         self.reading.retain(|&read| read != (name, None));
-        frames.sort_by_key(|frame| frame.position);
-        let chunk = Chunk::cut(name, &frames, view.key.as_ref());
-        match &chunk {
-            Some(chunk) => self.keep(chunk),
-            None => _ = self.unreadable.insert(name, now),
+        match chunk {
+            // It can be read again.
+            Some(chunk) => self.add(now, chunk, Time::ZERO),
+            None => {
+                self.unreadable.insert(name, now);
+                self.offered.get_mut(name.stream).remove(name.span());
+            }
         }
-        chunk.is_some()
     }
 
-    /// What the node has lately failed to supply. An intake fetches that from a peer.
+    /// What the node has failed to supply. An intake fetches that from a peer, for a while after each failure.
     pub fn unreadable(&self) -> impl Iterator<Item = ChunkName> {
         self.unreadable.keys().copied()
     }
 
-    pub fn is_suspect(&self, name: ChunkName) -> bool {
-        self.suspect.contains_key(&name) && self.entry(name).is_none()
-    }
-
-    pub fn expire(&mut self, now: Time) {
-        self.suspect.extend(self.unreadable.extract_if(.., |_, failed| now - *failed >= CHUNKS_KEPT_FOR / 2));
-        self.suspect.retain(|_, failed| now - *failed < 2 * CHUNKS_KEPT_FOR);
+    pub fn has_just_failed(&self, now: Time, name: ChunkName) -> bool {
+        self.unreadable.get(&name).is_some_and(|&failed| now - failed < FAILURE_COUNTS_FOR)
     }
 
     pub fn clear(&mut self) {

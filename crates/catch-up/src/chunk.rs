@@ -1,0 +1,57 @@
+use std::ops::RangeInclusive;
+
+use larkspur_transport::Blob;
+use larkspur_types::position::Position;
+use larkspur_types::span::Span;
+use serde::{Deserialize, Serialize};
+
+/// Catch-up reads a stream in spans that start at a multiple of this many positions.
+pub const CHUNK_FRAMES: u64 = 256;
+
+/// Names the chunk that holds a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkName {
+    pub stream: u8,
+    pub position: Position,
+}
+
+impl ChunkName {
+    /// The positions of its chunk. A source may hold only some of them.
+    pub fn whole(self) -> Span {
+        let after = self.position.previous().0 / CHUNK_FRAMES * CHUNK_FRAMES;
+        Span { after: Position(after), through: Position(after.saturating_add(CHUNK_FRAMES)) }
+    }
+
+    /// The same for every name of one chunk.
+    pub fn first(self) -> Self {
+        Self { position: self.whole().after.next(), ..self }
+    }
+
+    pub fn span(self) -> Span {
+        Span::at(self.position)
+    }
+
+    /// The first position of `span` in each chunk that it touches.
+    pub(crate) fn each_in(stream: u8, span: Span) -> impl Iterator<Item = Self> {
+        let name =
+            move |after: Position| (after < span.through).then(|| Self { stream, position: after.next() });
+        std::iter::successors(name(span.after), move |last| name(last.whole().through))
+    }
+}
+
+/// Frames of one stream, without a gap. Whoever fetches it passes it on as it is.
+#[derive(Clone)]
+pub struct Chunk {
+    pub stream: u8,
+    /// All that it covers. At an epoch's end that is far more than it has frames.
+    pub span: Span,
+    pub blob: Blob,
+}
+
+impl Chunk {
+    /// Every name that it answers to.
+    pub fn names(&self) -> RangeInclusive<ChunkName> {
+        let name = |position| ChunkName { stream: self.stream, position };
+        name(self.span.after.next())..=name(self.span.through)
+    }
+}

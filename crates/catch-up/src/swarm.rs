@@ -1,0 +1,490 @@
+//! One node's part in the swarm, as a reader and as a source.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use larkspur_transport::{
+    Blob, Downloads, Limits, PIECES_IN_A_FETCH, Piece, Received, SOURCE_SILENT_AFTER, Uploads,
+};
+use larkspur_types::Time;
+use larkspur_types::position::{MAX_INTAKES, Positions};
+use larkspur_types::span::{Span, SpanSet};
+
+use crate::chunk::{Chunk, ChunkName};
+use crate::messages::{Ask, MOST_COPIES, Message, Neighbours, Offer, SPANS_IN_A_MESSAGE};
+use crate::peers::{Mask, Peers, Tier, slots};
+use crate::rank::hash;
+use crate::relays::Relays;
+use crate::shelf::{MEMORY_BYTES, Shelf, SpoolJob};
+use crate::spans::PackedSpans;
+use crate::timing::{
+    ASK_INTERVAL, CHUNKS_KEPT_FOR, CITY_STALLED_AFTER, PLAN_INTERVAL, RARE_ASK_INTERVAL, RELAY_TRIED_FOR,
+};
+use crate::tracker::Tracker;
+use crate::view::View;
+use crate::wants::{Account, MOST_WANTS, Outlook, Wants};
+
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub address: SocketAddr,
+    /// An intake has a log, and an edge a spool.
+    pub is_intake: bool,
+    pub limits: Limits,
+    pub fetching_mbit_s: u32,
+    pub sending_mbit_s: u32,
+    /// Random, and new for each process.
+    pub seed: u64,
+}
+
+pub trait Outlet {
+    /// The bytes follow the message in its datagram.
+    fn send(&mut self, to: SocketAddr, message: Message, bytes: &[u8]);
+}
+
+/// After any input, call [`Self::poll`], and then take its reads and the spool's jobs.
+///
+/// Invariant: every download of the transport's belongs to a want, and the other way round.
+pub struct Swarm {
+    settings: Settings,
+    view: View,
+    /// The chunks that the node has been given since the last view, which the next may not show.
+    delivered: Vec<(u8, Span)>,
+    delivered_bytes: usize,
+    peers: Peers,
+    tracker: Tracker,
+    relays: Relays,
+    wants: Wants,
+    shelf: Shelf,
+    downloads: Downloads<ChunkName>,
+    uploads: Uploads<ChunkName>,
+    /// The size of each stream's last chunk.
+    likely_bytes: [Option<usize>; MAX_INTAKES],
+    /// Present while it wants a chunk.
+    reading: Option<Reading>,
+    /// When it last wanted a chunk or sent one.
+    last_used: Option<Time>,
+    gone: Option<Positions>,
+}
+
+struct Reading {
+    began: Time,
+    /// On a member: its feeders' last list.
+    neighbours: Neighbours,
+    next_asks: Time,
+    next_list: Time,
+    last_plan: Time,
+    has_news: bool,
+    /// When a chunk last came from anywhere but a log.
+    last_shared: Time,
+    /// On a member: its feeders bring nothing, so it may read the logs.
+    is_stalled: bool,
+    /// Since when some chunk has needed a relay, and none has come.
+    stranded: Option<Time>,
+    next_relay_ask: Time,
+    /// Counts the relays that have brought nothing.
+    relays_tried: usize,
+}
+
+impl Swarm {
+    pub fn new(settings: Settings) -> Self {
+        let Settings { address, is_intake, limits, .. } = settings;
+        Self {
+            settings,
+            view: View::default(),
+            delivered: Vec::new(),
+            delivered_bytes: 0,
+            peers: Peers::new(address, is_intake),
+            tracker: Tracker::default(),
+            relays: Relays::default(),
+            wants: Wants::new(hash(address)),
+            shelf: Shelf::new(!is_intake),
+            downloads: Downloads::new(limits, settings.fetching_mbit_s, settings.seed),
+            uploads: Uploads::new(limits.piece_bytes, settings.sending_mbit_s),
+            likely_bytes: Default::default(),
+            reading: None,
+            last_used: None,
+            gone: None,
+        }
+    }
+
+    /// Another network has other chunks under the same names.
+    pub fn start_over(&mut self) {
+        self.shelf.clear();
+        let former = std::mem::replace(self, Self::new(self.settings));
+        self.shelf.spool_jobs = former.shelf.spool_jobs;
+    }
+
+    /// Whether it wants chunks or keeps any, and so needs a view every [`crate::VIEW_INTERVAL`].
+    pub fn is_busy(&self) -> bool {
+        self.last_used.is_some()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.shelf.bytes() + self.downloads.bytes() + self.wants.bytes()
+    }
+
+    /// Of the chunks that are not whole yet, and that the node itself lacks.
+    pub fn pieces_come(&self) -> usize {
+        self.downloads.pieces_come(|&name| !self.view.holds(name))
+    }
+
+    pub fn downloads(&self) -> &Downloads<ChunkName> {
+        &self.downloads
+    }
+
+    pub fn account(&self, now: Time) -> Account {
+        self.wants.account(now)
+    }
+
+    /// An intake has said that no log has any frame up to here, and this node wants one of those.
+    pub fn take_gone(&mut self) -> Option<Positions> {
+        self.gone.take()
+    }
+
+    /// A chunk to cut from the history or the log, for [`Self::handle_read`].
+    pub fn take_read(&mut self) -> Option<ChunkName> {
+        self.shelf.reads.pop_front()
+    }
+
+    /// Returns whether the log is damaged, since it should have held the chunk and did not.
+    pub fn handle_read(&mut self, now: Time, name: ChunkName, chunk: Option<&Chunk>) -> bool {
+        self.shelf.handle_read(now, name, chunk);
+        chunk.is_none() && self.view.is_in_log(name)
+    }
+
+    /// Whether it replaces what the log could not read.
+    pub fn mends_log(&self, chunk: &Chunk) -> bool {
+        self.settings.is_intake && self.shelf.unreadable().any(|name| chunk.names().contains(&name))
+    }
+
+    pub fn take_spool_job(&mut self) -> Option<SpoolJob> {
+        self.shelf.spool_jobs.pop_front()
+    }
+
+    /// Ends a [`SpoolJob::Read`].
+    pub fn handle_spool_read(&mut self, now: Time, offset: u64, bytes: Bytes) {
+        self.shelf.handle_spool_read(now, offset, bytes);
+    }
+
+    /// What the node holds, with the chunks that it has been given.
+    pub fn held(&self, stream: u8) -> &SpanSet {
+        &self.view.streams[usize::from(stream)].held
+    }
+
+    /// Call it for each chunk that has come, before the next view.
+    pub fn note_delivery(&mut self, chunk: &Chunk) {
+        self.view.streams[usize::from(chunk.stream)].held.insert(chunk.span);
+        self.delivered.push((chunk.stream, chunk.span));
+        self.delivered_bytes += chunk.blob.bytes.len();
+    }
+
+    /// The view shows all chunks that were delivered before the last one was set.
+    pub fn set_view(&mut self, now: Time, mut view: View) {
+        for (stream, span) in self.delivered.drain(..) {
+            view.streams[usize::from(stream)].held.insert(span);
+        }
+        // Any chunk that a peer has sent may be the false one, and its other readers may have it too.
+        if view.is_wary && !self.view.is_wary
+            || self.last_used.take_if(|it| now - *it > CHUNKS_KEPT_FOR).is_some()
+        {
+            self.shelf.clear();
+        }
+        (self.view, self.delivered_bytes) = (view, 0);
+        self.uploads.make_way(self.view.pushed_bytes_per_s);
+        self.peers.note_round_trips(&self.view.around);
+        self.tracker.review(now);
+        self.relays.expire(now);
+        self.shelf.review(now, &self.view);
+        self.renew_wants(now);
+    }
+
+    fn renew_wants(&mut self, now: Time) {
+        let Self { view, shelf, .. } = self;
+        let is_sought = |&name: &ChunkName| {
+            view.is_in_log(name) && (shelf.has_just_failed(now, name) || self.wants.is_fetching(name))
+        };
+        let damaged = Vec::from_iter(shelf.unreadable().filter(is_sought).map(|name| (name, 0)));
+        let for_others = damaged.into_iter().chain(self.relays.names(MOST_WANTS));
+        let for_others = for_others
+            .filter(|&(name, _)| usize::from(name.stream) < view.streams.len() && !shelf.has(name, view));
+        let own = view.lacking().take(MOST_WANTS).map(|name| (name, 0));
+        self.wants.renew(own.chain(for_others.take(MOST_WANTS)), &self.peers);
+        self.downloads.retain(|&name| self.wants.is_fetching(name));
+        if self.wants.is_empty() {
+            self.reading = None;
+            self.peers.clear();
+            self.wants.forget(Mask::MAX, &self.peers);
+            return;
+        }
+        self.last_used = Some(now);
+        self.reading.get_or_insert_with(|| Reading {
+            began: now,
+            neighbours: Neighbours::default(),
+            next_asks: now,
+            next_list: now,
+            last_plan: Time::ZERO,
+            has_news: false,
+            last_shared: now,
+            is_stalled: false,
+            stranded: None,
+            next_relay_ask: now,
+            relays_tried: 0,
+        });
+        self.choose_peers();
+    }
+
+    fn choose_peers(&mut self) {
+        let Some(reading) = &mut self.reading else { return };
+        if self.view.around.sites.is_some() {
+            reading.neighbours = self.tracker.neighbours(self.settings.address, true);
+        }
+        let changed = self.peers.choose(&self.view.around, &reading.neighbours, self.wants.useful);
+        if changed != 0 {
+            self.wants.forget(changed, &self.peers);
+            reading.has_news = true;
+        }
+    }
+
+    /// Returns the chunk that a piece completes. `check` makes that of a blob, if it is sound and holds the name.
+    pub fn handle_message(
+        &mut self,
+        Received { came, from, header, bytes }: Received<Message>,
+        check: impl FnOnce(ChunkName, Blob) -> Option<Chunk>,
+        outlet: &mut impl Outlet,
+    ) -> Option<Chunk> {
+        match header {
+            Message::Ask(ask) => self.handle_ask(came, from, &ask, outlet),
+            Message::Offer(offer) => self.handle_offer(came, from, &offer),
+            Message::Neighbours(neighbours) => {
+                if let Some(reading) =
+                    self.reading.as_mut().filter(|_| self.view.around.feeders.contains(&from))
+                {
+                    reading.neighbours = *neighbours;
+                    self.choose_peers();
+                }
+            }
+            Message::Fetch(fetch) => {
+                self.last_used = Some(came);
+                // A read of the disk can begin while the request waits its turn.
+                self.shelf.find(fetch.name, &self.view);
+                self.uploads.handle_fetch(came, from, *fetch);
+            }
+            Message::Piece(header) => {
+                return self.handle_piece(Received { came, from, header, bytes }, check);
+            }
+        }
+        None
+    }
+
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, outlet: &mut impl Outlet) {
+        if ask.wants_neighbours && self.view.around.sites.is_some() {
+            self.tracker.hear(now, from);
+            let logs = self.peers.logs(&self.view.around);
+            let neighbours = Neighbours { logs, ..self.tracker.neighbours(from, false) };
+            outlet.send(from, Message::Neighbours(Box::new(neighbours)), &[]);
+        }
+        if let Some(relays) = ask.relays {
+            // The ask for everything else has its own answer.
+            return self.relays.hear(now, from, relays, &ask.wanted);
+        }
+        if let Some(slot) = self.peers.find(from).filter(|&slot| self.peers.get(slot).tier != Tier::Log) {
+            self.wants.hear_wanted(slot, &ask.wanted);
+        }
+        let offer = Message::Offer(Box::new(self.offer(ask)));
+        for offer in std::iter::repeat_n(offer, ask.copies.clamp(1, MOST_COPIES).into()) {
+            outlet.send(from, offer, &[]);
+        }
+    }
+
+    fn offer(&self, ask: &Ask) -> Offer {
+        let (coming, nothing) = (self.wants.coming(), SpanSet::default());
+        let (mut ready, mut fetched, mut declined) = (Vec::new(), Vec::new(), Vec::new());
+        for (stream, asked) in ask.wanted.spans().take(SPANS_IN_A_MESSAGE) {
+            // An intake takes no turns, since it has better things to do than to pass chunks on.
+            let own = if self.settings.is_intake { &nothing } else { self.wants.own.get(stream) };
+            let (offered, tag) = (self.shelf.offered.get(stream), |span| (stream, span));
+            ready.extend(offered.within(asked).take(SPANS_IN_A_MESSAGE.saturating_sub(ready.len())).map(tag));
+            fetched.extend(coming.get(stream).within(asked).map(tag));
+            let unwanted = offered.gaps(asked).take(SPANS_IN_A_MESSAGE).flat_map(|gap| own.gaps(gap));
+            declined.extend(unwanted.take(SPANS_IN_A_MESSAGE.saturating_sub(declined.len())).map(tag));
+        }
+        // The two short lists keep an eighth of the room each, however long the first is.
+        let eighth = SPANS_IN_A_MESSAGE / 8;
+        fetched.truncate(eighth);
+        declined.truncate(eighth.max(SPANS_IN_A_MESSAGE.saturating_sub(ready.len() + fetched.len())));
+        ready.truncate(SPANS_IN_A_MESSAGE - fetched.len() - declined.len());
+        let gone = (self.settings.is_intake && !declined.is_empty())
+            .then(|| self.view.streams.iter().map(|stream| stream.gone).collect());
+        let [ready, coming, declined] = [ready, fetched, declined].map(PackedSpans::new);
+        Offer { asked: ask.sent, ready, coming, declined, gone }
+    }
+
+    fn handle_offer(&mut self, now: Time, from: SocketAddr, offer: &Offer) {
+        let Some((slot, reading)) = self.peers.find(from).zip(self.reading.as_mut()) else { return };
+        if self.peers.hear_offer(now, slot, offer.asked) {
+            self.wants.hear_offer(slot, offer);
+            reading.has_news = true;
+        }
+        // An intake goes by the other logs' own reports.
+        if let Some(gone) = offer.gone.as_ref().filter(|gone| gone.len() <= self.view.streams.len())
+            && self.peers.get(slot).tier == Tier::Log
+            && !self.settings.is_intake
+            && self.wants.names().any(|name| name.position <= gone[name.stream.into()])
+        {
+            self.gone.get_or_insert_default().raise_to(gone);
+        }
+    }
+
+    fn handle_piece(
+        &mut self,
+        piece: Received<Piece>,
+        check: impl FnOnce(ChunkName, Blob) -> Option<Chunk>,
+    ) -> Option<Chunk> {
+        let (name, blob) = self.downloads.handle_piece(piece)?;
+        let (now, reading) = (piece.came, self.reading.as_mut()?);
+        let Some(chunk) = blob.and_then(|blob| check(name, blob)) else {
+            self.wants.fail(now, name);
+            reading.has_news = true;
+            return None;
+        };
+        let download = self.wants.fulfil(name, &chunk)?;
+        slots(download.mask).for_each(|slot| self.peers.note_chunk(slot, now - download.began));
+        if download.tier != Tier::Log {
+            reading.last_shared = now;
+        }
+        reading.is_stalled &= !download.tier.is_feeder();
+        self.likely_bytes[usize::from(name.stream)] = Some(chunk.blob.bytes.len() * 9 / 8);
+        // So each host, and the seeders of each city, keep one whole copy between them.
+        self.shelf.keep(now, &chunk, self.peers.is_site() || self.peers.is_outer(download.tier));
+        Some(chunk)
+    }
+
+    /// Asks, fetches and sends what is due. Returns when to call again.
+    pub fn poll(&mut self, now: Time, outlet: &mut impl Outlet) -> Time {
+        if self.last_used.is_none() {
+            return Time::NEVER;
+        }
+        let sending_due = self.uploads.poll(
+            now,
+            |&name| self.shelf.find(name, &self.view),
+            |to, _, piece, bytes| outlet.send(to, Message::Piece(piece), bytes),
+        );
+        let reading_due = self.read(now, outlet);
+        sending_due.min(reading_due)
+    }
+
+    fn read(&mut self, now: Time, outlet: &mut impl Outlet) -> Time {
+        let Some(mut reading) = self.reading.take() else { return Time::NEVER };
+        let is_round = now >= reading.next_asks;
+        if is_round || reading.has_news && now >= reading.last_plan + PLAN_INTERVAL {
+            let outlook = self.outlook(now, &mut reading);
+            self.wants.plan(now, &outlook);
+            (reading.last_plan, reading.has_news) = (if is_round { reading.last_plan } else { now }, false);
+            if is_round {
+                reading.next_asks = now + ASK_INTERVAL;
+                self.ask(now, &mut reading, &outlook, outlet);
+                self.ask_relay(now, &mut reading, &outlook, outlet);
+            }
+        }
+        let downloads_due = loop {
+            let due = self.downloads.poll(now, |to, fetch| {
+                outlet.send(to, Message::Fetch(Box::new(fetch.clone())), &[]);
+            });
+            while let Some(name) = self.downloads.take_given_up() {
+                slots(self.wants.give_up(name)).for_each(|slot| self.peers.note_silence(now, slot));
+                reading.has_news = true;
+            }
+            if !self.begin_downloads(now) {
+                break due;
+            }
+        };
+        let plan_due =
+            if reading.has_news { (reading.last_plan + PLAN_INTERVAL).max(now) } else { Time::NEVER };
+        downloads_due.min(plan_due).min(self.reading.insert(reading).next_asks)
+    }
+
+    fn outlook(&mut self, now: Time, reading: &mut Reading) -> Outlook {
+        for (_, download) in self.wants.downloads() {
+            slots(download.mask).for_each(|slot| self.peers.note_wait(slot, now - download.began));
+        }
+        // Once seeders read the logs, chunks come again. They must go on until those come from a feeder.
+        let stays_stalled = reading.is_stalled && !reading.neighbours.seeders.is_empty();
+        reading.is_stalled = stays_stalled || now - reading.last_shared > CITY_STALLED_AFTER;
+        let relies_on_feeders = !self.peers.is_site() && !self.view.is_wary && !reading.is_stalled;
+        Outlook {
+            groups: self.peers.groups(self.view.is_wary),
+            live: self.peers.live(now),
+            slow: self.peers.slow(),
+            logs: self.peers.mask(|peer| peer.tier == Tier::Log),
+            feeders: self.peers.mask(|it| relies_on_feeders && it.tier.is_feeder()),
+        }
+    }
+
+    fn ask(&mut self, now: Time, reading: &mut Reading, outlook: &Outlook, outlet: &mut impl Outlet) {
+        let open = self.peers.mask(|peer| match peer.tier {
+            Tier::Log => self.wants.needs_logs,
+            Tier::Far => reading.stranded.is_some(),
+            _ => true,
+        });
+        let mut due = self.peers.due(now, open | self.wants.useful & !outlook.logs, self.wants.in_use());
+        let feeders = self.peers.mask(|peer| peer.tier.is_feeder());
+        let wants_list = !self.peers.is_site() && now >= reading.next_list;
+        if wants_list {
+            // Members begin to read moments apart, so the first lists are short.
+            reading.next_list = now + (ASK_INTERVAL + (now - reading.began) / 2).min(RARE_ASK_INTERVAL);
+            due |= feeders;
+        }
+        let wanted = PackedSpans::new(self.wants.asked.spans().take(SPANS_IN_A_MESSAGE));
+        for slot in slots(due).filter(|_| !wanted.is_empty()) {
+            let (copies, wants_neighbours) =
+                (self.peers.note_ask(now, slot), wants_list && feeders & 1 << slot != 0);
+            let ask = Ask { wanted: wanted.clone(), sent: now, copies, wants_neighbours, relays: None };
+            for ask in std::iter::repeat_n(Message::Ask(Box::new(ask)), copies.into()) {
+                outlet.send(self.peers.get(slot).address, ask, &[]);
+            }
+        }
+    }
+
+    /// A reader that no log will supply asks a node on its way to the intakes to fetch the chunks for it.
+    fn ask_relay(&mut self, now: Time, reading: &mut Reading, outlook: &Outlook, outlet: &mut impl Outlet) {
+        if !self.wants.needs_relay {
+            reading.stranded = None;
+            return;
+        }
+        let stranded = reading.stranded.get_or_insert(now);
+        if now - reading.last_shared.max(*stranded) > RELAY_TRIED_FOR {
+            (*stranded, reading.relays_tried) = (now, reading.relays_tried + 1);
+        }
+        let around = &self.view.around;
+        let mut ways = if self.peers.is_site() { around.upstreams.to_vec() } else { around.feeders.clone() };
+        ways.dedup();
+        if now >= reading.next_relay_ask && !ways.is_empty() {
+            reading.next_relay_ask = now + SOURCE_SILENT_AFTER / 4;
+            for (relays, spans) in self.wants.for_relay(outlook) {
+                let wanted = PackedSpans::new(spans.spans().take(SPANS_IN_A_MESSAGE));
+                let ask = Ask { wanted, sent: now, copies: 0, wants_neighbours: false, relays: Some(relays) };
+                outlet.send(ways[reading.relays_tried % ways.len()], Message::Ask(Box::new(ask)), &[]);
+            }
+        }
+    }
+
+    /// Begins one download from each source that has room, and returns whether there was any.
+    fn begin_downloads(&mut self, now: Time) -> bool {
+        let is_idle = |&slot: &usize| self.downloads.is_idle(self.peers.get(slot).address);
+        let all_idle: Mask = slots(self.wants.offering).filter(is_idle).map(|slot| 1 << slot).sum();
+        let mut idle = all_idle;
+        // Deliveries that the node has yet to take should be ones that the shelf holds anyway.
+        while idle != 0
+            && self.delivered_bytes <= MEMORY_BYTES
+            && self.downloads.spare_bytes() > 0
+            && let Some((name, slot)) = self.wants.begin(now, idle, &self.peers)
+        {
+            let guess = PIECES_IN_A_FETCH * self.settings.limits.piece_bytes;
+            let likely_bytes = self.likely_bytes[usize::from(name.stream)].unwrap_or(guess);
+            let peer = self.peers.get(slot);
+            self.downloads.begin(now, name, peer.address, peer.round_trip, likely_bytes);
+            idle &= !(1 << slot);
+        }
+        idle != all_idle
+    }
+}

@@ -1,0 +1,100 @@
+//! What a swarm is shown of its node.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::position::{PerIntake, Position, Positions};
+use larkspur_types::span::{Span, SpanSet};
+
+use crate::chunk::{CHUNK_FRAMES, ChunkName};
+
+/// So many of a gap's epochs are asked for at once. A gap may leave out thousands.
+const MOST_OPENINGS: u32 = 64;
+
+#[derive(Default)]
+pub struct View {
+    pub streams: Vec<StreamView>,
+    /// If the node is catching up.
+    pub target: Option<Positions>,
+    pub around: Surroundings,
+    /// It has met a false frame, so it turns to its peers only when no log will do.
+    pub is_wary: bool,
+    /// The push shares the link, and comes first.
+    pub pushed_bytes_per_s: u64,
+}
+
+pub struct StreamView {
+    pub held: SpanSet,
+    /// What is held above this is in the history or the log.
+    pub floor: Position,
+    /// On an intake: its log has dropped the frames up to here.
+    pub discarded: Option<Position>,
+    /// No log has any frame up to here.
+    pub gone: Position,
+}
+
+/// What the layer that pushes knows of the nodes round this one.
+#[derive(Default)]
+pub struct Surroundings {
+    /// Of this node's city, apart from itself.
+    pub feeders: Vec<SocketAddr>,
+    /// If this node is a *site*, which is a feeder or an intake: the others that answer, with their round trips.
+    pub sites: Option<Vec<(SocketAddr, Duration)>>,
+    /// On a site: its next hops towards the intakes, the best first.
+    pub upstreams: PerIntake<SocketAddr>,
+    pub intakes: PerIntake<SocketAddr>,
+}
+
+impl View {
+    /// `None` if the node does not hold it. A peer may name any stream.
+    fn holder(&self, name: ChunkName) -> Option<&StreamView> {
+        self.streams.get(usize::from(name.stream)).filter(|stream| stream.held.contains(name.span()))
+    }
+
+    pub(crate) fn holds(&self, name: ChunkName) -> bool {
+        self.holder(name).is_some()
+    }
+
+    /// Whether the node can read it.
+    pub(crate) fn keeps(&self, name: ChunkName) -> bool {
+        self.holder(name).is_some_and(|stream| stream.floor < name.position)
+    }
+
+    pub(crate) fn is_in_log(&self, name: ChunkName) -> bool {
+        self.holder(name).and_then(|stream| stream.discarded).is_some_and(|it| it < name.position)
+    }
+
+    /// What the node offers from its history or its log. An edge leaves out the runs that end at a hole in the middle
+    /// of a chunk, since a reader would then fetch that chunk a few frames at a time.
+    pub(crate) fn offered(&self) -> impl Iterator<Item = (u8, Span)> {
+        (0..).zip(&self.streams).flat_map(|(index, stream)| {
+            let kept = stream.held.within(Span { after: stream.floor, through: Position(u64::MAX) });
+            kept.map(move |mut span| {
+                if stream.discarded.is_none() && span.through < stream.held.highest() {
+                    span.through.0 -= span.through.0 % CHUNK_FRAMES;
+                }
+                (index, span)
+            })
+        })
+    }
+
+    /// The first position that is lacking in each chunk, in order.
+    pub(crate) fn lacking(&self) -> impl Iterator<Item = ChunkName> {
+        let goals = (0..).zip(&self.streams).zip(self.target.iter().flat_map(|target| target.iter()));
+        let gaps = goals.flat_map(|((stream, view), &through)| {
+            view.held.gaps(Span { after: Position(0), through }).map(move |gap| (stream, gap))
+        });
+        let names = gaps.flat_map(|(stream, gap)| {
+            // Only the frame that opens an epoch says where the one before it ended. An epoch that was never opened is
+            // covered by the opening of the next.
+            let newest = gap.through.epoch();
+            let earlier =
+                gap.after.epoch().saturating_add(1).max(newest.saturating_sub(MOST_OPENINGS))..newest;
+            let openings = earlier.map(move |epoch| ChunkName { stream, position: Position::new(epoch, 0) });
+            let after = gap.after.max(Position::new(newest, 0).previous());
+            openings.chain(ChunkName::each_in(stream, Span { after, ..gap }))
+        });
+        let mut last = None;
+        names.filter(move |name| last.replace(name.first()) != Some(name.first()))
+    }
+}

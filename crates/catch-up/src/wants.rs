@@ -1,0 +1,425 @@
+//! The chunks that a node wants, what its peers have said of each, and the one rule for when it may fetch one.
+//!
+//! A node may fetch a chunk from a peer that offers it, once it has waited out its *place*. That counts the nearer peers
+//! that should spare it the trouble: those that have the chunk, are fetching it, or want it and have an earlier turn.
+//! A place is finite, and no peer can restart the wait more than once for each tier. So nothing that a peer does or
+//! says holds a chunk back for long.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::Time;
+use larkspur_types::span::Span;
+use serde::Serialize;
+
+use crate::chunk::{Chunk, ChunkName};
+use crate::messages::Offer;
+use crate::peers::{Group, Mask, Peers, Tier, slots};
+use crate::rank::{mix, rank};
+use crate::spans::{PackedSpans, StreamSets};
+use crate::timing::FAILURE_COUNTS_FOR;
+
+/// So many chunks are wanted at once. They must cover the time that one takes from the logs to the last reader.
+pub(crate) const MOST_WANTS: usize = 2048;
+
+/// What one nearer peer adds to a place, in head starts. One that has an earlier turn, or is a slow source, adds one.
+const COMING: u32 = 2;
+/// A backlog at a peer that has the chunk usually means that this node is the slow one.
+const READY: u32 = 8;
+/// A further log sends no second copy. It only takes longer.
+const LOG: u32 = 2;
+/// For those whose turn it is, if this node does not know them.
+const UNSEEN: u32 = 4;
+
+/// Among equally rare chunks, each reader takes so many neighbouring ones in an order of its own. Readers of one source
+/// then have something to trade, and the lists of spans stay short.
+const SHUFFLED_CHUNKS: usize = 64;
+
+struct Want {
+    name: ChunkName,
+    /// How many nodes have relayed the ask, or zero if this node lacks the chunk itself.
+    relays: u8,
+    /// By each peer's last offer.
+    ready: Mask,
+    coming: Mask,
+    declined: Mask,
+    /// Those that have failed to supply it, and when the last did.
+    failed: Mask,
+    failed_at: Time,
+    outranking: Mask,
+    /// The nearest tier that has offered it, and when the wait began.
+    nearest: Tier,
+    since: Option<Time>,
+    download: Option<Download>,
+    is_renewed: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Download {
+    pub source: SocketAddr,
+    pub tier: Tier,
+    pub began: Time,
+    /// Zero if the source is no longer a peer.
+    pub mask: Mask,
+    /// How often it has moved to another source. Each time it is given twice as long.
+    moves: u32,
+}
+
+/// The peers, as one plan sees them.
+pub(crate) struct Outlook {
+    pub groups: Vec<Group>,
+    pub live: Mask,
+    pub slow: Mask,
+    pub logs: Mask,
+    /// On a member: the feeders on which it relies. While one of them may supply a chunk, it leaves the logs alone.
+    pub feeders: Mask,
+}
+
+/// A chunk that may be fetched now from any of these sources.
+struct Choice {
+    name: ChunkName,
+    sources: Mask,
+    is_out_of_turn: bool,
+}
+
+/// How a catch-up is going, for those who must explain a slow one. The counts are since it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Account {
+    /// Chunks that are wanted now, how many of those some peer offers, and how many are being fetched.
+    pub wanted: u32,
+    pub offered: u32,
+    pub fetching: u32,
+    /// The source of the oldest download, and its age.
+    pub slowest: Option<SocketAddr>,
+    pub slowest_ms: u32,
+    /// From members on the same host, other members, feeders, the region, the logs and far sites.
+    pub bytes: [u64; 6],
+    /// Downloads that began because another reader's turn had passed, that moved to another source, and that failed.
+    pub out_of_turn: u32,
+    pub moved: u32,
+    pub failed: u32,
+}
+
+pub(crate) struct Wants {
+    own_hash: u64,
+    /// By the first name of each chunk.
+    all: BTreeMap<ChunkName, Want>,
+    /// The whole chunks of all of them, and of those that are not only relayed.
+    pub asked: StreamSets,
+    pub own: StreamSets,
+    /// The keys of those that are being fetched.
+    fetching: Vec<ChunkName>,
+    /// The best last.
+    choices: Vec<Choice>,
+    /// At least the sources that some choice names.
+    pub offering: Mask,
+    /// The peers that offer any of them.
+    pub useful: Mask,
+    /// Whether some chunk is not to be had from the feeders, and whether one is not to be had from the logs either.
+    pub needs_logs: bool,
+    pub needs_relay: bool,
+    account: Account,
+}
+
+impl Want {
+    fn place(&self, group: &Group, outlook: &Outlook) -> u32 {
+        let nearer = group.nearer & outlook.live & !self.failed;
+        let (logs, readers) = (nearer & outlook.logs & !self.declined, nearer & !outlook.logs);
+        let (quick, slow) = (readers & self.ready & !outlook.slow, readers & self.ready & outlook.slow);
+        let for_holders = LOG * logs.count_ones() + READY * quick.count_ones() + slow.count_ones();
+        // A download that has begun has had its turn, and a relay's reader has waited already.
+        if self.download.is_some() || self.relays > 0 {
+            return for_holders;
+        }
+        let wanting = readers & !(self.ready | self.coming | self.declined);
+        let earlier = wanting & (group.seniors | group.rivals & self.outranking);
+        let unseen = if group.is_for_others && wanting != 0 { UNSEEN } else { 0 };
+        for_holders
+            + COMING * (readers & self.coming & !self.ready).count_ones()
+            + earlier.count_ones()
+            + unseen
+    }
+
+    /// Whether one of these peers has it or may get it.
+    fn may_come_from(&self, peers: Mask, outlook: &Outlook) -> bool {
+        peers & outlook.live & !(self.declined | self.failed) != 0
+    }
+
+    fn needs_relay(&self, outlook: &Outlook) -> bool {
+        self.ready & !self.failed == 0 && !self.may_come_from(outlook.feeders | outlook.logs, outlook)
+    }
+}
+
+impl Wants {
+    pub fn new(own_hash: u64) -> Self {
+        Self {
+            own_hash,
+            all: BTreeMap::new(),
+            asked: StreamSets::default(),
+            own: StreamSets::default(),
+            fetching: Vec::new(),
+            choices: Vec::new(),
+            offering: 0,
+            useful: 0,
+            needs_logs: false,
+            needs_relay: false,
+            account: Account::default(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.all.len() * size_of::<(ChunkName, Want)>()
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = ChunkName> {
+        self.all.values().map(|want| want.name)
+    }
+
+    pub fn is_fetching(&self, name: ChunkName) -> bool {
+        self.all.get(&name.first()).is_some_and(|want| want.name == name && want.download.is_some())
+    }
+
+    pub fn downloads(&self) -> impl Iterator<Item = (ChunkName, Download)> {
+        self.fetching
+            .iter()
+            .filter_map(|key| self.all.get(key))
+            .filter_map(|it| Some((it.name, it.download?)))
+    }
+
+    pub fn coming(&self) -> StreamSets {
+        self.downloads().map(|(name, _)| (name.stream, name.whole())).collect()
+    }
+
+    /// The sources of the downloads that are under way.
+    pub fn in_use(&self) -> Mask {
+        self.downloads().fold(0, |mask, (_, download)| mask | download.mask)
+    }
+
+    pub fn account(&self, now: Time) -> Account {
+        let slowest = self.downloads().map(|(_, download)| download).min_by_key(|download| download.began);
+        Account {
+            wanted: self.all.len() as u32,
+            offered: self.all.values().filter(|want| want.ready != 0).count() as u32,
+            fetching: self.fetching.len() as u32,
+            slowest: slowest.map(|download| download.source),
+            slowest_ms: slowest.map_or(0, |download| (now - download.began).as_millis() as u32),
+            ..self.account
+        }
+    }
+
+    /// `wanted` are all the names that are wanted now, each with how many have relayed it. A chunk's first name counts.
+    pub fn renew(&mut self, wanted: impl Iterator<Item = (ChunkName, u8)>, peers: &Peers) {
+        let (everyone, was_empty) = (peers.mask(|_| true), self.all.is_empty());
+        for (name, relays) in wanted {
+            let new = || Want {
+                name,
+                relays,
+                ready: 0,
+                coming: 0,
+                declined: 0,
+                failed: 0,
+                failed_at: Time::ZERO,
+                outranking: outranking(name, self.own_hash, everyone, peers),
+                nearest: Tier::Far,
+                since: None,
+                download: None,
+                is_renewed: false,
+            };
+            let want = self.all.entry(name.first()).or_insert_with(new);
+            if !std::mem::replace(&mut want.is_renewed, true) {
+                // Repair may fill a chunk's first hole again and again. Its sources most likely have the next one too.
+                want.name = if want.download.is_some() { want.name } else { name };
+                want.relays = relays;
+            }
+        }
+        self.all.retain(|_, want| std::mem::take(&mut want.is_renewed));
+        self.fetching.retain(|key| self.all.contains_key(key));
+        let whole = |want: &Want| (want.name.stream, want.name.whole());
+        self.asked = self.all.values().map(whole).collect();
+        self.own = self.all.values().filter(|want| want.relays == 0).map(whole).collect();
+        if was_empty && !self.all.is_empty() {
+            self.account = Account::default();
+        }
+    }
+
+    /// These slots have been freed, or have other peers.
+    pub fn forget(&mut self, changed: Mask, peers: &Peers) {
+        let newcomers = changed & peers.mask(|_| true);
+        for want in self.all.values_mut() {
+            let Want { ready, coming, declined, failed, outranking: ranks, download, .. } = want;
+            for mask in [ready, coming, declined, failed, ranks]
+                .into_iter()
+                .chain(download.as_mut().map(|it| &mut it.mask))
+            {
+                *mask &= !changed;
+            }
+            want.outranking |= outranking(want.name, self.own_hash, newcomers, peers);
+        }
+        (self.choices, self.offering, self.useful) = (Vec::new(), 0, self.useful & !changed);
+    }
+
+    pub fn hear_offer(&mut self, slot: usize, offer: &Offer) {
+        let [mut is_ready, mut is_coming, mut is_declined] =
+            [&offer.ready, &offer.coming, &offer.declined].map(PackedSpans::tester);
+        let set = |mask: &mut Mask, is_set: bool| *mask = *mask & !(1 << slot) | Mask::from(is_set) << slot;
+        for want in self.all.values_mut() {
+            set(&mut want.ready, is_ready(want.name));
+            set(&mut want.coming, is_coming(want.name));
+            set(&mut want.declined, is_declined(want.name));
+        }
+    }
+
+    /// A peer that had declined these has begun to read them.
+    pub fn hear_wanted(&mut self, slot: usize, wanted: &PackedSpans) {
+        let mut is_wanted = wanted.tester();
+        for want in self.all.values_mut().filter(|want| want.declined & 1 << slot != 0) {
+            want.declined &= !(Mask::from(is_wanted(want.name)) << slot);
+        }
+    }
+
+    /// Decides from which peers each chunk may be fetched now, and in what order.
+    pub fn plan(&mut self, now: Time, outlook: &Outlook) {
+        let (mut choices, mut held_back, in_use) = (Vec::new(), Vec::new(), self.in_use());
+        (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
+        for (index, want) in self.all.values_mut().enumerate() {
+            if want.failed != 0 && now - want.failed_at > FAILURE_COUNTS_FOR {
+                want.failed = 0;
+            }
+            let may_read_logs = !want.may_come_from(outlook.feeders, outlook);
+            self.needs_logs |= may_read_logs;
+            self.needs_relay |= want.needs_relay(outlook);
+            self.useful |= want.ready;
+            let usable = want.ready & !want.failed & if may_read_logs { Mask::MAX } else { !outlook.logs };
+            if usable == 0 {
+                continue;
+            }
+            let mut groups = outlook.groups.iter().filter(|group| group.members & usable != 0).peekable();
+            let Some(&nearest) = groups.peek() else { continue };
+            if nearest.tier < want.nearest {
+                (want.nearest, want.since) = (nearest.tier, None);
+            }
+            let waited =
+                want.download.map(|it| it.began).or(want.since).map_or(Duration::ZERO, |it| now - it);
+            // Moving is for a download that takes several times as long as its tier's usually do.
+            let is_patient = |it: Download| {
+                let group = outlook.groups.iter().find(|group| group.members & it.mask != 0);
+                waited < group.unwrap_or(nearest).head_start * (2 << it.moves.min(8))
+            };
+            if want.download.is_some_and(is_patient) {
+                continue;
+            }
+            let (mut sources, mut least_place) = (0, u32::MAX);
+            for group in groups {
+                let place = want.place(group, outlook);
+                least_place = least_place.min(place);
+                sources |= if waited >= nearest.head_start * place { group.members & usable } else { 0 };
+            }
+            sources &= !want.download.map_or(0, |it| it.mask);
+            if sources != 0 {
+                want.since.get_or_insert(now);
+                let shuffled = (index / SHUFFLED_CHUNKS, mix(rank(want.name, self.own_hash)));
+                let order = (want.download.is_some(), least_place > 0, usable.count_ones(), shuffled);
+                choices.push((order, Choice { name: want.name, sources, is_out_of_turn: least_place > 0 }));
+            } else if want.since.is_none() {
+                held_back.push((&mut want.since, nearest.members & usable));
+            }
+        }
+        self.offering = choices.iter().fold(0, |mask, (_, choice)| mask | choice.sources);
+        // While this node is busy with its own turns at a source, the others may well be busy with theirs.
+        let busy = self.offering | in_use;
+        let is_busy = |sources| {
+            outlook.groups.iter().any(|group| group.members & sources != 0 && group.members & busy != 0)
+        };
+        for (since, _) in held_back.into_iter().filter(|&(_, sources)| !is_busy(sources)) {
+            *since = Some(now);
+        }
+        choices.sort_unstable_by_key(|&(order, _)| std::cmp::Reverse(order));
+        self.choices = choices.into_iter().map(|(_, choice)| choice).collect();
+    }
+
+    /// Begins the best choice that one of the `idle` peers can supply, and returns it with that peer's slot.
+    pub fn begin(&mut self, now: Time, idle: Mask, peers: &Peers) -> Option<(ChunkName, usize)> {
+        while let Some(place) = self.choices.iter().rposition(|choice| choice.sources & idle != 0) {
+            let Choice { name, sources, is_out_of_turn } = self.choices.remove(place);
+            let Some(want) = self.all.get_mut(&name.first()) else { continue };
+            let nearness =
+                |&slot: &usize| (peers.get(slot).tier, rank(name, peers.get(slot).hash ^ self.own_hash));
+            let Some(slot) = slots(sources & idle & want.ready & !want.failed).min_by_key(nearness) else {
+                continue;
+            };
+            let (peer, moves) = (peers.get(slot), want.download.map_or(0, |it| it.moves + 1));
+            want.download =
+                Some(Download { source: peer.address, tier: peer.tier, began: now, mask: 1 << slot, moves });
+            self.fetching.extend((moves == 0).then_some(name.first()));
+            self.account.moved += u32::from(moves > 0);
+            self.account.out_of_turn += u32::from(is_out_of_turn && moves == 0);
+            return Some((want.name, slot));
+        }
+        self.offering &= !idle;
+        None
+    }
+
+    fn end_download(&mut self, name: ChunkName) -> Option<(&mut Want, Download)> {
+        self.fetching.retain(|&key| key != name.first());
+        let want = self.all.get_mut(&name.first())?;
+        want.download.take().map(|download| (want, download))
+    }
+
+    /// The source lacks the chunk after all, or has sent nonsense.
+    pub fn fail(&mut self, now: Time, name: ChunkName) {
+        self.account.failed += 1;
+        if let Some((want, download)) = self.end_download(name) {
+            (want.failed, want.failed_at, want.ready) =
+                (want.failed | download.mask, now, want.ready & !download.mask);
+        }
+    }
+
+    /// The source has fallen silent, so none of its offers stands. Returns that source.
+    pub fn give_up(&mut self, name: ChunkName) -> Mask {
+        self.account.failed += 1;
+        let source = self.end_download(name).map_or(0, |(_, download)| download.mask);
+        for want in self.all.values_mut() {
+            (want.ready, want.coming) = (want.ready & !source, want.coming & !source);
+        }
+        source
+    }
+
+    /// If the chunk leaves some of its positions lacking, the next renewal wants those.
+    pub fn fulfil(&mut self, name: ChunkName, chunk: &Chunk) -> Option<Download> {
+        let (_, download) = self.end_download(name)?;
+        self.all.remove(&name.first());
+        self.asked.get_mut(name.stream).remove(name.whole());
+        self.own.get_mut(name.stream).remove(name.whole());
+        let column = match download.tier {
+            Tier::Host => 0,
+            Tier::City => 1,
+            Tier::FeederOnHost | Tier::Feeder => 2,
+            Tier::Region => 3,
+            Tier::Log => 4,
+            Tier::Far => 5,
+        };
+        self.account.bytes[column] += chunk.blob.bytes.len() as u64;
+        Some(download)
+    }
+
+    /// What to ask a relay for, by how many have relayed it already. Each span begins at the first position that is
+    /// lacking, since no log may have those before it.
+    pub fn for_relay(&self, outlook: &Outlook) -> BTreeMap<u8, StreamSets> {
+        let mut asks = BTreeMap::<_, StreamSets>::new();
+        for Want { name, relays, .. } in self.all.values().filter(|want| want.needs_relay(outlook)) {
+            let span = Span { after: name.position.previous(), ..name.whole() };
+            asks.entry(*relays).or_default().get_mut(name.stream).insert(span);
+        }
+        asks
+    }
+}
+
+fn outranking(name: ChunkName, own_hash: u64, among: Mask, peers: &Peers) -> Mask {
+    let own = rank(name, own_hash);
+    slots(among).filter(|&slot| rank(name, peers.get(slot).hash) > own).map(|slot| 1 << slot).sum()
+}

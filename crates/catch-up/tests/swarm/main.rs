@@ -1,0 +1,110 @@
+//! What the swarm promises, whatever its chunks hold.
+
+mod region;
+
+use std::time::Duration;
+
+use larkspur_catch_up::{Message, PackedSpans};
+use larkspur_types::position::Position;
+use larkspur_types::span::Span;
+use region::{Packet, Region};
+
+const ON_TIME: Option<Duration> = Some(Duration::ZERO);
+
+/// Its feeders are nodes 2 and 5, and its members the rest up to 13.
+fn city() -> Region {
+    Region::new(1, 4, 3)
+}
+
+/// Pieces on these paths pass one in 5 ms, behind a queue of 100 ms. That would take 35 s for the backlog.
+fn trickle(
+    is_slow: impl Fn(&Packet) -> bool + 'static,
+) -> impl FnMut(Duration, &mut Packet) -> Option<Duration> {
+    let mut free_at = Duration::ZERO;
+    move |now, packet| {
+        if packet.bytes.is_empty() || !is_slow(packet) {
+            return ON_TIME;
+        }
+        (free_at < now + Duration::from_millis(100)).then(|| {
+            free_at = free_at.max(now) + Duration::from_millis(5);
+            free_at - now
+        })
+    }
+}
+
+/// Each node of the city in turn is the `culprit`. It may cost the rest a few head starts.
+fn assert_delays_only_itself<T>(trouble: impl Fn(usize) -> T)
+where
+    T: FnMut(Duration, &mut Packet) -> Option<Duration> + 'static,
+{
+    let usual = city().run(&[]);
+    let times = Vec::from_iter((2..14).map(|culprit| city().with(trouble(culprit)).run(&[culprit])));
+    assert!(times.iter().all(|&time| time < usual + Duration::from_secs(3)), "{times:?} against {usual:?}");
+}
+
+#[test]
+fn about_one_copy_enters_the_region_each_city_and_each_host() {
+    let mut region = Region::new(6, 5, 4);
+    let took = region.run(&[]);
+    let from_logs = region.copies(|from, _| from.city.is_none());
+    let into_cities = region.copies(|from, to| from.city != to.city) / 6.0;
+    let into_hosts = region.copies(|from, to| from.address.ip() != to.address.ip()) / 30.0;
+    let from_feeders =
+        region.copies(|from, to| from.is_feeder && from.address.ip() != to.address.ip()) / 12.0;
+    let copies = [from_logs, into_cities, into_hosts, from_feeders];
+    assert!(from_logs < 1.5 && into_cities < 1.2 && into_hosts < 1.2 && from_feeders < 1.5, "{copies:?}");
+    assert!(took < Duration::from_secs(3), "{took:?}");
+}
+
+#[test]
+fn one_slow_path_from_a_feeder_delays_nobody() {
+    assert_delays_only_itself(|member| trickle(move |packet| (packet.from, packet.to) == (2, member)));
+}
+
+#[test]
+fn a_node_that_receives_slowly_delays_only_itself() {
+    assert_delays_only_itself(|culprit| trickle(move |packet| packet.to == culprit));
+}
+
+#[test]
+fn a_node_that_sends_slowly_delays_only_itself() {
+    assert_delays_only_itself(|culprit| trickle(move |packet| packet.from == culprit));
+}
+
+#[test]
+fn a_node_that_dies_midway_delays_only_itself() {
+    assert_delays_only_itself(|culprit| {
+        move |now, packet: &mut Packet| {
+            ON_TIME.filter(|_| {
+                now < Duration::from_millis(500) || packet.from != culprit && packet.to != culprit
+            })
+        }
+    });
+}
+
+#[test]
+fn a_node_that_promises_everything_and_sends_nothing_delays_only_itself() {
+    for claims_to_have in [false, true] {
+        assert_delays_only_itself(|culprit| {
+            move |_, packet: &mut Packet| match &mut packet.message {
+                Message::Offer(offer) if packet.from == culprit => {
+                    offer.coming =
+                        PackedSpans::new([(0, Span { after: Position(0), through: Position(u64::MAX) })]);
+                    offer.ready = if claims_to_have { offer.coming.clone() } else { PackedSpans::default() };
+                    ON_TIME
+                }
+                Message::Piece(_) if packet.from == culprit => None,
+                _ => ON_TIME,
+            }
+        });
+    }
+}
+
+#[test]
+fn members_read_the_logs_when_both_feeders_bring_nothing() {
+    let mut city =
+        city().with(|_, packet| ON_TIME.filter(|_| packet.bytes.is_empty() || ![2, 5].contains(&packet.to)));
+    let took = city.run(&[2, 5]);
+    let copies = city.copies(|from, _| from.city.is_none());
+    assert!(took < Duration::from_secs(10) && copies < 2.0, "{took:?}, {copies} copies");
+}

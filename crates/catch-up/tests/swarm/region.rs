@@ -1,0 +1,219 @@
+//! A region that lacks a backlog, and the far logs that hold it. Links lose a tenth, and each host has one of 1 Gbit/s.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_catch_up::{
+    CHUNK_FRAMES, Chunk, ChunkName, Message, Outlet, Settings, SpoolJob, StreamView, Surroundings, Swarm,
+    VIEW_INTERVAL, View,
+};
+use larkspur_transport::{Blob, Limits, Received};
+use larkspur_types::Time;
+use larkspur_types::position::Position;
+use larkspur_types::span::SpanSet;
+
+pub const CHUNKS: u64 = 200;
+pub const CHUNK_BYTES: usize = 40_000;
+const LOGS: usize = 2;
+const STEP: Duration = Duration::from_millis(1);
+
+pub struct Node {
+    pub address: SocketAddr,
+    /// `None` for a log.
+    pub city: Option<usize>,
+    pub is_feeder: bool,
+    /// When it had everything.
+    pub done: Option<Duration>,
+    swarm: Swarm,
+    held: SpanSet,
+    spool: BTreeMap<u64, Bytes>,
+    due: Time,
+}
+
+pub struct Packet {
+    pub from: usize,
+    pub to: usize,
+    pub message: Message,
+    pub bytes: Vec<u8>,
+}
+
+/// Changes a packet, and says how much later it arrives, if at all.
+type Trouble = Box<dyn FnMut(Duration, &mut Packet) -> Option<Duration>>;
+
+pub struct Region {
+    pub nodes: Vec<Node>,
+    /// The bytes of pieces that have arrived, by sender and receiver.
+    pub carried: BTreeMap<(usize, usize), usize>,
+    trouble: Trouble,
+}
+
+#[derive(Default)]
+struct Sent(Vec<(SocketAddr, Message, Vec<u8>)>);
+
+impl Outlet for Sent {
+    fn send(&mut self, to: SocketAddr, message: Message, bytes: &[u8]) {
+        self.0.push((to, message, bytes.to_vec()));
+    }
+}
+
+fn chunk(name: ChunkName, blob: Blob) -> Chunk {
+    Chunk { stream: name.stream, span: name.whole(), blob }
+}
+
+impl Region {
+    /// The first server of each city's first two hosts is a feeder. The logs are the first nodes.
+    pub fn new(cities: u8, hosts: u8, servers_on_a_host: u16) -> Self {
+        let node = |address: SocketAddr, city: Option<usize>, is_feeder| {
+            let (limits, is_intake) = (Limits { piece_bytes: 1150, blob_bytes: CHUNK_BYTES }, city.is_none());
+            let settings =
+                Settings { address, is_intake, limits, fetching_mbit_s: 850, sending_mbit_s: 500, seed: 0 };
+            let held = SpanSet::through(Position(if is_intake { CHUNKS * CHUNK_FRAMES } else { 0 }));
+            let (swarm, spool) = (Swarm::new(settings), BTreeMap::new());
+            Node { address, city, is_feeder, done: None, swarm, held, spool, due: Time::ZERO }
+        };
+        let mut nodes =
+            Vec::from_iter((0..LOGS as u8).map(|log| node(([10, 255, log, 1], 1).into(), None, false)));
+        for (city, host) in (0..cities).flat_map(|city| (0..hosts).map(move |host| (city, host))) {
+            let server =
+                |port| node(([10, city, host, 1], port).into(), Some(city.into()), host < 2 && port == 0);
+            nodes.extend((0..servers_on_a_host).map(server));
+        }
+        Self { nodes, carried: BTreeMap::new(), trouble: Box::new(|_, _| Some(Duration::ZERO)) }
+    }
+
+    pub fn with(self, trouble: impl FnMut(Duration, &mut Packet) -> Option<Duration> + 'static) -> Self {
+        Self { trouble: Box::new(trouble), ..self }
+    }
+
+    fn one_way(one: &Node, other: &Node) -> Duration {
+        Duration::from_millis(match (one.city, other.city) {
+            (Some(one), Some(other)) if one == other => 0,
+            (Some(_), Some(_)) => 10,
+            _ => 40,
+        })
+    }
+
+    fn view(&self, node: &Node) -> View {
+        let others = || self.nodes.iter().filter(|other| other.address != node.address);
+        let sites = others().filter(|it| it.is_feeder || it.city.is_none());
+        let around = Surroundings {
+            feeders: others()
+                .filter(|it| it.is_feeder && it.city == node.city)
+                .map(|it| it.address)
+                .collect(),
+            sites: (node.is_feeder || node.city.is_none())
+                .then(|| sites.map(|site| (site.address, 2 * Self::one_way(node, site) + STEP)).collect()),
+            intakes: others().filter(|it| it.city.is_none()).map(|it| it.address).collect(),
+            ..Surroundings::default()
+        };
+        let (end, discarded) = (Position(CHUNKS * CHUNK_FRAMES), node.city.is_none().then_some(Position(0)));
+        let stream = StreamView {
+            held: node.held.clone(),
+            floor: discarded.unwrap_or(end),
+            discarded,
+            gone: Position(0),
+        };
+        View { streams: vec![stream], target: Some([end].into_iter().collect()), around, ..View::default() }
+    }
+
+    /// Runs until all nodes but the `excused` have everything, and returns how long that took.
+    pub fn run(&mut self, excused: &[usize]) -> Duration {
+        let blob = Blob::new(vec![7; CHUNK_BYTES].into());
+        let numbers =
+            BTreeMap::from_iter(self.nodes.iter().zip(0..).map(|(node, number)| (node.address, number)));
+        let (mut random, mut links) = (fastrand::Rng::with_seed(1), BTreeMap::new());
+        let mut under_way = BTreeMap::<(usize, u128), Vec<Packet>>::new();
+        for elapsed in (1..30_000).map(|step| STEP * step) {
+            let now = Time::ZERO + elapsed;
+            for number in 0..self.nodes.len() {
+                // Nodes learn that they are behind up to 100 ms apart.
+                let phase = (elapsed.as_millis() as usize).checked_sub(1 + number * 37 % 100);
+                let is_round =
+                    elapsed == STEP || phase.is_some_and(|it| it % VIEW_INTERVAL.as_millis() as usize == 0);
+                let view = is_round.then(|| self.view(&self.nodes[number]));
+                let packets = under_way.remove(&(number, elapsed.as_millis())).unwrap_or_default();
+                if view.is_none() && packets.is_empty() && self.nodes[number].due > now {
+                    continue;
+                }
+                let mut sent = Sent::default();
+                for Packet { from, message, bytes, .. } in packets {
+                    *self.carried.entry((from, number)).or_default() += bytes.len();
+                    let received = Received {
+                        came: now,
+                        from: self.nodes[from].address,
+                        header: message,
+                        bytes: &bytes,
+                    };
+                    let node = &mut self.nodes[number];
+                    if let Some(chunk) =
+                        node.swarm.handle_message(received, |name, blob| Some(chunk(name, blob)), &mut sent)
+                    {
+                        node.swarm.note_delivery(&chunk);
+                        node.held.insert(chunk.span);
+                    }
+                }
+                let node = &mut self.nodes[number];
+                if let Some(view) = view {
+                    node.swarm
+                        .set_view(now, View { target: view.target.filter(|_| phase.is_some()), ..view });
+                }
+                node.turn(now, &blob, &mut sent);
+                node.done = node.done.or((node.held.prefix().0 == CHUNKS * CHUNK_FRAMES).then_some(elapsed));
+                for (to, message, bytes) in sent.0 {
+                    let mut packet = Packet { from: number, to: numbers[&to], message, bytes };
+                    let (sender, receiver) = (&self.nodes[number], &self.nodes[packet.to]);
+                    let mut leaves = elapsed;
+                    if sender.address.ip() != to.ip() {
+                        let free_at = links.entry(sender.address.ip()).or_insert(elapsed);
+                        *free_at =
+                            elapsed.max(*free_at) + Duration::from_nanos(8) * packet.bytes.len() as u32;
+                        leaves = *free_at;
+                    }
+                    if let Some(delay) = (self.trouble)(elapsed, &mut packet).filter(|_| random.u8(..10) > 0)
+                    {
+                        let arrives = leaves + Self::one_way(sender, receiver) + delay + STEP;
+                        under_way.entry((packet.to, arrives.as_millis())).or_default().push(packet);
+                    }
+                }
+            }
+            if self
+                .nodes
+                .iter()
+                .zip(0..)
+                .all(|(node, number)| node.done.is_some() || excused.contains(&number))
+            {
+                return elapsed;
+            }
+        }
+        panic!("they are not done: {:?}", Vec::from_iter(self.nodes.iter().map(|node| node.done)));
+    }
+
+    /// How many copies of the backlog went from some nodes to others.
+    pub fn copies(&self, is_counted: impl Fn(&Node, &Node) -> bool) -> f64 {
+        let counted =
+            self.carried.iter().filter(|((from, to), _)| is_counted(&self.nodes[*from], &self.nodes[*to]));
+        counted.map(|(_, &bytes)| bytes as f64).sum::<f64>() / (CHUNKS as usize * CHUNK_BYTES) as f64
+    }
+}
+
+impl Node {
+    fn turn(&mut self, now: Time, blob: &Blob, sent: &mut Sent) {
+        self.due = self.swarm.poll(now, sent);
+        while let Some(name) = self.swarm.take_read() {
+            self.swarm.handle_read(now, name, Some(&chunk(name, blob.clone())));
+            self.due = now;
+        }
+        while let Some(job) = self.swarm.take_spool_job() {
+            match job {
+                SpoolJob::Write { offset, bytes } => _ = self.spool.insert(offset, bytes),
+                SpoolJob::Read { offset, .. } => {
+                    self.swarm.handle_spool_read(now, offset, self.spool[&offset].clone())
+                }
+                SpoolJob::Clear => self.spool.clear(),
+            }
+            self.due = now;
+        }
+    }
+}
