@@ -128,7 +128,8 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     keeper.into_iter().for_each(Keeper::finish);
     ensure!(
         !gate.overflow.is_cancelled(),
-        "the hosts do not fit: raise `index_mib` to 1 for every 2,000 hosts"
+        "the gate cannot grow to hold the publishers' hosts: make room in the file system of {}",
+        config.role.gate.display()
     );
     Ok(ending)
 }

@@ -20,7 +20,7 @@ pub struct Shared {
     /// The lock is among the agent's own threads. No cache ever takes it.
     pub writer: Mutex<Writer>,
     purger: Purger,
-    /// Fires if a host does not fit.
+    /// Fires if the gate's file system has no room for a host.
     pub overflow: CancellationToken,
     pub cache: Mutex<CacheState>,
     fingerprinter: Fingerprinter,
@@ -62,12 +62,12 @@ impl Shared {
     }
 
     fn follow(&self, old: &Publishers, new: &Publishers, now: Time) {
-        for (name, host) in old.iter().flat_map(|it| hosts_of(it)) {
+        for (name, host) in old.unshared_with(new).flat_map(|it| hosts_of(it)) {
             if new.listed(name).is_none() {
                 self.writer.lock().remove_host(&host);
             }
         }
-        for publisher in new.iter() {
+        for publisher in new.unshared_with(old) {
             let bound_since =
                 |table: &Publishers| table.entry(&publisher.id).map_or(0, |entry| entry.bound_since);
             let has_new_bound = bound_since(old) != bound_since(new);

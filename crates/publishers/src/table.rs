@@ -148,6 +148,12 @@ impl Publishers {
         self.tokens.get(token).map(|entry| &entry.publisher)
     }
 
+    /// Every publisher that `other` may lack, or have with other terms or generations, in any order. After one change
+    /// that is a small part of them.
+    pub fn unshared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Publisher>> {
+        self.ids.unshared(&other.ids).map(|entry| &entry.publisher)
+    }
+
     /// What turns `old` into this table: removals, and then the rest in the order of addition.
     pub fn updates_since(&self, old: &Self) -> Vec<Update> {
         let differs = |entry: &&Entry| old.by_id(entry.key()) != Some(&entry.publisher);

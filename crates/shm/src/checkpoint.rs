@@ -18,7 +18,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::chunks::{self, Appender};
-use crate::hosts::HostEntry;
+use crate::hosts::{HostEntry, Hosts};
 use crate::index::Slot;
 use crate::region::{Layout, Region};
 
@@ -39,6 +39,7 @@ enum Chunk {
     Slots(Vec<Block<3>>),
     /// With a time after every purge in the blocks.
     Commit(Commit, Time),
+    AnnexedHosts(Vec<Block<4>>),
 }
 
 /// The gate's header as a checkpoint begins.
@@ -82,6 +83,7 @@ struct Journal {
     full_at_bytes: u64,
     /// A hash of each block as the file has it. Workers could be killed before they flagged a block as changed.
     hosts: Vec<u64>,
+    annexed_hosts: Vec<u64>,
     slots: Vec<u64>,
 }
 
@@ -105,7 +107,8 @@ impl Checkpoints {
         let mut journal = Journal {
             file: Appender::new(file)?,
             full_at_bytes: 0,
-            hosts: vec![hash(&[[0; 4]; BLOCK_ROWS]); self.region.hosts().0.len() / BLOCK_ROWS],
+            hosts: vec![hash(&[[0; 4]; BLOCK_ROWS]); self.region.hosts().first.len() / BLOCK_ROWS],
+            annexed_hosts: Vec::new(),
             slots: vec![hash(&[[0; 3]; BLOCK_ROWS]); self.region.index().slots.len() / BLOCK_ROWS],
         };
         journal.append(&self.region, commit).inspect_err(|_| _ = fs::remove_file(&draft))?;
@@ -119,7 +122,10 @@ impl Checkpoints {
 impl Journal {
     fn append(&mut self, region: &Region, commit: Commit) -> io::Result<()> {
         // Hosts come first, so that the slots have the purge that ended each change in them.
-        let hosts = changes(region.hosts().0, HostEntry::words, &mut self.hosts).map(Chunk::Hosts);
+        let Hosts { first, annexes } = region.hosts();
+        self.annexed_hosts.resize(annexes.len() / BLOCK_ROWS, hash(&[[0; 4]; BLOCK_ROWS]));
+        let hosts = (changes(first, HostEntry::words, &mut self.hosts).map(Chunk::Hosts))
+            .chain(changes(annexes, HostEntry::words, &mut self.annexed_hosts).map(Chunk::AnnexedHosts));
         let slots = changes(region.index().slots, Slot::words, &mut self.slots).map(Chunk::Slots);
         hosts.chain(slots).try_for_each(|chunk| self.file.append(&chunk))?;
         self.file.append(&Chunk::Commit(commit, region.lineage().time(boot_time())))?;
@@ -178,7 +184,7 @@ impl Saved {
     }
 
     /// Fills a new file. After an error that file must not be used.
-    pub fn restore(mut self, region: &Region) -> io::Result<()> {
+    pub fn restore(mut self, region: &Region, gate: &File) -> io::Result<()> {
         let (header, index, changed) =
             (region.header(), region.index(), || io::Error::other("it has changed"));
         self.file.rewind()?;
@@ -186,7 +192,14 @@ impl Saved {
         let mut chunks = chunks::read(&self.file);
         for _ in 0..self.chunks {
             match chunks.next().ok_or_else(changed)? {
-                Chunk::Hosts(blocks) => put(region.hosts().0, HostEntry::words, blocks),
+                Chunk::Hosts(blocks) => put(region.hosts().first, HostEntry::words, blocks),
+                Chunk::AnnexedHosts(blocks) => {
+                    let rows = blocks.last().map_or(0, |&(number, _)| (number as usize + 1) * BLOCK_ROWS);
+                    while region.hosts().annexes.len() < rows {
+                        region.open_annex(gate)?;
+                    }
+                    put(region.hosts().annexes, HostEntry::words, blocks);
+                }
                 Chunk::Slots(blocks) => put(index.slots, Slot::words, blocks),
                 Chunk::Commit(..) => {}
             }

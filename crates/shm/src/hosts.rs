@@ -3,6 +3,9 @@
 //! A fetch may read an entry that is half written. The agent purges the host's tenure key after each
 //! change, so the stamp of such a fetch is dead. Only then does it mark the change as finished, so that its
 //! successor repeats any that a crash or a checkpoint caught half done.
+//!
+//! Hosts that find no place go to annexes at the end of the file, which the agent opens one at a time. Each is twice as
+//! large as the last. No entry ever moves, so readers need no lock while the table grows.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,7 +14,11 @@ use std::time::Duration;
 use larkspur_keys::PublisherKeys;
 use larkspur_types::Fingerprint;
 
-use crate::index::places;
+use crate::index::{WAYS, places};
+
+/// In all annexes together. However small the first table is, at least half of this can be opened, which is well over
+/// twice the most hosts that the intakes accept.
+pub const MAX_ANNEX_ENTRIES: usize = 1 << 24;
 
 #[repr(C)]
 pub struct HostEntry {
@@ -75,11 +82,32 @@ impl HostEntry {
 }
 
 #[derive(Clone, Copy)]
-pub struct Hosts<'a>(pub &'a [HostEntry]);
+pub struct Hosts<'a> {
+    pub first: &'a [HostEntry],
+    /// Those that are open, end to end.
+    pub annexes: &'a [HostEntry],
+}
 
 impl<'a> Hosts<'a> {
+    pub fn iter(self) -> impl Iterator<Item = &'a HostEntry> {
+        self.first.iter().chain(self.annexes)
+    }
+
+    /// The size of the annex that begins after so many entries of others.
+    pub fn annex_entries(self, start: usize) -> usize {
+        start + self.first.len() / WAYS * WAYS
+    }
+
     fn entry_named(self, host: Fingerprint, name: u64) -> Option<&'a HostEntry> {
-        places(host, self.0.len()).map(|place| &self.0[place]).find(|entry| entry.name.load(SeqCst) == name)
+        let (mut table, mut start) = (self.first, 0);
+        loop {
+            let mut entries = places(host, table.len()).map(|place| &table[place]);
+            if let Some(entry) = entries.find(|entry| entry.name.load(SeqCst) == name) {
+                return Some(entry);
+            }
+            table = self.annexes.get(start..start + self.annex_entries(start))?;
+            start += table.len();
+        }
     }
 
     pub fn find(self, host: Fingerprint) -> Option<&'a HostEntry> {

@@ -23,8 +23,9 @@ fn checked(address: *mut libc::c_void) -> io::Result<*mut libc::c_void> {
 }
 
 impl Mapping {
-    pub fn of(file: &File) -> io::Result<Self> {
-        let length = file.metadata()?.len() as usize;
+    /// It reaches `room` bytes past the file's end. Those may be touched only once the file has grown over them.
+    pub fn of(file: &File, room: usize) -> io::Result<Self> {
+        let length = file.metadata()?.len() as usize + room;
         let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
         // SAFETY: the kernel chooses a free range.
         let reserved = checked(unsafe {
@@ -40,11 +41,11 @@ impl Mapping {
 
     /// Moves a file on tmpfs into huge pages, for every process that maps it. That takes Linux 6.1, and no setting.
     /// It is only advice, so a refusal costs nothing but the gain.
-    pub fn use_huge_pages(&self) {
+    pub fn use_huge_pages(&self, length: usize) {
         const MADV_COLLAPSE: libc::c_int = 25;
         for advice in [libc::MADV_POPULATE_READ, MADV_COLLAPSE] {
             // SAFETY: neither changes what the range holds.
-            unsafe { libc::madvise(self.start.cast(), self.length, advice) };
+            unsafe { libc::madvise(self.start.cast(), length.min(self.length), advice) };
         }
     }
 

@@ -41,7 +41,7 @@ impl Purger {
         );
         if checks_all {
             // Every copy that a publisher can purge carries the tenure key of its host.
-            let tenures = self.region.hosts().0.iter().filter_map(|entry| entry.tenant());
+            let tenures = self.region.hosts().iter().filter_map(|entry| entry.tenant());
             let date = drop_by.max(heard_by);
             self.record(tenures.map(|(tenure, _)| Purge::new(tenure, true)), date, date);
         }

@@ -1,4 +1,5 @@
-//! The shared file: a header, the recent purges, the hosts, the index, the ledger and the holdings, in that order.
+//! The shared file: a header, the recent purges, the hosts, the index, the ledger, the holdings and any annexes
+//! of hosts, in that order.
 
 use std::fs::{self, File};
 use std::hash::BuildHasher;
@@ -18,7 +19,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::attendance::{Fault, Heartbeat, SocketBeats, Sockets};
 use crate::file_id::FileId;
-use crate::hosts::{HostEntry, Hosts};
+use crate::hosts::{HostEntry, Hosts, MAX_ANNEX_ENTRIES};
 use crate::index::{Counts, Index, Slot, WAYS};
 use crate::ledger::{Bucket, Ledger};
 use crate::lineage::{Lineage, random};
@@ -28,6 +29,7 @@ use crate::recent::{Recent, RecentEntry};
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
 const MAGIC: u64 = u64::from_le_bytes(*b"larkspr3");
+const MAX_ANNEX_BYTES: usize = MAX_ANNEX_ENTRIES * size_of::<HostEntry>();
 const HEADER_BYTES: usize = 4096;
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 
@@ -76,9 +78,15 @@ pub struct Header {
     pub socket_beats: SocketBeats,
     /// See [`rule::judge`]. No checkpoint keeps it. It has a cache line to itself, since hits read it.
     pub late_until: CacheLine<AtomicU64>,
+    /// In the annexes of hosts that are open. It rises only once the file has room for them.
+    annex_entries: AtomicU64,
 }
 
 impl Header {
+    fn annex_entries(&self) -> usize {
+        (self.annex_entries.load(SeqCst) as usize).min(MAX_ANNEX_ENTRIES)
+    }
+
     pub fn tier_keys(&self) -> [&SharedKey; 3] {
         [&self.tier_key, &self.other_tier_keys[0], &self.other_tier_keys[1]]
     }
@@ -181,23 +189,28 @@ fn holdings_offset(slots: usize) -> usize {
         .next_multiple_of(align_of::<Holdings>())
 }
 
+/// With no annex of hosts.
 fn file_bytes(slots: usize) -> usize {
     holdings_offset(slots) + size_of::<Holdings>()
+}
+
+/// With holes, a full file system would kill the cache with SIGBUS.
+fn allocate(file: &File, bytes: usize) -> io::Result<()> {
+    Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes as u64)?)
 }
 
 impl Region {
     /// Lays out a new, empty file.
     pub fn create(file: &File, layout: Layout) -> io::Result<Self> {
         let slots = layout.slots();
-        // With holes, a full file system would kill the cache with SIGBUS.
-        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, file_bytes(slots) as u64)?;
+        allocate(file, file_bytes(slots))?;
         let region = Self {
-            map: Mapping::of(file)?,
+            map: Mapping::of(file, MAX_ANNEX_BYTES)?,
             slots,
             file: FileId::of(&file.metadata()?),
             freezes: FreezeWatch::new(Clock::default()),
         };
-        region.map.use_huge_pages();
+        region.map.use_huge_pages(file_bytes(slots));
         let header = region.header();
         header.nobody.iter().for_each(|word| word.store(random(), Relaxed));
         header.lineage.begin_epoch();
@@ -215,7 +228,11 @@ impl Region {
         if found.is_file() {
             File::open(path)?.take(family.len() as u64).read_to_end(&mut start)?;
             // A gate is never synced, so on a disk a power cut can leave it blank.
-            let is_blank = start == [0; 7] && found.len() == file_bytes(layout.slots()) as u64;
+            let is_blank = start == [0; 7] && {
+                let (slots, beyond) = (layout.slots(), |bytes| (found.len() as usize).checked_sub(bytes));
+                let annex_bytes = host_entries(slots) / WAYS * WAYS * size_of::<HostEntry>();
+                beyond(file_bytes(slots)).is_some_and(|bytes| bytes.is_multiple_of(annex_bytes))
+            };
             if family.starts_with(&start) || is_blank {
                 return Ok(());
             }
@@ -228,7 +245,7 @@ impl Region {
         let require = |holds: bool, or_else| holds.then_some(()).ok_or_else(|| io::Error::other(or_else));
         require(file.metadata()?.len() >= HEADER_BYTES as u64, "it is not an agent's gate")?;
         let mut region = Self {
-            map: Mapping::of(&file)?,
+            map: Mapping::of(&file, MAX_ANNEX_BYTES)?,
             slots: 0,
             file: FileId::of(&file.metadata()?),
             freezes: FreezeWatch::new(Clock::default()),
@@ -237,7 +254,9 @@ impl Region {
         require(header.magic.load(Acquire) == MAGIC, "it is not the gate of an agent of this release")?;
         require(header.clock_id.load(Relaxed) == *CLOCK_ID, "it is from another boot or time namespace")?;
         let slots = header.slots.load(Relaxed) as u32 as usize;
-        require(slots >= 8 * WAYS && file_bytes(slots) == region.map.length(), "it has the wrong length")?;
+        let annex_bytes = header.annex_entries().saturating_mul(size_of::<HostEntry>());
+        let (least, length) = (file_bytes(slots).saturating_add(annex_bytes), file.metadata()?.len());
+        require(slots >= 8 * WAYS && length >= least as u64, "it has the wrong length")?;
         region.slots = slots;
         Ok(region)
     }
@@ -261,7 +280,22 @@ impl Region {
     }
 
     pub fn hosts(&self) -> Hosts<'_> {
-        Hosts(self.array(hosts_offset(self.slots), host_entries(self.slots)))
+        Hosts {
+            first: self.array(hosts_offset(self.slots), host_entries(self.slots)),
+            annexes: self.array(file_bytes(self.slots), self.header().annex_entries()),
+        }
+    }
+
+    /// Only the agent calls it, with this region's own file.
+    pub fn open_annex(&self, file: &File) -> io::Result<()> {
+        let open = self.hosts().annexes.len();
+        let entries = open + self.hosts().annex_entries(open);
+        if entries > MAX_ANNEX_ENTRIES {
+            return Err(io::Error::other("the gate has as many hosts as it can hold"));
+        }
+        allocate(file, file_bytes(self.slots) + entries * size_of::<HostEntry>())?;
+        self.header().annex_entries.store(entries as u64, SeqCst);
+        Ok(())
     }
 
     pub fn index(&self) -> Index<'_> {

@@ -74,14 +74,15 @@ impl Writer {
             file.set_len(0)?;
             file.set_permissions(Permissions::from_mode(0o660))?;
             let region = Region::create(&file, layout)?;
-            let inheritance = inherit(&region, layout, checkpoint)?;
+            let inheritance = inherit(&region, &file, layout, checkpoint)?;
             region.ledger().reopen(region.lineage().time(boot_time()));
             fs::rename(draft, path)?;
             (region, inheritance)
         };
         region.holdings().expect_through(Source::Table, region.header().bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
-        let (purger, file) = (Purger::new(Arc::clone(&region)), File::open(path)?);
+        let (purger, file) =
+            (Purger::new(Arc::clone(&region)), File::options().read(true).write(true).open(path)?);
         Ok((Self { region, purger, waiting, is_retired: false, file, _lock: lock }, inheritance))
     }
 
@@ -153,12 +154,14 @@ impl Writer {
     }
 
     /// Gives a host or a wildcard to a publisher, under everyone's bound. Unless the owner and `source` are as
-    /// before, that kills its copies and fetches. If there is no room for the host, its purges could not match, so
-    /// this retires the gate and returns false.
+    /// before, that kills its copies and fetches. The file grows as needed. If it cannot, the host's purges could not
+    /// match, so this retires the gate and returns false.
     #[must_use]
     pub fn set_owner(&mut self, host: &Host, owner: PublisherKeys, source: u64) -> bool {
         let tenure = self.region.tenure_key(host);
-        let Some(entry) = self.region.hosts().find_or_free(tenure) else {
+        let place = || self.region.hosts().find_or_free(tenure);
+        let Some(entry) = place().or_else(|| self.region.open_annex(&self.file).ok().and_then(|()| place()))
+        else {
             self.retire();
             return false;
         };
@@ -178,7 +181,7 @@ impl Writer {
     /// Removes every other host that an earlier agent left.
     pub fn retain_hosts(&mut self, hosts: impl IntoIterator<Item = Host>) {
         let kept: FxHashSet<_> = hosts.into_iter().map(|host| self.region.tenure_key(&host)).collect();
-        for entry in self.region.hosts().0 {
+        for entry in self.region.hosts().iter() {
             if let Some((tenure, is_leaving)) = entry.tenant()
                 && (is_leaving || !kept.contains(&tenure))
             {
@@ -258,10 +261,15 @@ impl Writer {
 }
 
 /// Fills a new gate from the checkpoint.
-fn inherit(region: &Region, layout: Layout, checkpoint: Option<&Path>) -> io::Result<Inheritance> {
+fn inherit(
+    region: &Region,
+    file: &File,
+    layout: Layout,
+    checkpoint: Option<&Path>,
+) -> io::Result<Inheritance> {
     let checkpoint = checkpoint.ok_or_else(|| io::Error::other("none is configured"));
     match checkpoint.and_then(Saved::open).and_then(|saved| saved.fitting(layout)) {
-        Ok(saved) => saved.restore(region).map(|()| Inheritance::Checkpoint),
+        Ok(saved) => saved.restore(region, file).map(|()| Inheritance::Checkpoint),
         Err(error) => Ok(Inheritance::Nothing(error)),
     }
 }

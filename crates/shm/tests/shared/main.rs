@@ -78,6 +78,11 @@ impl Site {
         site
     }
 
+    fn add_hosts(&mut self, count: usize) {
+        let owner = keys("other");
+        assert!((0..count).all(|n| self.agent.set_owner(&Host::parse(format!("h{n}")).unwrap(), owner, 1)));
+    }
+
     fn purge(&mut self, tag: &str, soft: bool) {
         self.agent.apply([tag_purge(tag, soft)], boot_time());
     }
@@ -210,12 +215,16 @@ fn a_bound_rises_only_with_a_confirmation_from_after_the_change() {
 }
 
 #[test]
-fn hosts_that_do_not_fit_leave_the_cache_unconfirmed() {
+fn the_smallest_gate_grows_to_the_most_hosts_that_intakes_accept_under_a_running_cache() {
     let mut site = Site::new(TINY);
-    let copy = site.cache.fill("a");
-    assert!(!(0..100).all(|n| site.agent.set_owner(&Host::parse(format!("h{n}")).unwrap(), keys("news"), 1)));
-    site.agent.confirm(far_ahead());
-    assert_eq!(site.cache.verdict(&copy), UNCONFIRMED);
+    site.agent.remove_host(&host());
+    site.cache.fill("a");
+    // As `larkspur_publishers::MAX_HOSTS`.
+    site.add_hosts(3_000_000 - 1);
+    assert!(site.agent.set_owner(&host(), keys("news"), 1));
+    let (purged, kept) = (site.cache.fill("a"), site.cache.fill("b"));
+    site.purge("a", false);
+    assert_eq!([purged, kept].map(|stamp| site.cache.verdict(&stamp)), [Verdict::Refetch, Verdict::Serve]);
 }
 
 #[test]

@@ -288,3 +288,19 @@ fn checkpoints_taken_amid_evictions_and_purges_never_revive_a_purged_copy() {
     }
     assert!(hits > 0);
 }
+
+#[test]
+fn copies_of_a_host_for_which_the_gate_has_grown_outlive_restarts_and_reboots() {
+    for restart in [Machine::restart, Machine::reboot] {
+        let mut machine = Machine::new(TINY);
+        machine.site.agent.remove_host(&host());
+        machine.save();
+        machine.site.add_hosts(5000);
+        assert!(machine.site.agent.set_owner(&host(), keys("news"), 1));
+        let copies = ["kept", "purged"].map(|tag| machine.fill(tag));
+        machine.save();
+        let mut machine = restart(machine);
+        machine.purge("purged", false);
+        assert_eq!(copies.map(|stamp| machine.verdict(&stamp)), [Verdict::Serve, Verdict::Refetch]);
+    }
+}
