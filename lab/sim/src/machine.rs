@@ -16,7 +16,7 @@ use crate::disk::Disk;
 use crate::environment::{Environment, Host, Notice, Platform};
 use crate::event::{EventKind, Input};
 use crate::intake::IntakeProcess;
-use crate::network::{FIRST_PORT, Nic, address};
+use crate::network::{FIRST_PORT, Nic, address, address_on};
 use crate::process::{Kept, Process};
 
 /// A real timer is no finer than this, and it keeps a deadline in the past from stopping time.
@@ -301,7 +301,7 @@ impl Machine {
             false => (Roster::founding(founders.map(member)), Vec::new()),
         };
         let config = Config {
-            address: address(node, self.platform.nic.port),
+            address: address_on(shared.plan.machine(node), node, self.platform.nic.port),
             city: City { name: city.id.clone(), location: Some((city.lat as f32, city.lon as f32)) },
             intakes: roster.addresses(),
             roster,

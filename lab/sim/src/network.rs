@@ -15,6 +15,8 @@ use crate::event::{Event, EventKind, EventQueue};
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// A machine that replaces another has the next port, which to the protocol is a new address.
 pub const FIRST_PORT: u16 = 7000;
+const PORTS_OF_A_SERVER: u16 = 1000;
+const SERVERS_ON_AN_ADDRESS: usize = 50;
 /// Cities nearer than this are treated as this far apart, or they could not run apart at all.
 pub const LEAST_DELAY_NS: u64 = 100_000;
 /// A shorter wait at the receiver is not worth an event. The sender has charged for the sending time.
@@ -26,9 +28,22 @@ pub fn address(node: usize, port: u16) -> SocketAddr {
     (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + node as u32), port).into()
 }
 
-pub fn node_at(address: SocketAddr) -> Option<usize> {
+/// The servers of one `machine` share its IP address, for as many as there are ports.
+pub fn address_on(machine: usize, node: usize, port: u16) -> SocketAddr {
+    let place = (node - machine) % SERVERS_ON_AN_ADDRESS;
+    address(node - place, port + place as u16 * PORTS_OF_A_SERVER)
+}
+
+/// The node, and the port that it would have on a machine of its own.
+fn resolve(address: SocketAddr) -> Option<(usize, u16)> {
     let IpAddr::V4(ip) = address.ip() else { return None };
-    ip.to_bits().checked_sub(FIRST_ADDRESS.to_bits()).map(|node| node as usize)
+    let place = address.port().checked_sub(FIRST_PORT)? / PORTS_OF_A_SERVER;
+    let first = ip.to_bits().checked_sub(FIRST_ADDRESS.to_bits())?;
+    Some((first as usize + usize::from(place), address.port() - place * PORTS_OF_A_SERVER))
+}
+
+pub fn node_at(address: SocketAddr) -> Option<usize> {
+    resolve(address).map(|(node, _)| node)
 }
 
 /// Bytes are UDP payload: the message and its tag.
@@ -175,7 +190,9 @@ impl CityNetwork {
             let ready_ns = cpu.send(now_ns, address, bytes);
             nic.traffic.datagrams_sent += 1;
             nic.traffic.bytes_sent += bytes as u64;
-            let Some(node) = node_at(address).filter(|&node| node < self.nodes) else { continue };
+            let Some((node, port)) = resolve(address).filter(|&(node, _)| node < self.nodes) else {
+                continue;
+            };
             let from_another_city = self.links.city_of(node) != self.city;
             let mut sent_ns = nic.outward.admit(ready_ns, bytes, LINK_MBIT_S);
             let neighbour = (!from_another_city).then_some(node);
@@ -195,11 +212,7 @@ impl CityNetwork {
             else {
                 continue;
             };
-            let kind = EventKind::Arrival {
-                port: address.port(),
-                sender: nic.node as u32,
-                message: message.clone(),
-            };
+            let kind = EventKind::Arrival { port, sender: nic.node as u32, message: message.clone() };
             if from_another_city {
                 self.departures.push(events.source.event(
                     sent_ns + transit_ns.max(LEAST_DELAY_NS),
