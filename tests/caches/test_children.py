@@ -6,12 +6,13 @@ import threading
 import time
 import unittest
 from collections.abc import Iterator
+from http.client import IncompleteRead
 from http.server import BaseHTTPRequestHandler
 from typing import ClassVar
 
 import sites
-from nginx_case import without_module
-from rig import PAGES, Cluster, OriginServer, Page, free_port, port_of, send
+from nginx_case import needs_slice, without_module
+from rig import PAGES, Cluster, OriginServer, Page, eventually, free_port, port_of, send
 from sites import Site
 
 
@@ -121,6 +122,27 @@ class Children(unittest.TestCase):
                 time.sleep(fetched + 5.5 - time.monotonic())
                 self.assertEqual(second.get(path).body, b"2")
 
+    def test_a_stale_copy_is_for_a_failure_of_the_origin_and_not_of_the_shield(self) -> None:
+        self.page.headers = {"Cache-Control": "max-age=1"}
+        for shield in free_port(), self.shield:
+            child, self.page.status, self.page.version = self.child("stale", shield), 200, 1
+            child.get(self.path)
+            self.page.version = 2
+            eventually("it is fetched anew", lambda child: child.get(self.path).body == b"2", child)
+            self.page.status = 503
+            time.sleep(2.1)
+            self.assertEqual({child.get(self.path).body for _ in range(3)}, {b"2"})
+
+    def test_a_body_that_breaks_off_is_not_kept(self) -> None:
+        child, self.page.headers = self.child(), {"Transfer-Encoding": "chunked"}
+        self.page.text, self.page.unfinished_until = "4\r\nhalf\r\n", (end := threading.Event())
+        threading.Timer(0.3, end.set).start()
+        with contextlib.suppress(IncompleteRead, ConnectionError):
+            self.assertNotEqual(child.get(self.path).status, 200)
+        self.page.text, self.page.headers, self.page.unfinished_until = "whole", {}, None
+        eventually("it is fetched whole", lambda: child.get(self.path).status == 200)
+        self.assertEqual(child.get(self.path).body, b"whole")
+
 
 class Varnish(Children):
     lines: ClassVar[dict[str, str]] = {
@@ -137,16 +159,20 @@ class Varnish(Children):
             }""",
         "no_grace": "sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }",
         "four_seconds": "sub vcl_backend_response { set beresp.ttl = 4s; set beresp.grace = 0s; set beresp.keep = 1h; }",
+        "stale": """sub vcl_backend_response {
+                if (beresp.status >= 500) { return (abandon); }
+                set beresp.grace = 1h;
+            }""",
         "retries": """sub vcl_backend_response {
                 if (beresp.status == 503 && bereq.retries == 0) { set bereq.backend = other; return (retry); }
                 set beresp.http.Backend = bereq.backend;
             }""",
     }
 
-    def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
+    def start(self, shield: int, lines: str, after: str = "") -> contextlib.AbstractContextManager[Site]:
         backends = f"""backend other {{ .host = "127.0.0.1:{self.cluster.origin_port}"; }}
             backend shield {{ .host = "127.0.0.1:{shield}"; .first_byte_timeout = 1s; }}"""
-        last = "sub vcl_backend_fetch { larkspur.try_shield(shield); }"
+        last = f"sub vcl_backend_fetch {{ larkspur.try_shield(shield); {after} }}"
         return sites.varnish(sites.beside(self.cluster), f"{backends} {lines} {last}")
 
     def test_vcl_sees_the_origin_as_its_backend_and_may_retry_at_another(self) -> None:
@@ -154,6 +180,23 @@ class Varnish(Children):
         self.assertEqual(child.get(self.path).headers["Backend"], "origin")
         PAGES[f"{self.path}/failing"].status = 503
         self.assertEqual(child.get(f"{self.path}/failing").headers["Backend"], "other")
+
+    def test_a_url_that_is_added_after_try_shield_purges_the_shield_too(self) -> None:
+        after = 'larkspur.add_url(bereq.http.Host, "/canonical");'
+        child = self.enterContext(self.start(self.shield, "", after))
+        child.warm(self.path)
+        self.page.version = 2
+        self.cluster.purge(urls=["p0.example/canonical"])
+        self.assertEqual(child.get(self.path).body, b"2")
+
+    def test_the_shield_can_stand_in_for_a_director(self) -> None:
+        vcl = f"""import directors; backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
+            sub vcl_init {{ new origins = directors.round_robin(); origins.add_backend(origin); }}
+            sub vcl_recv {{ set req.backend_hint = origins.backend(); }}
+            sub vcl_backend_fetch {{ larkspur.try_shield(shield, origins.backend()); }}"""
+        for _ in range(2):
+            self.enterContext(sites.varnish(sites.beside(self.cluster), vcl)).warm(self.path)
+        self.assertEqual(len(self.page.requests), 1)
 
     def test_a_304_from_the_shields_copy_renews_no_page_beyond_its_ttl(self) -> None:
         child = self.child("four_seconds")
@@ -170,6 +213,8 @@ class Nginx(Children):
             if ($http_elsewhere) { proxy_pass http://origin; }""",
         "withholds": "proxy_no_cache $upstream_http_mine;",
         "withholds_by_agent": "proxy_no_cache $alices;",
+        "stale": "proxy_cache_use_stale error http_503;",
+        "sliced": "slice 4; proxy_cache_key $host$uri$slice_range; proxy_set_header Range $slice_range;",
         "no_grace": "proxy_cache_revalidate on;",
         "four_seconds": "proxy_cache_revalidate on; proxy_ignore_headers Cache-Control; proxy_cache_valid 4s;",
     }
@@ -194,6 +239,57 @@ class Nginx(Children):
         child = self.enterContext(self.site("http://shields", http=shields))
         self.assertEqual({child.get(f"{self.path}/{number}").body for number in range(6)}, {b"1"})
         self.assertEqual(len([it for it in Refuser.asked if it.startswith(self.path)]), 5)
+
+    @needs_slice
+    def test_slices_are_shared_and_come_from_the_origin_if_the_shield_is_dead(self) -> None:
+        self.page.text = "aaaabbbbcccc"
+        for shield, fetches in (self.shield, 3), (self.shield, 0), (free_port(), 3):
+            self.page.requests.clear()
+            self.assertEqual(self.child("sliced", shield).get(self.path).body.decode(), self.page.text)
+            self.assertEqual(len(self.page.requests), fetches)
+
+    @needs_slice
+    def test_no_download_has_two_versions_and_the_next_is_whole(self) -> None:
+        child = self.child("sliced")
+        for name, old in ("first", "bytes=0-3"), ("later", "bytes=8-11"):
+            with self.subTest(name):
+                page = PAGES[path := f"{self.path}/{name}"] = Page(text="aaaabbbbcccc")
+                child.get(path, Range=old)
+                page.text, page.version = "AAAABBBBCCCC", 2
+                with contextlib.suppress(IncompleteRead, ConnectionError):
+                    self.assertEqual(child.get(path).body.decode(), page.text)
+                self.assertEqual(child.get(path).body.decode(), page.text)
+
+    def test_trying_a_rule_early_leaves_the_locations_captures_as_they_were(self) -> None:
+        lines = """location ~ ^/(.*) {
+            proxy_pass http://shielded; proxy_no_cache $withheld; add_header Captured $1;
+        }"""
+        rule = "map $http_account $withheld { ~^(.*)$ 0; }"
+        child = self.enterContext(self.site(f"http://127.0.0.1:{self.refuser}", lines, rule))
+        self.assertEqual(child.get(self.path, Account="a" * 3000).headers["Captured"], self.path[1:])
+        self.assertIn(self.path, Refuser.asked)
+
+    def test_an_upstream_that_a_variable_names_has_its_shield_for_fragments_and_redirects_too(self) -> None:
+        lines = """location ~ . {
+            set $backend shielded; proxy_pass http://$backend$uri; ssi on; proxy_cache_key $host$uri;
+        }"""
+        self.page.headers = {"X-Accel-Redirect": f"{self.path}/page"}
+        PAGES[f"{self.path}/page"].text = f'<p><!--# include virtual="{self.path}/part" -->'
+        for _ in range(2):
+            with self.site(f"http://127.0.0.1:{self.shield}", lines) as child:
+                self.assertEqual(child.get(self.path).body, b"<p>1")
+        fetches = [len(PAGES[f"{self.path}{end}"].requests) for end in ("", "/page", "/part")]
+        self.assertEqual(fetches, [2, 1, 1])
+
+    def test_a_bad_directive_is_refused_by_name(self) -> None:
+        for words in (
+            "shields",
+            "http://shielded",
+            "http://127.0.0.1:1 timeout=soon",
+            "https://127.0.0.1:1 trusted=/none",
+        ):
+            with self.subTest(words), self.assertRaisesRegex(AssertionError, "larkspur_shield|/none"):
+                self.enterContext(self.site(words))
 
     @contextlib.contextmanager
     def tls_front(self) -> Iterator[tuple[int, str]]:

@@ -323,3 +323,32 @@ class Crowds(ConfigTest):
                 done = page.version
             self.assertGreater(min(readers), 0)
         eventually("no file is half written", lambda: not any((site.folder / "tmp").iterdir()))
+
+
+class Rules(ConfigTest):
+    def test_a_rule_about_the_type_or_status_goes_by_the_page_that_a_304_renews(self) -> None:
+        for variable, stored in {"upstream_http_content_type": "text/html", "upstream_status": "200"}.items():
+            with self.subTest(path := f"/renewed/{variable}"):
+                rule = f"map ${variable} $withheld {{ {stored} 0; default 1; }}"
+                site = self.nginx(f"proxy_no_cache $withheld; {PLAIN}", rule)
+                site.warm(path)
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                self.assertEqual([site.get(path).is_hit for _ in range(2)], [False, True])
+                self.assertEqual(
+                    [request["If-None-Match"] for request in PAGES[path].requests], [None, '"1"']
+                )
+
+    def test_readers_take_no_turns_for_a_page_that_the_module_keeps_out_of_the_cache(self) -> None:
+        site = self.nginx(
+            f"proxy_cache_lock on; proxy_cache_lock_timeout 1h; proxy_cache_lock_age 1h; {PLAIN}"
+        )
+        page = PAGES["/turns"] = Page(headers={"Edge-Control": "no-store"})
+        site.get("/turns")
+        page.hold = hold = threading.Event()
+        with ThreadPoolExecutor(3) as pool:
+            for _ in range(3):
+                pool.submit(site.get, "/turns")
+            try:
+                eventually("all fetch at once", lambda: len(page.requests) == 4)
+            finally:
+                hold.set()
