@@ -12,6 +12,7 @@ from typing import Literal
 
 import sites
 from gateways import GATEWAYS, gateway
+from shielded import nginx_upstream, varnish_lines
 from sites import Place, Site
 
 
@@ -88,7 +89,7 @@ class Config:
     assembles: bool = False
 
     @classmethod
-    def draw(cls, rng: random.Random, cache: str, asks_origin: bool) -> "Config":
+    def draw(cls, rng: random.Random, cache: str, has_shield: bool) -> "Config":
         folds = rng.sample(FOLDS, rng.randint(1, 4))
         # nginx cannot change a request's host.
         rewrites = [fold for fold in folds if rng.random() < 0.5 and (cache, fold.part) != ("nginx", "host")]
@@ -99,7 +100,9 @@ class Config:
             key_folds=[fold for fold in folds if fold not in rewrites],
             route=rng.choice(ROUTES[cache]),
             settings=[setting for setting in settings if rng.random() < 0.4],
-            protocol=rng.choice(["proxy"] * 3 + [*GATEWAYS]) if cache == "nginx" and asks_origin else "proxy",
+            protocol=rng.choice(["proxy"] * 3 + [*GATEWAYS])
+            if cache == "nginx" and not has_shield
+            else "proxy",
         )
         if config.route == "slice" and not sites.nginx_has("http_slice_module"):
             config.route = "direct"
@@ -110,15 +113,15 @@ class Config:
             url = fold.apply(url)
         return url
 
-    def start(self, stack: contextlib.ExitStack, place: Place, shield: Site | None) -> Site:
+    def start(self, stack: contextlib.ExitStack, place: Place, shield: int | None) -> Site:
         if self.cache == "varnish":
-            return stack.enter_context(sites.varnish(place, self.vcl(shield)))
-        backend = "http://origin"
+            return stack.enter_context(sites.varnish(place, f"{self.vcl()}\n{varnish_lines(shield)}"))
+        backend = "http://site"
         if self.protocol != "proxy":
             backend = f"127.0.0.1:{stack.enter_context(gateway(self.protocol, place.origin_port))}"
         maps, key = self.nginx_key()
-        http = f"{maps} {self.protocol}_cache_path own keys_zone=own:1m;"
-        return stack.enter_context(sites.nginx(place, self.nginx_server(backend, key, shield), http))
+        http = f"{maps} {self.protocol}_cache_path own keys_zone=own:1m; {nginx_upstream(place.origin_port, shield)}"
+        return stack.enter_context(sites.nginx(place, self.nginx_server(backend, key), http))
 
     def nginx_key(self) -> tuple[str, str]:
         """The maps that make it, and the key."""
@@ -129,7 +132,7 @@ class Config:
             maps.append(f"map {source} $fold{number} {{ {choices} }}")
         return "\n".join(maps), "{host}{path}?{query}".format(**parts)
 
-    def nginx_server(self, backend: str, key: str, shield: Site | None) -> str:
+    def nginx_server(self, backend: str, key: str) -> str:
         rewrites = "\n".join(
             f'rewrite "{fold.pattern}" "{fold.result}";'
             if fold.part == "path"
@@ -144,20 +147,17 @@ class Config:
             passed.append(f"{'Range' if self.protocol == 'proxy' else 'HTTP_RANGE'} $slice_range")
         verb = "proxy_set_header" if self.protocol == "proxy" else "KIND_param"
         sent = "".join(f"{verb} {line};" for line in passed)
-        fetch = from_origin = f"KIND_pass {backend}; {sent}"
-        if shield:
-            fetch = f"proxy_pass http://127.0.0.1:{shield.port}; {sent}"
-            fetch += "proxy_set_header Larkspur-Demand $larkspur_demand; error_page 502 504 = @origin;"
+        fetch = f"KIND_pass {backend}; {sent}"
         ways = {
             "last": f"location / {{ rewrite ^ /inner$uri last; }} location /inner/ {{ rewrite ^/inner(.*) $1 break; {fetch} }}",
             "try_files": "location / { try_files /none @cache; }",
             "error_page": "location / { error_page 418 = @cache; return 418; }",
         }
         lines += [f'KIND_cache_key "{key}";', rewrites, ways.get(self.route, f"location / {{ {fetch} }}")]
-        lines += [f"location @cache {{ {fetch} }}", f"location @origin {{ {from_origin} }}"]
+        lines.append(f"location @cache {{ {fetch} }}")
         return "\n".join(lines).replace("KIND", self.protocol)
 
-    def vcl(self, shield: Site | None) -> str:
+    def vcl(self) -> str:
         def folded(folds: list[Fold]) -> str:
             """Leaves the parts in headers of their own."""
             steps = [
@@ -180,7 +180,4 @@ class Config:
         ]
         if self.assembles:
             lines.append("sub vcl_backend_response { set beresp.do_esi = true; }")
-        if shield:
-            lines.append(f'backend shield {{ .host = "127.0.0.1:{shield.port}"; }}')
-            lines.append("sub vcl_backend_fetch { larkspur.try_shield(shield); }")
         return "\n".join(lines)

@@ -1,4 +1,4 @@
-"""Reads and purges random spellings through random configs of Varnish and nginx, alone and as child and shield.
+"""Reads and purges random spellings through random configs of Varnish and nginx, with a shield and without.
 
 The model is one rule. The origin has one version for all its pages, which rises before each purge. Once a purge is
 done, a read that it names gets that version or a later one. Beside that, the caches must go on caching.
@@ -6,10 +6,8 @@ done, a read that it names gets that version or a later one. Beside that, the ca
 
 import argparse
 import contextlib
-import queue
 import random
 import re
-import threading
 import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -19,8 +17,9 @@ from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler
 from urllib.parse import unquote
 
-from configs import MOUNT, NO_QUERY, Config, Url
-from rig import Cluster, OriginServer, Reply
+from configs import NO_QUERY, Config, Url
+from rig import OriginServer, Reply
+from shielded import Publishers, Shielded, hosts_of
 from sites import Place, Site
 
 PATHS = ["/docs/a", "/docs/a/", "/Docs/a", "/old/a", "/docs/a/index.html", "/docs/%61", "/docs/b"]
@@ -63,7 +62,6 @@ class Pages(BaseHTTPRequestHandler):
         # Long enough for several slices, each of which shows its version.
         status, body = 200, f"[{origin.version:04} {tag}]".encode() * 5
         if path.startswith(REDIRECT):
-            # A Varnish that has passed over its shield delivers this reply's own body.
             headers = {
                 "X-Accel-Redirect": destination(path),
                 "Cache-Tag": f"redirected, {headers['Cache-Tag']}",
@@ -114,41 +112,33 @@ class Purge:
 
 
 class Case:
-    def __init__(self, seed: int, cluster: Cluster, publisher: str, counts: Counter[str]) -> None:
+    site: Site
+
+    def __init__(
+        self, seed: int, cluster: Shielded, publisher: str, origin: Origin, counts: Counter[str]
+    ) -> None:
         self.rng, self.cluster, self.publisher, self.counts = random.Random(seed), cluster, publisher, counts
-        self.hosts = hosts_of(publisher)
-        caches = [self.rng.choice([*MARKUP]) for _ in range(self.rng.choice([1, 2]))]
-        # The reader's own comes first.
-        self.tiers = [
-            Config.draw(self.rng, cache, tier == len(caches) - 1) for tier, cache in enumerate(caches)
-        ]
-        self.lead, self.leader = "", self.rng.choice(self.tiers)
-        if self.rng.random() < 0.3 and all(config.route != "slice" for config in self.tiers):
-            self.lead = self.rng.choice([INCLUDE, REDIRECT] if self.leader.cache == "nginx" else [INCLUDE])
-            self.leader.assembles = self.lead == INCLUDE
-            # The first nginx that a redirect meets follows it.
-            if self.lead == REDIRECT and self.tiers[-1].cache == "nginx":
-                self.leader = self.tiers[-1]
-        self.origin = Origin(("127.0.0.1", 0), Pages)
-        self.origin.markup = MARKUP[self.leader.cache]
+        self.hosts, self.origin = hosts_of(publisher), origin
+        self.shield = self.rng.choice([None, cluster.shield])
+        self.config = Config.draw(self.rng, self.rng.choice([*MARKUP]), bool(self.shield))
+        self.lead = ""
+        if self.rng.random() < 0.3 and self.config.route != "slice":
+            self.lead = self.rng.choice([INCLUDE, REDIRECT] if self.config.cache == "nginx" else [INCLUDE])
+            self.config.assembles = self.lead == INCLUDE
+        origin.markup, origin.is_down = MARKUP[self.config.cache], False
         self.purges: list[Purge] = []
         self.failed_at = 0
         self.etags: dict[Url, tuple[str, Reply]] = {}
         self.history: list[str] = []
-        self.sites: list[Site] = []
 
     def start(self, stack: contextlib.ExitStack) -> None:
-        stack.enter_context(self.origin)
-        threading.Thread(target=self.origin.serve_forever, args=[0.05], daemon=True).start()
-        stack.callback(self.origin.shutdown)
-        site: Site | None = None
-        for config, edge in reversed([*zip(self.tiers, self.cluster.edges, strict=False)]):
-            place = Place(self.cluster.folder, self.cluster.gate_of(edge), self.origin.server_port)
-            site = config.start(stack, place, shield=site)
-            self.sites.append(site)
+        place = Place(self.cluster.folder, self.cluster.gate, self.origin.server_port)
+        self.site = self.config.start(stack, place, self.shield)
 
     def draw_url(self) -> Url:
-        strangers = [f"{self.hosts[1].upper()}:80", "127.0.0.1", "p0.example"]
+        strangers = [f"{self.hosts[1].upper()}:80", "127.0.0.1"]
+        # A shield would ask that publisher's own origin.
+        strangers += [] if self.shield else ["p0.example"]
         host = self.rng.choice(self.hosts * 4 + strangers)
         url = Url(host, self.rng.choice(PATHS), self.rng.choice(QUERIES))
         return (
@@ -157,27 +147,20 @@ class Case:
 
     def names_of(self, url: Url) -> list[Url]:
         """Those of the publisher's URLs that a purge can reach this read by."""
-        first = self.tiers[0]
         # A fragment is a page of its own, which a purge of its whole page need not reach.
-        names = [] if url.path.startswith(INCLUDE) else [url, first.rewrite(url)]
+        names = [] if url.path.startswith(INCLUDE) else [url, self.config.rewrite(url)]
         if url.path.startswith((INCLUDE, REDIRECT)):
             path, _, query = destination(url.path).partition("?")
-            sent = Url(url.host if self.leader is first else first.rewrite(url).host, path, query)
-            # A child keeps a redirect's result, and knows where it led only for the reader who filled it.
-            if self.leader is first or self.lead == INCLUDE or not first.key_folds:
-                names += [sent, self.leader.rewrite(sent)]
-        elif len(self.tiers) > 1 and not (first.key_folds or self.failed_at or MOUNT in first.settings):
-            # Whoever filled the child's copy sent the shield this same URL.
-            names.append(self.tiers[1].rewrite(names[-1]))
+            names += [sent := Url(url.host, path, query), self.config.rewrite(sent)]
         return [name for name in map(plain, names) if name.host in self.hosts]
 
     def read(self, url: Url) -> Reply:
         held = self.etags.get(url) if self.rng.random() < 0.3 else None
         try:
-            reply = self.sites[-1].get(url.target, url.host, **({"If_None_Match": held[0]} if held else {}))
+            reply = self.site.get(url.target, url.host, **({"If_None_Match": held[0]} if held else {}))
         except HTTPException:
             # Pages change here with no purge too, and nginx ends a download whose slices are of two versions.
-            assert any("changed since its first slice" in site.log() for site in self.sites), "it hung up"
+            assert "changed since its first slice" in self.site.log(), "it hung up"
             self.counts["downloads ended"] += 1
             return Reply(0, Message(), b"")
         self.history.append(
@@ -197,9 +180,6 @@ class Case:
             [(digits, tag)] = parts
             version, tags = int(digits), {tag.decode(), f"edition{self.origin.edition}"}
             tags |= {"redirected"} if url.path.startswith(REDIRECT) else set()
-        elif self.leader is not self.tiers[0] and reply.body.startswith(self.origin.markup[:5].encode()):
-            # The child has passed over the shield that would have assembled it.
-            return
         else:
             assert self.failed_at, "there is no page, though the origin has never failed"
             version, tags = self.failed_at, set()
@@ -246,19 +226,17 @@ class Case:
             return
         # Across tiers a copy's age is overstated, in case a clock is slewed. So one that another spelling filled may
         # come to seem older than a purge. The copy that replaces it has this spelling's keys, and must stay.
-        tries = len(self.tiers)
+        tries = 2 if self.shield else 1
         assert any(self.stays_cached(url) for _ in range(tries)), (
             "a page that nothing has purged was fetched again"
         )
 
     def stays_cached(self, url: Url) -> bool:
         self.send_purge("urls", f"{self.hosts[0]}/unrelated", soft=False)
-        before, first = self.origin.requests, self.tiers[0]
+        before = self.origin.requests
         self.read(url)
-        # A child keeps no page that its shield may have assembled.
-        is_kept = not any(tier.assembles for tier in self.tiers[1:])
-        assert not is_kept or self.origin.requests == before, "the page that was just read was fetched again"
-        if is_kept and NO_QUERY in first.rewrites + first.key_folds:
+        assert self.origin.requests == before, "the page that was just read was fetched again"
+        if NO_QUERY in self.config.rewrites + self.config.key_folds:
             for _ in range(3):
                 self.read(replace(url, query=f"random={self.rng.random()}"))
         return self.origin.requests == before
@@ -275,10 +253,6 @@ class Case:
             self.read(url)
 
 
-def hosts_of(publisher: str) -> list[str]:
-    return [f"{publisher}.test", f"www.{publisher}.test"]
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
@@ -288,35 +262,25 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=30, help="in each case")
     args = parser.parse_args()
     counts: Counter[str] = Counter()
-    # A purge of everything would reach another case's copies, so each running case has a publisher to itself.
-    publishers: queue.Queue[str] = queue.Queue()
 
     def passes(seed: int) -> bool:
-        case = Case(seed, cluster, publishers.get(), counts)
-        try:
-            with contextlib.ExitStack() as case_stack:
-                case.start(case_stack)
-                case.run(args.steps)
-            return True
-        except (AssertionError, OSError, HTTPException):
-            story = [
-                f"Seed {seed} failed",
-                *map(str, case.tiers),
-                *case.history,
-                traceback.format_exc(-1),
-                *(site.log()[-2000:] for site in case.sites),
-            ]
-            print("\n  ".join(story), flush=True)
-            return False
-        finally:
-            publishers.put(case.publisher)
+        with publishers.borrow() as (publisher, origin):
+            case = Case(seed, cluster, publisher, origin, counts)
+            try:
+                with contextlib.ExitStack() as case_stack:
+                    case.start(case_stack)
+                    case.run(args.steps)
+                return True
+            except (AssertionError, OSError, HTTPException):
+                story = [f"Seed {seed} failed", f"{case.config}, shield {case.shield}", *case.history]
+                story += [traceback.format_exc(-1), case.site.log()[-2000:] if case.history else ""]
+                print("\n  ".join(story), flush=True)
+                return False
 
     with contextlib.ExitStack() as stack:
-        cluster = Cluster(stack, "nginx")
-        for publisher in [*cluster.tokens][1:]:
-            cluster.publisher("set", publisher, "--host", ",".join(hosts_of(publisher)))
-            publishers.put(publisher)
-        pool = stack.enter_context(ThreadPoolExecutor(publishers.qsize()))
+        cluster = Shielded(stack)
+        publishers = Publishers(stack, cluster, lambda: Origin(("127.0.0.1", 0), Pages))
+        pool = stack.enter_context(ThreadPoolExecutor(publishers.free.qsize()))
         passed = sum(pool.map(passes, range(args.first, args.first + args.cases)))
     print(f"{passed} of {args.cases} cases passed, from seed {args.first}: {dict(counts)}")
     raise SystemExit(passed < args.cases)

@@ -1,4 +1,4 @@
-"""Each kind of cache as the child of each kind of shield, on real processes.
+"""Each kind of cache as the child of a shield, on real processes.
 
 A partition cuts only the protocol's links, so a child can still fetch from a shield that hears of no purge.
 """
@@ -20,12 +20,14 @@ from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, port_of, read
 
 WORLD = """city,name,continent,lat,lon,servers,intake
 paris,Paris,eu,48.9,2.4,3,0
-london,London,eu,51.5,-0.1,3,0
+rouen,Rouen,eu,49.4,1.1,3,0
+london,London,eu,51.5,-0.1,1,0
 amsterdam,Amsterdam,eu,52.4,4.9,1,1
 brussels,Brussels,eu,50.8,4.4,0,1
 frankfurt,Frankfurt,eu,50.1,8.7,0,1
 """
-SHIELDS, CHILDREN = "london", "paris"
+# The siblings are further children, which fill the shield.
+SHIELDS, CHILDREN, SIBLINGS = "london", "paris", "rouen"
 
 
 def read(port: int, path: str, host: str = "p0.example", **headers: str) -> Reply:
@@ -35,11 +37,11 @@ def read(port: int, path: str, host: str = "p0.example", **headers: str) -> Repl
 
 @dataclass
 class Route:
-    """A page that this child fetches through this shield."""
+    """A page that this child fetches through the shield, as does a sibling of its kind."""
 
     name: str
     child: int
-    shield: int
+    sibling: int
     path: str
 
     @property
@@ -62,24 +64,23 @@ class TierTest(unittest.TestCase):
         return {edge.get("cache", "built-in"): port_of(edge) for edge in edges}
 
     def routes(self, name: str, host: str = "p0.example", **headers: str) -> list[Route]:
-        """One for each of the nine pairs. Only its shield holds the page, which is at version 1."""
-        shields, found = self.ports(SHIELDS), dict[str, Route]()
-        for child, port in self.ports(CHILDREN).items():
+        """One for each kind of child. Only the shield and the sibling hold the page, which is at version 1."""
+        siblings, found = self.ports(SIBLINGS), list[Route]()
+        for kind, port in self.ports(CHILDREN).items():
             for number in itertools.count():
-                self.assertLess(number, 200, f"{child} does not use every shield: {list(found)}")
-                path = f"/{name}/{child}/{number}"
-                PAGES[path].headers = {key.replace("_", "-"): value for key, value in headers.items()}
-                read(port, path, host)
-                for shield in (shield for shield in shields if read(shields[shield], path, host).is_hit):
-                    pair = f"{child} under {shield}"
-                    found.setdefault(pair, Route(pair, port, shields[shield], path))
-                if all(f"{child} under {shield}" in found for shield in shields):
+                self.assertLess(number, 200, f"{kind} does not use its shield")
+                probe = f"/{name}-probe/{kind}/{number}"
+                read(siblings[kind], probe, host)
+                read(port, probe, host)
+                if len(PAGES[probe].requests) == 1:
                     break
-        self.cluster.purge(host.partition(".")[0], prefixes=[f"{host}/{name}"])
-        for route in found.values():
-            self.assertEqual(read(route.shield, route.path, host).body, b"1")
+                time.sleep(0.1)
+            found.append(route := Route(kind, port, siblings[kind], f"/{name}/{kind}"))
+            route.page.headers = {key.replace("_", "-"): value for key, value in headers.items()}
+            self.assertEqual(read(route.sibling, route.path, host).body, b"1")
             route.page.requests.clear()
-        return list(found.values())
+        self.assertEqual(len(found), 3)
+        return found
 
     def assert_served(self, routes: list[Route], body: bytes, fetches: int, host: str = "p0.example") -> None:
         got = {it.name: (read(it.child, it.path, host).body, len(it.page.requests)) for it in routes}
@@ -108,12 +109,12 @@ class Purges(TierTest):
     def test_a_child_never_refills_from_a_shield_that_lacks_the_purge(self) -> None:
         routes = self.routes("lagging")
         self.bodies(routes)
-        self.cut_off(SHIELDS, seconds=4)
+        self.cut_off(SHIELDS, SIBLINGS, seconds=4)
         self.change(routes)
         purge = self.cluster.purge(wait=False, prefixes=["p0.example/lagging"])
         for route in routes:
             eventually("the child has the purge", is_refilled, route)
-        self.assertEqual({read(route.shield, route.path).body for route in routes}, {b"1"}, "they lag")
+        self.assertEqual({read(route.sibling, route.path).body for route in routes}, {b"1"}, "they lag")
         self.cluster.await_receipt(purge)
         self.assertEqual(self.bodies(routes), {route.name: b"2" for route in routes})
 
@@ -156,7 +157,7 @@ class Purges(TierTest):
         with ThreadPoolExecutor(2 * len(routes)) as pool:
             for route in routes:
                 route.page.hold = hold
-                pool.submit(read, route.shield, route.path)
+                pool.submit(read, route.sibling, route.path)
                 eventually("the origin is asked", route.page.requests.__len__)
                 route.page.version, route.page.hold = 2, None
             self.cluster.purge(tags=["learnt-late"])
@@ -195,10 +196,11 @@ class Headers(TierTest):
         fetched = time.monotonic()
         time.sleep(3)
         ages = {route.name: int(read(route.child, route.path).headers["Age"] or 0) for route in routes}
-        self.assertEqual([name for name, age in ages.items() if age < 2], [], ages)
+        # nginx states no age, with a shield or without.
+        self.assertEqual([name for name, age in ages.items() if age < 2], ["nginx"], ages)
         self.change(routes)
         time.sleep(fetched + 7.5 - time.monotonic())
-        # Varnish gives an expired page once more, while it revalidates. So may its child.
+        # Varnish gives an expired page once more, while it revalidates.
         for _ in range(3):
             self.bodies(routes)
             time.sleep(0.1)
@@ -208,17 +210,18 @@ class Headers(TierTest):
         routes = self.routes("private", Larkspur_Label="from the origin")
         self.cluster.purge(prefixes=["p0.example/private"])
         for route in routes:
-            for reply in (read(port, route.path) for port in (route.child, route.child, route.shield)):
+            for reply in (read(port, route.path) for port in (route.child, route.child, route.sibling)):
                 self.assertIsNone(reply.headers["Larkspur-Label"], route.name)
                 self.assertEqual(len(reply.headers.get_all("Cache-Status", [])), 1, route.name)
             [asked] = route.page.requests
             self.assertEqual([name for name in asked if "larkspur" in name.lower()], [], route.name)
 
     def test_a_reader_who_sends_a_demand_is_refused_and_changes_nothing(self) -> None:
+        [shield] = self.ports(SHIELDS).values()
         for route, demand in itertools.product(self.routes("forged"), ["probe", "A" * 32, "A" * 128]):
-            for port in route.child, route.shield:
+            for port, status in (route.child, 403 if route.name == "built-in" else 501), (shield, 403):
                 reply = read(port, route.path, Larkspur_Demand=demand)
-                self.assertEqual((reply.status, reply.headers["Larkspur-Label"]), (403, None), route.name)
+                self.assertEqual((reply.status, reply.headers["Larkspur-Label"]), (status, None), route.name)
             self.assertEqual(route.page.requests, [])
 
     def test_a_page_for_one_reader_passes_through_once_and_is_kept_nowhere(self) -> None:
@@ -230,8 +233,8 @@ class Headers(TierTest):
             self.assert_served(routes, b"1", fetches)
 
     def test_a_purge_sent_to_the_site_goes_to_an_intake_in_its_senders_name(self) -> None:
-        self.cluster.publisher("set", "p5", "--purge-from", "127.0.0.1")
-        self.cluster.publisher("set", "p6", "--purge-from", "127.0.0.2")
+        self.cluster.publisher("set", "p5", "--purge-from", "127.0.0.1", "--purge-at-edges")
+        self.cluster.publisher("set", "p6", "--purge-from", "127.0.0.2", "--purge-at-edges")
         for cache, port in self.ports(CHILDREN).items():
             with self.subTest(cache):
                 path = f"/relayed/{cache}"
@@ -250,7 +253,7 @@ class Headers(TierTest):
 
 
 class PersonalPages(TierTest):
-    def test_every_reader_gets_their_own_page_if_either_tier_would_not_share_it(self) -> None:
+    def test_every_reader_gets_their_own_page_if_their_edge_would_not_share_it(self) -> None:
         everyone, readers = ["built-in", "varnish", "nginx"], [f"reader-{number}" for number in range(5)]
         routes = self.routes("own")
 
@@ -261,12 +264,13 @@ class PersonalPages(TierTest):
             ("Cache-Control", "private", everyone),
             ("Set-Cookie", "session=1", everyone),
             ("Vary", "X-Reader", everyone),
-            ("Surrogate-Control", "no-store", ["built-in", "varnish"]),
-            ("CDN-Cache-Control", "no-store", ["built-in"]),
+            ("Surrogate-Control", "no-store", everyone),
+            ("CDN-Cache-Control", "no-store", everyone),
+            ("Edge-Control", "no-store", everyone),
             ("X-Accel-Expires", "0", ["nginx"]),
         ):
             with self.subTest(name), ThreadPoolExecutor(len(routes)) as pool:
-                chosen = [route for route in routes if any(cache in route.name for cache in obeyed_by)]
+                chosen = [route for route in routes if route.name in obeyed_by]
                 for route in chosen:
                     PAGES[route.path] = Page(is_personal=True, headers={name: value})
                 self.cluster.purge(prefixes=["p0.example/own"])
@@ -276,7 +280,7 @@ class PersonalPages(TierTest):
 
 class Revocation(TierTest):
     def test_the_rest_keep_their_hits_and_their_shields_and_revoked_caches_lose_both(self) -> None:
-        self.cluster.publisher("set", "p5", "--purge-from", "127.0.0.1")
+        self.cluster.publisher("set", "p5", "--purge-from", "127.0.0.1", "--purge-at-edges")
         routes = self.routes("revoked")
         self.bodies(routes)
         by_kind = {edge.get("cache"): edge for edge in self.cluster.edges if edge["city"] == CHILDREN}
@@ -296,7 +300,7 @@ class Revocation(TierTest):
         self.change(ours)
         self.cluster.purge(prefixes=["p0.example/revoked"])
         for route in ours:
-            read(route.shield, route.path)
+            read(route.sibling, route.path)
             route.page.requests.clear()
         self.assert_served(ours, b"2", fetches=0)
 
@@ -306,7 +310,7 @@ class Outages(TierTest):
         for fault, seconds in ("kill", 3), ("pause", 9):
             with self.subTest(fault), ThreadPoolExecutor(9) as pool:
                 routes = self.routes(fault)
-                where = {"where": SHIELDS, "role": "edge", "count": 3}
+                where = {"where": SHIELDS, "role": "edge", "count": 1}
                 self.cluster.apply({"fault": fault, "for_ms": seconds * 1000} | where, "both")
                 ends = time.monotonic() + seconds
                 # Varnish learns of a frozen shield only by its probe.
@@ -328,7 +332,7 @@ class Outages(TierTest):
         self.change(routes)
         self.assert_served(routes, b"2", fetches=1, host="p2.example")
         # An nginx child asks its shield for nearly every read.
-        for route in (it for it in routes if it.name.startswith("nginx under")):
+        for route in (it for it in routes if it.name == "nginx"):
             route.page.requests.clear()
             began = time.monotonic()
             with ThreadPoolExecutor(4) as pool:

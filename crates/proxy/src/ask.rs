@@ -134,8 +134,7 @@ impl Asker<'_> {
         } else {
             Box::pin(self.ask_shield_or_origin(headers)).await?
         };
-        let has_fallback = || proxy.held(read).is_some_and(|held| held.serves_on_error(proxy.clock.now()));
-        if freshness::is_failure(reply.status) && has_fallback() {
+        if freshness::is_failure(reply.status) && proxy.fallback(read, proxy.clock.now()).is_some() {
             reply.discard();
             Err(Failure::BadReply)
         } else {

@@ -276,8 +276,7 @@ impl Miss {
 
     fn fallback(&mut self) -> Option<Response> {
         let now = self.proxy.clock.now();
-        let held =
-            self.proxy.held(&self.read).filter(|held| held.serves_on_error(now) && self.may_open(held))?;
+        let held = self.proxy.fallback(&self.read, now).filter(|held| self.may_open(held))?;
         self.reply_from(&held, now, Some(reply::STALE_IF_ERROR))
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }

@@ -12,6 +12,7 @@ use larkspur_runtime::{Clock, FreezeWatch};
 use larkspur_service::http::Capacity;
 use larkspur_service::{LivePublishers, PerPublisher};
 use larkspur_tier::Holdings;
+use larkspur_types::Time;
 
 use crate::Settings;
 use crate::cache::{Budget, Object, Store};
@@ -90,5 +91,10 @@ impl Proxy {
     pub(crate) fn held(&self, read: &Read) -> Option<Arc<Object>> {
         let resource = self.store.peek(&read.key)?;
         resource.select(&read.headers).filter(|held| read.allows_body(held)).cloned()
+    }
+
+    /// The copy that a read gets if the origin fails. A child gets the failure, and goes by its own rules.
+    pub(crate) fn fallback(&self, read: &Read, now: Time) -> Option<Arc<Object>> {
+        self.held(read).filter(|held| read.child.is_none() && held.serves_on_error(now))
     }
 }

@@ -182,3 +182,28 @@ async fn a_copy_whose_body_is_still_arriving_is_revalidated() {
     download.write("page").await;
     assert_eq!(second.await.unwrap().body, "page");
 }
+
+#[tokio::test]
+async fn no_cookie_crosses_a_304() {
+    let rig = Rig::new().await;
+    let [alice, bob] = ["alice", "bob"].map(|name| format!("Set-Cookie: session={name}"));
+    let excepted = "Cache-Control: private=\"Set-Cookie\"";
+    for (number, (filled, renewed)) in [
+        (format!("{alice}\n{excepted}"), String::new()),
+        (format!("{alice}\n{excepted}"), "Cache-Control: max-age=3600".into()),
+        (excepted.into(), bob.clone()),
+        (excepted.into(), format!("{bob}\nCache-Control: max-age=3600")),
+        (String::new(), bob.clone()),
+    ]
+    .iter()
+    .enumerate()
+    {
+        let target = format!("/{number}");
+        rig.miss(&target, &format!("{FRESH}\n{filled}"), "page").await;
+        rig.purge(tag("t"), true);
+        let (got, head) = rig.read("", &target, 304, renewed).await;
+        assert!(head.unwrap().contains("if-none-match"));
+        assert_eq!(got.header("set-cookie"), if renewed.contains("bob") { "session=bob" } else { "" });
+        assert_eq!(rig.read("", &target, 200, FRESH).await.0.header("set-cookie"), "", "case {number}");
+    }
+}

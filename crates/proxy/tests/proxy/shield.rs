@@ -184,6 +184,7 @@ async fn a_child_gets_no_copy_from_before_it_last_had_the_page() {
     let within = |max_age| demand_for(Terms { max_age: Some(max_age), ..Terms::default() });
     rig.miss_as(&child(""), "/", FRESH, "old").await;
     assert_eq!(rig.send("GET", "/", &within(Duration::from_secs(3600))).await.unwrap().body, "old");
+    assert_eq!(rig.read(&within(Duration::ZERO), "/", 500, "").await.0.status, 500);
     rig.miss_as(&within(Duration::ZERO), "/", FRESH, "new").await;
 }
 

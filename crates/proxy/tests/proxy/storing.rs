@@ -149,3 +149,11 @@ async fn a_copy_goes_if_an_unannounced_trailer_has_tags_or_rules() {
         assert_eq!(rig.read("", target, 200, "").await.1.is_none(), is_kept, "{trailer}");
     }
 }
+
+#[tokio::test]
+async fn what_another_cdn_may_not_store_is_not_shared() {
+    let rig = Rig::new().await;
+    for line in ["Cloudflare-CDN-Cache-Control: no-store", "Edge-Control: no-store"] {
+        assert!(!rig.reuses("", "", 200, &format!("{FRESH}\n{line}")).await, "{line}");
+    }
+}

@@ -1,0 +1,67 @@
+"""A cluster with a built-in edge for a shield, and the lines that make a Varnish or nginx its child."""
+
+import contextlib
+import queue
+import threading
+from collections.abc import Callable, Iterator
+from typing import Generic, TypeVar
+
+from rig import Cluster, OriginServer, port_of
+
+AnyOrigin = TypeVar("AnyOrigin", bound=OriginServer)
+
+
+class Shielded(Cluster):
+    def __init__(self, stack: contextlib.ExitStack) -> None:
+        super().__init__(stack, "mixed")
+        self.gates = [self.gate_of(edge) for edge in self.edges if edge.get("cache")]
+        self.gate = self.gates[0]
+        self.shield = next(port_of(edge) for edge in self.edges if not edge.get("cache"))
+
+
+def varnish_lines(shield: int | None) -> str:
+    """They go below all other VCL."""
+    backend = f'backend shield {{ .host = "127.0.0.1:{shield}"; }}'
+    return f"{backend} sub vcl_backend_fetch {{ larkspur.try_shield(shield); }}" if shield else ""
+
+
+def nginx_upstream(origin: int, shield: int | None) -> str:
+    """Its name is `site`."""
+    line = f"larkspur_shield http://127.0.0.1:{shield};" if shield else ""
+    return f"upstream site {{ server 127.0.0.1:{origin} max_fails=0; {line} }}"
+
+
+def hosts_of(publisher: str) -> list[str]:
+    return [f"{publisher}.test", f"www.{publisher}.test"]
+
+
+@contextlib.contextmanager
+def serving(origin: AnyOrigin) -> Iterator[AnyOrigin]:
+    with origin:
+        threading.Thread(target=origin.serve_forever, args=[0.05], daemon=True).start()
+        try:
+            yield origin
+        finally:
+            origin.shutdown()
+
+
+class Publishers(Generic[AnyOrigin]):
+    """Each has an origin of its own, so that cases which run side by side see none of each other's purges or requests."""
+
+    def __init__(self, stack: contextlib.ExitStack, cluster: Cluster, make: Callable[[], AnyOrigin]) -> None:
+        self.cluster, self.free = cluster, queue.Queue[tuple[str, AnyOrigin]]()
+        for publisher in [*cluster.tokens][1:]:
+            origin = stack.enter_context(serving(make()))
+            hosts, url = ",".join(hosts_of(publisher)), f"http://127.0.0.1:{origin.server_port}"
+            cluster.publisher("set", publisher, "--host", hosts, "--origin", url)
+            self.free.put((publisher, origin))
+
+    @contextlib.contextmanager
+    def borrow(self) -> Iterator[tuple[str, AnyOrigin]]:
+        publisher, origin = self.free.get()
+        try:
+            # The shield has the last case's copies.
+            self.cluster.purge(publisher, all=True)
+            yield publisher, origin
+        finally:
+            self.free.put((publisher, origin))
