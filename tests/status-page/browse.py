@@ -12,7 +12,7 @@ from locators import finding, row, total
 from monitoring import check_monitoring
 from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
 from report import check_report
-from troubles import check_troubles, holds_for
+from troubles import check_troubles, holds_for, purge
 
 MARKUP = "<img src=x onerror=alert(1)>"
 QUIET_BROWSER = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
@@ -22,6 +22,10 @@ DESKTOP, PHONE = ViewportSize(width=1360, height=900), ViewportSize(width=380, h
 def picture(page: Page, name: str) -> None:
     for folder in sys.argv[2:]:
         page.screenshot(path=Path(folder) / f"{name}.png")
+        if page.viewport_size == DESKTOP:
+            page.set_viewport_size(PHONE)
+            page.screenshot(path=Path(folder) / f"{name}-phone.png")
+            page.set_viewport_size(DESKTOP)
 
 
 def box(locator: Locator) -> Any:
@@ -78,8 +82,12 @@ def check_loss_is_no_outage(page: Page, cluster: Cluster) -> None:
 
 
 def check_losses_shown(page: Page) -> None:
-    expect(page.locator("#findings li").first).to_contain_text(re.compile("sao-paulo.*goes to the origin"))
-    expect(finding(page, "warn", "Down or out of touch: 1 server in tokyo")).to_be_visible()
+    expect(page.locator("#findings li").first).to_contain_text(
+        re.compile("sao-paulo-0 and sao-paulo-1.*If cut off.*If down")
+    )
+    expect(
+        finding(page, "warn", r"Down or out of touch: 1 server \(tokyo-4\) in tokyo.*only an agent")
+    ).to_be_visible()
     expect(page.locator("tbody th").nth(0)).to_have_text("sao-paulo")
     expect(page.locator("tbody th").nth(1)).to_have_text("tokyo")
     expect(row(page, "tokyo")).to_contain_text("4 / 5")
@@ -95,19 +103,41 @@ def check_nothing_is_forgotten(page: Page, cluster: Cluster) -> None:
     check_a_new_intakes_doubt(page)
     # The head and the intake each lose all that they knew.
     cluster.fault("kill", 1, where="tokyo-0")
-    cluster.fault("wipe", 4, where="london-intake")
-    expect(finding(page, "bad", "does not answer")).to_be_visible()
+    cluster.fault("wipe", 8, where="london-intake")
+    check_silence_is_in_sight(page)
+    expect(page.get_by_role("alert")).to_be_hidden()
     check_losses_shown(page)
 
     page.goto(cluster.admin("sao-paulo-1"))
     expect(finding(page, "bad", "not serving from cache.*goes to the origin")).to_be_visible()
     page.goto(cluster.admin("osaka-intake"))
-    refusal = cluster.forget("atlantis")
-    assert refusal.returncode != 0 and "no city is called" in refusal.stderr, refusal
-    for city in ("Tokyo", "sao-paulo"):
-        cluster.forget(city).check_returncode()
-    expect(total(page, "Serving from cache")).to_have_text(f"{ALL_SERVERS - 3} / {ALL_SERVERS - 3}")
-    expect(page.locator("tbody tr")).to_have_count(89)
+    check_losses_shown(page)
+
+
+def check_silence_is_in_sight(page: Page) -> None:
+    page.set_viewport_size(PHONE)
+    expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    page.evaluate("scrollTo(0, document.body.scrollHeight)")
+    assert page.evaluate("scrollY") > PHONE["height"] / 2
+    expect(page.get_by_role("alert")).to_be_in_viewport(ratio=1)
+    page.set_viewport_size(DESKTOP)
+    picture(page, "silent")
+
+
+def check_a_one_way_cut(page: Page, cluster: Cluster) -> None:
+    """Europe's two intakes hear nobody else, but everybody hears them."""
+    cluster.fault("partition", 20, sides=[["rest"], ["eu"]], one_way=True)
+    for city in ("london", "frankfurt"):
+        expect(page.locator("#intakes li.bad", has_text=city)).to_contain_text("refusing purges")
+        assert purge(cluster, f"{city}-intake")[0] == 503
+    expect(finding(page, "warn", "Purges are accepted without 2 of 7")).to_be_visible()
+    expect(total(page, "Intakes up")).to_have_text("5 / 7")
+    text = cluster.status("osaka-intake")
+    assert re.search("^london .* REFUSING ", text, re.MULTILINE), text
+    assert re.search(r"^sao-paulo +0/2 +2 +- +- +- +- +\d+ (s|min) ago$", text, re.MULTILINE), text
+    assert re.search(r"^last heard in tokyo: tokyo-4 \(\d+ (s|min) ago\)$", text, re.MULTILINE), text
+    picture(page, "one-way")
+    expect(total(page, "Intakes up")).to_have_text("7 / 7")
 
 
 def check_a_new_intakes_doubt(page: Page) -> None:
@@ -160,7 +190,7 @@ def check_a_cut_off_intake(page: Page, cluster: Cluster) -> None:
 
 def check_nobody_is_called_down(page: Page) -> None:
     text = page.locator("#findings").inner_text() + page.locator("tbody").inner_text()
-    assert not re.search("larkspur forget|servers down|cut off or down", text), text
+    assert not re.search("Down or out|servers down|cut off or down", text), text
 
 
 def check_dead_intakes(page: Page, cluster: Cluster) -> None:
@@ -173,7 +203,8 @@ def check_dead_intakes(page: Page, cluster: Cluster) -> None:
         cluster.fault("kill", FOR_GOOD, where=f"{city}-intake")
         expect(finding(page, tone, words)).to_be_visible()
     holds_for(page, 8, lambda: check_nobody_is_called_down(page))
-    expect(total(page, "Serving from cache")).to_contain_text(re.compile("^0 / "))
+    expect(total(page, "Serving from cache")).to_have_text(re.compile("^(0 / [1-9]|not known)"))
+    expect(total(page, "Worst lag")).to_have_text("not known")
     expect(page.locator("#findings li.good, #map circle.good")).to_have_count(0)
     picture(page, "no-majority")
 
@@ -206,10 +237,11 @@ def browse(page: Page, larkspur: str, folder: Path) -> None:
         check_table(page)
         check_loss_is_no_outage(page, cluster)
         check_nothing_is_forgotten(page, cluster)
+        check_a_one_way_cut(page, cluster)
         check_a_cut_off_intake(page, cluster)
         check_dead_intakes(page, cluster)
         check_names_stay_text(page)
-    expect(finding(page, "bad", "does not answer")).to_be_visible()
+    expect(page.get_by_role("alert")).to_contain_text("does not answer")
     assert not errors, errors
     assert all(url.startswith("http://127.0.0.1:") for url in requested), requested
 

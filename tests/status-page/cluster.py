@@ -41,9 +41,9 @@ class Cluster:
     def publishers(self) -> Path:
         return self.folder / "nodes/publishers.jsonl"
 
-    def forget(self, city: str) -> subprocess.CompletedProcess[str]:
-        command = [self.larkspur, "forget", city, "--file", str(self.publishers)]
-        return subprocess.run(command, capture_output=True, text=True, check=False)
+    def status(self, name: str) -> str:
+        command = [self.larkspur, "status", self.admin(name)]
+        return subprocess.run(command, capture_output=True, text=True, check=False).stdout
 
 
 @contextmanager

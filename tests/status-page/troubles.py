@@ -47,7 +47,10 @@ def check_shown(page: Page, cluster: Cluster, city: str, name: str, state: str, 
 
     def check() -> None:
         cells, findings = row(page, city).inner_text(), page.locator("#findings").inner_text()
-        assert state in cells and ALL_WELL not in findings and "forget" not in findings, (cells, findings)
+        assert state in cells and ALL_WELL not in findings and "Down or out" not in findings, (
+            cells,
+            findings,
+        )
         assert re.search(f"^{name}: in .*{city}", fetch(f"{admin}/readyz")[1], re.MULTILINE)
         metric = f'^larkspur_city_{name}(_servers)?{{city="{city}"}} [1-9]'
         assert re.search(metric, fetch(f"{admin}/metrics")[1], re.MULTILINE)

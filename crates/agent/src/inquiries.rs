@@ -9,12 +9,14 @@ use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
 pub type Look = Arc<dyn Fn(&Page) -> Holding + Send + Sync>;
 
 pub fn answer(node: &Node, look: Option<Look>) {
-    let own = node.name.clone();
+    let (own, keys) = (node.name.clone(), node.keys.clone());
     node.questions.answer_with(move |question| {
-        let (own, look) = (own.clone(), look.clone());
+        let (own, look, enrolled_as) = (own.clone(), look.clone(), keys.borrow().node.enrolled_as.clone());
         async move {
             let answer = serde_json::from_slice(&question).and_then(|Inquiry { page, name }| {
-                let is_meant = name.is_none_or(|name| name.eq_ignore_ascii_case(&own));
+                let is_meant = name.is_none_or(|name| {
+                    enrolled_as.iter().chain([&own]).any(|mine| name.eq_ignore_ascii_case(mine))
+                });
                 let view = look.filter(|_| is_meant).map(|look| EdgeView { name: own, holding: look(&page) });
                 serde_json::to_vec(&view)
             });

@@ -9,18 +9,21 @@ use postcard::to_stdvec;
 use tokio::sync::Mutex;
 
 use crate::disk::DiskFailure;
+use crate::health::record::{Health, Troubles};
 use crate::peers::Question;
 
 /// Searches take one core at most, and single purges another, so that purging keeps the rest.
 struct Answerer {
     recorder: Recorder,
     disk_failure: DiskFailure,
+    health: Arc<Health>,
     searching: Mutex<()>,
     finding: Mutex<()>,
 }
 
-pub fn start(questions: &Questions, recorder: Recorder, disk_failure: DiskFailure) {
-    let answerer = Arc::new(Answerer { recorder, disk_failure, searching: ().into(), finding: ().into() });
+pub fn start(questions: &Questions, recorder: Recorder, disk_failure: DiskFailure, health: Arc<Health>) {
+    let answerer =
+        Arc::new(Answerer { recorder, disk_failure, health, searching: ().into(), finding: ().into() });
     questions.answer_with(move |question| {
         let answerer = Arc::clone(&answerer);
         async move { answerer.answer(&question).await.unwrap_or_default() }
@@ -32,7 +35,10 @@ impl Answerer {
         Ok(match postcard::from_bytes(question)? {
             Question::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
             Question::Holdings => to_stdvec(&self.recorder.holdings())?,
-            Question::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
+            Question::Troubles { uptime_ms } => to_stdvec(&Troubles {
+                has_disk_failed: self.disk_failure.get().is_some(),
+                long_silent: self.health.silent_for(uptime_ms),
+            })?,
             Question::Search(query) => {
                 let _turn = self.searching.lock().await;
                 to_stdvec(&self.recorder.search(query).await?)?

@@ -22,8 +22,8 @@ use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
 use crate::disk::DiskFailure;
-use crate::health::disks;
 use crate::health::record::Health;
+use crate::health::watch::watch;
 use crate::history::messages::ROWS_TO_REFILL;
 use crate::history::{self, History};
 use crate::id::IdKey;
@@ -140,10 +140,8 @@ impl Daemon {
         let peers =
             Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
         let (failure, health) = (DiskFailure::default(), Arc::new(Health::new(intake_config.index)));
-        answerer::start(&node.questions, recorder.clone(), Arc::clone(&failure));
-        tokio::spawn(
-            protocol.stopped().run_until_cancelled_owned(disks::watch(Arc::clone(&health), peers.clone())),
-        );
+        answerer::start(&node.questions, recorder.clone(), Arc::clone(&failure), Arc::clone(&health));
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(watch(Arc::clone(&health), peers.clone())));
         let history = History::start(recorder.clone(), &node, &peers);
         let (capacity, trouble, names) =
             (crate::http::capacity(&limits), Arc::default(), settings.parsed_names()?);

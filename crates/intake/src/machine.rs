@@ -364,7 +364,7 @@ impl Machine for IntakeMachine {
                 .confirmation
                 .lacks_table
                 .store(status.state == IntakeState::LacksTable, Ordering::Relaxed);
-            self.health.note_loss(now, &status.cities);
+            self.health.note(now, &status);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
             }

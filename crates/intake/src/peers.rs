@@ -31,7 +31,10 @@ pub enum Question {
         publisher: String,
         id: Spot,
     },
-    HasDiskFailed,
+    /// Its disk, and the servers that have been silent for longer than the asker has run.
+    Troubles {
+        uptime_ms: u64,
+    },
     Holdings,
 }
 

@@ -28,11 +28,18 @@ struct Server {
     lag: Option<Lag>,
     progress: Progress,
     about: About,
+    /// As it was enrolled, once it has said so.
+    name: Option<String>,
+    claims_unguarded: bool,
 }
 
 impl Server {
     fn is_live(&self, now: Time) -> bool {
         now - self.heard < SERVER_SILENT_AFTER
+    }
+
+    fn name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.about.address.to_string())
     }
 
     /// Whether what its gate has applied is what its readers get.
@@ -42,7 +49,7 @@ impl Server {
     }
 
     fn is_unguarded(&self, now: Time) -> bool {
-        self.about.unguarded_as.is_some() && self.is_live(now)
+        self.claims_unguarded && self.is_live(now)
     }
 }
 
@@ -70,7 +77,7 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
-    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, mut about, .. }: Sighting) {
+    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, about, .. }: Sighting) {
         let same = self.server(edge).filter(|server| server.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
             // Its next process may have been heard already.
@@ -86,10 +93,11 @@ impl Fleet {
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
-        if !about.is_unguarded(edge) {
-            about.unguarded_as = None;
-        }
-        self.insert(now, edge, Server { nonce, heard, lag, progress, about });
+        let known =
+            self.cities.get_mut(&about.city.name).and_then(|city| city.servers.get_mut(&edge)?.name.take());
+        let name = known.or_else(|| about.true_name(edge).map(String::from));
+        let claims_unguarded = about.is_unguarded(edge);
+        self.insert(now, edge, Server { nonce, heard, lag, progress, about, name, claims_unguarded });
     }
 
     fn insert(&mut self, now: Time, edge: EdgeId, server: Server) {
@@ -253,11 +261,12 @@ impl City {
         }
         CityStatus {
             symptoms,
-            unguarded: self
+            unguarded: self.servers.values().filter(|it| it.is_unguarded(now)).map(Server::name).collect(),
+            silent: self
                 .servers
                 .values()
-                .filter(|it| it.is_live(now))
-                .filter_map(|it| it.about.unguarded_as.clone())
+                .filter(|it| !it.is_live(now))
+                .map(|it| (it.name(), (now - it.heard).as_millis() as u64))
                 .collect(),
             has_heavy_loss: false,
             name: name.into(),

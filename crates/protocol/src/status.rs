@@ -177,6 +177,9 @@ pub struct PeerStatus {
     #[serde(default)]
     pub table_version: u64,
     pub silent_ms: Option<u64>,
+    /// It has recovered, but too few intakes answer it, so it refuses purges however well it is heard here.
+    #[serde(default)]
+    pub lacks_majority: bool,
     /// The daemon learns it, by asking that intake.
     #[serde(default)]
     pub disk_failed: bool,
@@ -232,6 +235,9 @@ pub struct CityStatus {
     /// The enrolled names of the live servers whose unguarded caches keep every receipt from being done.
     #[serde(default)]
     pub unguarded: BTreeSet<String>,
+    /// How long each server that is out of touch has been silent, in ms, by its enrolled name or else its address.
+    #[serde(default)]
+    pub silent: BTreeMap<String, u64>,
     pub repaired_frames_per_s: u32,
     pub silent_ms: u64,
 }

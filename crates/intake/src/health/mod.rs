@@ -1,4 +1,5 @@
-//! Troubles that the protocol's status cannot show: a city's heavy loss, and another intake's failed disk.
+//! Troubles that the protocol's status cannot show: a city's heavy loss, another intake's failed disk, and servers
+//! that fell silent before this intake started.
 
-pub mod disks;
 pub mod record;
+pub mod watch;

@@ -443,6 +443,7 @@ mod tests {
             recovered: false,
             table_version: 0,
             silent_ms: None,
+            lacks_majority: false,
             disk_failed: false,
         };
         let intakes = Vec::from_iter(roster.members.iter().map(silent));

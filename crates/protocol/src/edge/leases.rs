@@ -19,6 +19,9 @@ use crate::wire::{
     SignedGrant, Trail, Wants,
 };
 
+/// Intakes remember an edge's name, so after the first few only one `About` in so many carries it across the world.
+const ABOUTS_PER_NAME: u32 = 8;
+
 impl Edge {
     /// Every intake is told them.
     pub fn set_symptoms(&mut self, symptoms: impl IntoIterator<Item = Symptom>) {
@@ -142,6 +145,10 @@ impl Edge {
         let cx = &self.node.cx;
         let repaired = cx.counters.frames_repaired;
         let (before, since) = std::mem::replace(&mut self.remarks.repaired, (repaired, now));
+        self.remarks.abouts = self.remarks.abouts.wrapping_add(1);
+        let gives_name = self.remarks.abouts < ABOUTS_PER_NAME
+            || self.remarks.abouts.is_multiple_of(ABOUTS_PER_NAME)
+            || Symptom::CacheUnguarded.is_in(self.remarks.health);
         About {
             address: cx.address(),
             city: cx.config().city.clone(),
@@ -150,9 +157,7 @@ impl Edge {
             loss_percent: self.city.overlay().map(Overlay::loss_percent),
             repaired_frames_per_s: ((repaired - before) as f64 / (now - since).as_secs_f64()) as u32,
             health: self.remarks.health,
-            unguarded_as: Symptom::CacheUnguarded
-                .is_in(self.remarks.health)
-                .then(|| self.keys().name.clone()),
+            name: gives_name.then(|| self.keys().name.clone()),
             wants_origin_lease: self.origin_lease.as_ref().is_some_and(|lease| lease.is_due(now)),
             predecessor: self.origin_lease.as_ref().and_then(|lease| lease.predecessor),
         }

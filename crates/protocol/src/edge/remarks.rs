@@ -10,4 +10,6 @@ pub(super) struct Remarks {
     pub echo: Option<Nonce>,
     /// How many frames had been repaired at the last `About`, and when that was.
     pub repaired: (u64, Time),
+    /// How many `About`s it has made.
+    pub abouts: u32,
 }

@@ -192,13 +192,24 @@ impl Replication {
                 recovered: latest.is_some_and(|(report, _)| report.recovered),
                 table_version: latest.map_or(0, |(report, _)| report.table.committed.version),
                 silent_ms: heard.map(|heard| (now - heard).as_millis() as u64),
+                // A peer's majority counts for this intake only once that has synced its claim, and so has recovered.
+                lacks_majority: self.is_recovered()
+                    && latest.is_some_and(|(report, _)| report.recovered && !report.has_majority),
                 disk_failed: false,
             };
             if index != self.index {
                 return peer;
             }
             let (recovered, table_version) = (self.is_recovered(), self.quorum.synced_version());
-            PeerStatus { address: config.address, recovered, table_version, silent_ms: Some(0), ..peer }
+            let lacks_majority = recovered && !self.has_majority();
+            PeerStatus {
+                address: config.address,
+                recovered,
+                table_version,
+                lacks_majority,
+                silent_ms: Some(0),
+                ..peer
+            }
         };
         config.roster.with_indexes().map(peer).collect()
     }

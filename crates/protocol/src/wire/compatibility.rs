@@ -204,7 +204,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         wants_origin_lease: true,
         predecessor: Some(8),
         health: 3,
-        unguarded_as: Some("oslo-1".into()),
+        name: Some("oslo-1".into()),
     };
     let ask = LeaseAsk {
         edge: EdgeId(5),

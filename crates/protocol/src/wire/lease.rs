@@ -19,6 +19,7 @@ use crate::datagram::MAX_WHOLE_BYTES;
 use crate::era::Era;
 use crate::origins::OriginGrant;
 use crate::position::Progress;
+use crate::symptom::Symptom;
 
 /// The nodes that a batch has passed, apart from the last. Its answer retraces them.
 pub(crate) type Trail = ArrayVec<SocketAddr, { MAX_TRANSIT_CITIES + 1 }>;
@@ -60,19 +61,25 @@ pub(crate) struct About {
     /// Only those that talk to other cities know.
     pub loss_percent: Option<f32>,
     pub repaired_frames_per_s: u32,
-    /// A bit for each [`Symptom`](crate::Symptom) that it has.
+    /// A bit for each [`Symptom`] that it has.
     pub health: u16,
-    /// The name that it was enrolled under, if its cache is unguarded. Every ask then has an `About`.
-    pub unguarded_as: Option<String>,
+    /// The name that it was enrolled under. It comes only now and then, unless the cache is unguarded: then every ask
+    /// has an `About`, and every `About` the name.
+    pub name: Option<String>,
     pub wants_origin_lease: bool,
     /// From its last origin lease.
     pub predecessor: Option<u64>,
 }
 
 impl About {
+    /// Its name, if that is the one that its keys were made for.
+    pub fn true_name(&self, edge: EdgeId) -> Option<&str> {
+        self.name.as_deref().filter(|name| EdgeId::named(name) == edge)
+    }
+
     /// The claim stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
     pub fn is_unguarded(&self, edge: EdgeId) -> bool {
-        self.unguarded_as.as_ref().is_some_and(|name| EdgeId::named(name) == edge)
+        Symptom::CacheUnguarded.is_in(self.health) && self.true_name(edge).is_some()
     }
 }
 

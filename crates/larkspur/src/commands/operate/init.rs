@@ -14,8 +14,8 @@ use super::node::secrets_file_name;
 const INTAKE_UDP_PORT: u16 = 7400;
 const EDGE_UDP_PORT: u16 = 7410;
 const EDGE_TLS_PORT: u16 = 8443;
-/// Below where the systemd unit gives a node its disk. An agent on the same machine has a `checkpoint` there too.
-const DATA_FOLDER: &str = "/var/lib/larkspur/intake";
+/// Where the systemd unit gives a node its disk. Each role has a folder below it, since they may share a machine.
+const STATE_FOLDER: &str = "/var/lib/larkspur";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,8 +68,12 @@ impl Place {
     }
 
     /// Nodes that are tried out on one machine each have their own.
-    fn data_folder(&self, node: &str) -> PathBuf {
-        if self.ip.is_loopback() { PathBuf::from("data").join(node) } else { DATA_FOLDER.into() }
+    fn data_folder(&self, role: &str, name: &str) -> PathBuf {
+        if self.ip.is_loopback() {
+            format!("data/{role}-{name}").into()
+        } else {
+            format!("{STATE_FOLDER}/{role}").into()
+        }
     }
 
     /// Keeps a port on loopback. Nodes that are tried out on one machine each have their own address there.
@@ -133,7 +137,7 @@ impl Args {
             role.names.extend(place.name.clone());
             role.listen =
                 if self.tls { (place.ip, role.listen.port()).into() } else { place.private(role.listen) };
-            role.data = place.data_folder(&name);
+            role.data = place.data_folder("intake", &place.city);
             configs.push((name + ".toml", self.config(place, INTAKE_UDP_PORT, role)?.to_toml()?));
         }
         let servers = self.servers();
@@ -146,7 +150,7 @@ impl Args {
             );
             configs.push(match index < self.edges.len() {
                 true => {
-                    let data = Some(place.data_folder(&format!("edge-{name}")));
+                    let data = Some(place.data_folder("edge", &name));
                     let role = larkspur_proxy::Settings { data, ..self.proxy_settings(place, tls.clone()) };
                     self.edge_config(place, &name, role)?
                 }

@@ -15,6 +15,7 @@ use super::table;
 
 const SETTLING: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(6);
+const SILENT_MS: u64 = 3_000;
 const INTAKE_ADMIN: &str = "127.0.0.1:7401";
 const EDGE_ADMIN: &str = "127.0.0.1:7411";
 /// Where the package keeps configs, and where `init` writes them.
@@ -76,6 +77,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             println!("live map at {admin}/\n");
             print_intakes(intake.present())?;
             print_cities(&intake.cities)?;
+            print_silent(&intake.cities);
             if intake.may_miss_servers {
                 println!(
                     "\nThis intake lacks a majority, or has just started or woken. Servers that it does not hear may be well."
@@ -137,7 +139,7 @@ fn print_node(status: &Status) {
     };
     println!("publishers {publishers}, at version {}{everywhere}", node.table_version);
     if let Some(age_ms) = node.confirmation_age_ms {
-        println!("confirmed as of {age_ms} ms ago{}", if node.catching_up { ", catching up" } else { "" });
+        println!("confirmed as of {}{}", ago(age_ms), if node.catching_up { ", catching up" } else { "" });
     }
     println!(
         "datagrams: {} received, {} sent, {} rejected; purges received: {}",
@@ -179,11 +181,12 @@ fn print_node(status: &Status) {
 
 pub fn print_intakes<'a>(intakes: impl Iterator<Item = &'a PeerStatus>) -> Result<()> {
     let rows = intakes.map(|peer| {
-        let heard = peer.silent_ms.map_or("never".into(), |silent_ms| format!("{silent_ms} ms ago"));
+        let heard = peer.silent_ms.map_or("never".into(), ago);
         let state = match peer.standing {
             Standing::Joining => "joining",
             Standing::Leaving => "leaving",
             Standing::Removed => "removed",
+            Standing::Voting if peer.is_up() && peer.lacks_majority => "REFUSING",
             Standing::Voting if peer.is_up() => "up",
             Standing::Voting => "DOWN",
         };
@@ -207,21 +210,38 @@ fn print_cities(cities: &[CityStatus]) -> Result<()> {
         total(|city| city.servers),
         total(|city| city.barred)
     );
-    let mut cities: Vec<_> = cities.iter().filter(|city| city.servers > 0).collect();
+    let mut cities = Vec::from_iter(cities);
     cities.sort_by_key(|city| (city.confirmed == city.servers, &city.name));
     let rows = cities.into_iter().map(|city| {
+        // What a silent city last said no longer holds.
+        let if_heard = |text: String| if city.silent_ms < SILENT_MS { text } else { "-".into() };
         [
             city.name.clone(),
             format!("{}/{}", city.confirmed, city.servers),
             city.barred.to_string(),
-            city.table_version.to_string(),
-            format!("{} ms", city.lag_ms),
-            format!("{:.1}%", city.loss_percent),
-            city.repaired_frames_per_s.to_string(),
-            format!("{} ms ago", city.silent_ms),
+            if_heard(city.table_version.to_string()),
+            if_heard(format!("{} ms", city.lag_ms)),
+            if_heard(format!("{:.1}%", city.loss_percent)),
+            if_heard(city.repaired_frames_per_s.to_string()),
+            ago(city.silent_ms),
         ]
     });
     table::print(["CITY", "CONFIRMED", "BARRED", "VERSION", "LAG", "LOSS", "REPAIRS/S", "HEARD"], rows)
+}
+
+fn print_silent(cities: &[CityStatus]) {
+    for city in cities.iter().filter(|city| !city.silent.is_empty()) {
+        let servers = city.silent.iter().map(|(name, &ms)| format!("{} ({})", name.escape_debug(), ago(ms)));
+        println!("last heard in {}: {}", city.name.escape_debug(), Vec::from_iter(servers).join(", "));
+    }
+}
+
+fn ago(ms: u64) -> String {
+    match ms {
+        0..2_000 => format!("{ms} ms ago"),
+        2_000..120_000 => format!("{} s ago", ms / 1_000),
+        _ => format!("{} min ago", ms / 60_000),
+    }
 }
 
 #[cfg(test)]

@@ -69,7 +69,9 @@ export function judgeCities(intake) {
     const [tone, state] = judgeCity(city, intake);
     const isHeard = city.silent_ms < SILENT_MS;
     const confirmed = isHeard ? Math.min(city.confirmed, city.live - withoutCache(city)) : 0;
-    return { ...city, tone, state, isHeard, confirmed, out: city.servers - confirmed };
+    // Lag is measured against saved purges, and an intake without a majority does not learn of new ones.
+    const hasLag = isHeard && intake.state === "accepting";
+    return { ...city, tone, state, isHeard, hasLag, confirmed, out: city.servers - confirmed };
   };
   const isWhole = (city) => Number(city.confirmed === 0);
   const order = (a, b) => worstFirst(a, b) || isWhole(b) - isWhole(a) || b.out - a.out || a.name.localeCompare(b.name);
@@ -83,6 +85,7 @@ export function judgeIntake(peer) {
   }
   if (peer.silent_ms === null) return { tone: "bad", state: "never heard" };
   if (peer.silent_ms >= SILENT_MS) return { tone: "bad", state: `silent ${duration(peer.silent_ms)}` };
+  if (peer.lacks_majority) return { tone: "bad", state: "refusing purges" };
   return peer.recovered ? { tone: "good", state: "up" } : { tone: "warn", state: "recovering" };
 }
 
@@ -92,15 +95,19 @@ function* readerFindings(cities) {
   const inState = (state) => cities.filter((city) => city.state === state);
   const toneOf = (cities) => (cities.some((city) => city.tone === "bad") ? "bad" : "warn");
   const servers = (cities, value) => counted(sum(cities, value), "server");
+  const silent = (cities, value) => {
+    const known = cities.flatMap((city) => Object.keys(city.silent));
+    return servers(cities, value) + (known.length ? ` (${names(known, sum(cities, value))})` : "");
+  };
   const heard = cities.filter((city) => city.isHeard && city.tone !== "unknown");
   const cutOff = [...inState("cut off or down"), ...inState(CUT_OFF_AFTER_LOSS)];
   const [asking, down] = [inState("asking origins"), heard.filter((city) => city.live < city.servers && !city.has_heavy_loss)];
 
   yield* group(cutOff.filter((city) => withoutCache(city) === 0), "bad", (cities, where) =>
-    `Cut off or down: ${where}, with ${servers(cities, (city) => city.servers)}. Within 10 s of the cut, ` +
-    "every read there goes to the origin, or fails if the origin does. Nothing stale is served after that.");
+    `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. This intake cannot tell which. ` +
+    "If cut off, every read there goes to the origin after 10 s, so nothing stale is served. If down, readers there get no answer.");
   yield* group(cutOff.filter((city) => withoutCache(city) > 0), "bad", (cities, where) =>
-    `Cut off or down: ${where}, with ${servers(cities, (city) => city.servers)}. ` +
+    `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. ` +
     "Caches there were down or unguarded before that, so what its readers get is not known.");
   for (const [name, { state, tone, effect, isOut }] of Object.entries(SYMPTOMS)) {
     const describe = (when) => (cities, where) => {
@@ -117,8 +124,8 @@ function* readerFindings(cities) {
   yield* group(asking, toneOf(asking), (cities, where) =>
     `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ${FROM_ORIGIN}.`);
   yield* group(down, toneOf(down), (cities, where) =>
-    `Down or out of touch: ${servers(cities, (city) => city.servers - city.live)} in ${where}. ` +
-    "Their readers must use other servers. If they are gone for good, run larkspur forget CITY.");
+    `Down or out of touch: ${silent(cities, (city) => city.servers - city.live)} in ${where}. ` +
+    "If only an agent or a link has failed, the cache there asks the origin on every read. If the server is dead, it answers nobody.");
   yield* group(inState("not heard here"), "unknown", (cities, where) =>
     `This intake cannot tell what readers get in ${where}, with ${servers(cities, (city) => city.servers)}. ` +
     "It lacks a majority, or has just started or woken. If other intakes have a majority, their pages can tell. " +

@@ -7,10 +7,12 @@ import { count, duration } from "./text.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 4000;
+const NOT_KNOWN = ["not known", "unknown"];
 
 const drawMap = createMap(find("#map"));
 const showTable = createTable();
 let previous;
+let answeredAt;
 
 const withChildren = (tag, ...children) => () => element(tag, {}, ...children.map((child) => element(child, {})));
 
@@ -45,15 +47,15 @@ function showNetwork(status) {
   const total = (value) => cities.reduce((sum, city) => sum + value(city), 0);
   const [servers, confirmed] = [total((city) => city.servers), total((city) => (city.tone === "unknown" ? 0 : city.confirmed))];
   const unknown = total((city) => (city.tone === "unknown" ? city.servers : 0));
-  const worstLag = Math.max(0, ...cities.filter((city) => city.isHeard).map((city) => city.lag_ms));
+  const lags = cities.filter((city) => city.hasLag).map((city) => city.lag_ms);
   const voting = voters(intakes);
   const up = voting.filter((intake) => intake.tone === "good").length;
   showTotals([
-    ["Serving from cache", `${count(confirmed)} / ${count(servers - unknown)}`, confirmed < servers && cities[0].tone],
+    ["Serving from cache", ...(unknown < servers ? [`${count(confirmed)} / ${count(servers - unknown)}`, confirmed < servers && cities[0].tone] : NOT_KNOWN)],
     ...(unknown ? [["Servers not heard here", count(unknown), "unknown"]] : []),
     ["Intakes up", `${up} / ${voting.length}`, up < voting.length && (2 * up > voting.length ? "warn" : "bad")],
     ["Purges a second", purgeRate(node)],
-    ["Worst lag of those heard", lag(worstLag), worstLag >= LAGGING_MS && "warn"],
+    ["Worst lag of those heard", ...(lags.length ? [lag(Math.max(...lags)), Math.max(...lags) >= LAGGING_MS && "warn"] : NOT_KNOWN)],
     ["Publishers' version", String(node.table_version)],
   ]);
 }
@@ -83,9 +85,15 @@ async function poll() {
     .then((reply) => reply.json())
     .catch(() => null);
   setTimeout(poll, POLL_MS);
-  find("main").classList.toggle("stale", !status);
-  if (status) show(status);
-  else showFindings([{ tone: "bad", who: "This node", text: "It does not answer, so these figures are old." }]);
+  document.body.classList.toggle("stale", !status);
+  find("#silence").hidden = Boolean(status);
+  if (status) {
+    answeredAt = new Date();
+    show(status);
+  } else {
+    showFindings([]);
+    setText(find("#silence"), `This node does not answer.${answeredAt ? ` These figures are from ${answeredAt.toLocaleTimeString()}.` : ""}`);
+  }
 }
 
 poll();

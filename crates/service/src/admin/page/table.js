@@ -16,11 +16,12 @@ const COLUMNS = [
   ["State", (city) => city.state, () => 0],
   ["From cache", (city) => `${city.tone === "unknown" ? "?" : city.confirmed} / ${city.servers}`, highestFirst((city) => city.out)],
   ["Down", ifHeard((city) => (city.tone === "unknown" ? "?" : count(city.servers - city.live))), highestFirst((city) => city.servers - city.live)],
-  ["Lag", ifHeard((city) => lag(city.lag_ms)), highestFirst((city) => city.lag_ms)],
+  ["Lag", (city) => (city.hasLag ? lag(city.lag_ms) : "–"), highestFirst((city) => city.lag_ms)],
   ["Loss", ifHeard((city) => `${city.loss_percent.toFixed(1)}%`), highestFirst((city) => city.loss_percent)],
   ["Repairs/s", ifHeard((city) => count(city.repaired_frames_per_s)), highestFirst((city) => city.repaired_frames_per_s)],
   ["Publishers", ifHeard((city) => `version ${city.table_version}`), highestFirst((city) => -city.table_version)],
   ["Silent for", (city) => duration(city.silent_ms), highestFirst((city) => city.silent_ms)],
+  ["Servers not heard", (city) => Object.keys(city.silent).join(" "), highestFirst((city) => Object.keys(city.silent).length)],
 ];
 
 export const summary = (city) => COLUMNS.map(([heading, text]) => `${heading}: ${text(city)}`).join("\n");
@@ -34,7 +35,7 @@ export function createTable() {
   const show = (newCities = cities) => {
     cities = newCities;
     const wanted = plain(find("#filter").value);
-    const shown = cities.filter((city) => plain(`${city.name} ${city.state}`).includes(wanted)).sort(sortColumn[2]);
+    const shown = cities.filter((city) => plain(`${city.name} ${city.state} ${Object.keys(city.silent).join(" ")}`).includes(wanted)).sort(sortColumn[2]);
     showRows(find("tbody"), shown.map((city) => [city.name, city.tone, ...COLUMNS.map(([, text]) => text(city))]), emptyRow);
     COLUMNS.forEach((column, index) => {
       find("thead tr").children[index].ariaSort = column === sortColumn ? "other" : null;

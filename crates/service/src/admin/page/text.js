@@ -10,7 +10,9 @@ export function duration(ms) {
   return ms < 7_200_000 ? `${count(ms / 60_000)} min` : `${count(ms / 3_600_000)} h`;
 }
 
-export function names(all) {
-  const shown = all.length > 5 ? [...all.slice(0, 4), `${all.length - 4} more`] : all;
+/** `total` counts those whose names are not known too. */
+export function names(all, total = all.length) {
+  const first = all.slice(0, 4);
+  const shown = total > Math.min(all.length, 5) ? [...first, `${total - first.length} more`] : all;
   return new Intl.ListFormat("en-GB").format(shown);
 }
