@@ -33,7 +33,7 @@ use crate::origin_file::OriginFile;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
 use crate::publishers::admin::Port;
-use crate::publishers::{Confirmation, Editor, Quarantine, Watcher, salvage_revocations};
+use crate::publishers::{Confirmation, Editor, Watcher};
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
@@ -48,7 +48,6 @@ const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
 const ORIGIN_LEASES_FILE: &str = "origin-leases";
 const SUCCESSION_FILE: &str = "succession.json";
-const BASELINE_FILE: &str = "last-file";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -134,8 +133,7 @@ impl Daemon {
         let (votes, last_votes) = VoteFile::open(&settings.data)
             .inspect_err(|error| tracing::warn!(%error, "cannot record votes in /dev/shm, so a restart will count as a reboot"))
             .map_or((None, None), |(file, last)| (Some(file), last));
-        let quarantine = Quarantine::new(stored_table.version() > 0, false);
-        let confirmation = Arc::new(Confirmation::new(node.clock.clone(), quarantine));
+        let confirmation = Arc::new(Confirmation::new(node.clock.clone()));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let peers =
             Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
@@ -288,17 +286,10 @@ fn take_changes(
         turn: Default::default(),
         offered: Default::default(),
     });
-    let baseline = config.role.data.join(TABLE_FOLDER).join(BASELINE_FILE);
-    let watcher = Arc::new(Watcher::new(
-        Arc::clone(&editor),
-        intake_config.index,
-        &config.city,
-        &config.publishers,
-        baseline,
-    ));
+    let folder = config.role.data.join(TABLE_FOLDER);
+    let watcher =
+        Arc::new(Watcher::new(Arc::clone(&editor), intake_config.index, &config.publishers, folder));
     tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(Arc::clone(&watcher).run()));
-    let salvage = salvage_revocations(Arc::clone(&editor), node.questions.clone());
-    tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(salvage));
     let port = Port { editor, watcher: Arc::clone(&watcher), verifier: Arc::clone(&node.verifier) };
     let routes =
         port.routes().merge(history::admin::routes(Arc::clone(&service.history), Arc::clone(&node.verifier)));

@@ -47,8 +47,10 @@ pub enum Failure {
         "this intake may have lost a change to the publishers, and waits for the missing intakes; try another intake"
     )]
     LacksTable,
-    #[error("this intake has been restored, and is asking the servers which tokens were revoked; try again")]
-    AskingEdges,
+    #[error(
+        "the publishers have been restored, and no purge is taken until the network's operator has approved them"
+    )]
+    AwaitingApproval,
     #[error("an intake that may have that purge's record did not answer; try again")]
     RecordOutOfReach,
     #[error("this intake is shutting down; try another")]
@@ -88,7 +90,7 @@ impl Failure {
             }
             Self::Unavailable(_)
             | Self::LacksTable
-            | Self::AskingEdges
+            | Self::AwaitingApproval
             | Self::RecordOutOfReach
             | Self::ShuttingDown
             | Self::PublisherChanged => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
@@ -103,7 +105,7 @@ impl Failure {
             | Self::TooManyQuestions
             | Self::Unavailable(_)
             | Self::LacksTable
-            | Self::AskingEdges
+            | Self::AwaitingApproval
             | Self::RecordOutOfReach
             | Self::ShuttingDown
             | Self::PublisherChanged => Some(1),

@@ -25,7 +25,7 @@ use crate::done::Done;
 use crate::health::record::Health;
 use crate::origin_file::OriginFile;
 use crate::outcomes::Ticket;
-use crate::publishers::Confirmation;
+use crate::publishers::{APPROVAL_ADVICE, Confirmation};
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
 
@@ -272,13 +272,13 @@ impl IntakeMachine {
     }
 
     fn status(&self, now: Time) -> IntakeStatus {
-        let is_asking_edges = self.table.confirmation.quarantine.holds(&self.table.publishers.current());
-        IntakeStatus { is_asking_edges, ..self.intake.status(now) }
+        let awaits_approval = self.table.publishers.current().awaits_approval();
+        IntakeStatus { awaits_approval, ..self.intake.status(now) }
     }
 
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
     fn log_state(&mut self, now: Time, status: &IntakeStatus) {
-        let state = (status.state, status.is_asking_edges || status.is_table_frozen);
+        let state = (status.state, status.awaits_approval || status.is_table_frozen);
         let is_news = self.logged_state.is_none_or(|(logged, at)| {
             logged != state || status.state != IntakeState::Accepting && now - at >= REMINDER_INTERVAL
         });
@@ -461,10 +461,9 @@ fn explain(status: &IntakeStatus) {
     let silent: Vec<_> = silent.iter().map(|peer| peer.address).collect();
     let recovering: Vec<_> = heard.iter().filter(|peer| !peer.recovered).map(|peer| peer.address).collect();
     match status.state {
-        IntakeState::Accepting if status.is_asking_edges => tracing::info!(
-            "not accepting purges yet: the publishers came from a backup or a copy, so it asks the edges which tokens \
-             were revoked since. That takes at most 5 s"
-        ),
+        IntakeState::Accepting if status.awaits_approval => {
+            tracing::error!("not accepting purges: {APPROVAL_ADVICE}")
+        }
         IntakeState::Accepting if status.is_table_frozen => tracing::warn!(
             ?silent,
             "accepting purges, but no change to the publishers until the silent intakes are back. If they are gone \

@@ -92,7 +92,7 @@ impl Service {
     /// Gives [`Service::publishers`] a moment to succeed, if it would not now. An intake that is still starting
     /// does not, since another can take the request sooner.
     pub async fn await_publishers(&self) {
-        if self.publishers().is_err_and(|failure| !matches!(failure, Failure::AskingEdges))
+        if self.publishers().is_err_and(|failure| !matches!(failure, Failure::AwaitingApproval))
             && (self.confirmation.as_of().is_some() || Box::pin(self.trouble()).await.is_none())
         {
             Box::pin(wait_until(CONFIRMATION_PATIENCE, || self.publishers().is_ok())).await;
@@ -108,7 +108,7 @@ impl Service {
             (false, _) if self.confirmation.lacks_table.load(Ordering::Relaxed) => Err(Failure::LacksTable),
             (_, 0) => Err(Refusal::Recovering.into()),
             (false, _) => Err(Refusal::NoMajority.into()),
-            (true, _) if self.confirmation.quarantine.holds(&table) => Err(Failure::AskingEdges),
+            (true, _) if table.awaits_approval() => Err(Failure::AwaitingApproval),
             (true, _) => Ok(table),
         }
     }

@@ -152,9 +152,9 @@ pub struct IntakeStatus {
     /// A majority is at work, but the table takes no change until the missing intakes return.
     #[serde(default)]
     pub is_table_frozen: bool,
-    /// The daemon sets it: its table came from a backup, and it has yet to ask the edges what was revoked since.
+    /// The daemon sets it: its table may lack a revocation, so it takes no purge until an operator has approved that.
     #[serde(default)]
-    pub is_asking_edges: bool,
+    pub awaits_approval: bool,
     /// No edge asks an origin that this version of the table, or an earlier one, has replaced.
     #[serde(default)]
     pub routes_done: u64,

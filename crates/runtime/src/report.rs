@@ -39,7 +39,7 @@ impl Report {
                 Some(_) => None,
             },
             Self::Intake(intake) => match intake.state {
-                IntakeState::Accepting if intake.is_asking_edges => {
+                IntakeState::Accepting if intake.awaits_approval => {
                     Some("the publishers await `larkspur publisher approve`")
                 }
                 IntakeState::Accepting => {

@@ -33,7 +33,7 @@ type Failure = (StatusCode, String);
 
 impl From<EditError> for Failure {
     fn from(error: EditError) -> Self {
-        let is_final = matches!(error, EditError::Refused(_));
+        let is_final = !matches!(error, EditError::Unavailable);
         (if is_final { StatusCode::CONFLICT } else { StatusCode::SERVICE_UNAVAILABLE }, error.to_string())
     }
 }

@@ -26,6 +26,9 @@ pub enum EditError {
     /// It was not made, and would not be on another try.
     #[error("{0:#}")]
     Refused(anyhow::Error),
+    /// It was not made, and none can be for now.
+    #[error("{}", TableRefusal::Frozen)]
+    Frozen,
     /// It may yet take effect. Trying again with the same request number is safe.
     #[error("this intake cannot reach a majority of intakes")]
     Unavailable,
@@ -113,6 +116,7 @@ impl Editor {
                     Ok(_) => return Ok(self.table()),
                     Err(TableRefusal::Conflict) => continue,
                     Err(refusal @ TableRefusal::TooLarge) => return Err(EditError::Refused(refusal.into())),
+                    Err(TableRefusal::Frozen) => return Err(EditError::Frozen),
                     Err(_) => return Err(EditError::Unavailable),
                 },
                 Ok(None) => Ok(()),

@@ -19,21 +19,6 @@ use tokio::time::{sleep, timeout};
 pub(crate) use editor::Editor;
 pub(crate) use watcher::Watcher;
 
-/// Holds purges while the table awaits an operator's approval.
-pub(crate) struct Quarantine;
-
-impl Quarantine {
-    pub fn new(_has_table: bool, _is_on_copy: bool) -> Self {
-        Self
-    }
-
-    pub fn holds(&self, table: &larkspur_publishers::Publishers) -> bool {
-        table.awaits_approval()
-    }
-}
-
-pub(crate) async fn salvage_revocations(_: std::sync::Arc<Editor>, _: larkspur_service::Questions) {}
-
 pub const APPROVAL_ADVICE: &str = "the table of publishers may lack changes that were confirmed before a restore or a \
     loss of disks. Repeat them, revocations first, and then run `larkspur publisher approve`";
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -45,22 +30,14 @@ pub(crate) struct Confirmation {
     void_through: AtomicU64,
     freezes: FreezeWatch,
     clock: Clock,
-    pub quarantine: Quarantine,
     /// None comes until the intake has a later table that it has been shown. It only words a refusal.
     pub lacks_table: AtomicBool,
 }
 
 impl Confirmation {
-    pub fn new(clock: Clock, quarantine: Quarantine) -> Self {
+    pub fn new(clock: Clock) -> Self {
         let freezes = FreezeWatch::new(clock.clone());
-        Self {
-            as_of: 0.into(),
-            void_through: 0.into(),
-            freezes,
-            clock,
-            quarantine,
-            lacks_table: false.into(),
-        }
+        Self { as_of: 0.into(), void_through: 0.into(), freezes, clock, lacks_table: false.into() }
     }
 
     pub fn raise(&self, as_of: Time) {

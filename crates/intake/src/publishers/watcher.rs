@@ -64,11 +64,11 @@ enum Task {
 }
 
 impl Watcher {
-    pub fn new(editor: Arc<Editor>, seat: u8, _city: &str, path: &Path, note: PathBuf) -> Self {
+    pub fn new(editor: Arc<Editor>, seat: u8, path: &Path, note_folder: PathBuf) -> Self {
         Self {
             editor,
             seat,
-            note_folder: larkspur_service::files::folder_of(&note).into(),
+            note_folder: note_folder.into(),
             writing: Arc::default(),
             expected: Default::default(),
             state: Mutex::new(State { watch: Watch::new(path), task: Task::Read, note: None }),
@@ -129,6 +129,10 @@ impl Watcher {
         let refusal = match self.take(&mut state.note, &found, seats_ahead).await {
             Err(EditError::Refused(cause)) => {
                 Some(format!("{} is not in force: {cause:#}. {ADVICE}", path.display()))
+            }
+            Err(error @ EditError::Frozen) => {
+                self.report(Some(format!("{} is not in force yet: {error}", path.display())));
+                return Ok(());
             }
             outcome => outcome.map(|()| None)?,
         };

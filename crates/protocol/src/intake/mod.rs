@@ -507,7 +507,7 @@ impl Intake {
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
             is_table_frozen: self.replication.quorum().is_table_frozen(now),
-            is_asking_edges: false,
+            awaits_approval: false,
             routes_done: self.routes_done(),
             misrouting: Vec::new(),
             misrouting_for_s: 0,
