@@ -102,7 +102,7 @@ fn chaos_draws_every_kind_within_the_guarantees() {
         kinds.extend(plan.table.changes.iter().map(|change| format!("{:?}", change.wish.change)));
         shapes.insert((plan.world.servers(), plan.world.intakes().len()));
     }
-    assert_eq!(kinds.len(), 23, "{kinds:?}");
+    assert_eq!(kinds.len(), 24, "{kinds:?}");
     assert!(shapes.len() > 25);
 }
 
