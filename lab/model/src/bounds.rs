@@ -132,7 +132,10 @@ impl Bounds {
 
     /// Wide as well, and bare majorities may go on.
     pub fn with_skips(seats: usize) -> Self {
-        Self { frames: 4, max_epoch: 14, skips: 8, ..Self::wide(seats) }
+        use Disk::*;
+        let disks =
+            &[Proven, Kept, Wiped, RolledBack, RolledBack, RolledBack, RolledBack, Corrupted, Replaced];
+        Self { frames: 4, disks, max_epoch: 14, skips: 8, ..Self::wide(seats) }
     }
 
     pub(crate) fn majority(&self) -> usize {

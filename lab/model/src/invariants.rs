@@ -33,10 +33,17 @@ pub fn has_recovered_from_every_restart(bounds: &Bounds, state: &State) -> bool 
     state.restarts == bounds.restarts && state.acknowledged != 0 && (0..bounds.seats).all(is_filled)
 }
 
-/// Guards likewise: a voting intake relies on a sweep for an acknowledged frame.
+/// Guards likewise: a sweep stands in for an acknowledged frame, which a voter lacks or an opening covers.
 pub fn relies_on_a_sweep(_: &Bounds, state: &State) -> bool {
     let mut voters = state.processes().filter(|process| process.is_voting());
-    voters.any(|process| state.acknowledged & swept(state, process) & !process.disk.frames != 0)
+    voters.any(|it| state.acknowledged & swept(state, it) & (!it.disk.frames | covered(state)) != 0)
+}
+
+fn covered(state: &State) -> Frames {
+    let is_covered = |frame: Frame| {
+        state.stream.iter().any(|(_, other)| other.is_opening() && other.covers(frame.seat, frame.position))
+    };
+    state.stream.iter().filter(|&(_, frame)| is_covered(frame)).fold(0, |frames, (bit, _)| frames | bit)
 }
 
 /// The frames on its disk that an edge must have before that intake confirms it.
@@ -87,9 +94,7 @@ fn positions_unique(_: &Bounds, state: &State) -> bool {
 
 fn never_skipped(_: &Bounds, state: &State) -> bool {
     let swept = state.stream.iter().fold(0, |frames, (_, frame)| frames | frame.sweeps);
-    state.stream.among(state.acknowledged & !swept).all(|(_, frame)| {
-        !state.stream.iter().any(|(_, other)| other.is_opening() && other.covers(frame.seat, frame.position))
-    })
+    state.acknowledged & covered(state) & !swept == 0
 }
 
 fn confirmations_true(bounds: &Bounds, state: &State) -> bool {

@@ -190,6 +190,7 @@ impl Bounds {
                 (world.intakes[index], world.has_bad_disk) = (Intake::running().rebooted(), true)
             }
             Fault::Wipe(index) => (world.intakes[index], world.has_bad_disk) = (blank, true),
+            Fault::Restore if world.network > 0 => return None,
             Fault::Restore => {
                 (world.intakes, world.is_unborn, world.may_have_lost) = ([blank; _], true, true);
                 world.acknowledged = 0;

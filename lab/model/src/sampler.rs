@@ -141,7 +141,7 @@ impl Odds {
             seal,
             delay,
             deliver,
-            skip: delay * 3.0,
+            skip: 0.3 + delay * 10.0,
             piles_up: random.u8(..3) == 0,
         }
     }

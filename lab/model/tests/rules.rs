@@ -174,7 +174,7 @@ fn a_snapshot_with_its_record_is_believed_unless_a_peer_voids_it() {
         talk(0, &[2], true),
     ];
     let bounds = Bounds { disks: &[Disk::Proven, Disk::RolledBackWithRecord], ..Bounds::wide(3) };
-    assert_breaks(NEVER_SKIPPED, Rule::PeersVoidProof, bounds, actions.concat());
+    assert_breaks(IN_EVERY_MAJORITY, Rule::PeersVoidProof, bounds, actions.concat());
 }
 
 #[test]
