@@ -10,6 +10,7 @@ mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]
 mod network;
 mod publishers;
+mod recovery;
 mod reroutes;
 mod restore;
 mod revocation;

@@ -1,8 +1,6 @@
 //! The guide's restore, with an edge that runs throughout.
 
 use std::fs;
-use std::process::Command;
-use std::time::Duration;
 
 use larkspur_harness::Signal;
 use serde_json::Value;
@@ -95,34 +93,6 @@ fn restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_l
         machines.restart(if is_edge_restarted { &[EDGE] } else { &[] });
         assert_a_purge_reaches_the_edge(&machines, 0);
     }
-}
-
-/// Tokyo's folder is put back from a copy that lacks a revocation, and Chicago was down for that. No edge runs.
-#[test]
-fn a_copied_folder_founds_no_era_that_would_undo_a_revocation() {
-    let mut machines = Machines::start();
-    let data = machines.site.path().join(NODES[1]).join("data");
-    let copy = data.with_extension("copy");
-    eventually("the folder is marked", || data.join(NODES[1]).join("table/original").exists());
-    machines.daemons[2..].fill_with(|| None);
-    machines.signal(1, Signal::STOP);
-    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
-    machines.signal(1, Signal::CONT);
-    eventually("the token is revoked", || {
-        let revoke = machines.on(0, &format!("token revoke {} --no-wait", machines.tokens[0]));
-        machines.site.run(&revoke).status.success()
-    });
-    machines.daemons.fill_with(|| None);
-    fs::remove_dir_all(&data).unwrap();
-    fs::rename(copy, data).unwrap();
-    for intake in [1, 2] {
-        machines.daemons[intake] = Some(machines.site.start(&format!("{0}/{0}", NODES[intake])));
-    }
-    // A bare majority would go on after 3 s.
-    std::thread::sleep(Duration::from_secs(8));
-    assert_eq!(machines.site.purge(1, &machines.tokens[0]), 503);
-    machines.restart(&[0]);
-    eventually("the token is refused", || machines.site.purge(1, &machines.tokens[0]) == 401);
 }
 
 /// The guide's way back from a start on empty folders. London has left, so no place in the list is an index any more.

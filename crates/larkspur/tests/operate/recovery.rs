@@ -1,0 +1,112 @@
+//! Intakes restart while another stays away.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use larkspur_harness::Signal;
+use larkspur_log::VoteFile;
+
+use crate::common::eventually;
+use crate::machines::{EDGE, Machines};
+use crate::site::NODES;
+
+fn data(machines: &Machines, intake: usize) -> PathBuf {
+    machines.site.path().join(NODES[intake]).join("data").join(NODES[intake])
+}
+
+fn cut_power(machines: &mut Machines, intakes: &[usize]) {
+    for &intake in intakes {
+        machines.daemons[intake] = None;
+        fs::remove_file(VoteFile::path_for(&data(machines, intake)).unwrap()).unwrap();
+    }
+}
+
+/// Returns how long they took to be ready.
+fn restart(machines: &mut Machines, intakes: &[usize]) -> Duration {
+    let began = Instant::now();
+    machines.restart(intakes);
+    println!("ready after {:?}", began.elapsed());
+    began.elapsed()
+}
+
+#[test]
+fn a_bare_majority_whose_processes_crash_goes_on_at_once_and_no_copy_is_checked() {
+    let mut machines = Machines::start();
+    let page = machines.read("a.example");
+    // Nobody purges it, so any request to the origin would show.
+    machines.change_pages();
+    machines.daemons[2] = None;
+    for _ in 0..3 {
+        assert!(restart(&mut machines, &[0, 1]) < Duration::from_secs(3));
+    }
+    machines.run(0, "token add b --no-wait");
+    for _ in 0..100 {
+        assert_eq!(machines.read("a.example"), page);
+        sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn after_a_power_cut_a_bare_majority_takes_purges_and_takes_changes_once_the_rest_is_given_up() {
+    let mut machines = Machines::start();
+    cut_power(&mut machines, &[0, 1, 2]);
+    assert!(restart(&mut machines, &[0, 1]) < Duration::from_secs(7));
+    machines.purge(0, &machines.tokens[0], "a.example");
+    let status = machines.site.run(&format!("status {}", machines.site.admin(0)));
+    assert!(String::from_utf8_lossy(&status.stdout).contains("publishers_frozen: in chicago"));
+    assert!(machines.site.refused(&machines.on(0, "token add b")).contains("intakes give-up"));
+
+    let secrets = format!("--secrets {}/secrets.toml", NODES[0]);
+    machines.site.ok(&format!("intakes give-up --admin {} {secrets}", machines.site.admin(0)));
+    let token = machines.run(1, "token add b --no-wait");
+    machines.purge(1, &token, "b.example");
+    machines.restart(&[2]);
+    machines.purge(2, &token, "b.example");
+}
+
+/// Tokyo's folder is put back from a copy that lacks a revocation, and Chicago was down for that. No node runs.
+fn lose_a_revocation() -> Machines {
+    let mut machines = Machines::start();
+    let (data, copy) = (data(&machines, 1), machines.site.path().join("copy"));
+    machines.daemons[2..].fill_with(|| None);
+    sleep(Duration::from_secs(1));
+    machines.signal(1, Signal::STOP);
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    machines.signal(1, Signal::CONT);
+    eventually("the token is revoked", || {
+        let revoke = machines.on(0, &format!("token revoke {} --no-wait", machines.tokens[0]));
+        machines.site.run(&revoke).status.success()
+    });
+    machines.daemons.fill_with(|| None);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(copy, data).unwrap();
+    machines
+}
+
+#[test]
+fn a_folder_that_is_put_back_on_the_same_boot_makes_no_majority() {
+    let mut machines = lose_a_revocation();
+    for intake in [1, 2] {
+        machines.daemons[intake] = Some(machines.site.start(&format!("{0}/{0}", NODES[intake])));
+    }
+    sleep(Duration::from_secs(8));
+    assert_eq!(machines.site.purge(1, &machines.tokens[0]), 503);
+    machines.restart(&[0]);
+    eventually("the token is refused", || machines.site.purge(1, &machines.tokens[0]) == 401);
+}
+
+#[test]
+fn a_snapshot_that_is_booted_undoes_no_revocation() {
+    let mut machines = lose_a_revocation();
+    cut_power(&mut machines, &[0, 1, 2]);
+    machines.restart(&[1, 2]);
+    assert!(machines.site.refused(&machines.on(1, "token add b")).contains("intakes give-up"));
+    machines.restart(&[0, EDGE]);
+    for intake in 0..EDGE {
+        eventually("the token is refused", || machines.site.purge(intake, &machines.tokens[0]) == 401);
+    }
+    machines.run(1, "token add b --no-wait");
+}
