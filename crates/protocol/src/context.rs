@@ -58,7 +58,7 @@ impl Context {
         self.config.credentials = larkspur_credentials::Credentials::Edge(keys);
     }
 
-    /// For an edge, on an intake's own word. An intake keeps the roster's addresses, since eras go by them.
+    /// For an edge, on an intake's own word. An intake keeps the roster's addresses, since homes go by them.
     pub fn move_intake(&mut self, index: u8, address: SocketAddr) {
         self.config.intakes[usize::from(index)] = address;
     }

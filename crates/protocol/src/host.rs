@@ -58,8 +58,6 @@ pub enum Skip {
     PastRetention,
     /// The last resort: catching up has got nowhere for a long time.
     TooSlow,
-    /// The last resort: a bare majority of intakes has gone on without the rest, which may hold purges that no other has.
-    NewEra,
     /// The last resort: the network has never come as far as the bookmark that this process was given.
     UnknownBookmark,
     /// The last resort: the intakes have begun again on empty disks.

@@ -37,11 +37,11 @@ impl Liar {
     /// Sends what it likes in place of the edge's message.
     pub fn send(&mut self, to: &[SocketAddr], message: &[u8], network: &mut impl Network) {
         self.victims.extend(to);
-        let Ok((Message { from, mut body, tail }, era)) = Message::decode(message, self.intakes) else {
+        let Ok((Message { from, mut body, tail }, id)) = Message::decode(message, self.intakes) else {
             return;
         };
         let mut outbox = Outbox::new(from);
-        outbox.era = era;
+        outbox.network = id;
         match &mut body {
             Body::Push { .. } | Body::DirectPush | Body::Repair => {
                 let mut packer = outbox.pack(to, &body, network);

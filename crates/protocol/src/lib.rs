@@ -16,7 +16,6 @@ mod courier;
 mod datagram;
 mod disk;
 mod edge;
-mod era;
 mod event;
 mod fleet;
 mod frame;
@@ -33,7 +32,6 @@ mod origins;
 mod replication;
 mod roster;
 mod seats;
-mod signed_era;
 mod start;
 mod status;
 mod streams;
@@ -51,7 +49,6 @@ pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use datagram::{BULK_MARKS, MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_bulk, is_patient};
 pub use disk::{Batch, ClockReading, Fence, Marks, NetworkMarks, Read, Stored};
 pub use edge::Edge;
-pub use era::Era;
 pub use event::{Event, EventCursor, Events, HeadCause, RouteCause};
 pub use frame::{
     CHUNK_FRAMES, Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PayloadPool, PurgeId,

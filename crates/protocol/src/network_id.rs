@@ -1,5 +1,5 @@
 //! The identity of a network. Intakes whose logs are all blank draw a new one, since they will use again the
-//! positions, eras and versions that an earlier network used. Those mean nothing under another identity.
+//! positions and versions that an earlier network used. Those mean nothing under another identity.
 
 use std::fmt;
 
@@ -49,12 +49,12 @@ pub(crate) mod in_hex {
     }
 }
 
-/// A number, and the network that it counts in. In postcard it is a marker, the network and then the number, or the
-/// number alone if the network has no identity. So such a network keeps its bytes, on the wire and on disk.
+/// How a file stores its network with a number. In postcard it is a marker, the network and then the number, or the
+/// number alone if the network has no identity, as in the logs of release 0.3.0.
 #[derive(Clone, Copy)]
 pub struct InNetwork(pub NetworkId, pub u64);
 
-/// Earlier releases never wrote it: it is neither an era, since the first has no name, nor a likely time.
+/// Release 0.3.0 never wrote this number.
 const NETWORK_FOLLOWS: u64 = 1;
 
 impl Serialize for InNetwork {

@@ -17,7 +17,6 @@ use crate::contact::{Need, Source};
 use crate::context::Context;
 use crate::datagram::{Network, TAG_BYTES};
 use crate::disk::Stored;
-use crate::era::Era;
 use crate::event::Event;
 use crate::frame::FrameRef;
 use crate::host::TableHost;
@@ -27,7 +26,6 @@ use crate::network_id::NetworkId;
 use crate::position::Progress;
 use crate::roster::RosterProof;
 use crate::seats::Seats;
-use crate::signed_era::EraProofs;
 use crate::status::{Counters, NodeStatus, Role};
 pub(crate) use crate::streams::Via;
 use crate::streams::{Arrival, Check, Streams};
@@ -50,7 +48,6 @@ pub(crate) struct Node {
     pub meter: Option<Meter>,
     /// An intake that has yet to join a network takes every message as foreign.
     pub is_outside: bool,
-    eras: EraProofs,
     seats: Seats,
     roster_proof: RosterProof,
     /// What an earlier process of this edge could show, until this one is in a network.
@@ -67,7 +64,7 @@ pub(crate) struct Node {
 /// A message, by where it came from.
 pub(crate) enum Decoded<'a> {
     Own(Message<'a>),
-    Foreign(Era, Message<'a>),
+    Foreign(NetworkId, Message<'a>),
 }
 
 impl Node {
@@ -83,7 +80,6 @@ impl Node {
             table: Replica::new(&config),
             meter: is_intake.then(|| Meter::new(now, intakes)),
             is_outside: false,
-            eras: EraProofs::default(),
             seats: Seats::new(&config.intakes),
             roster_proof: RosterProof::default(),
             remembered: None,
@@ -96,42 +92,7 @@ impl Node {
         }
     }
 
-    pub fn era(&self) -> Era {
-        self.cx.outbox.era
-    }
-
-    /// Only an intake can meet an era that it has no proof of.
-    pub fn meet_era(&mut self, era: Era) {
-        self.eras.merge(era, &self.cx.config().credentials);
-        self.enter_era();
-    }
-
-    /// Positions mean nothing across eras, so no confirmation is adopted or granted in another than its own.
-    fn enter_era(&mut self) {
-        let era = self.eras.era().within(self.network());
-        if era != self.era() {
-            self.cx.outbox.era = era;
-            self.lease.forget();
-        }
-    }
-
-    /// Brings this node and a message's sender into one era.
-    fn compare_eras(&mut self, message: &Message, era: Era, network: &mut impl Network) {
-        let shows_proofs = match &message.body {
-            Body::Eras(shown) => {
-                let is_true = self.eras.learn(shown, self.network(), &self.cx.config().credentials);
-                self.cx.counters.forged_messages += u64::from(!is_true);
-                self.enter_era();
-                self.eras.can_teach(shown)
-            }
-            _ => era != self.era() || self.eras.has_rival(),
-        };
-        if shows_proofs {
-            self.cx.outbox.send(message.from, &Body::Eras(Box::new(self.eras.clone())), network);
-        }
-    }
-
-    /// Drops a message that claims more than it can prove: to be an intake's, or to come from a later era.
+    /// Drops a message that claims to be an intake's, and cannot prove it.
     pub fn decode<'a>(
         &mut self,
         now: Time,
@@ -143,25 +104,18 @@ impl Node {
         if let Err(Undecodable::OtherRoster(from)) = message {
             self.show_roster(&[from], network);
         }
-        let (mut message, era) = message.ok()?;
+        let (mut message, theirs) = message.ok()?;
         if message.body.is_between_intakes() {
             let tail = self.cx.intake_keys().and_then(|keys| proven_tail(bytes, message.tail, keys));
             self.cx.counters.forged_messages += u64::from(tail.is_none());
             message.tail = tail?;
         }
-        if self.is_outside || era.network() != self.network() {
-            return Some(self.meet_foreigner(now, era, message, network));
+        if self.is_outside || theirs != self.network() {
+            return Some(self.meet_foreigner(now, theirs, message, network));
         }
         // An intake that is outside speaks in the network of its table, or in the one with no identity.
         if matches!(message.body, Body::Introduction(_)) {
             self.introduce(now, message.from, &message.body, network);
-        }
-        if message.body.is_between_intakes() {
-            self.meet_era(era);
-        }
-        self.compare_eras(&message, era, network);
-        if !self.era().admits(era) {
-            return None;
         }
         self.compare_rosters(&message, network);
         self.check_seat(&mut message, network);
@@ -400,7 +354,7 @@ impl Node {
         let answer = Answer {
             nonce: ask.nonce,
             pulse: Pulse::at(now),
-            digest: self.streams.digest_for(now, &ask.digest, self.era().floor()),
+            digest: self.streams.digest_for(now, &ask.digest),
             table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),
             placement,

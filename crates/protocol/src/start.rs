@@ -9,7 +9,6 @@
 
 use larkspur_types::Time;
 
-use crate::era::Era;
 use crate::network_id::NetworkId;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::streams::Streams;
@@ -20,8 +19,7 @@ use crate::witness::{Trial, Witness};
 /// How far a cache has applied every purge.
 #[derive(Clone, Debug)]
 pub struct Bookmark {
-    /// The one that it was last emptied in.
-    pub era: Era,
+    pub network: NetworkId,
     pub positions: Positions,
     /// The part of that which the intakes have had time to share. Later frames may have died with a cut-off intake.
     pub landmark: Positions,
@@ -42,7 +40,8 @@ impl Bookmark {
         let positions = all_streams(&self.positions).into_iter().chain(all_streams(&self.landmark));
         let witness = self.witness.map_or(0, |witness| witness.0);
         let positions = positions.map(|position| position.0);
-        [self.era.word].into_iter().chain(positions).chain([witness, self.era.network.0])
+        // The first word is spare. Releases up to 0.4.0 kept an era there, whose skipped frames no log has.
+        [0].into_iter().chain(positions).chain([witness, self.network.0])
     }
 
     pub fn from_words(words: &[u64]) -> Option<Self> {
@@ -51,13 +50,13 @@ impl Bookmark {
             Some((words, &[network])) => (words, NetworkId(network)),
             _ => (words, NetworkId::default()),
         };
-        let (&word, rest) = words.split_first().filter(|(_, rest)| rest.len() / 2 <= MAX_INTAKES)?;
+        let (_, rest) = words.split_first().filter(|(_, rest)| rest.len() / 2 <= MAX_INTAKES)?;
         // Release 0.2.0 wrote no witness.
         let (rest, witness) = rest.split_at(rest.len() / 2 * 2);
         let witness = witness.iter().find(|&&word| word != 0).copied().map(Witness);
         let halves = <[_; 2]>::from(rest.split_at(rest.len() / 2));
         let [positions, landmark] = halves.map(|half| half.iter().copied().map(Position).collect());
-        Some(Self { era: Era { network, word }, positions, landmark, witness })
+        Some(Self { network, positions, landmark, witness })
     }
 }
 
@@ -152,7 +151,7 @@ impl Start {
         is_goal: bool,
     ) -> Option<Resumption> {
         let Self::Resuming { bookmark, heard, first_goal } = self else { return None };
-        if bookmark.era.network() != network {
+        if bookmark.network != network {
             return is_goal.then(|| {
                 *self = Self::Unheard { since: now };
                 Resumption::Refused

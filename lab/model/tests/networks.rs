@@ -24,7 +24,7 @@ fn needs(bounds: Bounds, rules: &[(Rule, &'static str)]) {
 #[test]
 fn a_restore_before_or_after_a_leap() {
     let rules = [(Rule::Identity, VERSION_NAMES_TABLE), (Rule::SkipsShow, LOSS_IS_REPORTED)];
-    needs(bounds(&[Restore, Reboot(0), GiveUp], 3, 3), &rules);
+    needs(bounds(&[Restore, Reboot(1), GiveUp], 3, 3), &rules);
 }
 
 #[test]

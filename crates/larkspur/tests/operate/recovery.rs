@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use larkspur_harness::Signal;
 use larkspur_log::VoteFile;
 
-use crate::common::eventually;
+use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
 use crate::site::NODES;
 
@@ -27,7 +27,14 @@ fn cut_power(machines: &mut Machines, intakes: &[usize]) {
 /// Returns how long they took to be ready.
 fn restart(machines: &mut Machines, intakes: &[usize]) -> Duration {
     let began = Instant::now();
-    machines.restart(intakes);
+    for &intake in intakes {
+        machines.daemons[intake] = None;
+        machines.daemons[intake] = Some(machines.site.start(&format!("{0}/{0}", NODES[intake])));
+    }
+    for &intake in intakes {
+        let url = format!("http://{}/readyz", machines.site.admin(intake));
+        eventually("it is ready", || client().get(&url).send().is_ok_and(|reply| reply.status() == 200));
+    }
     println!("ready after {:?}", began.elapsed());
     began.elapsed()
 }

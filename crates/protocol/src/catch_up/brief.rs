@@ -4,7 +4,6 @@ use larkspur_catch_up::{Account, ChunkName, View};
 use larkspur_credentials::MacKey;
 
 use super::chunk::CheckedChunk;
-use crate::era::Era;
 use crate::frame::Frame;
 use crate::network_id::NetworkId;
 use crate::position::Positions;
@@ -70,7 +69,7 @@ pub(super) struct Tally {
 
 /// The node as of the start of a round.
 pub(super) struct Round {
-    pub era: Era,
+    pub network: NetworkId,
     pub view: View,
     /// One for each stream, which is present if the worker is to apply late frames itself.
     pub daters: Vec<Option<Dater>>,

@@ -200,7 +200,7 @@ impl CatchUp {
     ) -> Option<Delivery> {
         match note.0 {
             FromWorker::Woken => self.is_worker_busy = true,
-            _ if note.1 != cx.outbox.era.network() => {}
+            _ if note.1 != cx.outbox.network => {}
             FromWorker::Tally(tally) => self.handle_tally(now, tally, cx),
             FromWorker::Read(name) => self.read(name, streams),
             FromWorker::Unreadable(name) => self.unreadable = Some(name),
@@ -302,7 +302,7 @@ impl CatchUp {
             self.applying[index] = self.applying[index].max(self.allowed[index]);
         }
         let round = Round {
-            era: cx.outbox.era,
+            network: cx.outbox.network,
             view,
             daters,
             key: cx.intake_keys().map(|keys| keys.shared().clone()),

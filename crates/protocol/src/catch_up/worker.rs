@@ -114,7 +114,7 @@ impl ChunkWorker {
     }
 
     fn note(&mut self, note: FromWorker) {
-        self.notes.push_back(Note(note, self.outbox.era.network()));
+        self.notes.push_back(Note(note, self.outbox.network));
     }
 
     /// Takes an authenticated message, which reached the machine at about `came`.
@@ -128,7 +128,9 @@ impl ChunkWorker {
             return;
         }
         match Message::decode(message, self.daters.len()) {
-            Ok((Message { from, body: Body::CatchUp(header), tail }, era)) if self.outbox.era.admits(era) => {
+            Ok((Message { from, body: Body::CatchUp(header), tail }, theirs))
+                if theirs == self.outbox.network =>
+            {
                 self.take(Received { came, from, header, bytes: tail }, network);
             }
             Err(Undecodable::Malformed) => self.tally.malformed_messages += 1,
@@ -190,14 +192,14 @@ impl ChunkWorker {
     fn begin_round(
         &mut self,
         now: Time,
-        Round { era, view, daters, key }: Round,
+        Round { network: id, view, daters, key }: Round,
         network: &mut impl Network,
     ) {
-        if era.network() != self.outbox.era.network() {
+        if id != self.outbox.network {
             self.swarm.start_over();
         }
         self.swarm.set_view(now, view);
-        (self.outbox.era, self.daters, self.key, self.is_busy) = (era, daters, key, true);
+        (self.outbox.network, self.daters, self.key, self.is_busy) = (id, daters, key, true);
         self.last_heard.take_if(|heard| now - *heard > 2 * SOURCE_SILENT_AFTER);
         let tally = Tally {
             is_busy: self.swarm.is_busy() || self.last_heard.is_some() || !self.parked.is_empty(),

@@ -8,7 +8,7 @@ use super::Edge;
 use crate::courier::{self, GOODBYES};
 use crate::datagram::Network;
 use crate::event::Event;
-use crate::host::{EdgeHost, Skip};
+use crate::host::EdgeHost;
 use crate::multicast::Overlay;
 use crate::origins::OriginGrant;
 use crate::position::Progress;
@@ -134,11 +134,7 @@ impl Edge {
 
     fn wants(&self, now: Time) -> Wants {
         let is_far_behind = !self.node.lease.is_valid(now) && self.node.catch_up.backlog().is_long();
-        if self.start.is_resuming() || is_far_behind && !self.awaits_era() {
-            Wants::Goal
-        } else {
-            Wants::Lease
-        }
+        if self.start.is_resuming() || is_far_behind { Wants::Goal } else { Wants::Lease }
     }
 
     fn about(&mut self, now: Time) -> About {
@@ -168,7 +164,7 @@ impl Edge {
         let ask = LeaseAsk {
             edge: keys.id,
             nonce: self.node.cx.nonce(now),
-            era: self.node.era(),
+            network: self.node.network(),
             progress: self.node.progress(),
             claims: self.node.streams.claims(),
             dated,
@@ -195,8 +191,8 @@ impl Edge {
     ) {
         let (grant, cx) = (signed.grant, &mut self.node.cx);
         // A new process speaks in the network with no identity, which it may once have left.
-        let has_left = confirmation.era.network() < self.past.latest;
-        if has_left || !cx.has_sent(now, grant.answers) || confirmation.era != cx.outbox.era {
+        let has_left = confirmation.network < self.past.latest;
+        if has_left || !cx.has_sent(now, grant.answers) || confirmation.network != cx.outbox.network {
             return;
         }
         if !cx.edge_keys().is_some_and(|keys| signed.is_authentic(&confirmation, &keys.key)) {
@@ -225,11 +221,6 @@ impl Edge {
             self.start_from(now, &demand.positions, host);
         }
         if let Some(date) = grant.date.filter(|&date| date <= now && !self.start.is_resuming()) {
-            if self.awaits_era() {
-                self.take_last_resort(now, Skip::NewEra, host);
-                self.emptied_in = self.node.era();
-                self.node.streams.skip_to(&demand.positions);
-            }
             self.node.lease.offer(now, date, demand);
         }
         if let Some(origins) = grant.origins {

@@ -20,7 +20,6 @@ use crate::catch_up::{Brief, Note, Surroundings};
 use crate::config::Config;
 use crate::contact::Source;
 use crate::courier::{self, Courier, Schedule};
-use crate::era::Era;
 use crate::event::Events;
 use crate::host::{EdgeHost, Skip};
 use crate::multicast::{Membership, forward};
@@ -51,8 +50,6 @@ pub struct Edge {
     trial: Option<Trial>,
     past: Past,
     pool: Option<std::sync::Arc<dyn crate::PayloadPool>>,
-    /// The era that had opened when the cache was last emptied. In any other, it waits for a grant to start from.
-    emptied_in: Era,
     next_tick: Time,
     /// What the last poll returned.
     next_poll: Time,
@@ -77,9 +74,8 @@ impl Edge {
             courier: Courier::new(),
             origin_lease: None,
             started: None,
-            emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
             past: Past {
-                latest: bookmark.as_ref().map(|it| it.era.network()).unwrap_or_default(),
+                latest: bookmark.as_ref().map(|it| it.network).unwrap_or_default(),
                 ..Past::default()
             },
             landmark: Landmark::of(bookmark.as_ref()),
@@ -107,8 +103,8 @@ impl Edge {
         }
         let Message { from, body, tail } = match decoded {
             Some(Decoded::Own(message)) => message,
-            Some(Decoded::Foreign(era, message)) => {
-                return self.hear_foreigner(now, era.network(), message, host);
+            Some(Decoded::Foreign(theirs, message)) => {
+                return self.hear_foreigner(now, theirs, message, host);
             }
             None => return,
         };
@@ -282,7 +278,7 @@ impl Edge {
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
         self.settle_start(now);
-        if self.started.is_some() && !self.awaits_era() {
+        if self.started.is_some() {
             self.review_backlog(now, host);
         }
         self.city.review(now, &mut self.node.cx, host);

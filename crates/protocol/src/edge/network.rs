@@ -91,9 +91,6 @@ impl Edge {
         self.node.enter_network(now, network, false);
         self.node.learn_roster(&introduction.roster);
         self.follow_roster(now);
-        if !self.start.is_resuming() {
-            self.emptied_in = self.node.era();
-        }
         host.enter_network(network, has_left);
     }
 

@@ -5,7 +5,7 @@ use larkspur_types::Time;
 use super::Edge;
 use crate::event::Event;
 use crate::host::{EdgeHost, Skip};
-use crate::position::Positions;
+use crate::position::{Position, Positions};
 use crate::start::{Bookmark, Held, Landmark, Resumption, Start};
 use crate::streams::Holding;
 use crate::wire::{Digest, OverlayRole, Profile, StreamDigest, Vouch};
@@ -25,7 +25,6 @@ impl Edge {
                     trial.hold_back(&mut bookmark);
                 }
                 self.node.streams.skip_to(&bookmark);
-                self.skip_earlier_eras();
                 self.started = Some(now);
             }
             Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),
@@ -54,9 +53,9 @@ impl Edge {
         self.drop_refuted_bookmark(now, host);
     }
 
-    /// Whatever the edge has skipped so far was sealed before this. A new era empties the cache anyway.
+    /// Whatever the edge has skipped so far was sealed before this.
     fn drop_refuted_bookmark(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if self.trial.as_ref().is_some_and(|trial| trial.finding == Finding::Refuted) && !self.awaits_era() {
+        if self.trial.as_ref().is_some_and(|trial| trial.finding == Finding::Refuted) {
             self.take_last_resort(now, Skip::UnknownBookmark, host);
             if self.start.is_resuming() {
                 self.start = Start::Unheard { since: now };
@@ -73,41 +72,30 @@ impl Edge {
         host: &mut impl EdgeHost,
     ) {
         let is_recovering = profile.is_some_and(|it| matches!(it.role, OverlayRole::Intake { epoch: 0, .. }));
-        let floor = self.node.era().floor();
         // A peer that has yet to resume holds nothing, but repeats what it was told.
         let reach = |it: &StreamDigest| it.start.map_or(it.prefix, |tip| tip.position.max(it.prefix));
         if matches!(self.start, Start::Unheard { .. })
             && !is_recovering
-            && digest.iter().any(|stream| reach(stream) > floor)
-            && digest.iter().all(|stream| stream.prefix <= floor || stream.start.is_some())
+            && digest.iter().any(|stream| reach(stream) > Position(0))
+            && digest.iter().all(|stream| stream.prefix == Position(0) || stream.start.is_some())
         {
             let tips = digest.iter().map(|stream| stream.start).collect();
-            self.start_afresh(
-                now,
-                &digest.iter().map(reach).collect(),
-                Start::Heard { emptied: now, tips },
-                host,
-            );
+            self.start_afresh(now, Start::Heard { emptied: now, tips }, host);
         }
     }
 
     /// Until its first lease an edge has served nothing from cache, so it skips all earlier frames.
     pub(super) fn start_from(&mut self, now: Time, start: &Positions, host: &mut impl EdgeHost) {
         self.started.get_or_insert(now);
-        if self.awaits_era() || !self.start.has_passed(start) {
-            self.start_afresh(now, start, Start::Open { emptied: now, positions: start.clone() }, host);
+        if !self.start.has_passed(start) {
+            self.start_afresh(now, Start::Open { emptied: now, positions: start.clone() }, host);
         }
         self.node.streams.skip_to(start);
     }
 
-    fn start_afresh(&mut self, now: Time, positions: &Positions, next: Start, host: &mut impl EdgeHost) {
+    fn start_afresh(&mut self, now: Time, next: Start, host: &mut impl EdgeHost) {
         host.invalidate_all(Skip::FreshStart);
         (self.landmark, self.trial) = (Landmark::default(), None);
-        let floor = self.node.era().floor();
-        if positions.iter().any(|&position| position > floor) {
-            self.emptied_in = self.node.era();
-            self.node.streams.skip_to(&positions.iter().map(|_| floor).collect());
-        }
         if self.start.move_to(now, next) {
             self.count_late_start(now);
         }
@@ -126,10 +114,6 @@ impl Edge {
             self.node.streams.presume(now, &tips);
             self.started = Some(now);
         }
-    }
-
-    pub(super) fn awaits_era(&self) -> bool {
-        self.emptied_in != self.node.era()
     }
 
     pub(super) fn review_backlog(&mut self, now: Time, host: &mut impl EdgeHost) {
@@ -160,8 +144,7 @@ impl Edge {
         self.node.cx.events.emit(now, Event::LastResort { cause });
     }
 
-    /// What it has applied or skipped of each stream, once it knows where to start. A new era's positions
-    /// pass over lost purges, so they count only when the cache has been emptied.
+    /// What it has applied or skipped of each stream, once it knows where to start.
     pub fn held(&self) -> Option<impl Iterator<Item = (u8, Holding<'_>)>> {
         let holding = |(stream, _)| (stream, self.holding(stream));
         self.knows_holdings().then(|| self.node.streams.iter().map(holding))
@@ -175,7 +158,7 @@ impl Edge {
     fn knows_holdings(&self) -> bool {
         let is_behind_cache =
             self.trial.as_ref().is_some_and(|trial| trial.is_behind_cache(&self.node.streams));
-        self.started.is_some() && !self.awaits_era() && !is_behind_cache
+        self.started.is_some() && !is_behind_cache
     }
 
     /// What the chunk worker may apply shows here before the brief that allows it is taken.
@@ -185,12 +168,12 @@ impl Edge {
 
     /// Where a later process may resume, for a cache that keeps all that it has been told so far.
     pub fn bookmark(&self) -> Option<Bookmark> {
-        let is_known = matches!(self.start, Start::Settled) && !self.awaits_era();
+        let is_known = matches!(self.start, Start::Settled);
         is_known.then(|| {
             let positions = self.node.streams.prefixes();
             let Held { positions: landmark, witness } =
                 self.landmark.passed.clone().unwrap_or_else(|| Held::of(&self.node.streams));
-            Bookmark { era: self.emptied_in, positions, landmark, witness }
+            Bookmark { network: self.network(), positions, landmark, witness }
         })
     }
 }

@@ -29,15 +29,6 @@ impl Edge {
         if let Some(overlay) = self.city.overlay_mut() {
             overlay.follow_roster(now, self.node.cx.config(), &moved);
         }
-        if self.started.is_some() {
-            self.skip_earlier_eras();
-        }
         true
-    }
-
-    /// An added intake's stream begins in the era in which it was added, and the logs hold nothing of it before that.
-    pub(super) fn skip_earlier_eras(&mut self) {
-        let floor = self.emptied_in.floor();
-        self.node.streams.skip_to(&(0..self.node.streams.count()).map(|_| floor).collect());
     }
 }

@@ -114,24 +114,24 @@ impl Intake {
             intake: self.replication.index(),
             address: self.node.cx.address(),
             clock: self.node.cx.nonce(now),
-            era: self.node.era(),
+            network: self.node.network(),
             vouch: self.node.streams.vouch(now, &demand.positions),
             table: demand.table,
         };
         Some((own.as_of, confirmation))
     }
 
-    /// The edge's key, if the ask is that edge's and of this era. A revoked edge has none.
+    /// The edge's key, if the ask is that edge's and of this network. A revoked edge has none.
     fn authenticate(&mut self, signed: &SignedAsk) -> Option<MacKey> {
         let key = self.node.cx.key_of(signed.ask.edge).filter(|key| signed.is_authentic(key));
         self.node.cx.counters.forged_lease_messages += u64::from(key.is_none());
-        key.filter(|_| signed.ask.era == self.node.era())
+        key.filter(|_| signed.ask.network == self.node.network())
     }
 
     pub(super) fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
         self.fleet.hear_count(now, sightings.sound_servers);
         for sighting in sightings.unpack() {
-            if sighting.era == self.node.era() && !self.node.cx.revoked.contains(&sighting.edge) {
+            if sighting.network == self.node.network() && !self.node.cx.revoked.contains(&sighting.edge) {
                 let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
                 let is_unguarded = sighting.about.is_unguarded(sighting.edge);
                 let progress =

@@ -140,7 +140,7 @@ impl Intake {
         self.follow_roster(now, host);
         let message = decoded.and_then(|decoded| match decoded {
             Decoded::Own(message) => Some(message),
-            Decoded::Foreign(era, message) => self.hear_foreigner(now, era, message, host),
+            Decoded::Foreign(theirs, message) => self.hear_foreigner(now, theirs, message, host),
         });
         let Some(Message { from, body, tail }) = message else { return };
         let (node, overlay) = (&mut self.node, &mut self.overlay);
@@ -268,7 +268,10 @@ impl Intake {
     /// Lets whichever intake proposes next make this edit too, through [`IntakeHost::carry_edits`]. Nothing is
     /// promised, so the host proposes it as well, and looks in the table to see who made it.
     pub fn offer_edit(&mut self, now: Time, edit: &[u8], network: &mut impl Network) {
-        self.table.offer(now, edit, &self.overlay, &mut self.node, network);
+        // The proposal is about to be refused, so no other intake may make the edit later.
+        if !self.replication.quorum().is_table_frozen(now) {
+            self.table.offer(now, edit, &self.overlay, &mut self.node, network);
+        }
     }
 
     /// The batch is on disk, and retention has dropped everything through `discarded`.

@@ -6,7 +6,6 @@ use larkspur_types::Time;
 
 use super::Intake;
 use crate::datagram::Network;
-use crate::era::Era;
 use crate::network_id::NetworkId;
 use crate::roster::{RosterProof, SignedRoster};
 use crate::wire::{Body, Introduction, Message, Profile};
@@ -30,11 +29,11 @@ impl Intake {
     pub(super) fn hear_foreigner<'a>(
         &mut self,
         now: Time,
-        era: Era,
+        theirs: NetworkId,
         message: Message<'a>,
         network: &mut impl Network,
     ) -> Option<Message<'a>> {
-        let (from, theirs) = (message.from, era.network());
+        let from = message.from;
         match &message.body {
             Body::Report(report)
                 if self.is_blank() && self.replication.should_join(now, theirs, report, &self.node.cx) =>
@@ -48,7 +47,7 @@ impl Intake {
                 let index = ask.profile.as_ref().and_then(Profile::intake);
                 index.into_iter().for_each(|index| self.replication.hear_of(now, index, from));
                 if ask.profile.is_some() {
-                    self.replication.note_go_between(from, era);
+                    self.replication.note_go_between(from, theirs);
                 }
             }
             Body::Introduction(introduction) => {

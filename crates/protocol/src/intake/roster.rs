@@ -68,9 +68,9 @@ impl Intake {
     }
 
     pub(super) fn hear_roster_alone(&mut self, now: Time, message: &[u8], network: &mut impl Network) {
-        if let Ok((Message { body: Body::Roster(shown), .. }, era)) =
+        if let Ok((Message { body: Body::Roster(shown), .. }, theirs)) =
             Message::decode(message, self.node.streams.count())
-            && era.network() == self.network()
+            && theirs == self.network()
         {
             self.node.learn_roster(&shown);
             self.follow_roster(now, network);

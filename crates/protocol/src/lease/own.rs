@@ -65,14 +65,9 @@ impl Lease {
 
     /// Gives up the lease, and every grant that is dated up to now.
     pub fn void(&mut self, now: Time) {
-        self.forget();
-        self.dated = self.dated.max(now);
-    }
-
-    /// Positions mean nothing across eras. The host may go on serving on what it was told.
-    pub fn forget(&mut self) {
         self.adopted = None;
         self.pending.clear();
+        self.dated = self.dated.max(now);
     }
 }
 
@@ -114,7 +109,7 @@ mod tests {
         let adopted = [5, 7, 9].map(|position| lease.adopt(&holding(position), 0));
         assert_eq!(adopted, [Some(at(101)), Some(at(102)), None]);
 
-        lease.forget();
+        lease.void(at(102));
         lease.offer(at(103), at(101), through(1));
         assert_eq!(lease.adopt(&holding(9), 0), None);
     }

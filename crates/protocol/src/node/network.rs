@@ -6,16 +6,14 @@ use larkspur_types::Time;
 
 use super::{Decoded, Node};
 use crate::datagram::Network;
-use crate::era::Era;
 use crate::event::Event;
 use crate::network_id::NetworkId;
 use crate::roster::{Roster, RosterProof};
-use crate::signed_era::EraProofs;
 use crate::wire::{Body, Introduction, Message};
 
 impl Node {
     pub fn network(&self) -> NetworkId {
-        self.era().network()
+        self.cx.outbox.network
     }
 
     /// Only for a node that holds nothing of another.
@@ -25,8 +23,8 @@ impl Node {
     }
 
     pub fn set_network(&mut self, network: NetworkId) {
-        (self.eras, self.roster_proof) = (EraProofs::default(), RosterProof::default());
-        (self.cx.outbox.era, self.remembered) = (self.eras.era().within(network), None);
+        (self.cx.outbox.network, self.roster_proof, self.remembered) =
+            (network, RosterProof::default(), None);
         self.table.line = network.line();
         self.catch_up.restart_worker();
     }
@@ -47,7 +45,7 @@ impl Node {
     pub(super) fn meet_foreigner<'a>(
         &mut self,
         now: Time,
-        era: Era,
+        theirs: NetworkId,
         message: Message<'a>,
         network: &mut impl Network,
     ) -> Decoded<'a> {
@@ -55,7 +53,7 @@ impl Node {
         match message.body {
             // It names no position, and its answer follows the introduction.
             Body::Join(_) => Decoded::Own(message),
-            _ => Decoded::Foreign(era, message),
+            _ => Decoded::Foreign(theirs, message),
         }
     }
 
@@ -67,16 +65,16 @@ impl Node {
         // An intake with no roster to show may begin a network, which must be later than the one that this edge was in.
         let is_blank =
             matches!(heard, Body::Introduction(theirs) if theirs.is_intake && theirs.roster.0.is_none());
-        let own = self.era();
-        let (era, roster) = match self.remembered.as_ref().filter(|_| is_blank) {
-            Some((network, proof)) => (Era::default().within(*network), proof.clone()),
+        let own = self.network();
+        let (shown, roster) = match self.remembered.as_ref().filter(|_| is_blank) {
+            Some((network, proof)) => (*network, proof.clone()),
             None => (own, self.roster_proof.clone()),
         };
         let is_intake = self.cx.intake_keys().is_some();
         let introduction =
             Introduction { roster, is_confirmed: self.lease.is_valid(now), is_intake, is_reply };
-        self.cx.outbox.era = era;
+        self.cx.outbox.network = shown;
         self.cx.outbox.send(to, &Body::Introduction(introduction), network);
-        self.cx.outbox.era = own;
+        self.cx.outbox.network = own;
     }
 }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::config::IntakeConfig;
-use crate::era::Era;
 use crate::network_id::NetworkId;
 use crate::position::MAX_INTAKES;
 use crate::roster::Voters;
@@ -37,8 +36,8 @@ pub(super) struct Birth {
     blank_since: [Time; MAX_INTAKES],
     /// The last nonce of each intake that has spoken from outside this one's network, and when that was heard.
     outsiders: [Option<(Nonce, Time)>; MAX_INTAKES],
-    /// The last node that has shown itself to be in some network's overlay, and its era.
-    pub go_between: Option<(SocketAddr, Era)>,
+    /// The last node that has shown itself to be in some network's overlay, and that network.
+    pub go_between: Option<(SocketAddr, NetworkId)>,
     /// See [`crate::Intake::shown_index`].
     pub shown_index: Option<u8>,
 }

@@ -10,7 +10,6 @@ use super::quorum::Phase;
 use crate::config::Config;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::era::Era;
 use crate::network_id::NetworkId;
 use crate::position::{MAX_INTAKES, Position};
 use crate::roster::Voters;
@@ -93,8 +92,8 @@ impl Replication {
         }
     }
 
-    pub fn note_go_between(&mut self, address: SocketAddr, era: Era) {
-        self.birth.go_between = Some((address, era));
+    pub fn note_go_between(&mut self, address: SocketAddr, theirs: NetworkId) {
+        self.birth.go_between = Some((address, theirs));
     }
 
     pub fn note_shown_index(&mut self, index: u8) {
@@ -113,16 +112,16 @@ impl Replication {
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) {
-        let Some((relay, era)) =
+        let Some((relay, theirs)) =
             self.birth.go_between.filter(|_| now - self.birth.started > INTAKE_UNHEARD_AFTER)
         else {
             return;
         };
         let forward = Body::Forward { intake: blank.receiver, hops_left: MAX_TRANSIT_CITIES as u8 };
         let message = outbox.encode(&Body::Blank(blank), &[]).to_vec();
-        let own = std::mem::replace(&mut outbox.era, era);
+        let own = std::mem::replace(&mut outbox.network, theirs);
         outbox.send_with_tail(relay, &forward, &message, network);
-        outbox.era = own;
+        outbox.network = own;
     }
 
     /// Whether a proof of this network would tell it anything.

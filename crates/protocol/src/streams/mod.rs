@@ -222,12 +222,12 @@ impl Streams {
     }
 
     /// The same for the sender of `theirs`, which may need to know where to start.
-    pub fn digest_for(&self, now: Time, theirs: &Digest, floor: Position) -> Digest {
+    pub fn digest_for(&self, now: Time, theirs: &Digest) -> Digest {
         let mut digest = self.digest(now);
         for ((own, theirs), stream) in digest.iter_mut().zip(theirs).zip(&self.streams) {
             if theirs.prefix == Position(0) {
                 // The asker tests the link for itself, so the word that this node started on will do.
-                own.start = stream.start(floor).or_else(|| stream.proof.presumed()).or(stream.told_start);
+                own.start = stream.start().or_else(|| stream.proof.presumed()).or(stream.told_start);
             }
         }
         digest

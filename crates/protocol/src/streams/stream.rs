@@ -101,8 +101,8 @@ impl Stream {
     }
 
     /// Where a new edge may start. The last frames before a split may never be saved, and no later one would name them.
-    pub(super) fn start(&self, floor: Position) -> Option<Tip> {
-        self.shared_end.filter(|end| end.position > floor).or(self.proof.end())
+    pub(super) fn start(&self) -> Option<Tip> {
+        self.shared_end.or(self.proof.end())
     }
 
     /// Whether a frame that came without its link is one that the node has.

@@ -28,12 +28,10 @@ use super::vouch::{Claim, StreamTime, StreamVouch, Vouch};
 use crate::bulk::{Fetch, Label, Piece, Ticket};
 use crate::config::City;
 use crate::disk::{ClockReading, Fence};
-use crate::era::Era;
 use crate::frame::{Frame, FrameRef, Payload};
 use crate::home::Home;
 use crate::position::{Position, Positions, Progress};
 use crate::roster::{Roster, RosterProof, SignedRoster, Voters};
-use crate::signed_era::{EraProofs, SignedEra};
 use crate::span::{Span, SpanSet};
 use crate::table::{
     Ballot, Base, Parcel, Proposal, Registers, Revision, TableParcel, TablePiece, TableRequest,
@@ -209,7 +207,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
     let ask = LeaseAsk {
         edge: EdgeId(5),
         nonce: NONCE,
-        era: Era::default(),
+        network: Default::default(),
         progress: progress(30),
         claims: [Some(Claim { ahead: 3, link: LINK }), None].into_iter().collect(),
         dated: Time::from_nanos(999),
@@ -228,7 +226,7 @@ fn lease_messages() -> [(&'static str, Body); 6] {
         intake: 1,
         address: address(4),
         clock: ECHO,
-        era: Era::default(),
+        network: Default::default(),
         vouch: Vouch(
             positions(40)
                 .iter()
@@ -323,7 +321,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let distances = vec![(site, Distance::new(Duration::from_millis(30))), (site, Distance::UNREACHABLE)];
     let (mut parity, mut payloads) = (Parity::default(), Vec::new());
     parity.add(&FRAME.owned(), &mut payloads);
-    let signed_era = SignedEra { era: Era::new(2, 9), signature: larkspur_credentials::Signature([6; 64]) };
+    let signature = larkspur_credentials::Signature([6; 64]);
     let plain = [
         ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)] })),
         ("ask", ask()),
@@ -345,7 +343,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
             "roster",
             Body::Roster(RosterProof(Some(Box::new(SignedRoster {
                 roster: Roster::founding([("oslo".into(), address(2))]),
-                signature: signed_era.signature,
+                signature,
             })))),
         ),
         (
@@ -370,11 +368,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ),
         ("former_table", Body::FormerTable(super::FormerTable { version: 5, voucher: crate::Mac([3; _]) })),
         ("seat_wanted", Body::SeatWanted),
-        (
-            "seat",
-            Body::Seat(Box::new(crate::seats::Seat { index: 1, epoch: 4, signature: signed_era.signature })),
-        ),
-        ("eras", Body::Eras(Box::new(EraProofs([signed_era].into_iter().collect())))),
+        ("seat", Body::Seat(Box::new(crate::seats::Seat { index: 1, epoch: 4, signature }))),
         ("queueing", Body::Queueing { delay_us: 4_500 }),
         ("links", Body::Links(Links { site, distances })),
         ("advice", Body::Advice(Advice { stream: 1, parents: [site].into_iter().collect() })),
@@ -401,7 +395,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
 
 fn message(body: impl Serialize, appended: &[u8], tail: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Envelope { from: address(1), era: Era::default(), body, appended, tail }.encode(&mut bytes);
+    Envelope { from: address(1), network: Default::default(), body, appended, tail }.encode(&mut bytes);
     bytes
 }
 
@@ -473,12 +467,4 @@ fn a_message_that_is_cut_short_or_of_another_version_is_malformed() {
         bytes[0] += 1;
         assert_eq!(understood(&bytes), Err(Undecodable::Malformed), "{name}");
     }
-}
-
-#[test]
-fn an_era_names_its_network_only_if_that_has_an_identity() {
-    let (plain, named) = (Era::new(1, 5), Era::new(1, 5).within(crate::NetworkId(0x0907)));
-    assert_eq!(encoded(plain), [0x85, 0x80, 0x80, 0x80, 0x10]);
-    assert_eq!(encoded(named), [&[1, 7, 9, 0, 0, 0, 0, 0, 0], &encoded(plain)[..]].concat());
-    assert_eq!(postcard::from_bytes(&encoded((plain, named))), Ok((plain, named)));
 }

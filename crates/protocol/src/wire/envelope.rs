@@ -1,7 +1,7 @@
 //! The layout of every message, in [postcard](https://docs.rs/postcard):
 //!
 //! ```text
-//! version | sender | era | kind | the kind's fields | length | appended fields | tail of raw bytes
+//! version | sender | network | kind | the kind's fields | length | appended fields | tail of raw bytes
 //! ```
 //!
 //! The top bit of the version marks a message as patient, and the top two as one for the chunk worker.
@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::datagram::{BULK_MARKS, PATIENT_MARK};
-use crate::era::Era;
+use crate::network_id::NetworkId;
 
 const VERSION: u8 = 4;
 const _: () = assert!(PATIENT_MARK == VERSION | 0x80);
@@ -37,7 +37,7 @@ pub(crate) enum Undecodable {
 
 pub(super) struct Envelope<'a, Body> {
     pub from: SocketAddr,
-    pub era: Era,
+    pub network: NetworkId,
     pub body: Body,
     /// Most kinds have none, which costs one byte.
     pub appended: &'a [u8],
@@ -46,7 +46,7 @@ pub(super) struct Envelope<'a, Body> {
 
 impl<Body: Serialize> Envelope<'_, Body> {
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        append(&(VERSION, self.from, self.era, &self.body, self.appended), bytes);
+        append(&(VERSION, self.from, self.network, &self.body, self.appended), bytes);
         bytes.extend_from_slice(self.tail);
     }
 }
@@ -56,13 +56,13 @@ impl<'a, Body: Deserialize<'a>> Envelope<'a, Body> {
         let [VERSION | PATIENT_MARK | CHUNK_MARK, bytes @ ..] = bytes else {
             return Err(Undecodable::Malformed);
         };
-        let ((from, era, body), rest) =
+        let ((from, network, body), rest) =
             postcard::take_from_bytes(bytes).map_err(|_| Undecodable::Malformed)?;
         if !is_known(&body) {
             return Err(Undecodable::UnknownKind);
         }
         let (appended, tail) = postcard::take_from_bytes(rest).map_err(|_| Undecodable::Malformed)?;
-        Ok(Self { from, era, body, appended, tail })
+        Ok(Self { from, network, body, appended, tail })
     }
 }
 

@@ -16,7 +16,7 @@ use super::exchange::{MAX_TRANSIT_CITIES, Nonce, Pulse};
 use super::vouch::{Claims, Vouch};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::datagram::MAX_WHOLE_BYTES;
-use crate::era::Era;
+use crate::network_id::NetworkId;
 use crate::origins::OriginGrant;
 use crate::position::Progress;
 use crate::symptom::Symptom;
@@ -29,7 +29,7 @@ pub(crate) struct LeaseAsk {
     pub edge: EdgeId,
     pub nonce: Nonce,
     /// The one that `progress` is counted in.
-    pub era: Era,
+    pub network: NetworkId,
     /// Its proven prefixes, and its table.
     pub progress: Progress,
     pub claims: Claims,
@@ -119,7 +119,7 @@ pub(crate) struct Confirmation {
     pub address: SocketAddr,
     /// Its process, and its clock as it answered.
     pub clock: Nonce,
-    pub era: Era,
+    pub network: NetworkId,
     /// The demand: positions in the streams, and a version of the table.
     pub vouch: Vouch,
     pub table: u64,

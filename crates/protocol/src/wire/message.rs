@@ -16,13 +16,12 @@ use super::sightings::Sightings;
 use super::vouch::StreamTime;
 use crate::bulk::Fetch;
 use crate::disk::Fence;
-use crate::era::Era;
 use crate::home::Home;
+use crate::network_id::NetworkId;
 use crate::origins::OriginMessage;
 use crate::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 use crate::roster::{RosterProof, Voters};
 use crate::seats::Seat;
-use crate::signed_era::EraProofs;
 use crate::span::Span;
 use crate::table::{Outgoing, Parcel, Registers, TableParcel, TablePiece, TableRequest};
 
@@ -76,8 +75,6 @@ pub(crate) enum Body {
     IntakeLeave {
         incarnation: u64,
     },
-    /// For a node in another era.
-    Eras(Box<EraProofs>),
     /// Frames follow, from an intake that is no parent of the receiver's.
     DirectPush,
     /// For a sender that has claimed to be an intake, at a new address.
@@ -175,12 +172,12 @@ pub(crate) struct Message<'a> {
 }
 
 impl<'a> Message<'a> {
-    /// Takes only what is well formed for a network with this many intakes. Returns the sender's era too.
-    pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<(Self, Era), Undecodable> {
-        let Envelope { from, era, body, tail, .. } =
+    /// Takes only what is well formed for a network with this many intakes. Returns the sender's network too.
+    pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<(Self, NetworkId), Undecodable> {
+        let Envelope { from, network, body, tail, .. } =
             Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
         if body.fits(intakes) {
-            Ok((Self { from, body, tail }, era))
+            Ok((Self { from, body, tail }, network))
         } else if (1..=MAX_INTAKES).any(|intakes| body.fits(intakes)) {
             Err(Undecodable::OtherRoster(from))
         } else {

@@ -7,20 +7,25 @@ use super::intakes_only::prove;
 use super::message::Body;
 use super::packer::FramePacker;
 use crate::datagram::{MAX_WHOLE_BYTES, Network, PATIENT_MARK};
-use crate::era::Era;
+use crate::network_id::NetworkId;
 
 /// Encodes a node's messages in one reused buffer.
 pub(crate) struct Outbox {
     from: SocketAddr,
     /// The node's, which every message carries.
-    pub era: Era,
+    pub network: NetworkId,
     intake_keys: Option<IntakeKeys>,
     bytes: Vec<u8>,
 }
 
 impl Outbox {
     pub fn new(from: SocketAddr) -> Self {
-        Self { from, era: Era::default(), intake_keys: None, bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES) }
+        Self {
+            from,
+            network: NetworkId::default(),
+            intake_keys: None,
+            bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES),
+        }
     }
 
     pub fn proving_with(self, intake_keys: Option<IntakeKeys>) -> Self {
@@ -45,7 +50,8 @@ impl Outbox {
     /// A patient message may wait for its receiver's next beat.
     pub fn encode_as(&mut self, is_patient: bool, body: &Body, tail: &[u8]) -> &[u8] {
         self.bytes.clear();
-        Envelope { from: self.from, era: self.era, body, appended: &[], tail }.encode(&mut self.bytes);
+        Envelope { from: self.from, network: self.network, body, appended: &[], tail }
+            .encode(&mut self.bytes);
         if let Some(keys) = self.intake_keys.as_ref().filter(|_| body.is_between_intakes()) {
             prove(&mut self.bytes, keys);
         }

@@ -106,7 +106,6 @@ mod tests {
     use std::net::Ipv6Addr;
 
     use super::*;
-    use crate::era::Era;
     use crate::frame::TRAILER_BYTES;
     use crate::frame::{MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES};
     use crate::position::Position;
@@ -145,7 +144,7 @@ mod tests {
     fn a_new_frame_always_fits_a_datagram_and_a_larger_one_is_sent_alone() {
         let (address, position) = ((Ipv6Addr::LOCALHOST, u16::MAX).into(), Position(u64::MAX));
         let (mut outbox, to, mut sizes) = (Outbox::new(address), [address], Vec::<usize>::new());
-        outbox.era = Era::new(u32::MAX, u32::MAX).within(crate::NetworkId(1));
+        outbox.network = crate::NetworkId(1);
         let mut packer = outbox.pack(&to, &Body::Push { next_ms: 9 }, &mut sizes);
         for purges in [MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, 1, MAX_FRAME_PURGES] {
             let payload = vec![0; 8 * purges + TRAILER_BYTES].into();

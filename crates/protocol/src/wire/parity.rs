@@ -120,7 +120,7 @@ mod tests {
     fn it_fits_a_datagram() {
         let (parity, payloads) = parity();
         let mut outbox = Outbox::new((std::net::Ipv6Addr::LOCALHOST, u16::MAX).into());
-        outbox.era = crate::Era::new(u32::MAX, u32::MAX).within(crate::NetworkId(1));
+        outbox.network = crate::NetworkId(1);
         assert!(outbox.encode(&Body::Parity(parity), &payloads).len() <= MAX_WHOLE_BYTES);
     }
 }

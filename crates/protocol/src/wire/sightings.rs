@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::exchange::Nonce;
 use super::lease::{About, LeaseAsk, encoded_bytes, room_beside};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
-use crate::era::Era;
+use crate::network_id::NetworkId;
 use crate::position::Progress;
 
 /// One ask that said who its edge is.
@@ -17,7 +17,7 @@ pub(crate) struct Sighting {
     pub nonce: Nonce,
     pub dated: Time,
     /// The one that `progress` is counted in.
-    pub era: Era,
+    pub network: NetworkId,
     pub progress: Progress,
     pub about: About,
 }
@@ -29,7 +29,7 @@ impl Sighting {
             edge: ask.edge,
             nonce: ask.nonce,
             dated: ask.dated,
-            era: ask.era,
+            network: ask.network,
             progress: ask.progress.clone(),
             about,
         })
@@ -47,7 +47,7 @@ pub(crate) struct Sightings {
 #[derive(Debug, Serialize, Deserialize)]
 struct Group {
     city: City,
-    era: Era,
+    network: NetworkId,
     progress: Progress,
     servers: Vec<Server>,
 }
@@ -65,17 +65,18 @@ impl Sightings {
     /// Each fits a datagram.
     pub fn pack(sightings: impl IntoIterator<Item = Sighting>, sound_servers: u32) -> Vec<Self> {
         let (mut messages, mut bytes) = (Vec::<Self>::new(), 0);
-        for Sighting { edge, nonce, dated, era, progress, mut about } in sightings {
+        for Sighting { edge, nonce, dated, network, progress, mut about } in sightings {
             let city = std::mem::take(&mut about.city);
             let server = Server { edge, nonce, dated, about };
-            let group = Group { city, era, progress, servers: Vec::new() };
+            let group = Group { city, network, progress, servers: Vec::new() };
             if messages.is_empty() || bytes + encoded_bytes(&(&group, &server)) > room_beside(&()) {
                 messages.push(Self { sound_servers, groups: Vec::new() });
                 bytes = 0;
             }
             let groups = &mut messages.last_mut().expect("there is one by now").groups;
             let is_alike = |known: &Group| {
-                (known.era, &known.progress) == (group.era, &group.progress) && known.city == group.city
+                (known.network, &known.progress) == (group.network, &group.progress)
+                    && known.city == group.city
             };
             let index = groups.iter().position(is_alike).unwrap_or(groups.len());
             if index == groups.len() {
@@ -89,10 +90,10 @@ impl Sightings {
     }
 
     pub fn unpack(self) -> impl Iterator<Item = Sighting> {
-        self.groups.into_iter().flat_map(|Group { city, era, progress, servers }| {
+        self.groups.into_iter().flat_map(|Group { city, network, progress, servers }| {
             servers.into_iter().map(move |Server { edge, nonce, dated, about }| {
                 let about = About { city: city.clone(), ..about };
-                Sighting { edge, nonce, dated, era, progress: progress.clone(), about }
+                Sighting { edge, nonce, dated, network, progress: progress.clone(), about }
             })
         })
     }

@@ -27,18 +27,18 @@ pub mod kind {
     pub const LEASE_ASKS: u8 = 19;
     pub const LEASE_GRANTS: u8 = 21;
     pub const LEASE_GRANT: u8 = 22;
-    pub const DIRECT_PUSH: u8 = 25;
-    pub const TABLE_FETCH: u8 = 28;
-    pub const TABLE_PIECE: u8 = 29;
-    pub const BLANK: u8 = 33;
-    pub const ORIGINS: u8 = 35;
+    pub const DIRECT_PUSH: u8 = 24;
+    pub const TABLE_FETCH: u8 = 27;
+    pub const TABLE_PIECE: u8 = 28;
+    pub const BLANK: u8 = 32;
+    pub const ORIGINS: u8 = 34;
     /// Catch-up has kinds of its own, which are counted from here.
     pub const CHUNK_ASK: u8 = 200;
     pub const CHUNK_PIECE: u8 = CHUNK_ASK + 4;
 }
 
-/// The version and the sender come before the era, which is a varint, and the kind.
-const ERA_OFFSET: usize = 7;
+/// The version, the sender and the network come before the kind.
+const KIND_OFFSET: usize = 15;
 const DEFAULT_DELAY: Duration = Duration::from_millis(1);
 
 pub fn intake_keys() -> larkspur_protocol::IntakeKeys {
@@ -62,15 +62,13 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// Past the network's identity, if it has one.
-    pub fn era_offset(&self) -> usize {
-        ERA_OFFSET + if self.bytes.get(ERA_OFFSET) == Some(&1) { 9 } else { 0 }
+    /// All that comes before the kind.
+    pub fn header(&self) -> &[u8] {
+        &self.bytes[..KIND_OFFSET]
     }
 
     pub fn kind(&self) -> u8 {
-        let mut after_era =
-            self.bytes.iter().skip(self.era_offset()).skip_while(|&&byte| byte >= 0x80).skip(1);
-        match [after_era.next(), after_era.next()] {
+        match [KIND_OFFSET, KIND_OFFSET + 1].map(|offset| self.bytes.get(offset)) {
             [Some(&kind::CATCH_UP), Some(own)] => kind::CHUNK_ASK.saturating_add(*own),
             [kind, _] => kind.copied().unwrap_or(u8::MAX),
         }
@@ -82,12 +80,7 @@ impl Packet {
 
     /// All that follows the kind.
     pub fn fields(&self) -> &[u8] {
-        let era_bytes = 1 + self.bytes[self.era_offset()..].iter().take_while(|&&byte| byte >= 0x80).count();
-        &self.bytes[self.era_offset() + era_bytes + 1..]
-    }
-
-    pub fn is_in_a_later_era(&self) -> bool {
-        self.bytes[self.era_offset()] != 0
+        &self.bytes[KIND_OFFSET + 1..]
     }
 
     pub fn carries_frames(&self) -> bool {

@@ -199,8 +199,8 @@ fn old_or_altered_messages_neither_keep_an_edge_serving_nor_end_a_receipt() {
     while !net.is_done(purge) {
         let packet = random.choice(&old).unwrap();
         let mut bytes = packet.bytes.clone();
-        // The envelope is left alone, since another era there is not a matter of leases.
-        let place = random.usize(10..2 * bytes.len());
+        // The envelope is left alone, since another network there is not a matter of leases.
+        let place = random.usize(packet.header().len()..2 * bytes.len());
         bytes.get_mut(place).into_iter().for_each(|byte| *byte = byte.wrapping_add(1));
         net.inject(packet.to, &bytes);
         net.advance();

@@ -8,7 +8,7 @@ fn only_a_broken_message_is_counted_as_malformed_and_not_one_of_a_new_kind() {
     let [edge] = net.add_city("north");
     let packets = net.record(|net| net.run(secs(1)));
     let ask = packets.iter().find(|packet| packet.kind() == kind::ASK).unwrap();
-    let header = &ask.bytes[..=ask.era_offset()];
+    let header = ask.header();
     for (kind, malformed) in [(100, 0), (kind::ASK, 1)] {
         for node in [0, edge] {
             net.inject(node, &[header, &[kind, 1, 2, 3]].concat());

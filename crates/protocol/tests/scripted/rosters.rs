@@ -440,7 +440,7 @@ fn an_intake_with_a_full_disk_is_neither_up_for_a_removal_nor_part_of_a_majority
 }
 
 #[test]
-fn an_intake_that_missed_a_recorded_replacement_founds_an_era_with_it() {
+fn an_intake_that_missed_a_recorded_replacement_goes_on_with_it() {
     let mut net = network(5);
     [0, 4].into_iter().for_each(|intake| net.crash(intake));
     let successor = net.add_intake(0);

@@ -128,7 +128,7 @@ fn an_edge_cannot_draw_an_intakes_traffic_by_claiming_its_place() {
         net.run(secs(5));
     });
     claims.retain(|packet| (packet.from, packet.to, packet.kind()) == (0, head, kind::ASK));
-    // The sender's port is the last byte before the era.
+    // The sender's port is the last byte before the network.
     claims.iter_mut().for_each(|packet| packet.bytes[6] = 1 + thief as u8);
 
     assert!(!claims.is_empty());
