@@ -2,12 +2,13 @@
 //!
 //! Time appears only as the order of three things: the ask, the end of the time in which its grant may be adopted, and the
 //! end of the lease. The other models show that a version which is done for confirmations bars every edge without it.
+//! Nothing can go wrong once the edge has the change or its lease has ended, so the search stops short of both.
 
 use stateright::{Model, Property};
 
 pub const DONE_IS_TRUE: &str = "the edge does not ask the former origin once the change is done";
-/// Guards against a search in which nothing but the end of the lease lets a restarted intake go on.
-pub const DONE_EARLY: &str = "after every fault and roster, the change is done while the lease lasts";
+/// Guards against a search in which no intake ever finishes copying.
+pub const COPIES_END: &str = "after every fault and roster, every voter knows the lease while it lasts";
 
 const MAX_INTAKES: usize = 5;
 
@@ -65,14 +66,14 @@ pub enum Action {
     Adopt,
     Confirm,
     Lapse,
-    Learn,
     /// No edge without the change can be confirmed any longer.
     TableDone,
-    /// The grant becomes too late to adopt, or else the lease ends.
+    /// The grant becomes too late to adopt.
     Age,
     Restart(usize, Disk),
     /// The first reads all of the second's holders.
     Copy(usize, usize),
+    /// Only a wait for unknown leases that begins before the ask ends before this lease does.
     BeginWait(usize),
     EndWait(usize),
     Release(usize),
@@ -95,7 +96,6 @@ enum Age {
     Unasked,
     Adoptable,
     Lasting,
-    Ended,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -103,9 +103,9 @@ struct Intake {
     roster: usize,
     knowledge: Knowledge,
     has_holder: bool,
-    /// Whether its process, and its wait for unknown leases, began after the ask.
+    /// Whether its process began after the ask.
     started_late: bool,
-    wait_began_late: Option<bool>,
+    is_waiting: bool,
     /// What each other intake knew when this one read it.
     passes: [Option<Knowledge>; MAX_INTAKES],
 }
@@ -119,7 +119,6 @@ pub struct World {
     noted: [bool; MAX_INTAKES],
     has_lease: bool,
     is_confirmed: bool,
-    has_change: bool,
     is_table_done: bool,
     /// By roster. A release stays true when its intake restarts.
     released: Vec<[bool; MAX_INTAKES]>,
@@ -192,8 +191,8 @@ impl Bounds {
             Knowledge::Earlier if !self.has(Rule::OnlyVotersJustBefore) => Knowledge::Earlier,
             _ => Knowledge::Partial,
         };
-        let (wait_began_late, passes) = Default::default();
-        *intake = Intake { roster: intake.roster + 1, knowledge, wait_began_late, passes, ..*intake };
+        let (is_waiting, passes) = Default::default();
+        *intake = Intake { roster: intake.roster + 1, knowledge, is_waiting, passes, ..*intake };
     }
 
     /// Those that vote under this roster or a later one.
@@ -220,11 +219,10 @@ impl Model for Bounds {
         let is_noted = self.are_enough(Rule::MajorityNotes, world.asked_under, &world.noted);
         let may_adopt = world.is_confirmed || !self.has(Rule::AdoptedWhileConfirmed);
         allow(Action::Adopt, is_soon && is_noted && may_adopt && !world.has_lease);
-        allow(Action::Confirm, !world.is_confirmed && (world.has_change || !world.is_table_done));
+        allow(Action::Confirm, !world.is_confirmed && !world.is_table_done);
         allow(Action::Lapse, world.is_confirmed);
-        allow(Action::Learn, !world.has_change);
-        allow(Action::TableDone, !world.is_table_done && (world.has_change || !world.is_confirmed));
-        allow(Action::Age, matches!(world.age, Age::Adoptable | Age::Lasting));
+        allow(Action::TableDone, !world.is_table_done && !world.is_confirmed);
+        allow(Action::Age, world.age == Age::Adoptable);
         for index in self.members(0) {
             let intake = &world.intakes[index];
             let is_voter = self.rosters[intake.roster].contains(&index);
@@ -244,13 +242,11 @@ impl Model for Bounds {
             let may_wait = is_voter && intake.knowledge != Knowledge::Whole;
             let is_confirmed =
                 self.is_in_force(world, intake.roster) || !self.has(Rule::WaitAfterConfirmation);
-            allow(Action::BeginWait(index), may_wait && is_confirmed && intake.wait_began_late.is_none());
-            let has_passed = |began_late: bool| !began_late || world.age == Age::Ended;
-            allow(Action::EndWait(index), may_wait && intake.wait_began_late.is_some_and(has_passed));
-            let waits_for_edge = intake.has_holder && world.age < Age::Ended && !world.has_change;
+            allow(Action::BeginWait(index), may_wait && is_confirmed && world.age == Age::Unasked);
+            allow(Action::EndWait(index), intake.is_waiting);
             let is_barred = world.is_table_done || !self.has(Rule::ReleasedAfterConfirmations);
             let knows_all = intake.knowledge == Knowledge::Whole;
-            allow(Action::Release(index), is_voter && knows_all && is_barred && !waits_for_edge);
+            allow(Action::Release(index), is_voter && knows_all && is_barred && !intake.has_holder);
             let has_next = intake.roster + 1 < self.rosters.len();
             allow(Action::Switch(index), has_next && self.is_in_force(world, intake.roster));
         }
@@ -264,17 +260,15 @@ impl Model for Bounds {
             Action::Adopt => next.has_lease = true,
             Action::Confirm => next.is_confirmed = true,
             Action::Lapse => next.is_confirmed = false,
-            Action::Learn => next.has_change = true,
             Action::TableDone => next.is_table_done = true,
-            Action::Age if world.age == Age::Adoptable => next.age = Age::Lasting,
-            Action::Age => (next.age, next.has_lease) = (Age::Ended, false),
+            Action::Age => next.age = Age::Lasting,
             Action::Restart(index, disk) => self.restart(&mut next, index, disk),
             Action::Copy(index, other) => {
                 let (intake, source) = (&mut next.intakes[index], &world.intakes[other]);
                 intake.has_holder |= source.has_holder;
                 intake.passes[other] = Some(source.knowledge);
             }
-            Action::BeginWait(index) => next.intakes[index].wait_began_late = Some(world.age > Age::Unasked),
+            Action::BeginWait(index) => next.intakes[index].is_waiting = true,
             Action::EndWait(index) => next.intakes[index].knowledge = Knowledge::Whole,
             Action::Release(index) => next.released[world.intakes[index].roster][index] = true,
             Action::Switch(index) => self.switch(&mut next.intakes[index]),
@@ -288,21 +282,23 @@ impl Model for Bounds {
                     Intake { roster: intake.roster, knowledge, has_holder, ..Intake::default() };
             }
         }
-        // Once the lease has ended, nothing more can go wrong.
-        (next.age < Age::Ended).then_some(next)
+        Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(DONE_IS_TRUE, |bounds, world| {
-                !(bounds.is_done(world) && (world.has_lease || world.is_confirmed) && !world.has_change)
+                !(bounds.is_done(world) && (world.has_lease || world.is_confirmed))
             }),
-            Property::<Self>::sometimes(DONE_EARLY, |bounds, world| {
+            Property::<Self>::sometimes(COPIES_END, |bounds, world| {
                 let last = bounds.rosters.len() - 1;
-                let has_copied = |index: usize| world.intakes[index].knowledge == Knowledge::Whole;
+                let knows_it = |&index: &usize| {
+                    let Intake { roster, knowledge, has_holder, .. } = world.intakes[index];
+                    roster == last && knowledge == Knowledge::Whole && has_holder
+                };
                 world.has_lease
                     && world.restarts == bounds.restarts
-                    && bounds.are_most(last, |index| world.released[last][index] && has_copied(index))
+                    && bounds.rosters[last].iter().all(knows_it)
             }),
         ]
     }

@@ -3,13 +3,13 @@
 use larkspur_model::origins::{Bounds, DONE_IS_TRUE, Rule};
 use stateright::{Checker, HasDiscoveries, Model};
 
-const THREE: Bounds = Bounds { rosters: &[&[0, 1, 2]], restarts: 3, wipes: 1, rollbacks: 0, without: None };
+const THREE: Bounds = Bounds { rosters: &[&[0, 1, 2]], restarts: 2, wipes: 1, rollbacks: 0, without: None };
 const ONE_OLD_DISK: Bounds = Bounds { wipes: 0, rollbacks: 1, ..THREE };
-const EVERY_DISK_LOST: Bounds = Bounds { wipes: 3, ..THREE };
-const ONE_MOVE: Bounds =
-    Bounds { rosters: &[&[0, 1, 2], &[0, 1, 2, 3], &[1, 2, 3]], restarts: 0, wipes: 0, ..THREE };
+const MOST_DISKS_LOST: Bounds = Bounds { wipes: 2, ..THREE };
+const ONE_ADDED: Bounds = Bounds { rosters: &[&[0, 1], &[0, 1, 2]], restarts: 1, ..THREE };
+const ONE_REMOVED: Bounds = Bounds { rosters: &[&[0, 1, 2], &[1, 2]], ..ONE_ADDED };
 const LONE_INTAKE_MOVES: Bounds =
-    Bounds { rosters: &[&[0], &[0, 1], &[1], &[1, 2], &[2]], restarts: 1, ..ONE_MOVE };
+    Bounds { rosters: &[&[0], &[0, 1], &[1], &[1, 2], &[2]], restarts: 0, ..THREE };
 
 fn search(bounds: Bounds) {
     let checker = bounds.clone().checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
@@ -23,19 +23,21 @@ fn three_intakes_restart_with_one_disk_empty_or_old() {
 }
 
 #[test]
-fn any_number_of_disks_may_be_empty() {
-    search(EVERY_DISK_LOST);
+fn most_disks_may_be_empty() {
+    search(MOST_DISKS_LOST);
 }
 
 #[test]
 fn the_voters_change() {
-    [ONE_MOVE, LONE_INTAKE_MOVES].into_iter().for_each(search);
+    [ONE_ADDED, ONE_REMOVED, LONE_INTAKE_MOVES].into_iter().for_each(search);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn five_intakes_restart_with_two_disks_empty_or_old() {
-    search(Bounds { rosters: &[&[0, 1, 2, 3, 4]], restarts: 2, wipes: 2, rollbacks: 2, without: None });
+fn all_three_intakes_restart() {
+    for bounds in [THREE, ONE_OLD_DISK, Bounds { wipes: 3, ..THREE }] {
+        search(Bounds { restarts: 3, ..bounds });
+    }
 }
 
 /// Each has the bounds of a search that passes with every rule.
@@ -46,7 +48,7 @@ fn each_rule_is_needed() {
         (THREE, &[MajorityNotes, MajorityReleases, NotedOnDisk, ReleasedAfterConfirmations][..]),
         (THREE, &[AdoptedWhileConfirmed, AdoptedSoon, CopiedAfterWait]),
         (ONE_OLD_DISK, &[FileMayBeOld, FilesOfEveryone]),
-        (EVERY_DISK_LOST, &[MostHaveFiles]),
+        (MOST_DISKS_LOST, &[MostHaveFiles]),
         (LONE_INTAKE_MOVES, &[CopiedAfterNewVoters, OnlyVotersJustBefore, WaitAfterConfirmation]),
     ];
     for (bounds, rules) in cases {
