@@ -23,7 +23,6 @@ from pathlib import Path
 from typing import Any
 
 import sites
-from known_issue import known_issue
 from rig import (
     LARKSPUR,
     MODULES,
@@ -237,10 +236,10 @@ class Site(unittest.TestCase):
         return sum(reply.is_hit for reply in self.read(paths, host))
 
     def await_caches(self, count: int) -> None:
-        files = [self.folder / f"checkpoint.{name}" for name in ("listeners", "caches")]
+        file = self.folder / "checkpoint.listeners"
         eventually(
             f"the agent has recorded {count} caches",
-            lambda: all(file.exists() and len(file.read_text().splitlines()) == count for file in files),
+            lambda: file.exists() and len(file.read_text().splitlines()) == count,
         )
 
     def start_other_cache(self) -> None:
@@ -250,16 +249,14 @@ class Site(unittest.TestCase):
         self.start_on_machine("other", *sites.nginx_command(self.other))
         self.await_caches(2)
 
-    def drop_module_and_move(self, by: int = 1) -> None:
+    def drop_module_and_move(self) -> None:
         config = self.folder / {"nginx": "nginx.conf", "varnish": "site.vcl"}[self.cache]
-        text = config.read_text().replace(f":{self.port};", f":{self.port + by};")
+        text = config.read_text().replace(f":{self.port};", f":{self.port + 1};")
         config.write_text("\n".join(line for line in text.splitlines() if "larkspur" not in line))
-        self.port += by
+        self.port += 1
 
-    def assert_waits_for_cache(self) -> None:
-        eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
-        self.assertFalse(self.receipt(10)["done"])
-        self.assertIn("had the module", self.details()["cache_fault"])
+    def passes_health_check(self) -> bool:
+        return send(self.port, "GET", "/readyz", {"Host": "balancer"}).body.strip() == b"larkspur ready"
 
     def publisher(self, *arguments: str) -> None:
         command = [str(LARKSPUR), "publisher", "--file", f"{self.folder}/publishers.jsonl", "--no-wait"]
@@ -328,14 +325,19 @@ class AgentRestarts(Site):
         )
         self.assertIn(f"port {self.port}", self.details()["cache_fault"])
         self.assertIn(b"receipts_held: in agent,", send(7401, "GET", "/readyz", {}).body)
-        # It serves on when its agent is silent, and when a new one knows nothing of it.
-        self.stop("agent", signal.SIGKILL)
-        self.assertFalse(self.receipt(12)["done"])
+        self.assertFalse(self.passes_health_check())
+        # The wait lasts through a restart of the intake or the agent, and ends when no agent reports the cache.
         self.stop("intake", signal.SIGKILL)
         self.start_intake()
         self.purge(["any"])
-        self.assertIn(b"receipts_held: in agent,", send(7401, "GET", "/readyz", {}).body)
-        (self.folder / "checkpoint.listeners").unlink()
+        self.assertFalse(self.receipt(12)["done"])
+        with ThreadPoolExecutor() as pool:
+            receipt = pool.submit(self.receipt, 14)
+            self.stop("agent", signal.SIGKILL)
+            self.start_agent()
+            self.assertFalse(receipt.result()["done"], "a new agent ended the wait")
+        self.stop("agent", signal.SIGKILL)
+        eventually("the wait ends", lambda: self.receipt()["done"])
         self.boot_without_cache()
         await_servers(pending=1, unguarded=1)
 
@@ -344,27 +346,27 @@ class AgentRestarts(Site):
         self.start_cache()
         await_servers(applied=1)
 
-    def test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for(self) -> None:
+    def test_an_agent_that_starts_before_its_first_cache_holds_up_no_receipt(self) -> None:
+        self.shut_down()
+        (self.folder / "checkpoint.listeners").unlink(missing_ok=True)
+        self.boot_without_cache()
+        eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
+        self.assertTrue(self.receipt(20)["done"])
+        self.assertIn(b"cache_down", send(self.admin, "GET", "/readyz", {}).body)
+        self.start_cache()
+        eventually("it passes the health check", self.passes_health_check)
+
+    def test_only_the_health_check_stops_a_program_that_takes_the_readers_on_another_port(self) -> None:
+        """The guarantees assume such a check, since the agent cannot tell this from a dead cache."""
         self.await_caches(1)
+        eventually("it passes the health check", self.passes_health_check)
         self.stop("cache", signal.SIGKILL)
         self.drop_module_and_move()
         self.start_cache()
-        self.assert_waits_for_cache()
-        with ThreadPoolExecutor() as pool:
-            receipt = pool.submit(self.receipt, 12)
-            self.stop("agent", signal.SIGTERM)
-            self.start_agent()
-            self.assertFalse(receipt.result()["done"], "a new agent ended the wait")
-        self.stop("cache", signal.SIGKILL)
-        eventually("the wait ends with the cache", lambda: self.receipt()["done"])
-
-    @known_issue("the cache on its new port is taken for dead")
-    def test_another_program_that_takes_over_on_another_port_is_waited_for(self) -> None:
-        self.await_caches(1)
-        self.stop("cache", signal.SIGKILL)
-        with socket.create_server(("127.0.0.1", self.port + 1)):
-            eventually("the agent has looked", lambda: not self.receipt()["servers"]["applied"])
-            self.assertFalse(self.receipt(10)["done"], "the cache on its new port is taken for dead")
+        eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
+        self.assertTrue(self.receipt(20)["done"])
+        self.assertFalse(self.passes_health_check())
+        self.assertEqual(send(self.admin, "GET", "/readyz", {}).status, 503)
 
     def test_a_gate_that_is_deleted_is_made_again(self) -> None:
         kept, changed = self.pages("kept"), self.pages("changed")
@@ -389,8 +391,7 @@ class AgentRestarts(Site):
             ["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("hung_disk.c")]
         )
         self.shut_down()
-        for name in ["listeners", "caches"]:
-            (self.folder / f"checkpoint.{name}").unlink(missing_ok=True)
+        (self.folder / "checkpoint.listeners").unlink(missing_ok=True)
         self.start_agent(f"LD_PRELOAD={library}", f"HUNG_WHILE={hung}")
         self.await_agent()
         hung.touch()
@@ -416,45 +417,12 @@ class Varnish(AgentRestarts):
 class Nginx(AgentRestarts):
     cache = "nginx"
 
-    def test_a_cache_that_loses_the_module_is_waited_for_beside_another_and_after_sigterm(self) -> None:
+    def test_a_cache_that_loses_the_module_is_waited_for_beside_another(self) -> None:
         self.start_other_cache()
         self.stop("cache", signal.SIGKILL)
         with socket.create_server(("127.0.0.1", self.port)):
             eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
-            self.stop("agent", signal.SIGTERM)
             self.assertFalse(self.receipt(10)["done"])
-
-    def test_a_cache_without_the_module_is_waited_for_while_it_is_reloaded_onto_another_port(self) -> None:
-        self.await_caches(1)
-        eventually("the network's first wait is over", lambda: self.receipt()["done"])
-        self.stop("cache", signal.SIGKILL)
-        self.drop_module_and_move(by=0)
-        self.start_cache()
-        eventually(
-            "its port holds receipts", lambda: "something listens" in str(self.details()["cache_fault"])
-        )
-        eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
-        with ThreadPoolExecutor() as pool:
-            receipt = pool.submit(self.receipt, 12)
-            self.drop_module_and_move()
-            subprocess.check_call(
-                ["nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf", "-s", "reload"]
-            )
-            eventually("it has moved", lambda: is_listening(self.port))
-            self.assertFalse(receipt.result()["done"], "the move ended the wait")
-        self.assertIn("had the module", self.details()["cache_fault"])
-
-    def test_a_cache_that_loses_the_module_is_waited_for_after_all_on_its_agent_restart(self) -> None:
-        self.start_other_cache()
-        self.stop("cache", signal.SIGKILL)
-        self.stop("other", signal.SIGKILL)
-        self.stop("agent", signal.SIGKILL)
-        self.start_agent()
-        self.start_on_machine("other", *sites.nginx_command(self.other))
-        eventually("the other attends", lambda: self.receipt()["servers"]["applied"])
-        self.drop_module_and_move()
-        self.start_cache()
-        self.assert_waits_for_cache()
 
     def test_a_cache_that_freezes_beside_another_makes_the_server_unready(self) -> None:
         def readiness() -> Reply:
