@@ -1,6 +1,6 @@
 # Fetching through a shield
 
-Partly replaced by [Every way in which nginx keeps a reply](nginx.md): an nginx shield now gathers its children in an outage.
+Partly replaced by [An operator's config runs once](a-config-runs-once.md): only the built-in edge is a shield now, and a late purge only checks a child's later copy.
 
 **The problem.** A child stamps a copy with the start of its own fetch, but a shield's copy is older than that. If the child has a purge and the
 shield lacks it, the child refills with the old page and keeps it after the receipt says `done`. Publishers elsewhere purge twice for this.

@@ -40,7 +40,7 @@ Dropping them as soon as they are hidden was weighed. Variants that overlap only
 
 ## A child that has forgotten its copy
 
-This remains, and `test_a_child_that_has_evicted_its_copy_takes_no_older_one_after_a_purge` is expected to fail. No rule ends it, given these:
+An eviction was [mended later](../a-config-runs-once.md#the-three-known-issues), by dates for each page, and `test_a_child_that_has_evicted_its_copy_takes_no_older_one_after_a_purge` passes. No rule covers a child that has lost those too, given these:
 
 1. A purge leaves copies alone that it does not match (`no-over-purge`), so the shield keeps the old version, and serves it to its own readers.
 2. The child could not reach the shield when it fetched the new version, so the shield need never hear of that.

@@ -1,6 +1,6 @@
 # A refused purge can be undone at a child
 
-**Found** by reading the manual against its promises. It is mended for splits, and open if the intake loses the frame.
+**Found** by reading the manual against its promises. It is mended here for splits. The case in which the intake loses the frame was [mended later, at the shield](../a-config-runs-once.md#the-three-known-issues).
 
 **How it showed.** A cut-off intake pushes a purge to a child and refuses it. The frame is then written off, so the shield never takes it. The child's demand now names only the later position,
 and the shield meets that with a copy from before the purge. This was thought to need the loss of the intake's disk. A script showed that any split of 5 s would do: the child had 450 refused purges, and the shield none.
@@ -46,6 +46,6 @@ But the shield still met the demand from its own proof of the write-off until th
 The publisher has had a 503 or no reply, and sending the purge again ends it.
 
 **Tests.** `refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal` in `crates/protocol`, and `an_intake_acknowledges_in_time_after_a_split_that_outlasts_the_history` in `lab/sim`.
-For what remains, `known_issue_a_refused_purge_that_only_a_child_has_stays_in_its_demand`.
+For a lost frame, `a_shield_that_will_never_get_a_childs_refused_purge_hears_of_a_later_write_off` and `after_a_write_off_each_copy_is_checked_once_before_a_child_gets_it`.
 
 A further cost is that an intake can [refuse purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md).

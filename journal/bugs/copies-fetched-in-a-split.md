@@ -1,6 +1,6 @@
 # A copy from after its purge is checked at the heal, and a child drops it
 
-**Found by** a model review of the promises. Both are open. Neither gives a wrong page.
+**Found by** a model review of the promises. Neither gives a wrong page. The drop was [mended later](../a-config-runs-once.md#the-three-known-issues), by the last option below.
 
 ## The check: no fix is possible
 
@@ -11,7 +11,7 @@ Only the origin saw both events. One conditional request asks it, and the body s
 
 **Test.** `known_issue_a_copy_that_was_fetched_in_a_split_after_its_purge_is_checked_at_the_heal`.
 
-## The drop at a child: not mended
+## The drop at a child
 
 A child's fetch may come after the purge and still bring an older body, from a shield that was cut off too. So the child dates such a purge by its last fetch through a shield. The third of these was tried in the gate, and the rest were only weighed.
 
@@ -22,4 +22,4 @@ A child's fetch may come after the purge and still bring an older body, from a s
 | Apply a late purge as a hard one at its own date and a soft one at the floor. Drop a copy that the soft one reaches if the label dates its body before the hard one | It checked the body from after the purge, and dropped the one from before. But the gate cannot tell that soft date from a publisher's. A label's age errs on the old side, so a page that was once purged hard was dropped by a later soft purge, with no split. That is commoner than the bug |
 | The same, with a word in the gate that says when the last late purge came | It could work. It changes the shared gate and its checkpoint, and under a module of 0.3.0 a wrong 304 would save a purged body. All that it saves is a body that the shield usually has |
 
-**Test.** `known_issue_a_child_drops_a_body_that_it_fetched_in_a_split_after_its_purge`, in `crates/agent`.
+**Test.** `a_child_keeps_a_body_that_the_origin_sent_in_a_split_after_its_purge`, in `crates/agent`.

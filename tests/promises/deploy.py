@@ -44,12 +44,9 @@ def fleet(args: argparse.Namespace) -> list[Node]:
     nodes = [describe(place, "intake", "intake", 7400, 7402) for place in args.intake + args.added]
     for index in range(len(args.intake), len(nodes)):
         nodes[index]["index"] = index
-    shields = edges(args.shield) if args.shield else []
-    for turn, place in enumerate(args.children):
-        for index, child in enumerate(edges(place)):
-            # Three machines of children pair each kind of cache with each kind of shield.
-            child["shields"] = [shields[(turn + index) % len(shields)]["name"]]
-            nodes.append(child)
+    shields = [describe(args.shield, "edge", CACHES[0], 7410, 8080)] if args.shield else []
+    for place in args.children:
+        nodes += [child | {"shields": [shield["name"] for shield in shields]} for child in edges(place)]
     return nodes + shields + [node for place in args.edges for node in edges(place)]
 
 

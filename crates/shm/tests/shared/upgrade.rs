@@ -50,3 +50,20 @@ fn it_is_used_though_that_releases_gate_is_still_there() {
     fs::copy(folder.path().join("checkpoint"), other.path().join("checkpoint")).unwrap();
     assert_judges_the_old_copies(take_over(other).0);
 }
+
+/// That release wrote these for a copy from the origin, the same after a 304, one that it kept as a shield, one from
+/// a shield, and that one after a 304 from the origin. Its shields could be Varnish or nginx, and no stamp says which.
+#[test]
+fn a_checkpoint_from_0_4_0_keeps_every_copy_but_those_that_came_through_a_shield() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("checkpoint"), include_bytes!("0.4.0/checkpoint")).unwrap();
+    let mut site = take_over(folder).0;
+    let verdicts =
+        |site: &Site| Vec::from_iter(include_str!("0.4.0/stamps").lines().map(|it| site.cache.verdict(it)));
+    assert_eq!(
+        verdicts(&site),
+        [Verdict::Serve, Verdict::Serve, Verdict::Serve, Verdict::Refetch, Verdict::Refetch]
+    );
+    site.purge("a", false);
+    assert_eq!(verdicts(&site), [Verdict::Refetch; 5]);
+}

@@ -32,7 +32,7 @@ struct Slot {
 
 /// `reads` are in the order of their start.
 pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read], record: &Record) -> Vec<Reread<'a>> {
-    let (agents, passed_on_us) = (&record.agents, first_reads_by_children(reads, record));
+    let agents = &record.agents;
     let mut by_server: FxHashMap<usize, Vec<&Read>> = FxHashMap::default();
     reads.iter().for_each(|read| by_server.entry(read.server).or_default().push(read));
     let mut found = Vec::new();
@@ -70,12 +70,7 @@ pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read], record: &Record) -> V
             let is_new_body =
                 |(version, _)| version < reply.version || is_alone && reply.served == Served::Fetched;
             if slot.body.is_none_or(is_new_body) {
-                // A shield that may only have revalidated the body can have fetched it for a child.
-                let for_child_us = passed_on_us
-                    .get(&(read.object, reply.version))
-                    .filter(|_| reply.served != Served::Fetched && !record.children.contains(&server));
-                slot.body =
-                    Some((reply.version, for_child_us.map_or(began_us, |&at_us| at_us.min(began_us))));
+                slot.body = Some((reply.version, began_us));
             }
             slot.fetched_us = match slot.fetched_us {
                 Some(earlier_us) if reply.served == Served::Hit => Some(earlier_us),
@@ -87,17 +82,6 @@ pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read], record: &Record) -> V
     }
     found.sort_by_key(|reread| (reread.read.started_us, reread.read.server));
     found
-}
-
-/// By object and version: when the first read began for which a child asked its shield and got that version.
-fn first_reads_by_children(reads: &[&Read], record: &Record) -> FxHashMap<(usize, u32), Micros> {
-    let mut first_us = FxHashMap::default();
-    for read in reads.iter().filter(|read| record.children.contains(&read.server)) {
-        if let Some(reply) = read.reply.filter(|reply| reply.served != Served::Hit) {
-            first_us.entry((read.object, reply.version)).or_insert(read.started_us);
-        }
-    }
-    first_us
 }
 
 /// The spans that no copy outlives: from a stop until the new process has joined. It has, at the latest,

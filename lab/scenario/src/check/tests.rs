@@ -325,24 +325,6 @@ fn a_late_purge_may_remove_a_body_that_was_only_revalidated_after_it() {
     }
 }
 
-#[test]
-fn a_shields_body_is_as_old_as_the_first_read_of_it_by_a_child() {
-    for (is_child, child_read_s, served, violations) in [
-        (true, 20.001, Unconfirmed, 0),
-        (true, 25.0, Unconfirmed, 1),
-        (true, 20.001, Fetched, 1),
-        (false, 20.001, Unconfirmed, 1),
-    ] {
-        let mut story = Story::new(&[SPLIT]);
-        story.record.children.extend(is_child.then_some(story.node("frankfurt-1")));
-        story.purge(INTAKE, 20.0);
-        story.fetch("frankfurt-1", PAGE, child_read_s);
-        story.read(FAR, PAGE, 40.0, served, 40.0);
-        story.fetch(FAR, PAGE, 85.0);
-        assert_eq!(story.verdict("no-over-purge").1, violations, "{is_child} {child_read_s} {served:?}");
-    }
-}
-
 /// The body's fetch is within the doubt of a purge, and a 304 renews it long after.
 fn renewed_after_a_purge(faults: &[&str], is_soft: bool) -> Story {
     let mut story = Story::new(faults);
