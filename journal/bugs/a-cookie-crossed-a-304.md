@@ -11,11 +11,14 @@ one goes to its own reader, and renews nothing.
 | Option | Why not |
 |---|---|
 | Drop the stored `Set-Cookie` at a 304 | VCL often moves the cookie to another header, and moves it back for `obj.hits == 0`. The test's `moved` config would still leak |
-| Count the read as a hit | A config can tell a fetch in other ways, such as a header that `vcl_miss` sets |
+| Only count the read as a hit | A config can tell a fetch in other ways, such as a header that `vcl_miss` sets |
 | Go by the stored headers alone | They lack a cookie that VCL has moved |
 | Go by the stamp alone | Varnish runs no hook after VCL has had a 304, so a cookie that VCL adds then is not in it. Nor is any in the stamps that earlier releases left on disk. So the stored headers are searched too |
 | Let the config judge a 304's cookie | VCL that returns early on `beresp.was_304` stored it for every hit |
 
-**Cost.** A page that the origin always sends with a cookie is fetched whole where it would have been revalidated, even if the config removes the cookie.
+**Other headers.** A config may treat a token in any header in the same way, and no rule can tell which are personal. So a read that only the module has revalidated is also shown to
+the config as a hit, which it would have been. VCL that goes by `vcl_miss` instead still takes it for a fetch, and so does any config for a miss that a shield answers from its copy.
+
+**Cost.** An operator's own `X-Cache` says `HIT` for such a read. A page that the origin always sends with a cookie is fetched whole where it would have been revalidated, even if the config removes the cookie.
 
 **Tests.** `tests/caches/test_cookies.py`.

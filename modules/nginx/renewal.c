@@ -96,5 +96,8 @@ ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     }
     if (fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader))
         store(r, reader, (larkspur_note){fetch->stamp, changes, reader->note.room}, larkspur_has_new_vary(stored, latest));
+    /* Without the module this read would have been a hit, and the config may keep a stored header from those. */
+    if (fetch->may_store_renewal && reader->is_refused)
+        u->cache_status = NGX_HTTP_CACHE_HIT;
     return NGX_OK;
 }

@@ -1,4 +1,4 @@
-"""No cookie crosses a 304, whatever rule a config has for cookies."""
+"""No cookie crosses a 304, whatever rule a config has for cookies. Nor does a header that it takes off hits."""
 
 import contextlib
 import unittest
@@ -73,6 +73,17 @@ class Cookies(unittest.TestCase):
                 self.assertIsNone(site.get(path).headers["Set-Cookie"])
                 self.assertIsNone(self.cookie_of(site, path))
 
+    def assert_token_stays_with_its_reader(self, site: Site) -> None:
+        page = PAGES[path := f"/{self.cache}/token"] = Page(headers={"Token": "alice"})
+        self.assertEqual(site.get(path).headers["Token"], "alice")
+        page.headers = {}
+        self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+        self.assertIsNone(site.get(path).headers["Token"])
+        self.assertEqual(page.requests[-1]["If-None-Match"], '"1"')
+        page.version, page.headers = 2, {"Token": "carol"}
+        self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+        self.assertEqual(site.get(path).headers["Token"], "carol")
+
 
 class Varnish(Cookies):
     cache = "varnish"
@@ -81,12 +92,20 @@ class Varnish(Cookies):
         for name, vcl in VCL.items():
             yield name, self.enterContext(sites.varnish(sites.beside(self.cluster), STORES_ALL + vcl))
 
+    def test_a_read_that_only_the_module_revalidates_is_a_hit_to_the_config(self) -> None:
+        vcl = NOT_ON_HITS.replace("Set-Cookie", "Token")
+        self.assert_token_stays_with_its_reader(
+            self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
+        )
+
     def test_a_cookie_that_vcl_has_put_on_a_304_crosses_no_later_one(self) -> None:
         vcl = """sub vcl_backend_response {
             if (bereq.http.Newcomer) { set beresp.http.Set-Cookie = bereq.http.Newcomer; }
             return (deliver);
-        }"""
-        site = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl + NOT_ON_HITS))
+        }
+        sub vcl_miss { set req.http.Missed = "1"; }
+        sub vcl_deliver { if (!req.http.Missed) { unset resp.http.Set-Cookie; } }"""
+        site = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
         PAGES["/from-vcl"] = Page()
         site.warm("/from-vcl")
         self.cluster.purge(urls=["p0.example/from-vcl"], soft=True)
@@ -101,6 +120,13 @@ class Nginx(Cookies):
         for name, lines in NGINX.items():
             server = f"location / {{ proxy_pass http://origin; {lines} }}"
             yield name, self.enterContext(sites.nginx(sites.beside(self.cluster), server, OWN_COOKIE))
+
+    def test_a_read_that_only_the_module_revalidates_is_a_hit_to_the_config(self) -> None:
+        server = (
+            "location / { proxy_pass http://origin; proxy_hide_header Token; add_header Token $own_cookie; }"
+        )
+        site = sites.nginx(sites.beside(self.cluster), server, OWN_COOKIE.replace("set_cookie", "token"))
+        self.assert_token_stays_with_its_reader(self.enterContext(site))
 
 
 del Cookies

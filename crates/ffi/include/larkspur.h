@@ -63,6 +63,8 @@ typedef struct {
     bool is_confirmed;
     /* No purge can reach the copy. */
     bool lacks_publisher;
+    /* Its last fetch was answered by a 304, or from a shield's copy. So its headers may be from another reader's reply. */
+    bool is_second_hand;
     /* When the copy's last fetch began, as larkspur_now() counts. Zero if that is of no use to this reader. */
     uint64_t began;
 } larkspur_finding;

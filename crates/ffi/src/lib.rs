@@ -36,6 +36,7 @@ pub struct Finding {
     is_newer: bool,
     is_confirmed: bool,
     lacks_publisher: bool,
+    is_second_hand: bool,
     began: u64,
 }
 
@@ -98,6 +99,7 @@ pub unsafe extern "C" fn larkspur_check(gate: &Gate, request: &Request, stamp: T
         is_newer: finding.is_newer_than(Time::from_nanos(request.arrived)),
         is_confirmed: finding.is_confirmed,
         lacks_publisher: finding.lacks_publisher,
+        is_second_hand: finding.is_second_hand,
         began: finding.began.as_nanos(),
     }
 }

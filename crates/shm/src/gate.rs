@@ -42,6 +42,8 @@ pub struct Finding {
     pub validators: Usable,
     /// No purge can reach the copy.
     pub lacks_publisher: bool,
+    /// Its last fetch was answered by a 304, or from a shield's copy.
+    pub is_second_hand: bool,
     /// When its last fetch began. Zero if that is not known, or proves nothing to this reader.
     pub began: Time,
 }
@@ -136,6 +138,7 @@ impl Gate {
                 is_confirmed: region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero()),
                 validators: Usable::None,
                 lacks_publisher: false,
+                is_second_hand: stamp.as_ref().is_some_and(|stamp| stamp.is_second_hand),
                 began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
             };
         };
@@ -153,6 +156,7 @@ impl Gate {
             is_confirmed,
             validators: stamp.trust.usable(verdict),
             lacks_publisher: stamp.lacks_publisher,
+            is_second_hand: stamp.is_second_hand,
             began: if fits_reader { stamp.began } else { began_for_another(region, stamp, request) },
         }
     }
