@@ -51,6 +51,10 @@ impl<'a> Evidence<'a> {
         self.acknowledgements.get(first).filter(|it| it.0 == intake).map_or(Micros::MAX, |it| it.1)
     }
 
+    pub(super) fn bystander_rereads(&self) -> impl Iterator<Item = &Reread<'a>> {
+        self.rereads.iter().filter(|reread| self.plan.readers.objects[reread.read.object].is_bystander)
+    }
+
     pub fn attempts(&self, request: u64) -> &[&'a Attempt] {
         self.attempts.get(&request).map_or(&[], Vec::as_slice)
     }

@@ -12,6 +12,7 @@ mod fast;
 #[cfg(test)]
 mod fast_tests;
 mod in_force;
+mod kept;
 mod never_lost;
 mod no_going_back;
 mod no_over_purge;
@@ -36,7 +37,7 @@ use serde::Serialize;
 pub(crate) use {
     fast::{lead as lead_to_miss, misses as misses_fast},
     in_force::times_to_be_in_force,
-    no_over_purge::bystanders_kept_ratio,
+    kept::bystanders_kept_ratio,
     not_hiding::bystander_hit_ratio,
 };
 
@@ -48,7 +49,7 @@ const MAX_EXAMPLES: usize = 3;
 
 type Check = fn(&Evidence) -> Verdict;
 
-pub(crate) const CHECKS: [(&str, Check); 11] = [
+pub(crate) const CHECKS: [(&str, Check); 12] = [
     ("saved", saved::check),
     ("never-lost", never_lost::check),
     ("no-going-back", no_going_back::check),
@@ -59,6 +60,7 @@ pub(crate) const CHECKS: [(&str, Check); 11] = [
     ("catch-up", catch_up::check),
     ("not-hiding", not_hiding::check),
     ("accepts", accepts::check),
+    ("kept", kept::check),
     ("bounded-cost", bounded_cost::check),
 ];
 
@@ -73,13 +75,14 @@ const OCCASIONAL_CHECKS: [(&str, Check); 6] = [
 ];
 
 /// These promise speed or thrift. A run that misses them is still safe.
-const OTHER_PROMISES: [&str; 9] = [
+const OTHER_PROMISES: [&str; 10] = [
     "fast",
     "catch-up",
     "not-hiding",
     "accepts",
     "accepts-in-split",
     "refuses",
+    "kept",
     "bounded-cost",
     "in-force",
     "receipt-time",

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-
 use super::copies::Reread;
 use super::{Evidence, Verdict};
 use crate::schedule::{CATCH_UP_US, PROMPT_US};
@@ -43,19 +41,6 @@ fn describe(evidence: &Evidence, reread: &Reread, latest: &[LatestIssues]) -> St
             format!("its last purge was issued by {issued_s:.3} s, with a doubt of {doubt_s:.3} s")
         });
     format!("{read}; nothing had purged the copy that it fetched at about {fetched_s:.3} s: {last}")
-}
-
-/// Of the bystanders' copies, the share that no server ever dropped, even as a last resort.
-pub(crate) fn bystanders_kept_ratio(evidence: &Evidence) -> f64 {
-    let mut copies = FxHashMap::default();
-    for reread in
-        evidence.rereads.iter().filter(|it| evidence.plan.readers.objects[it.read.object].is_bystander)
-    {
-        if let Some(is_kept) = is_kept(reread) {
-            *copies.entry((reread.read.server, reread.read.object)).or_insert(true) &= is_kept;
-        }
-    }
-    copies.values().filter(|&&is_kept| is_kept).count() as f64 / copies.len() as f64
 }
 
 /// A server that is down or unconfirmed shows nothing of what it holds. Doing so needlessly is hiding.
@@ -185,18 +170,31 @@ fn may_be_dated_on_arrival(evidence: &Evidence, reread: &Reread) -> bool {
 
 /// The last resort is allowed only where the plan forces it, and the server has owned up to it.
 fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
-    let (plan, server, read_us) = (evidence.plan, reread.read.server, reread.read.ended_us);
-    let (schedule, standing) = (&plan.schedule, plan.schedule.standing(server));
-    // The copy was held, and the logs or the link fell short, while the server can have been behind.
-    let is_forced = |absence: &Range<Micros>| {
+    let is_stalled =
+        |behind: &Range<Micros>| evidence.plan.schedule.has_stalled_link(reread.read.server, behind);
+    may_have_outlasted_logs(evidence, reread) || took_last_resort_while(evidence, reread, is_stalled)
+}
+
+pub(super) fn may_have_outlasted_logs(evidence: &Evidence, reread: &Reread) -> bool {
+    let plan = evidence.plan;
+    took_last_resort_while(evidence, reread, |behind| {
+        plan.retention_us.is_some() || plan.schedule.fills_every_disk(behind)
+    })
+}
+
+/// Whether the server took the last resort, and `is_forced` holds of a time in which it was behind and held the copy.
+fn took_last_resort_while(
+    evidence: &Evidence,
+    reread: &Reread,
+    is_forced: impl Fn(&Range<Micros>) -> bool,
+) -> bool {
+    let (server, read_us) = (reread.read.server, reread.read.ended_us);
+    let standing = evidence.plan.schedule.standing(server);
+    let forces = |absence: &Range<Micros>| {
         let behind = absence.start..standing.settles_us(absence.end).min(read_us);
-        absence.start <= read_us
-            && reread.body_fetched_us <= behind.end
-            && (plan.retention_us.is_some()
-                || schedule.fills_every_disk(&behind)
-                || schedule.has_stalled_link(server, &behind))
+        absence.start <= read_us && reread.body_fetched_us <= behind.end && is_forced(&behind)
     };
-    standing.absences().any(is_forced)
+    standing.absences().any(forces)
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
 }
 

@@ -14,9 +14,8 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
 
 /// Of all warm bystander reads, also those on servers that are promised no hits.
 pub(crate) fn bystander_hit_ratio(evidence: &Evidence) -> f64 {
-    let objects = &evidence.plan.readers.objects;
-    let warm = || evidence.rereads.iter().filter(|reread| objects[reread.read.object].is_bystander);
-    warm().filter(|reread| reread.served() == Some(Served::Hit)).count() as f64 / warm().count() as f64
+    let hits = evidence.bystander_rereads().filter(|reread| reread.served() == Some(Served::Hit));
+    hits.count() as f64 / evidence.bystander_rereads().count() as f64
 }
 
 /// A read that fails is no hit either.

@@ -15,7 +15,7 @@ fn set_copies(attempt: &mut Attempt, synced: u8, voters: u8) {
 #[test]
 fn an_empty_record_passes_nothing() {
     let report = Story::new(&[]).report();
-    assert_eq!(report.checks.len(), 11);
+    assert_eq!(report.checks.len(), 12);
     assert!(report.checks.values().all(|verdict| !verdict.passed()));
 }
 
@@ -161,7 +161,7 @@ fn a_bystander_must_be_kept() {
         story.read(FAR, BYSTANDER, 55.0, lost, 55.0);
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
         assert_eq!(story.verdict("no-over-purge"), (2, 1), "nothing forced that last resort");
-        assert_eq!(story.report().bystanders_kept_ratio.0, 0.0);
+        assert_eq!(story.report().bystanders_kept_ratio.0, if lost == Fetched { 0.0 } else { 1.0 });
     }
 }
 
