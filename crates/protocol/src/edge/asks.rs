@@ -29,7 +29,7 @@ impl Edge {
         overlay.hear_queue(now, meter.queue());
         let Some(load) = meter.take_load(now) else { return };
         overlay.hear_rate(now, load.purges_per_s.iter().fold(0, |all: u32, &rate| all.saturating_add(rate)));
-        overlay.hear_capacity(self.node.catch_up.link_bytes_per_s(), load.bytes_per_s);
+        overlay.hear_capacity(now, self.node.catch_up.link_bytes_per_s(), load.bytes_per_s);
         // The gap and the queue of a city that is back from a split say nothing of what the push can carry.
         let is_returning = self.node.catch_up.backlog().is_long() && !self.node.lease.is_valid(now);
         if let Some(delay) = load.delay.filter(|&delay| delay > QUEUEING_TARGET && is_head && !is_returning) {

@@ -236,8 +236,9 @@ fn edges_that_share_a_link_with_a_deep_queue_do_not_fill_it() {
     }
 }
 
+/// Eight feeders' copies take 45% of the link, and the rest carries the backlog in 13.3 s.
 #[test]
-fn the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills() {
+fn catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it() {
     for queue in [secs(2), ms(20)] {
         let (mut net, edges) = region(4, 3, ms(1));
         net.checks_promises = false;
@@ -248,12 +249,16 @@ fn the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills() {
         }
         net.run(secs(4));
         net.heal();
-        // It carries the backlog in 7.3 s.
         share_link(&mut net, 19.0, queue);
-        for step in 0..14 * 30 {
-            net.submit(step % 3, 100);
+        let (mut tickets, mut late) = (Vec::new(), 0);
+        for step in 0..18 * 30 {
+            tickets.push(net.submit(step % 3, 100));
             net.run(ms(33));
+            // The first two seconds go to the pulls and first requests of all feeders at once.
+            let due = step.checked_sub(3).filter(|&sent| sent >= 2 * 30).map(|sent| tickets[sent]);
+            late += edges.iter().filter(|&&edge| due.is_some_and(|it| net.lacks(edge, it))).count();
         }
+        assert!(late * 100 <= tickets.len() * edges.len(), "{late} are late behind {queue:?} of queue");
         assert!(edges.iter().all(|&edge| net.is_serving(edge)), "behind {queue:?} of queue");
         assert!(edges.iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
     }

@@ -1,8 +1,10 @@
 //! Rules that no promise rests on. Each script shows what is gained by one.
 
+use std::time::Duration;
+
 use larkspur_protocol::Tuning;
 
-use crate::network::{Net, NodeId, kind, ms, secs};
+use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
 
 fn role_changes(net: &Net, city: &[NodeId]) -> u64 {
     city.iter().map(|&edge| net.status(edge).counters.role_changes).sum()
@@ -17,25 +19,36 @@ fn a_head_that_hears_no_other_city_abdicates_before_its_city_stops_serving() {
     assert!(!net.is_head(head));
 }
 
-#[test]
-fn the_newest_frames_of_a_long_gap_do_not_wait_for_catch_up() {
+/// An edge that gets no chunks, and has just been healed of a gap of 2,000 frames, `pause` after the last of them.
+fn back_from_a_long_gap(pause: Duration) -> (Net, NodeId, Vec<Ticket>) {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");
-    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
-    let missed = net.run_with_purges(secs(4), 0, ms(2));
     // Cut off for long enough to forget its goal, the edge will learn of the whole gap at once.
     net.isolate(&[edge]);
     net.run(secs(4));
-    net.heal();
-    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
-    net.run_until(secs(2), |net| net.status(edge).catching_up);
-    // Pulls from before it knew the size of the gap are given up.
-    net.run(secs(2));
-
+    let frame = |_| {
+        net.run(ms(2));
+        net.submit(0, 100)
+    };
+    let missed = Vec::from_iter((0..2000).map(frame));
+    net.run(pause);
     net.heal();
     net.drop_if(|packet| packet.kind() == kind::CHUNK_PIECE);
+    (net, edge, missed)
+}
+
+#[test]
+fn the_fresh_frames_of_a_long_gap_do_not_wait_for_catch_up() {
+    let (mut net, edge, missed) = back_from_a_long_gap(Duration::ZERO);
     net.run_until(secs(1), |net| missed.iter().rev().take(500).all(|&purge| !net.lacks(edge, purge)));
     assert!(net.lacks(edge, missed[1000]), "the rest is left to catch-up");
+}
+
+#[test]
+fn the_stale_frames_of_a_long_gap_are_left_to_catch_up() {
+    let (mut net, edge, missed) = back_from_a_long_gap(secs(4));
+    net.run(secs(3));
+    assert!(net.lacks(edge, missed[missed.len() - 500]));
 }
 
 #[test]

@@ -106,3 +106,25 @@ fn intakes_copy_unsaved_frames_at_once_so_that_few_purges_are_late() {
     let late = late_after_heavy_loss(0);
     assert!(late < 1000, "{late}");
 }
+
+/// Europe misses 12 MB, and is back at 10 s with 10% loss.
+fn short_split() -> Trial {
+    let trial = Trial::lasting(16).args(|args| args.servers = Some(60));
+    let backlog = "purges_per_s = 250000, from = 'washington', batch = 250, distinct = true, publishers = 20";
+    trial.and_load(&format!("{backlog}, from_s = 2, to_s = 8")).cut_off(1.0..10.0, &["eu"]).lossy(10.0..16.0)
+}
+
+#[test]
+fn fresh_purges_are_on_time_while_a_backlog_fills_their_link() {
+    let trial = short_split().fault("bandwidth", 9.0..22.0, "where = 'eu', mbit_s = 30");
+    let run = trial.run();
+    run.is_safe().passes(&["fast"]).hits(21.0..22.0, &["eu"]);
+}
+
+#[test]
+fn fresh_purges_are_on_time_on_machines_whose_servers_share_a_deep_queue() {
+    let shared =
+        "where = 'eu', role = 'edge', percent = 0, group = 2, cores = 2, mbit_s = 60, queue_ms = 1000";
+    let run = short_split().fault("stalls", 9.0..22.0, shared).run();
+    run.is_safe().passes(&["fast"]).hits(21.0..22.0, &["eu"]);
+}

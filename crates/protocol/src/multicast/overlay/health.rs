@@ -61,8 +61,8 @@ pub(super) struct Health {
     peak_purges_per_s: u32,
     /// What the push brings this node while it has its copies, smoothed.
     push_bytes_per_s: u64,
-    /// Those leave catch-up too little of the link.
-    crowds_catch_up: bool,
+    /// Whether those leave catch-up enough of the link, if that has been measured.
+    has_room: Option<bool>,
 }
 
 impl Health {
@@ -110,7 +110,11 @@ impl Health {
         let queue =
             queue.filter(|queue| queue.gaps >= GAPS_IN_AN_OVERFLOW && now - queue.ended < LONGEST_QUEUE);
         self.queue = queue.map_or(Duration::ZERO, |queue| queue.delay);
-        let Some(queue) = queue.filter(|queue| queue.ended - queue.began > FULL_AFTER) else { return };
+        let Some(queue) =
+            queue.filter(|queue| queue.ended - queue.began > FULL_AFTER && self.has_room.is_none())
+        else {
+            return;
+        };
         // Answers that overtake the frames show that those queue further upstream.
         if queue.began < self.unqueued[0] && self.unqueued[1] < queue.ended {
             self.thin.take_if(|thin| queue.began <= thin.start);
@@ -131,18 +135,21 @@ impl Health {
         }
     }
 
-    /// Takes the link's capacity, which is measured only during a long catch-up. A queue does not enter into it, so a
-    /// busy host keeps its copies.
-    pub fn hear_capacity(&mut self, link_bytes_per_s: Option<u64>, pushed_bytes_per_s: u32) {
-        if !self.crowds_catch_up {
+    /// Takes the link's capacity, which is measured only during a long catch-up. It overrules what frames have
+    /// seemed to show, since after a heal they are late and have gaps on any busy host.
+    pub fn hear_capacity(&mut self, now: Time, link_bytes_per_s: Option<u64>, pushed_bytes_per_s: u32) {
+        if self.state(now) != LinkState::Thin {
             self.push_bytes_per_s = (3 * self.push_bytes_per_s + u64::from(pushed_bytes_per_s)) / 4;
         }
-        let needed = self.push_bytes_per_s * ROOMY_LINKS[usize::from(self.crowds_catch_up)];
-        self.crowds_catch_up = link_bytes_per_s.is_some_and(|link| link < needed);
+        let needed = self.push_bytes_per_s * ROOMY_LINKS[usize::from(self.has_room == Some(false))];
+        self.has_room = link_bytes_per_s.map(|link| link >= needed);
+        if self.has_room == Some(true) && self.standing_queue() < LATE_AFTER {
+            self.thin = None;
+        }
     }
 
     pub fn state(&self, now: Time) -> LinkState {
-        if self.crowds_catch_up || self.thin.as_ref().is_some_and(|thin| thin.contains(&now)) {
+        if self.has_room == Some(false) || self.thin.as_ref().is_some_and(|thin| thin.contains(&now)) {
             LinkState::Thin
         } else if self.lost.is_bad || now < self.late_until {
             LinkState::Impaired

@@ -189,8 +189,8 @@ impl Overlay {
         self.health.hear_queue(now, queue);
     }
 
-    pub fn hear_capacity(&mut self, link_bytes_per_s: Option<u64>, pushed_bytes_per_s: u32) {
-        self.health.hear_capacity(link_bytes_per_s, pushed_bytes_per_s);
+    pub fn hear_capacity(&mut self, now: Time, link_bytes_per_s: Option<u64>, pushed_bytes_per_s: u32) {
+        self.health.hear_capacity(now, link_bytes_per_s, pushed_bytes_per_s);
     }
 
     pub fn hear_rate(&mut self, now: Time, purges_per_s: u32) {
