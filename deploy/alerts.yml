@@ -38,6 +38,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The disk of the intake in {{ $labels.city }} has failed or is full"
+      - alert: LarkspurPublishersFrozen
+        expr: max(larkspur_publishers_frozen) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No token can be revoked until the missing intakes return, or `larkspur intakes give-up` is run"
       - alert: LarkspurCacheUnguarded
         expr: max by (city) (larkspur_city_cache_unguarded_servers) > 0
         for: 15s

@@ -1,6 +1,6 @@
 # Recovering while intakes are missing
 
-Partly replaced by [Only sound disks found an era](sound-disks.md).
+Replaced by [Intakes come back without a wipe](coming-back-without-a-wipe.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Only sound disks found an era
 
+Eras have since been [replaced](coming-back-without-a-wipe.md). The mileages remain.
+
 **Problem.** In `chaos` seed 950621 a revoked token worked again. Of three intakes, Oslo was down while the other two saved the revocation. Washington was then cut off with every edge, and Dakar was wiped.
 Oslo and the empty Dakar were a majority, and founded an era after 20 s. [Eras](missing-intakes.md) were built to work whatever the disks hold. That is right for purges, since an empty cache stands in for a lost one. Nothing stands in for a revocation.
 

@@ -31,7 +31,7 @@ SAFETY: dict[str, list[Check]] = {
 # Their limits are long enough for a busy machine.
 RECOVERY: dict[str, list[Check]] = {
     "": [liveness.recovers_unaided],
-    "era": [restart_checks.any_majority_serves],
+    "power_cut": [restart_checks.any_majority_serves],
 }
 LIVENESS: dict[str, list[Check]] = {
     "": [*liveness.CHECKS],

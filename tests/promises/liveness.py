@@ -212,9 +212,9 @@ def bounded_cost(history: History) -> Finding:
     last_at: dict[str, float] = {}
     for status in sorted(history.all(Status), key=lambda status: status.at):
         small = status.digest_bytes <= DATAGRAM_BYTES and status.state_bytes <= PURGE_STATE_BYTES
-        # Lost frames and eras force last resorts only until the edge gives hits again.
+        # Lost frames force last resorts only until the edge gives hits again.
         if any(
-            fault.kind in ("lost_frames", "era")
+            fault.kind == "lost_frames"
             and fault.earliest <= status.at
             and last_at.get(status.node, -math.inf) <= history.first_hit(status.node, fault.latest)
             for fault in history.reach.restarts[status.node]

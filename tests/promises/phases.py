@@ -12,7 +12,7 @@ from workload import BULK, GREEDY, Story, Workload
 # Longer than a confirmation lasts, so that reads meet the 10 s bound while the fault is in force.
 PAST_THE_BOUND_S = 13
 # Longer than a majority waits for the missing intakes.
-PAST_AN_ERA_S = 30
+PAST_THE_WAIT_S = 30
 CONTINENTS_WITHOUT_INTAKES = ["sa", "oc", "af"]
 
 

@@ -8,15 +8,15 @@ from collections.abc import Callable
 
 from record import Command, Fault, Run
 
-RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss", "era")
+RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss", "power_cut")
 # They leave a node running, but perhaps unable to keep up.
 HINDRANCES = ("pause", "stalls", "full_disk", "thin_link", "seat_in_doubt")
 # They leave it running, but it has no part in the network.
 EXCLUSIONS = ("revoked", "empty_disk", "unseated")
 # The time that docs/lab.md gives a process to start, and an intake to recover.
 RESTART_S = 3
-# With that, a bare majority has 30 s to found an era, and edges have 30 more to catch up.
-ERA_S = 27
+# A bare majority is at work again this long after a power cut.
+BARE_MAJORITY_S = 7
 # The loss up to which speed is promised.
 FAIR_LOSS_PERCENT = 10
 # The most that Linux lets NTP slew a clock. Up to it, a node is held to every promise.

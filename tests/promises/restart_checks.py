@@ -7,7 +7,8 @@ from liveness import allowing
 from reach import RESTART_S
 from record import Fault, Read, Search
 
-SERVICE_AGAIN_S = 60
+# Hits count only from the staleness bound on, and the first after a sweep is a check.
+SERVICE_AGAIN_S = 20
 # A receipt takes about half a second, and nearly ten if it waits for a lease to run out.
 PROMPT_RECEIPT_S = 2
 # The history's copy is a round trip behind. The rest is room for a busy machine.
@@ -15,15 +16,15 @@ UNCOPIED_S = 2
 
 
 def any_majority_serves(history: History) -> Finding:
-    """Within a minute of a bare majority's start, purges are acknowledged and every edge gives hits."""
+    """Soon after a bare majority's start, purges are acknowledged and every edge gives hits."""
     finding, slowest_s = Finding(), 0.0
-    for era in (fault for fault in history.faults if fault.kind == "era"):
+    for cut in (fault for fault in history.faults if fault.kind == "power_cut"):
         # Before the bound, a hit may rest on a confirmation from before the outage.
-        times = {edge: history.first_hit(edge, era.start + STALENESS_BOUND_S) for edge in history.reach.edges}
-        ends = (purge.end for purge in history.acknowledged if purge.sent >= era.start)
+        times = {edge: history.first_hit(edge, cut.start + STALENESS_BOUND_S) for edge in history.reach.edges}
+        ends = (purge.end for purge in history.acknowledged if purge.sent >= cut.start)
         for who, at in (times | {"the intakes": min(ends, default=math.inf)}).items():
-            finding.judge(at - era.start <= SERVICE_AGAIN_S, f"{who} served again at {at:.1f}", era)
-            slowest_s = max(slowest_s, at - era.start)
+            finding.judge(at - cut.start <= SERVICE_AGAIN_S, f"{who} served again at {at:.1f}", cut)
+            slowest_s = max(slowest_s, at - cut.start)
     finding.note = f"the slowest took {slowest_s:.1f} s"
     return finding
 

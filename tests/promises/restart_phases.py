@@ -4,8 +4,8 @@ import asyncio
 import json
 import signal
 
-from phases import PAST_AN_ERA_S, Phases
-from reach import ERA_S, RESTART_S
+from phases import PAST_THE_WAIT_S, Phases
+from reach import BARE_MAJORITY_S, RESTART_S
 from record import Fault, Search
 from workload import BULK, MAIN
 
@@ -15,7 +15,7 @@ CHECKPOINTED_S = 10
 
 class RestartPhases(Phases):
     async def bare_majority(self) -> None:
-        """Every intake stops, and only four return. The other three come back once the era has been judged."""
+        """Every intake stops, and only four return. The other three come back once those have been judged."""
         intakes = self.some_intakes(len(self.clients.intakes))
         four, away = intakes[:4], intakes[4:]
         async with self.faults.signalled(signal.SIGKILL, away):
@@ -24,8 +24,8 @@ class RestartPhases(Phases):
             back = self.workload.now()
             while set(await self.clients.unready()) - set(away) and self.workload.now() < back + 61:
                 await asyncio.sleep(0.2)
-            latest = min(self.workload.now(), back + ERA_S)
-            self.clients.recorder.add(Fault("era", earliest, back, back, latest, four + self.clients.edges))
+            latest = min(self.workload.now(), back + BARE_MAJORITY_S)
+            self.clients.recorder.add(Fault("power_cut", earliest, back, back, latest, four + self.clients.edges))
             await asyncio.sleep(RESTART_S + 2)
             await self.workload.sweep()
         await self.faults.on_intakes("kill", away, 0.1)
@@ -40,7 +40,7 @@ class RestartPhases(Phases):
                 *(self.faults.on_intakes(kind, [name], 0.5) for kind, name in zip(kinds, four, strict=True))
             )
             start = self.workload.now()
-            await asyncio.sleep(PAST_AN_ERA_S)
+            await asyncio.sleep(PAST_THE_WAIT_S)
         end = self.workload.now()
         await self.faults.on_intakes("kill", away, 0.1)
         latest = self.workload.now() + RESTART_S

@@ -89,7 +89,7 @@ class Story:
             "held back": Purge(110, "a", "greedy", {}, 100.1, 100.9, 200, filler=30_000),
             "past a leave": Purge(111, "a", "site", {}, 121, 121.5, 200, waited=True),
             "its receipt": Receipt(111, "a", 121.5, 200, DONE),
-            "in the era": Purge(112, "a", "site", {}, 225, 225.1, 200),
+            "after the cut": Purge(112, "a", "site", {}, 215, 215.1, 200),
             "bar": Command(115, "a", "bar", "far", "", 300, 309, 0, True),
             "misuse": Misuse("token list", "edge_key", False, True),
         }
@@ -100,7 +100,7 @@ class Story:
             Fault("wipe", 12, 12, 13, 13, ["a"]),
             Fault("partition", 40, 40, 60, 60, sides=[["c"], ["a", "b"]]),
             Fault("leave", 120, 120, 125, 125, ["near"], kept=["near"]),
-            Fault("era", 199, 200, 200, 222, ["a", "b", "near", "far"]),
+            Fault("power_cut", 199, 200, 200, 207, ["a", "b", "near", "far"]),
             Fault("revoked", 300, 309, 320, 322, ["far"]),
         ]
         self.held: dict[tuple[str, str], Fetch] = {}
@@ -123,7 +123,7 @@ class Story:
         self.read("asleep", "near", LOGO, 110, "hit", "sleeper")
         self.read("kept", "near", LOGO, 140, "hit", "sleeper")
         for edge in ("near", "far"):
-            self.read(f"{edge} in the era", edge, LOGO, 225, "hit")
+            self.read(f"{edge} after the cut", edge, LOGO, 215, "hit")
         self.read("old key", "near", LOGO, 290, "hit")
         self.read("new key", "near", LOGO, 305, "hit")
         self.read("barred", "far", LOGO, 309.1, "fwd=stale; detail=unconfirmed; stored")
@@ -248,8 +248,8 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (table_checks.receipt_time, Story().doctor("waited", end=98.1)),
     (table_checks.receipt_time, Story().doctor("waited", host="site", end=106.1)),
     (table_checks.in_force, Story().doctor("added", status=421).doctor("revoke", end=74.5)),
-    (restart_checks.any_majority_serves, Story().doctor("in the era", end=260.1)),
-    (restart_checks.any_majority_serves, Story().doctor("far in the era", start=260, end=260.1)),
+    (restart_checks.any_majority_serves, Story().doctor("after the cut", end=260.1)),
+    (restart_checks.any_majority_serves, Story().doctor("far after the cut", start=260, end=260.1)),
     (restart_checks.copies_kept, Story().refetch("kept").doctor("kept", purpose="sleeper")),
     (restart_checks.leaving_delays_no_receipt, Story().doctor("past a leave", end=123.1)),
     (restart_checks.history_lists_all, Story().doctor("search", listed=[])),

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from clock_phases import ClockPhases
-from phases import CONTINENTS_WITHOUT_INTAKES, PAST_AN_ERA_S
+from phases import CONTINENTS_WITHOUT_INTAKES, PAST_THE_WAIT_S
 from record import Fault, Misuse
 from workload import BULK, MAIN
 
@@ -139,7 +139,7 @@ class TrustPhases(ClockPhases):
         async with self.faults.signalled(signal.SIGKILL, edges):
             async with self.faults.signalled(signal.SIGKILL, behind):
                 await self.table.revoke(token, intake=wiped)
-                split = self.clients.spawn(self.split(cities, ["rest"], seconds=PAST_AN_ERA_S))
+                split = self.clients.spawn(self.split(cities, ["rest"], seconds=PAST_THE_WAIT_S))
                 await asyncio.sleep(1)
             await asyncio.gather(
                 self.faults.on_intakes("wipe", [wiped], 0.5), self.faults.on_intakes("kill", behind, 0.5)

@@ -184,3 +184,19 @@ fn a_log_from_before_writes_were_counted_is_not_taken_for_an_empty_disk() {
         assert_eq!((log.damage(), stored.marks.mileages.counts[0]), (Damage::default(), Position::new(1, 0)));
     }
 }
+
+/// Release 0.4.0 wrote `format-1-era`, as the first of three intakes, of which two had founded an era.
+#[test]
+fn a_log_with_an_era_opens_whole_and_its_versions_keep_their_leap() {
+    let folder = copy_of("format-1-era");
+    for _ in 0..2 {
+        let (log, stored) = open_folder(&folder, Options { index: 0, ..options() }).unwrap();
+        let Stored { marks, held, .. } = stored;
+        assert_eq!((log.damage(), marks.network.leaps), (Damage::default(), 1));
+        assert!(marks.network.id.is_named());
+        assert_eq!(
+            [marks.fences[0].epoch, held[0].prefix().epoch(), marks.mileages.counts[0].epoch()],
+            [22657; 3]
+        );
+    }
+}

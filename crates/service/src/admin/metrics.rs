@@ -90,6 +90,12 @@ impl Metrics<'_> {
     fn network(&mut self, intake: &IntakeStatus) -> fmt::Result {
         self.gauge("epoch", "Rises at each start of this intake", intake.epoch.into())?;
         self.gauge("unsaved_purges", "Purges that wait for a majority", intake.unsaved_purges as f64)?;
+        let is_frozen = flag(intake.is_table_frozen);
+        self.gauge(
+            "publishers_frozen",
+            "1 while changes to the publishers wait for missing intakes",
+            is_frozen,
+        )?;
         let everywhere = intake.table_done as f64;
         self.gauge(
             "publishers_version_everywhere",

@@ -55,12 +55,3 @@ fn known_issue_an_intake_is_slow_to_acknowledge_after_a_split_in_a_burst_under_l
     assert!(run.report.is_safe(), "{}", run.report);
     assert_eq!(run.report.checks["accepts"].violations, 0, "some purges are not acknowledged in time");
 }
-
-/// Its intakes outwait the leases that a former network with the same keys may have granted.
-#[test]
-#[should_panic(expected = "some receipts outlast their bound")]
-fn known_issue_a_new_networks_first_receipts_outlast_a_short_bound() {
-    let run = Trial::lasting(6).may_be_restored().bounds_s(&[2, 2, 2]).run();
-    run.is_safe();
-    assert_eq!(run.report.checks["receipt-time"].violations, 0, "some receipts outlast their bound");
-}

@@ -43,6 +43,28 @@ fn three_of_seven_are_down() {
 }
 
 #[test]
+fn three_are_down_and_the_other_four_processes_restart() {
+    for kind in ["crash", "leave"] {
+        let run =
+            Trial::lasting(16).intakes("kill", 1.0..16.0, &THREE).intakes(kind, 5.0..6.0, &OTHER_FOUR).run();
+        run.recovers().acknowledges(8.0..16.0, &OTHER_FOUR).hits(0.0..16.0, &["all"]);
+    }
+}
+
+#[test]
+fn every_intake_loses_power_and_four_return() {
+    let trial = Trial::lasting(22).lossy(0.0..22.0).intakes("kill", 3.0..22.0, &THREE);
+    let run = trial.intakes("kill", 3.0..8.0, &OTHER_FOUR).run();
+    run.recovers().acknowledges(15.0..22.0, &OTHER_FOUR).hits(18.0..22.0, &["all"]);
+}
+
+/// No intake can tell a new network from a restored one, whose edges may still have leases of the default bound.
+#[test]
+fn a_new_networks_first_receipts_are_true_under_a_short_bound() {
+    Trial::lasting(6).may_be_restored().bounds_s(&[2, 2, 2]).run().is_safe().passes(&["receipt"]);
+}
+
+#[test]
 fn four_of_seven_are_down() {
     let run = Trial::lasting(25).intakes("kill", 2.0..16.0, &OTHER_FOUR).run();
     run.recovers()
