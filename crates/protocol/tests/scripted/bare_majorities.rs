@@ -399,6 +399,24 @@ fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
 }
 
 #[test]
+fn the_operators_word_may_go_to_an_intake_that_never_stopped() {
+    for is_wiped in [false, true] {
+        let mut net = Net::new(3);
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        net.crash(2);
+        if is_wiped {
+            net[1].host.disk = Disk::empty(3);
+        }
+        net.restart(1);
+        net.run(secs(10));
+        give_up(&mut net, 0);
+        net.run_until(secs(5), |net| all_accept(net, 0..2));
+        assert!(ends_leap(net.acknowledged_change(0, b"b")));
+    }
+}
+
+#[test]
 fn a_change_that_was_given_up_returns_with_its_intake_unless_a_later_one_was_made() {
     for (later_change, table) in [(None, "ab"), (Some(b"z"), "az")] {
         let mut net = Net::new(3);

@@ -91,7 +91,7 @@ pub(crate) struct Quorum {
     has_skipped: bool,
     /// The operator has given up the missing intakes. The word is spent once it is verified.
     trusts_disks: bool,
-    /// The claims whose answers it counted when it was verified on that word, which therefore holds for them too.
+    /// The claims that it had heard when it took that word, which holds for them too.
     trusted: [Option<Fence>; MAX_INTAKES],
     /// Its opening has a sweep that is not yet on a majority. Until then a confirmation could rest on it and lack the sweep.
     is_sweeping: bool,
@@ -139,7 +139,13 @@ impl Quorum {
 
     /// Takes the operator's word that the missing intakes are off, and that their changes to the table may be lost.
     pub fn trust_disks(&mut self) {
-        self.trusts_disks = !self.is_verified();
+        if self.is_verified() { self.pass_trust_on() } else { self.trusts_disks = true }
+    }
+
+    fn pass_trust_on(&mut self) {
+        for (index, peer) in self.peers.iter().enumerate() {
+            self.trusted[index] = peer.latest.as_ref().map(|_| self.fences[index]);
+        }
     }
 
     pub fn trusts_disks(&self) -> bool {
@@ -477,9 +483,7 @@ impl Quorum {
         let is_shown = may_verify && self.basis(self.met()) == Some(Basis::Verified);
         let is_on_word = may_verify && !is_shown && self.has_operators_word(self.met());
         if is_on_word {
-            for (index, peer) in self.peers.iter().enumerate() {
-                self.trusted[index] = peer.met.as_ref().map(|_| self.fences[index]);
-            }
+            self.pass_trust_on();
         }
         self.is_verified |= is_shown || is_on_word;
         self.trusts_disks &= !self.is_verified;
