@@ -25,7 +25,9 @@ class RestartPhases(Phases):
             while set(await self.clients.unready()) - set(away) and self.workload.now() < back + 61:
                 await asyncio.sleep(0.2)
             latest = min(self.workload.now(), back + BARE_MAJORITY_S)
-            self.clients.recorder.add(Fault("power_cut", earliest, back, back, latest, four + self.clients.edges))
+            self.clients.recorder.add(
+                Fault("power_cut", earliest, back, back, latest, four + self.clients.edges)
+            )
             await asyncio.sleep(RESTART_S + 2)
             await self.workload.sweep()
         await self.faults.on_intakes("kill", away, 0.1)
