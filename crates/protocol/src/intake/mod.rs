@@ -385,10 +385,11 @@ impl Intake {
         self.use_disk(now, host);
         self.count_progress(now);
         self.send_origin_messages(now, host);
+        let settled = self.settled_or_done();
         let (node, overlay) = (&mut self.node, &self.overlay);
         let table_due =
             self.table.poll(now, &self.replication, self.receipts.done().table, overlay, node, host);
-        let applied = (self.receipts.progress(), self.receipts.settled(), self.receipts.circle());
+        let applied = (self.receipts.progress(), &settled, self.receipts.circle());
         self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
         seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
     }

@@ -63,6 +63,13 @@ impl Intake {
         receipt
     }
 
+    /// What its reports call settled. Whatever is done is that too, so a new process need not time the same leases again.
+    pub(super) fn settled_or_done(&self) -> Progress {
+        let mut settled = self.receipts.settled().clone();
+        settled.raise_to(&Progress { positions: self.done_unheld.clone(), table: self.table_done() });
+        settled
+    }
+
     /// Progress passes through three counts on its way to a receipt, so it does not wait for ticks.
     pub(super) fn count_progress(&mut self, now: Time) {
         if self.next_count <= now {

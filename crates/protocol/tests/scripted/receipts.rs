@@ -399,3 +399,16 @@ fn a_restarted_intake_listens_only_briefly() {
     let purge = net.outcome(purge).unwrap().unwrap();
     net.run_until(ms(900), |net| net[0].intake().unwrap().receipt(net[0].now(), purge, None, 0).done);
 }
+
+/// Its own timers began at its start, so they would end later.
+#[test]
+fn a_restarted_intake_says_done_as_soon_as_the_others_have_outwaited_a_dead_edge() {
+    let mut net = Net::new(3);
+    let [_, dead] = net.add_city("north");
+    net.crash(dead);
+    let purge = saved_purge(&mut net);
+    net.run(secs(5));
+    net.restart(0);
+    net.run_until(secs(5), |net| !is_held(net, purge));
+    net.run_until(ms(200), |net| net[0].intake().unwrap().receipt(net[0].now(), purge, None, 0).done);
+}
