@@ -12,7 +12,7 @@ once for each cache, and only a running cache could test it. The aim is under 2,
 The note's bytes did not change. A unit test reads and writes a file that 0.4.0 wrote. In a run by hand, nginx started with the new module on a cache folder of 0.4.0, and its plain and renewed copies
 were hits. One whose note held a 304's cookie was fetched once.
 
-**The aim is missed.** What is left is mostly hooks, which no call into Rust shortens:
+**The aim is missed,** at 3,824 lines with a later fix. What is left is mostly hooks, which no call into Rust shortens:
 
 | Part | Lines | Why it is there |
 |---|---|---|
