@@ -17,6 +17,7 @@ Commands work meanwhile, so the operator repeats the revocations first. The flag
 An approval is a command of its own. `pull` and `push` used to clear a loss, but a job that pushes each hour would then have given the word.
 
 An edge of the lost network can show its later version at any time, even months on, and a stolen one can do so at will. After an approved restore that is reported but stops no purge, since the operator has already given those changes up.
+The table cannot tell that report from a later loss of its own, so in a restored network that too only raises the alert.
 
 **What it costs.** A restore takes one more command, and no purge is taken until somebody runs it. That is the brief's order of priorities: an intake may refuse.
 

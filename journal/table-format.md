@@ -21,6 +21,33 @@ This was decided by argument, and only the last row was built.
 
 A default is never written, so digests and the checksums in pulled files outlast each addition.
 
+## No change stops a node
+
+**Problem.** The table's only limit was 256 MiB, while an agent had room for hosts in proportion to `index_mib`. On real processes of 0.4.0 with default settings, a push of 600,000 hosts was reported as in force everywhere, and the agent exited.
+
+| Option | Why not |
+|---|---|
+| Limit the table to what a default agent holds | That is half a million hosts, and an agent with a smaller index would still stop |
+| Give every gate room for the limit | Well over 100 MB on each machine, for a table that usually has 12,000 hosts. The file can have no holes, since a full tmpfs would then kill the cache |
+| Rebuild the gate larger | Every cache must map it anew, and is unconfirmed meanwhile |
+| Treat a host that does not fit as nobody's | No purge would reach its copies |
+| Open annexes at the end of the file, each twice the last | Chosen. No entry moves, the first table is laid out as before, and caches have the address space mapped already |
+
+A look-up of an unlisted name now tries each open annex. There are none below about 500,000 hosts by default, and at most three. The intakes refuse more than 3,000,000 hosts, and a test fills the smallest gate with that many.
+
+These are single runs on one machine, with three intakes, a built-in edge and an agent with no cache, on loopback. Other work kept the 32 cores at a load of 50 to 120. 0.4.0 is a release build, and the new one a test build.
+Each publisher has two hosts, its own origin and a token. Ranges are over five `publisher set --host` commands.
+
+| | Publishers | `push --force` | A change, with no file | With the file | Resident: intakes; edge; agent |
+|---|---|---|---|---|---|
+| 0.4.0 | 120,000 | 9.9 s | 0.3 to 0.6 s | 1.3 to 2.1 s | 210 to 260; 160; 350 MiB |
+| Now | 120,000 | 9.8 s | 0.1 s | 1.4 to 3.2 s | 190 to 340; 160; 340 MiB |
+| 0.4.0 | 300,000 | 38 s | | | The agent exited |
+| Now | 1,000,000 | 96 s | 0.2 to 0.4 s | 15 s, once | 1,120 to 1,810; 790; 1,100 MiB |
+
+A change with no file is quicker, probably since an agent used to walk every host at each version, and now walks only the shards that differ. That was not timed apart.
+With the file it is slower, since the intake now sends the whole text where it sent a difference. That difference needed the recall of old versions, which is gone. A network this large should keep no file beside its intakes.
+
 ## Migration
 
 Edges check the intakes' signatures over entries' bytes, and intakes name an entry by its revision. Rewriting stored entries would give one revision two contents. So nothing is rewritten:

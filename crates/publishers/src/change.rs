@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::former::{FormerHost, FormerPublisher};
-use crate::provenance::Descent;
 use crate::{Publisher, RevokedEdges, TokenHash};
 
 /// A publisher's id, and its whole new record. With no record, it is removed.
@@ -72,6 +71,19 @@ impl Fields {
         publisher.staleness_bound_s = self.staleness_bound_s.or(publisher.staleness_bound_s);
         publisher.www_alias = self.www_alias.unwrap_or(publisher.www_alias);
     }
+}
+
+/// Where a table came from. It is stored, so variants keep their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Descent {
+    #[default]
+    New,
+    /// It stands in for a lost table, whose last changes it may lack.
+    Backup,
+    /// Likewise, and an operator has approved it.
+    Restored,
+    /// Only an operator's approval says that it stands in for another, and that may have been given by mistake.
+    Declared,
 }
 
 /// The step from one version to the next. It is valid only on the version that it was planned on.

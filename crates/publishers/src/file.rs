@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use url::Url;
 
-use crate::encoding::checksum;
+use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher};
 use crate::revoked_edges::check_revoked_name;
 use crate::{Operation, Publisher, Publishers, Revision, TokenHash};

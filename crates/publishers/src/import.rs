@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 
-use crate::provenance::Descent;
+use crate::change::Descent;
 use crate::{Change, Publishers, PublishersFile, TokenHash};
 
 const TOKENS_NAMED: usize = 10;

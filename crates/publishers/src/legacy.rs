@@ -11,10 +11,11 @@ use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Deserialize;
 
-use crate::encoding::Origins;
+use crate::change::Descent;
 use crate::former::{FormerHost, FormerPublisher};
-use crate::provenance::{Descent, Provenance};
-use crate::snapshot::{Dates, Snapshot};
+use crate::items::{Dates, Origins};
+use crate::provenance::Provenance;
+use crate::snapshot::Snapshot;
 use crate::{Change, Publisher, Publishers, TokenHash};
 
 pub const FORMAT: u8 = 1;

@@ -18,11 +18,14 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod approval;
 mod change;
+mod checksum;
 mod encoding;
 mod file;
 mod former;
 mod import;
+mod items;
 mod legacy;
 mod limits;
 mod offer;
@@ -36,6 +39,7 @@ mod shards;
 mod snapshot;
 mod sources;
 mod table;
+mod tenures;
 
 pub use change::{Change, Fields, Operation, Update};
 pub use encoding::Encoded;

@@ -3,23 +3,11 @@
 use std::collections::VecDeque;
 
 use larkspur_types::reports_loss;
-use serde::{Deserialize, Serialize};
 
-use crate::{Change, Publishers};
+use crate::change::{Change, Descent};
 
 /// A retry comes within a minute, so this allows for dozens of requests a second.
 const REQUESTS_KEPT: usize = 4096;
-
-/// It is stored, so variants keep their order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Descent {
-    #[default]
-    New,
-    /// It stands in for a lost table, whose last changes it may lack.
-    Backup,
-    /// Likewise, and an operator has approved it.
-    Restored,
-}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Provenance {
@@ -38,7 +26,7 @@ pub(crate) struct Provenance {
 }
 
 impl Provenance {
-    /// `was_unused` tells whether the table before the change [was unused](Publishers::is_unused).
+    /// `was_unused` tells whether the table before the change [was unused](crate::Publishers::is_unused).
     pub fn note(&mut self, version: u64, change: &Change, was_unused: bool) {
         if self.changed_at == 0 {
             self.id = change.requests.first().copied().unwrap_or(0);
@@ -68,44 +56,11 @@ impl Provenance {
     /// A file that was never pulled does not show that it is a backup. So an approval that settles no loss says so.
     pub fn approving(&self, change: Change) -> Change {
         let is_loss = self.lost_after.is_some();
-        let descent = if is_loss && self.descent == Descent::New { Descent::New } else { Descent::Restored };
+        let descent = match (self.descent, is_loss) {
+            (Descent::New, true) => Descent::New,
+            (Descent::New | Descent::Declared, false) => Descent::Declared,
+            _ => Descent::Restored,
+        };
         Change { is_approval: is_loss || descent != self.descent, descent: Some(descent), ..change }
-    }
-}
-
-impl Publishers {
-    /// Tells this table's versions from those of another network.
-    pub fn id(&self) -> u64 {
-        self.provenance.id
-    }
-
-    /// Whether it has never had a publisher, and so waits for its first file.
-    pub fn is_unused(&self) -> bool {
-        self.is_empty() && !self.provenance.is_edited
-    }
-
-    /// Set once changes that came after this version may have been lost with intakes' disks, until an approval.
-    pub fn lost_after(&self) -> Option<u64> {
-        self.provenance.lost_after
-    }
-
-    /// Whether it stands in for an earlier network's table.
-    pub fn is_restored(&self) -> bool {
-        self.provenance.descent != Descent::New
-    }
-
-    /// Whether it may lack a revocation, so that no purge may be taken until [`crate::Operation::Approve`].
-    /// An approved restore has given up the earlier table's changes, so an edge that shows them later stops nothing.
-    pub fn awaits_approval(&self) -> bool {
-        match self.provenance.descent {
-            Descent::New => self.provenance.lost_after.is_some(),
-            Descent::Backup => true,
-            Descent::Restored => false,
-        }
-    }
-
-    /// The version that a recent request made, if it made one.
-    pub fn version_made_by(&self, request: u64) -> Option<u64> {
-        self.provenance.requests.iter().rfind(|made| made.0 == request).map(|made| made.1)
     }
 }

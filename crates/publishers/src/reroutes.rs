@@ -7,7 +7,7 @@ use std::sync::Arc;
 use larkspur_keys::Host;
 use rustc_hash::FxHashSet;
 
-use crate::encoding::checksum;
+use crate::checksum::checksum;
 use crate::former::FormerHost;
 use crate::{Change, Publishers};
 

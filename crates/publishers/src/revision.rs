@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result};
 
 use crate::Publishers;
-use crate::encoding::checksum;
+use crate::checksum::checksum;
 
 /// Written like `57@9c1f03ab-5d41402abc4b2a76`. An edit leaves it as it was. The default, `0@00000000`, is no version's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 
+use crate::items::Dates;
 use crate::provenance::Provenance;
 use crate::{Change, Entry, Publishers};
 
@@ -17,14 +17,6 @@ pub(crate) struct Snapshot {
     pub dates: Vec<Dates>,
     pub provenance: Provenance,
     pub rerouted: BTreeMap<String, u64>,
-}
-
-/// The versions in a publisher's [`Entry`], and its hosts' generations. It is stored.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Dates {
-    pub generations: Vec<u64>,
-    pub since: u64,
-    pub bound_since: u64,
 }
 
 impl Snapshot {

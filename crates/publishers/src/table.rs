@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail, ensure};
 use larkspur_keys::Host;
 
-use crate::encoding::measure;
 use crate::former::{FormerHost, FormerPublisher};
+use crate::items::measure;
 use crate::provenance::Provenance;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;

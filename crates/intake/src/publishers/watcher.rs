@@ -124,7 +124,10 @@ impl Watcher {
                 state.task = Task::None;
                 return Ok(());
             }
-            _ => return Ok(()),
+            _ => {
+                self.require_note(&mut state.note).await;
+                return Ok(());
+            }
         };
         let refusal = match self.take(&mut state.note, &found, seats_ahead).await {
             Err(EditError::Refused(cause)) => {
@@ -183,10 +186,7 @@ impl Watcher {
         if table.version() == 0 || !self.editor.confirmation.holds(self.editor.clock.now()) {
             table = self.editor.latest().await?;
         }
-        if note.is_none() {
-            let (folder, table) = (Arc::clone(&self.note_folder), Arc::clone(&table));
-            *note = spawn_blocking(move || Note::load(&folder, &table)).await.ok().flatten();
-        }
+        self.load_note(note, &table).await;
         let version = match self.version_having(found, &table, *note) {
             Some(version) => version,
             None => match self.save(found, table, seats_ahead).await {
@@ -240,6 +240,27 @@ impl Watcher {
             tracing::info!(version, "saved the publishers file as the table");
         }
         Ok(table.version())
+    }
+
+    async fn load_note(&self, note: &mut Option<Note>, table: &Arc<Publishers>) {
+        if note.is_none() {
+            let (folder, table) = (Arc::clone(&self.note_folder), Arc::clone(table));
+            *note = spawn_blocking(move || Note::load(&folder, &table)).await.ok().flatten();
+        }
+    }
+
+    /// An intake that began with no file, or a bad one, must still know that a later file is new.
+    async fn require_note(&self, note: &mut Option<Note>) {
+        let table = self.editor.table();
+        if table.version() == 0 {
+            return;
+        }
+        self.load_note(note, &table).await;
+        if note.is_none() {
+            let blank =
+                Note { table_id: table.id(), version: 0, stamp: Stamp { fingerprint: 0, modified: None } };
+            self.write_note(*note.insert(blank)).await;
+        }
     }
 
     async fn write_note(&self, note: Note) {

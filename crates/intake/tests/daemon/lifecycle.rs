@@ -47,7 +47,7 @@ fn a_streams_clock_runs_on_through_a_slow_start() {
     let before = clock(&intake);
 
     // It reads this file after the log, and a pipe keeps it waiting as a slow disk would.
-    let slow = intake.folder.path().join("history/census.json");
+    let slow = intake.folder.path().join("history/origin-leases");
     _ = std::fs::remove_file(&slow);
     assert!(std::process::Command::new("mkfifo").arg(&slow).status().unwrap().success());
     std::thread::spawn(move || {

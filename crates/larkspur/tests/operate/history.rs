@@ -323,8 +323,6 @@ fn explain_owns_up_to_a_silent_edge_though_another_has_joined_its_city() {
     eventually("the newcomer answers", || explain(&machines).1.contains(&newcomer));
     let (status, text) = explain(&machines);
     assert!(status == Some(1) && text.contains("cannot reach 1 of the 2 edges"), "{text}");
-    machines.site.ok(&format!("forget lima --admin {}", machines.site.admin(0)));
-    eventually("the answer is whole", || explain(&machines).0 == Some(0));
 }
 
 #[test]

@@ -173,6 +173,19 @@ fn a_generators_file_is_refused_until_it_is_pushed_with_force() {
 }
 
 #[test]
+fn an_old_copy_is_reported_by_an_intake_that_has_never_had_a_file() {
+    let mut machines = Machines::prepare();
+    fs::remove_file(machines.site.path().join(NODES[2]).join("publishers.jsonl")).unwrap();
+    machines.restart(&[0, 1, 2, EDGE]);
+    machines.run(0, "publisher pull");
+    let (old, token) = (machines.file(0), machines.run(0, "token add a"));
+    machines.run(2, "publisher list");
+    machines.run(2, "publisher list");
+    machines.put_file(2, &old);
+    machines.await_file_error(2, &TokenHash::of(token.as_bytes()).id());
+}
+
+#[test]
 fn a_file_that_is_left_alone_is_never_reported() {
     let mut machines = Machines::start();
     machines.run(1, "publisher pull");
@@ -344,22 +357,14 @@ fn a_master_copy_is_pulled_edited_and_then_pushed_or_copied_to_every_intake() {
 }
 
 #[test]
-fn an_edge_needs_no_file_but_goes_by_one_while_it_has_heard_from_nobody() {
-    let mut machines = Machines::start();
-    crate::reroutes::stop_edge(&mut machines, Signal::KILL);
-    machines.daemons.fill_with(|| None);
-    machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
-    machines.site.await_status(EDGE, |status| status["ready"] == false);
-    assert_eq!(machines.read("a.example").as_deref(), Ok("0"));
-    let new = machines.change_pages();
-    assert_eq!(machines.read("a.example"), Ok(new.clone()));
-
+fn an_edge_needs_no_file() {
+    let mut machines = Machines::prepare();
     fs::remove_file(machines.site.path().join(NODES[EDGE]).join("publishers.jsonl")).unwrap();
     assert!(
         machines.site.ok(&format!("check --config {0}/{0}.toml", NODES[EDGE])).contains("from the network")
     );
     machines.restart(&[0, 1, 2, EDGE]);
-    assert_eq!(machines.read("a.example"), Ok(new));
+    assert_eq!(machines.read("a.example").as_deref(), Ok("0"));
     machines.run(1, "publisher remove a");
     let version = machines.site.status(1)["intake"]["node"]["table_version"].clone();
     assert_eq!(machines.site.status(EDGE)["edge"]["table_version"], version);

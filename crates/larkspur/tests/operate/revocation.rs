@@ -80,7 +80,7 @@ fn use_cache_keys(machines: &Machines, thief: &Thief, edge: usize) -> [u16; 2] {
 #[test]
 fn a_revoked_edge_is_barred_for_good_and_no_other_loses_a_hit() {
     let mut machines = Machines::start();
-    machines.run(0, "publisher set b --purge-from 192.0.2.7");
+    machines.run(0, "publisher set b --purge-from 192.0.2.7 --purge-at-edges");
     let mut second = Some(add_edge(&machines, "lima-2"));
     let thief = Thief::with(&machines, "lima-1.secrets.toml");
     let intake = format!("{}:7400", machines.site.ip(0)).parse().unwrap();

@@ -54,6 +54,9 @@ fn an_approval_says_that_a_file_which_was_never_pulled_was_a_backup() {
     let mut network = Network::founded_on(&first_file());
     network.run(&[Operation::Approve]).unwrap();
     assert!(network.intake.is_restored());
+    // One that was given by mistake must not stand for a later loss.
+    network.skip_versions();
+    assert!(network.intake.awaits_approval());
 }
 
 #[test]

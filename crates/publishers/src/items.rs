@@ -1,0 +1,131 @@
+//! What stored changes and snapshots are made of.
+//!
+//! To add to the format, append a variant to one of the enums below, and write it only where it differs from the
+//! default. Stored bytes and digests then stay as they are. A node that meets a variant which it does not know refuses
+//! the table, and so never goes by a token or a publisher whose terms it has read only in part.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::change::Descent;
+use crate::checksum::{append, checksum_of};
+use crate::former::{FormerHost, FormerPublisher};
+use crate::{Publisher, TokenHash};
+
+/// The most that a version takes, with its tag.
+const VERSION_BYTES: usize = 11;
+/// What a host takes once it is given up, beyond its name and its owner's ID.
+const FORMER_HOST_BYTES: usize = 15;
+/// No name under `.invalid` ever resolves.
+const UNREADABLE_ORIGIN: &str = "http://unreadable.invalid/";
+
+/// The versions in a publisher's [`crate::Entry`], and its hosts' generations.
+#[derive(Serialize, Deserialize)]
+pub struct Dates {
+    pub generations: Vec<u64>,
+    pub since: u64,
+    pub bound_since: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Public<'a> {
+    Publisher { id: &'a str, hosts: Cow<'a, [String]>, origin: &'a str, fields: Vec<PublicField> },
+    Removed(&'a str),
+    RevokedEdge(&'a str),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PublicField {
+    /// In snapshots.
+    Dates(Dates),
+    StalenessBoundS(u32),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Secret<'a> {
+    Publisher(Vec<SecretField<'a>>),
+    RevokedToken([u8; 32]),
+    FormerPublisher(Cow<'a, FormerPublisher>),
+    FormerHost(Cow<'a, FormerHost>),
+    Descent(Descent),
+    // In changes.
+    Request(u64),
+    File(u64),
+    Approval,
+    Rerouted(&'a str),
+    // In snapshots.
+    Table { id: u64, changed_at: u64, is_edited: bool },
+    MadeRequest { request: u64, version: u64 },
+    LastFile { fingerprint: u64, version: u64 },
+    LostAfter(u64),
+    ReroutedAt(&'a str, u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SecretField<'a> {
+    Token([u8; 32], Vec<TokenField>),
+    PurgesPerS(u32),
+    PurgeFrom(Cow<'a, [IpNet]>),
+    PurgeAtEdges,
+    WwwAlias,
+}
+
+/// Whatever narrows or describes a token goes here. A token with none may purge all that its publisher has.
+#[derive(Serialize, Deserialize)]
+pub enum TokenField {}
+
+pub fn public_of<'a>(publisher: &'a Publisher, dates: Option<Dates>) -> Public<'a> {
+    let bound = publisher.staleness_bound_s.map(PublicField::StalenessBoundS);
+    let fields = dates.map(PublicField::Dates).into_iter().chain(bound).collect();
+    let Publisher { id, hosts, origin, .. } = publisher;
+    Public::Publisher { id, hosts: hosts.into(), origin: origin.as_str(), fields }
+}
+
+pub fn secret_of(publisher: &Publisher) -> Secret<'_> {
+    let Publisher { tokens, purges_per_s, purge_from, purge_at_edges, www_alias, .. } = publisher;
+    let tokens = tokens.iter().map(|token| SecretField::Token(token.0, Vec::new()));
+    let others = [
+        purges_per_s.map(SecretField::PurgesPerS),
+        (!purge_from.is_empty()).then(|| SecretField::PurgeFrom(purge_from.into())),
+        purge_at_edges.then_some(SecretField::PurgeAtEdges),
+        www_alias.then_some(SecretField::WwwAlias),
+    ];
+    Secret::Publisher(tokens.chain(others.into_iter().flatten()).collect())
+}
+
+/// One publisher's share of [`crate::Publishers::digest`], and the most that it takes in a snapshot, now or once removed.
+pub fn measure(publisher: &Publisher) -> (u64, usize) {
+    let bytes = append(Vec::new(), &(public_of(publisher, None), secret_of(publisher)));
+    let for_hosts = publisher.hosts.len() * (FORMER_HOST_BYTES + publisher.id.len());
+    (checksum_of(&bytes), bytes.len() + for_hosts + 3 * VERSION_BYTES)
+}
+
+/// Lets publishers with the same origin share one copy of it.
+#[derive(Default)]
+pub struct Origins<'a>(FxHashMap<&'a str, Arc<Url>>);
+
+impl<'a> Origins<'a> {
+    /// Earlier releases could save an origin that cannot be read back. That must cost its publisher alone.
+    pub fn get(&mut self, text: &'a str) -> Arc<Url> {
+        let parse = || text.parse().or_else(|_| UNREADABLE_ORIGIN.parse()).expect("the stand-in is a URL");
+        Arc::clone(self.0.entry(text).or_insert_with(|| Arc::new(parse())))
+    }
+}
+
+pub fn fill_in(publisher: &mut Publisher, fields: Vec<SecretField>) {
+    for field in fields {
+        match field {
+            SecretField::Token(hash, _) => publisher.tokens.push(TokenHash(hash)),
+            SecretField::PurgesPerS(rate) => publisher.purges_per_s = Some(rate),
+            SecretField::PurgeFrom(networks) => publisher.purge_from = networks.into_owned(),
+            SecretField::PurgeAtEdges => publisher.purge_at_edges = true,
+            SecretField::WwwAlias => publisher.www_alias = true,
+        }
+    }
+    publisher.tokens.shrink_to_fit();
+}
