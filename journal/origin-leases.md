@@ -43,13 +43,14 @@ This is the grace period of an NFSv4 server, which ends early when the clients o
 | An edge dies, is cut off, is revoked or is given new keys | Until 80 minutes after that, or until it is heard again |
 | Intakes restart or come back empty, one at a time, or all at once with their files | About 9 s after the last start |
 | A bare majority restarts while the rest are down | Until the rest return, or 80 minutes |
-| A restore, an upgrade from 0.4.0, or most files lost | Until 80 minutes after that, once |
+| A restore, an upgrade from 0.1.0, or most files lost | Until 80 minutes after that, once |
 | The intakes are out of reach for over an hour | Built-in edges answer 503. `origin_lease_s` sets the hour |
 
 The wait is 61 minutes times 11/9, for clocks that err by a tenth each way, counted in steps of 8 s that a peer's clock must witness. In a fleet that loses servers every minute,
 every change of origin takes that long. No design that keeps `done` true can do better, since a dead server and one that is cut off look alike.
 
-A new network cannot tell from blank disks that it is no restore. It goes by its table: one that came from a backup, or outlived the logs, means an earlier network.
+A new network cannot tell from blank disks that it is no restore. It goes by its table: one that came from a backup, or outlived the logs, means an earlier network. A folder with the census of an earlier
+release counts as a file that lists no lease.
 
 ## Unguarded caches
 
@@ -63,3 +64,16 @@ other ports are left to the load balancer, whose check only the module can pass.
 
 It went too. It raised receipts' counts and filled the status page, and needed `forget`. An intake shows the servers that it has heard, and forgets a silent one after ten minutes, or a silent city after an hour.
 For its first 3 s, a new process adds the servers that its peers count and it has yet to hear.
+
+## What went wrong on the way
+
+- **A crash and then a clean stop still cost the hour.** A later process at the same address raised the earlier one's version, but its goodbye could not end that one's lease, since intakes know no order of
+  processes. The edge does: whoever had a lease at its address before its own grant came has ended. So the grant names that process, and the edge's asks say goodbye for it.
+- **The wait for unknown leases began too early.** An intake that has taken new voters may be alone with them, while the old ones go on granting. The model shows the false `done` in ten steps, so the wait begins with a confirmation.
+- **A restore may show only later**, when an edge returns with a newer table. So a network that took itself for new gives that up.
+- **The first model had 35 million states** for three intakes. Nothing can go wrong once the edge has the change or its lease has ended, and leaving those out, with one restart fewer, leaves 286,000.
+- **Receipts of 11 to 13 s in a wave of crashes** were blamed on the census, and were still there without it: p99.9 was 13.6 s, and 13.5 s in 0.4.0, on 37 real processes of a busy machine. The lab's publisher asks each intake in turn,
+  and a restarted one timed the dead edges' leases again from its own start. Reports now call settled whatever is done.
+
+The scripts of the returning intake, the real folders and the revocation beside a change of origin pass unchanged. Those of the revoked edge, the moved edge and the overgrown register need a file or a live upgrade that is gone,
+so `operate/reroutes.rs` and `scripted/origins.rs` show their situations.

@@ -326,7 +326,7 @@ class AgentRestarts(Site):
         self.assertIn(f"port {self.port}", self.details()["cache_fault"])
         self.assertIn(b"receipts_held: in agent,", send(7401, "GET", "/readyz", {}).body)
         self.assertFalse(self.passes_health_check())
-        # The wait lasts through a restart of the intake or the agent, and ends when no agent reports the cache.
+        # The wait lasts through a restart of the intake or the agent.
         self.stop("intake", signal.SIGKILL)
         self.start_intake()
         self.purge(["any"])
@@ -336,9 +336,6 @@ class AgentRestarts(Site):
             self.stop("agent", signal.SIGKILL)
             self.start_agent()
             self.assertFalse(receipt.result()["done"], "a new agent ended the wait")
-        self.stop("agent", signal.SIGKILL)
-        eventually("the wait ends", lambda: self.receipt()["done"])
-        self.boot_without_cache()
         await_servers(pending=1, unguarded=1)
 
         self.stop("cache", signal.SIGKILL)

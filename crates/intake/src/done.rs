@@ -32,8 +32,8 @@ impl Done {
     /// Adds what the latest change of origin waits for.
     pub fn add_to(&self, intake: &Intake, status: &mut IntakeStatus) {
         let table = self.publishers.current();
-        let (places, wait) = intake.misrouting(table.last_rerouted_at());
-        (status.misrouting, status.misrouting_for_s) = (places, wait.as_secs());
+        status.misrouting = intake.misrouting(table.last_rerouted_at());
+        status.misrouting_for_s = intake.misrouting_for(table.last_rerouted_at()).as_secs();
         // Later versions that change no origin have nothing to wait for.
         if status.routes_done >= table.last_rerouted_at() {
             status.routes_done = table.version();

@@ -13,6 +13,8 @@ use larkspur_service::files;
 use larkspur_types::Time;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// What releases without origin leases kept beside it. They are deleted once it exists, or its loss would pass for an upgrade.
+const EARLIER_FILES: [&str; 3] = ["census.json", "servers", "holds"];
 
 /// A thread of its own writes the file, since the disk may hang. It ends when this is dropped.
 pub struct OriginFile(mpsc::Sender<StoredOriginLeases>);
@@ -60,7 +62,14 @@ impl OriginFile {
 
 fn read(path: &Path) -> Result<StoredOriginLeases> {
     let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(StoredOriginLeases::default()),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let is_upgrade = EARLIER_FILES.iter().any(|name| path.with_file_name(name).exists());
+            return Ok(if is_upgrade {
+                StoredOriginLeases::of_earlier_release()
+            } else {
+                Default::default()
+            });
+        }
         bytes => bytes?,
     };
     let (content, checksum) =
@@ -72,5 +81,9 @@ fn read(path: &Path) -> Result<StoredOriginLeases> {
 fn write(path: &Path, stored: &StoredOriginLeases) -> Result<()> {
     let mut bytes = postcard::to_stdvec(stored)?;
     bytes.extend(digest(&SHA256, &bytes).as_ref());
-    files::replace(path, &bytes, files::PRIVATE)
+    files::replace(path, &bytes, files::PRIVATE)?;
+    for earlier in EARLIER_FILES.map(|name| path.with_file_name(name)).iter().filter(|it| it.exists()) {
+        fs::remove_file(earlier).with_context(|| format!("cannot delete {}", earlier.display()))?;
+    }
+    Ok(())
 }

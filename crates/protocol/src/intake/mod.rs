@@ -49,6 +49,7 @@ pub struct Intake {
     granter: Granter,
     early_claims: EarlyClaims,
     origins: OriginLeases,
+    places: origins::Places,
     unguarded: Unguarded,
     fleet: Fleet,
     /// Those that the other intakes have yet to be sent.
@@ -100,6 +101,7 @@ impl Intake {
             granter: Granter::new(intakes),
             early_claims: EarlyClaims::default(),
             origins: OriginLeases::new(own.index, incarnation, own.origin_lease),
+            places: Default::default(),
             unguarded: Unguarded::default(),
             fleet: Fleet::default(),
             unshared: Vec::new(),

@@ -57,7 +57,7 @@ impl Intake {
             || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
         let mut receipt =
             Receipt { done: is_done, ..self.fleet.receipt(now, id, are_leases_done, &self.receipts) };
-        let misrouting = self.misrouting(rerouted_at).0;
+        let misrouting = self.misrouting(rerouted_at);
         receipt.lagging.retain(|city| !misrouting.contains(city));
         receipt.lagging.extend(misrouting);
         receipt

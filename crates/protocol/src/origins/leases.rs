@@ -40,6 +40,8 @@ pub(crate) struct OriginLeases {
     voters: Voters,
     /// Whether the table has shown that an earlier network had these keys.
     is_restored: bool,
+    /// Until it has recovered: whether its disk is from a release that granted none.
+    predates_leases: bool,
     knowledge: Knowledge,
     holders: Holders,
     /// When the present step began, and when this process last recovered.
@@ -74,6 +76,7 @@ impl OriginLeases {
             network: NetworkId::default(),
             voters: Voters::default(),
             is_restored: false,
+            predates_leases: false,
             knowledge: Knowledge::Partial,
             holders: Holders::default(),
             step_began: Time::NEVER,
@@ -94,8 +97,9 @@ impl OriginLeases {
 
     /// Call it before [`Self::recover`].
     pub fn recall(&mut self, stored: StoredOriginLeases) {
-        let StoredOriginLeases { network, voters, is_restored, knowledge, done, holders } = stored;
-        self.is_restored = is_restored;
+        let StoredOriginLeases { network, voters, is_restored, knowledge, done, holders, predates_leases } =
+            stored;
+        (self.is_restored, self.predates_leases) = (is_restored, predates_leases);
         (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
         holders.into_iter().for_each(|holder| self.holders.merge(holder));
     }
@@ -107,6 +111,9 @@ impl OriginLeases {
 
     /// Another process may have noted leases in this index until now.
     pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters) {
+        if std::mem::take(&mut self.predates_leases) && !self.is_restored {
+            (self.network, self.voters, self.knowledge) = (network, voters, Knowledge::Stored);
+        }
         if network != self.network {
             // Leases of the former network are unknown here. Versions keep their meaning only along one line.
             self.done = if network.line() == self.network.line() { self.done } else { 0 };
@@ -310,7 +317,15 @@ impl OriginLeases {
         let recent = steps_in(2 * renewal_interval(self.term)).into();
         let holders = self.holders.begin_write(recent, self.full_steps());
         let Self { network, voters, is_restored, knowledge, done, .. } = *self;
-        Some(StoredOriginLeases { network, voters, is_restored, knowledge, done, holders })
+        Some(StoredOriginLeases {
+            network,
+            voters,
+            is_restored,
+            knowledge,
+            done,
+            holders,
+            predates_leases: false,
+        })
     }
 
     pub fn handle_written(&mut self, now: Time) {

@@ -87,9 +87,16 @@ pub struct StoredOriginLeases {
     pub(super) knowledge: Knowledge,
     pub(super) done: u64,
     pub(super) holders: Vec<OriginHolder>,
+    #[serde(skip)]
+    pub(super) predates_leases: bool,
 }
 
 impl StoredOriginLeases {
+    /// For a data folder that was last used by a release without origin leases. That counts as a file that lists none.
+    pub fn of_earlier_release() -> Self {
+        Self { predates_leases: true, ..Self::default() }
+    }
+
     /// How many processes it lists.
     pub fn holders(&self) -> usize {
         self.holders.len()

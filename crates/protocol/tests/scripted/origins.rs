@@ -63,7 +63,8 @@ fn an_edge_that_is_cut_off_asks_origins_for_an_hour_and_is_waited_for_80_minutes
     net.isolate(&[edge]);
     let version = net.acknowledged_change(0, b"b");
     net.run_while(60 * MINUTE, |net| net.has_origin_lease(edge) && net.has_origin_lease(other));
-    let (places, wait) = net[0].intake().unwrap().misrouting(version);
+    let intake = net[0].intake().unwrap();
+    let (places, wait) = (intake.misrouting(version), intake.misrouting_for(version));
     assert!(places.len() == 1 && (12 * MINUTE..20 * MINUTE).contains(&wait), "{places:?} for {wait:?}");
     net.run_until(MINUTE, |net| !net.has_origin_lease(edge));
     net.run_until(19 * MINUTE, |net| net.routes_done() >= version);
