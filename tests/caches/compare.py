@@ -122,7 +122,7 @@ MARKED = {
 }
 MARKUP = {"nginx": '<!--# include virtual="/0" -->', "varnish": '<esi:include src="/0"/>'}
 
-# No shield shares a reply with one of these, and every config here withholds one that has Mine.
+# No shield shares a reply with one of these but the last. Every config here withholds that, and its body names the read.
 PROTECTIONS = [
     {"Cache-Control": "private"},
     {"Cache-Control": "no-store"},
@@ -166,7 +166,8 @@ class Pages(BaseHTTPRequestHandler):
         text = (
             f"{self.server.name} page {self.path} v{page.version} for {self.headers[page.depends_on]} {seen}"
         )
-        body = f"{text} {page.markup}".encode()
+        read = self.headers["X-Request-Id"] if "Mine" in page.marks else ""
+        body = f"{text} {read} {page.markup}".encode()
         headers = {"Cache-Control": "max-age=3600", "Content-Type": "text/html", "Cache-Tag": f"t{number}"}
         headers |= {"ETag": f'"{hashlib.sha1(body).hexdigest()}"', "Trail": "origin"} | page.marks
         if "Content-Encoding" in headers:
