@@ -14,6 +14,7 @@ use crate::messages::{Log, MOST_COPIES, Neighbours};
 use crate::rank::hash;
 use crate::timing::{
     ASK_INTERVAL, LEAST_HEAD_START, LONGEST_ROUND_TRIP, RARE_ASK_INTERVAL, REGION_ROUND_TRIP, SLOW_AFTER,
+    SPARING_ASK_INTERVAL,
 };
 use crate::view::Surroundings;
 
@@ -24,6 +25,8 @@ pub(crate) type Mask = u128;
 const MOST_IN_A_REGION: usize = 64;
 /// So many of the remaining sites are asked for a chunk that no log has.
 const MOST_FAR_SITES: usize = 24;
+/// A reader fetches from so many at once on its host, in its city, in its region, and beyond.
+const MOST_SOURCES: u32 = 5;
 /// Unanswered asks are counted as well as timed, so that a reader that was paused blames nobody.
 const SILENT_AFTER_ASKS: u32 = 2;
 
@@ -287,7 +290,7 @@ impl Peers {
         logs.sort_by_key(|(_, log)| log.round_trip);
         let logs = logs.into_iter().map(|(slot, log)| {
             let is_nearer = |peer: &Peer| match peer.tier {
-                Tier::Log => 2 * peer.round_trip + ASK_INTERVAL / 2 < log.round_trip,
+                Tier::Log => 2 * peer.round_trip + ASK_INTERVAL / 4 < log.round_trip,
                 tier => tier < Tier::Log && !prefers_logs,
             };
             self.group(Tier::Log, 1 << slot, self.mask(is_nearer))
@@ -321,9 +324,29 @@ impl Peers {
         self.duty == Duty::Feeder
     }
 
-    /// Whether chunks from this tier are new to the nearest readers, who may come for them later.
-    pub fn is_outer(&self, tier: Tier) -> bool {
-        self.iter().any(|(_, peer)| peer.tier < tier && peer.duty < Duty::Feeder)
+    /// Whether this node is the one that brings a chunk from this tier into its city, to its city's members, or into
+    /// its host. It then keeps that for slower readers, and so each of the three has one whole copy.
+    pub fn is_keeper(&self, tier: Tier) -> bool {
+        match tier {
+            Tier::Host | Tier::FeederOnHost => false,
+            Tier::City | Tier::Feeder => self.iter().any(|(_, it)| it.tier < tier && it.duty < Duty::Feeder),
+            Tier::Region | Tier::Log | Tier::Far => true,
+        }
+    }
+
+    /// The peers from which another download may begin. A few sources with wide windows cost less than many with
+    /// narrow ones, and each chunk is whole sooner.
+    pub fn within_limit(&self, in_use: Mask) -> Mask {
+        let classes = [
+            Tier::Host..=Tier::FeederOnHost,
+            Tier::City..=Tier::Feeder,
+            Tier::Region..=Tier::Region,
+            Tier::Log..=Tier::Far,
+        ];
+        let classes = classes.into_iter().map(|tiers| self.mask(|peer| tiers.contains(&peer.tier)));
+        classes
+            .filter(|class| (class & in_use).count_ones() < MOST_SOURCES)
+            .fold(in_use, |all, class| all | class)
     }
 
     /// A chunk has come from this peer.
@@ -397,7 +420,8 @@ impl Peers {
         let round_trip = peer.round_trip.min(LONGEST_ROUND_TRIP);
         match peer.tier {
             Tier::Feeder if self.duty == Duty::Member => RARE_ASK_INTERVAL,
-            Tier::Log => 5 * ASK_INTERVAL,
+            Tier::FeederOnHost | Tier::Feeder if self.duty < Duty::Feeder => SPARING_ASK_INTERVAL,
+            Tier::Log => SPARING_ASK_INTERVAL,
             _ if peer.is_silent(now) => RARE_ASK_INTERVAL / 2,
             _ => ASK_INTERVAL.max(round_trip),
         }
@@ -409,6 +433,6 @@ impl Peers {
         let (since, asks) = peer.unanswered.unwrap_or((now, 0));
         (peer.asked, peer.unanswered) = (Some(now), Some((since, asks + 1)));
         let overdue = (now - since).saturating_sub(peer.round_trip);
-        (overdue.div_duration_f32(5 * ASK_INTERVAL) as u8).clamp(1, MOST_COPIES)
+        (overdue.div_duration_f32(SPARING_ASK_INTERVAL) as u8).clamp(1, MOST_COPIES)
     }
 }

@@ -18,7 +18,8 @@ use crate::relays::Relays;
 use crate::shelf::{MEMORY_BYTES, Shelf, SpoolJob};
 use crate::spans::PackedSpans;
 use crate::timing::{
-    ASK_INTERVAL, CHUNKS_KEPT_FOR, CITY_STALLED_AFTER, PLAN_INTERVAL, RARE_ASK_INTERVAL, RELAY_TRIED_FOR,
+    ALL_READ_WITHIN, ASK_INTERVAL, CHUNKS_KEPT_FOR, CITY_STALLED_AFTER, PLAN_INTERVAL, RARE_ASK_INTERVAL,
+    RELAY_TRIED_FOR, SPARING_ASK_INTERVAL,
 };
 use crate::tracker::Tracker;
 use crate::view::View;
@@ -192,7 +193,7 @@ impl Swarm {
         (self.view, self.delivered_bytes) = (view, 0);
         self.uploads.make_way(self.view.pushed_bytes_per_s);
         self.peers.note_round_trips(&self.view.around);
-        self.tracker.review(now);
+        self.tracker.review(now, self.view.around.feeders.iter().copied().chain([self.settings.address]));
         self.relays.expire(now);
         self.shelf.review(now, &self.view);
         self.renew_wants(now);
@@ -323,7 +324,7 @@ impl Swarm {
         let Some((slot, reading)) = self.peers.find(from).zip(self.reading.as_mut()) else { return };
         if self.peers.hear_offer(now, slot, offer.asked) {
             self.wants.hear_offer(slot, offer);
-            reading.has_news = true;
+            reading.has_news |= !self.wants.has_plenty();
         }
         // An intake goes by the other logs' own reports.
         if let Some(gone) = offer.gone.as_ref().filter(|gone| gone.len() <= self.view.streams.len())
@@ -354,8 +355,7 @@ impl Swarm {
         }
         reading.is_stalled &= !download.tier.is_feeder();
         self.likely_bytes[usize::from(name.stream)] = Some(chunk.blob.bytes.len() * 9 / 8);
-        // So each host, and the seeders of each city, keep one whole copy between them.
-        self.shelf.keep(now, &chunk, self.peers.is_site() || self.peers.is_outer(download.tier));
+        self.shelf.keep(now, &chunk, self.peers.is_keeper(download.tier));
         Some(chunk)
     }
 
@@ -381,7 +381,8 @@ impl Swarm {
             self.wants.plan(now, &outlook);
             (reading.last_plan, reading.has_news) = (if is_round { reading.last_plan } else { now }, false);
             if is_round {
-                reading.next_asks = now + ASK_INTERVAL;
+                reading.next_asks =
+                    now + if self.wants.has_plenty() { SPARING_ASK_INTERVAL } else { ASK_INTERVAL };
                 self.ask(now, &mut reading, &outlook, outlet);
                 self.ask_relay(now, &mut reading, &outlook, outlet);
             }
@@ -408,13 +409,15 @@ impl Swarm {
             slots(download.mask).for_each(|slot| self.peers.note_wait(slot, now - download.began));
         }
         // Once seeders read the logs, chunks come again. They must go on until those come from a feeder.
-        let stays_stalled = reading.is_stalled && !reading.neighbours.seeders.is_empty();
+        let stays_stalled = reading.is_stalled
+            && (!reading.neighbours.seeders.is_empty() || reading.neighbours.city.is_empty());
         reading.is_stalled = stays_stalled || now - reading.last_shared > CITY_STALLED_AFTER;
         let relies_on_feeders = !self.peers.is_site() && !self.view.is_wary && !reading.is_stalled;
         Outlook {
             groups: self.peers.groups(self.view.is_wary),
             live: self.peers.live(now),
             slow: self.peers.slow(),
+            is_early: relies_on_feeders && self.wants.is_long() && now - reading.began < ALL_READ_WITHIN,
             logs: self.peers.mask(|peer| peer.tier == Tier::Log),
             feeders: self.peers.mask(|it| relies_on_feeders && it.tier.is_feeder()),
         }
@@ -471,7 +474,8 @@ impl Swarm {
     /// Begins one download from each source that has room, and returns whether there was any.
     fn begin_downloads(&mut self, now: Time) -> bool {
         let is_idle = |&slot: &usize| self.downloads.is_idle(self.peers.get(slot).address);
-        let all_idle: Mask = slots(self.wants.offering).filter(is_idle).map(|slot| 1 << slot).sum();
+        let all_idle: Mask =
+            slots(self.wants.candidates(&self.peers)).filter(is_idle).map(|slot| 1 << slot).sum();
         let mut idle = all_idle;
         // Deliveries that the node has yet to take should be ones that the shelf holds anyway.
         while idle != 0

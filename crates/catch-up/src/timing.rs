@@ -7,15 +7,19 @@ const fn ms(count: u64) -> Duration {
 /// How often a busy swarm needs a new [`crate::View`].
 pub const VIEW_INTERVAL: Duration = ms(50);
 /// How often a reader asks the next few peers of each tier. On a slow link it asks less often.
-pub(crate) const ASK_INTERVAL: Duration = ms(20);
+pub(crate) const ASK_INTERVAL: Duration = ms(40);
+/// How often it asks any one feeder or log, which many ask. It asks nobody more often while it has plenty to fetch.
+pub(crate) const SPARING_ASK_INTERVAL: Duration = ms(120);
 /// How often it asks a peer that is unlikely to have news, and a member asks for its neighbours.
 pub(crate) const RARE_ASK_INTERVAL: Duration = ms(400);
 /// Offers that come this close together are weighed at once.
-pub(crate) const PLAN_INTERVAL: Duration = ms(8);
+pub(crate) const PLAN_INTERVAL: Duration = ms(16);
 /// The least head start that a reader has over the next in turn. A chunk reaches a neighbour well within it.
 pub(crate) const LEAST_HEAD_START: Duration = ms(200);
 /// A source is slow while its chunks take longer than this, beyond their round trips. That is under 2 MB/s.
 pub(crate) const SLOW_AFTER: Duration = ms(150);
+/// The servers of a city learn that they are behind within this time of each other.
+pub(crate) const ALL_READ_WITHIN: Duration = ms(600);
 /// A member that has had no chunk from its city for this long reads the logs, whatever its feeders say.
 pub(crate) const CITY_STALLED_AFTER: Duration = ms(3000);
 /// A reader to whom no log answers asks the same relay for this long, unless chunks come.

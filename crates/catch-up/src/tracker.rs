@@ -4,7 +4,7 @@
 //! a city of any size in a few hops, and nobody has more than a few dozen peers.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use larkspur_types::Time;
 
@@ -24,7 +24,9 @@ pub(crate) const SEEDERS: usize = 8;
 pub(crate) struct Tracker {
     /// When each last asked.
     readers: BTreeMap<SocketAddr, Time>,
-    /// The readers, in the order of the ring.
+    /// The feeders' hosts have the push to send, and a copy for the seeders. So their members supply no other host.
+    feeders_hosts: Vec<IpAddr>,
+    /// The other readers, in the order of the ring.
     ring: Vec<(u64, SocketAddr)>,
     /// As of the last review.
     seeders: Vec<SocketAddr>,
@@ -36,17 +38,21 @@ impl Tracker {
             *asked = now;
         } else if self.readers.len() < MOST_READERS {
             self.readers.insert(member, now);
+            if self.feeders_hosts.contains(&member.ip()) {
+                return;
+            }
             let entry = (hash(member), member);
             self.ring.insert(self.ring.partition_point(|it| *it < entry), entry);
             self.seeders.extend((self.seeders.len() < SEEDERS).then_some(member));
         }
     }
 
-    pub fn review(&mut self, now: Time) {
+    pub fn review(&mut self, now: Time, feeders: impl Iterator<Item = SocketAddr>) {
+        self.feeders_hosts = feeders.map(|feeder| feeder.ip()).collect();
         self.readers.retain(|_, asked| now - *asked < ASK_STANDS_FOR);
-        if self.ring.len() > self.readers.len() {
-            self.ring.retain(|(_, member)| self.readers.contains_key(member));
-        }
+        let others = self.readers.keys().filter(|member| !self.feeders_hosts.contains(&member.ip()));
+        self.ring = others.map(|&member| (hash(member), member)).collect();
+        self.ring.sort_unstable();
         // Both feeders choose the same, and by another order than the ring's, so that seeders lie all round it.
         let mut order = Vec::from_iter(self.ring.iter().map(|&(hash, member)| (mix(hash), member)));
         if order.len() > SEEDERS {
@@ -84,7 +90,7 @@ mod tests {
             (0..2000_u16).map(|it| SocketAddr::from(([10, 0, (it / 250) as u8, it as u8], 1))),
         );
         members.iter().for_each(|&member| tracker.hear(Time::ZERO, member));
-        tracker.review(Time::ZERO);
+        tracker.review(Time::ZERO, std::iter::empty());
         let lists = Vec::from_iter(members.iter().map(|&it| (it, tracker.neighbours(it, false))));
         assert_eq!(lists.iter().filter(|(_, list)| !list.seeders.is_empty()).count(), SEEDERS);
         assert!(lists.iter().all(|(_, list)| list.city.len() == 11));

@@ -23,6 +23,9 @@ use crate::timing::FAILURE_COUNTS_FOR;
 /// So many chunks are wanted at once. They must cover the time that one takes from the logs to the last reader.
 pub(crate) const MOST_WANTS: usize = 2048;
 
+/// So many chunks take a reader a tenth of a second at full speed.
+const PLENTY: usize = 48;
+
 /// What one nearer peer adds to a place, in head starts. One that has an earlier turn, or is a slow source, adds one.
 const COMING: u32 = 2;
 /// A backlog at a peer that has the chunk usually means that this node is the slow one.
@@ -72,15 +75,19 @@ pub(crate) struct Outlook {
     pub live: Mask,
     pub slow: Mask,
     pub logs: Mask,
-    /// On a member: the feeders on which it relies. While one of them may supply a chunk, it leaves the logs alone.
+    /// On a member: the feeders on which it relies. Until all have declined a chunk, it leaves the logs alone.
     pub feeders: Mask,
+    /// Those may not know yet that they lack the same chunks.
+    pub is_early: bool,
 }
 
 /// A chunk that may be fetched now from any of these sources.
+#[derive(Clone, Copy)]
 struct Choice {
     name: ChunkName,
     sources: Mask,
     is_out_of_turn: bool,
+    is_move: bool,
 }
 
 /// How a catch-up is going, for those who must explain a slow one. The counts are since it began.
@@ -108,14 +115,18 @@ pub(crate) struct Wants {
     /// The whole chunks of all of them, and of those that are not only relayed.
     pub asked: StreamSets,
     pub own: StreamSets,
-    /// The keys of those that are being fetched.
-    fetching: Vec<ChunkName>,
+    /// Those that are being fetched, each with a copy of its download.
+    fetching: Vec<(ChunkName, Download)>,
     /// The best last.
     choices: Vec<Choice>,
     /// At least the sources that some choice names.
-    pub offering: Mask,
+    offering: Mask,
+    /// Some choice may be a move.
+    has_moves: bool,
     /// The peers that offer any of them.
     pub useful: Mask,
+    /// At least those that have declined any.
+    declining: Mask,
     /// Whether some chunk is not to be had from the feeders, and whether one is not to be had from the logs either.
     pub needs_logs: bool,
     pub needs_relay: bool,
@@ -141,13 +152,13 @@ impl Want {
             + unseen
     }
 
-    /// Whether one of these peers has it or may get it.
-    fn may_come_from(&self, peers: Mask, outlook: &Outlook) -> bool {
-        peers & outlook.live & !(self.declined | self.failed) != 0
+    fn needs_logs(&self, outlook: &Outlook) -> bool {
+        !outlook.is_early && outlook.feeders & !(self.declined | self.failed) == 0
     }
 
     fn needs_relay(&self, outlook: &Outlook) -> bool {
-        self.ready & !self.failed == 0 && !self.may_come_from(outlook.feeders | outlook.logs, outlook)
+        let sources = self.ready | outlook.logs & outlook.live & !self.declined;
+        sources & !self.failed == 0 && self.needs_logs(outlook)
     }
 }
 
@@ -161,7 +172,9 @@ impl Wants {
             fetching: Vec::new(),
             choices: Vec::new(),
             offering: 0,
+            has_moves: false,
             useful: 0,
+            declining: 0,
             needs_logs: false,
             needs_relay: false,
             account: Account::default(),
@@ -176,6 +189,16 @@ impl Wants {
         self.all.len() * size_of::<(ChunkName, Want)>()
     }
 
+    /// Whether it has enough to fetch until it next plans.
+    pub fn has_plenty(&self) -> bool {
+        self.choices.len() > PLENTY
+    }
+
+    /// Whether the gap is so long that the whole city may have it.
+    pub fn is_long(&self) -> bool {
+        self.all.len() > PLENTY
+    }
+
     pub fn names(&self) -> impl Iterator<Item = ChunkName> {
         self.all.values().map(|want| want.name)
     }
@@ -185,10 +208,7 @@ impl Wants {
     }
 
     pub fn downloads(&self) -> impl Iterator<Item = (ChunkName, Download)> {
-        self.fetching
-            .iter()
-            .filter_map(|key| self.all.get(key))
-            .filter_map(|it| Some((it.name, it.download?)))
+        self.fetching.iter().copied()
     }
 
     pub fn coming(&self) -> StreamSets {
@@ -238,7 +258,7 @@ impl Wants {
             }
         }
         self.all.retain(|_, want| std::mem::take(&mut want.is_renewed));
-        self.fetching.retain(|key| self.all.contains_key(key));
+        self.fetching.retain(|(name, _)| self.all.contains_key(&name.first()));
         let whole = |want: &Want| (want.name.stream, want.name.whole());
         self.asked = self.all.values().map(whole).collect();
         self.own = self.all.values().filter(|want| want.relays == 0).map(whole).collect();
@@ -260,10 +280,12 @@ impl Wants {
             }
             want.outranking |= outranking(want.name, self.own_hash, newcomers, peers);
         }
+        self.fetching.iter_mut().for_each(|(_, download)| download.mask &= !changed);
         (self.choices, self.offering, self.useful) = (Vec::new(), 0, self.useful & !changed);
     }
 
     pub fn hear_offer(&mut self, slot: usize, offer: &Offer) {
+        self.declining = self.declining & !(1 << slot) | Mask::from(!offer.declined.is_empty()) << slot;
         let [mut is_ready, mut is_coming, mut is_declined] =
             [&offer.ready, &offer.coming, &offer.declined].map(PackedSpans::tester);
         let set = |mask: &mut Mask, is_set: bool| *mask = *mask & !(1 << slot) | Mask::from(is_set) << slot;
@@ -276,6 +298,9 @@ impl Wants {
 
     /// A peer that had declined these has begun to read them.
     pub fn hear_wanted(&mut self, slot: usize, wanted: &PackedSpans) {
+        if self.declining & 1 << slot == 0 {
+            return;
+        }
         let mut is_wanted = wanted.tester();
         for want in self.all.values_mut().filter(|want| want.declined & 1 << slot != 0) {
             want.declined &= !(Mask::from(is_wanted(want.name)) << slot);
@@ -290,7 +315,7 @@ impl Wants {
             if want.failed != 0 && now - want.failed_at > FAILURE_COUNTS_FOR {
                 want.failed = 0;
             }
-            let may_read_logs = !want.may_come_from(outlook.feeders, outlook);
+            let may_read_logs = want.needs_logs(outlook);
             self.needs_logs |= may_read_logs;
             self.needs_relay |= want.needs_relay(outlook);
             self.useful |= want.ready;
@@ -324,12 +349,21 @@ impl Wants {
                 want.since.get_or_insert(now);
                 let shuffled = (index / SHUFFLED_CHUNKS, mix(rank(want.name, self.own_hash)));
                 let order = (want.download.is_some(), least_place > 0, usable.count_ones(), shuffled);
-                choices.push((order, Choice { name: want.name, sources, is_out_of_turn: least_place > 0 }));
+                choices.push((
+                    order,
+                    Choice {
+                        name: want.name,
+                        sources,
+                        is_out_of_turn: least_place > 0,
+                        is_move: want.download.is_some(),
+                    },
+                ));
             } else if want.since.is_none() {
                 held_back.push((&mut want.since, nearest.members & usable));
             }
         }
         self.offering = choices.iter().fold(0, |mask, (_, choice)| mask | choice.sources);
+        self.has_moves = choices.iter().any(|(_, choice)| choice.is_move);
         // While this node is busy with its own turns at a source, the others may well be busy with theirs.
         let busy = self.offering | in_use;
         let is_busy = |sources| {
@@ -342,30 +376,44 @@ impl Wants {
         self.choices = choices.into_iter().map(|(_, choice)| choice).collect();
     }
 
-    /// Begins the best choice that one of the `idle` peers can supply, and returns it with that peer's slot.
+    /// The peers from which a download could begin, if they were idle.
+    pub fn candidates(&self, peers: &Peers) -> Mask {
+        if self.has_moves || self.offering == 0 {
+            self.offering
+        } else {
+            self.offering & peers.within_limit(self.in_use())
+        }
+    }
+
+    /// Begins the best choice that one of the `idle` peers can supply, and returns it with that peer's slot. Only a
+    /// download that moves may add a source beyond the limit.
     pub fn begin(&mut self, now: Time, idle: Mask, peers: &Peers) -> Option<(ChunkName, usize)> {
-        while let Some(place) = self.choices.iter().rposition(|choice| choice.sources & idle != 0) {
-            let Choice { name, sources, is_out_of_turn } = self.choices.remove(place);
+        let open = idle & peers.within_limit(self.in_use());
+        let sources = |choice: &Choice| choice.sources & if choice.is_move { idle } else { open };
+        while let Some(place) = self.choices.iter().rposition(|choice| sources(choice) != 0) {
+            let choice = self.choices.remove(place);
+            let (Choice { name, is_out_of_turn, .. }, sources) = (choice, sources(&choice));
             let Some(want) = self.all.get_mut(&name.first()) else { continue };
             let nearness =
                 |&slot: &usize| (peers.get(slot).tier, rank(name, peers.get(slot).hash ^ self.own_hash));
-            let Some(slot) = slots(sources & idle & want.ready & !want.failed).min_by_key(nearness) else {
+            let Some(slot) = slots(sources & want.ready & !want.failed).min_by_key(nearness) else {
                 continue;
             };
             let (peer, moves) = (peers.get(slot), want.download.map_or(0, |it| it.moves + 1));
             want.download =
                 Some(Download { source: peer.address, tier: peer.tier, began: now, mask: 1 << slot, moves });
-            self.fetching.extend((moves == 0).then_some(name.first()));
+            self.fetching.retain(|&(other, _)| other != want.name);
+            self.fetching.extend(want.download.map(|download| (want.name, download)));
             self.account.moved += u32::from(moves > 0);
             self.account.out_of_turn += u32::from(is_out_of_turn && moves == 0);
             return Some((want.name, slot));
         }
-        self.offering &= !idle;
+        (self.offering, self.has_moves) = (self.offering & !open, false);
         None
     }
 
     fn end_download(&mut self, name: ChunkName) -> Option<(&mut Want, Download)> {
-        self.fetching.retain(|&key| key != name.first());
+        self.fetching.retain(|(other, _)| other.first() != name.first());
         let want = self.all.get_mut(&name.first())?;
         want.download.take().map(|download| (want, download))
     }
