@@ -36,8 +36,8 @@ impl Filter {
 
     /// The one that says whether it may contain the key.
     #[inline]
-    pub fn word(&self, key: Fingerprint) -> &u64 {
-        &self.words[self.place(key)]
+    pub fn word(&self, key: Fingerprint) -> u64 {
+        self.words[self.place(key)]
     }
 
     #[inline]
@@ -72,7 +72,7 @@ mod tests {
             keys.push(key());
             filter.insert(keys[keys.len() - 1]);
         }
-        let may_contain = |key| Filter::admits(*filter.word(key), key);
+        let may_contain = |key| Filter::admits(filter.word(key), key);
         assert!(keys.len() >= 6000 && keys.iter().all(|&key| may_contain(key)));
         assert!((0..10_000).filter(|_| may_contain(key())).count() < 300);
     }

@@ -3,12 +3,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
 use larkspur_types::{Fingerprint, Purge, Time};
 use parking_lot::{Mutex, RwLock};
 
 use crate::bounds::Bounds;
-use crate::index::{BATCH, Index, Mark};
+use crate::index::{BATCH, Batch, Index, Mark};
 use crate::recent::Recent;
 use crate::rule::Purged;
 
@@ -26,6 +25,9 @@ pub struct Gate(Arc<Shared>);
 struct Shared {
     standing: Standing,
     next_fetch: AtomicU64,
+    /// No fetch in flight began before this. It changes only under the state's lock. Older purges need not take that,
+    /// so a thread of low priority that applies them is not stopped while it holds it.
+    fetches_since: AtomicU64,
     index: RwLock<Index>,
     bounds: Mutex<Bounds>,
     state: Mutex<State>,
@@ -99,16 +101,26 @@ impl Gate {
         if drop_by < heard_by {
             self.0.standing.late_until.fetch_max(heard_by.as_nanos(), Ordering::SeqCst);
         }
-        let mut purges = purges.into_iter().peekable();
-        while purges.peek().is_some() {
-            let batch: ArrayVec<Purge, BATCH> = purges.by_ref().take(BATCH).collect();
-            if batch.contains(&Purge::CHECK_ALL) {
+        let (mut purges, mut batch) = (purges.into_iter(), Batch::new());
+        loop {
+            batch.extend(purges.by_ref().take(BATCH));
+            if batch.is_empty() {
+                return;
+            }
+            if batch.iter().fold(false, |found, &purge| found | (purge == Purge::CHECK_ALL)) {
                 self.0.standing.everything.record_late(Purge::CHECK_ALL, drop_by, heard_by);
             }
             // A fetch that ends indexes its keys and then looks at these. This does the reverse, so one sees the other.
-            self.lock().remember(&batch, drop_by, heard_by);
+            if self.0.fetches_since.load(Ordering::SeqCst) <= drop_by.max(heard_by).as_nanos() {
+                let mut state = self.lock();
+                state.remember(&batch, drop_by, heard_by);
+                self.0
+                    .fetches_since
+                    .store(state.oldest_fetch().unwrap_or(Time::NEVER).as_nanos(), Ordering::SeqCst);
+            }
             // Readers go ahead of a waiting writer, which may be waiting for a reader that is not running.
             self.0.index.read_recursive().record(&batch, drop_by, heard_by);
+            batch.clear();
         }
     }
 
@@ -167,6 +179,7 @@ impl Gate {
         let mut state = self.lock();
         let number = self.0.next_fetch.fetch_add(1, Ordering::SeqCst);
         state.in_flight.insert((began, number));
+        self.0.fetches_since.fetch_min(began.as_nanos(), Ordering::SeqCst);
         number
     }
 

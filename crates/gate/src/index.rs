@@ -14,8 +14,10 @@ use crate::rule::Purged;
 /// A table moves all its entries when it grows, with the lock held. Many tables keep that pause short.
 const TABLES: usize = 256;
 
-/// A whole frame.
-pub(crate) const BATCH: usize = 160;
+/// So many purges are looked up together, each with a bit in one word.
+pub(crate) const BATCH: usize = u64::BITS as usize;
+
+pub(crate) type Batch = ArrayVec<Purge, BATCH>;
 
 /// When one key was last purged. Every copy that carries the key points here, so a purge is one write.
 pub(crate) struct Mark {
@@ -45,6 +47,7 @@ pub(crate) struct Index {
     keys: usize,
 }
 
+#[inline]
 fn table_of(key: Fingerprint) -> usize {
     (key.to_bits() >> 1) as usize % TABLES
 }
@@ -54,30 +57,29 @@ impl Index {
         self.keys
     }
 
-    /// Takes at most [`BATCH`] purges. An atomic write waits for memory on its own, so all the
-    /// marks are found and read first, while those waits can overlap.
-    pub fn record(&self, purges: &[Purge], drop_by: Time, heard_by: Time) {
-        if self.filters.is_empty() {
-            return;
-        }
-        let filter = |purge: &Purge| &self.filters[table_of(purge.fingerprint())];
-        let places: ArrayVec<_, BATCH> = purges.iter().map(|it| filter(it).word(it.fingerprint())).collect();
+    /// An atomic write waits for memory on its own, so all the marks are found and read first, while those waits can
+    /// overlap.
+    pub fn record(&self, purges: &Batch, drop_by: Time, heard_by: Time) {
+        let Some(filters) = self.filters.first_chunk::<TABLES>() else { return };
         // A loop that does nothing else has the most reads under way at once, which is three times as fast.
         let mut words = [0; BATCH];
-        for (word, &&place) in words.iter_mut().zip(&places) {
-            *word = place;
+        for (word, purge) in words.iter_mut().zip(purges) {
+            *word = filters[table_of(purge.fingerprint())].word(purge.fingerprint());
         }
-        let words = std::hint::black_box(&words);
-        let passed =
-            purges.iter().zip(words).filter(|&(purge, &word)| Filter::admits(word, purge.fingerprint()));
-        let passed = passed.map(|(purge, _)| purge);
-        let find = |&purge: &Purge| {
-            let key = purge.fingerprint();
-            Some((purge, &**self.tables.get(table_of(key))?.get(&key)?))
-        };
-        let mut found: ArrayVec<_, BATCH> = passed.filter_map(find).collect();
+        let mut passed = 0_u64;
+        for (place, (&word, purge)) in std::hint::black_box(&words).iter().zip(purges).enumerate() {
+            passed |= u64::from(Filter::admits(word, purge.fingerprint())) << place;
+        }
+        let mut found = ArrayVec::<_, BATCH>::new();
+        while passed != 0 {
+            let purge = purges[passed.trailing_zeros() as usize];
+            passed &= passed - 1;
+            if let Some(mark) = self.tables[table_of(purge.fingerprint())].get(&purge.fingerprint()) {
+                found.push((purge, mark));
+            }
+        }
         found.retain(|(_, mark)| mark.purged.hard_before() <= drop_by.max(heard_by));
-        for (purge, mark) in found {
+        for &(purge, mark) in &found {
             mark.purged.record_late(purge, drop_by, heard_by);
         }
     }
