@@ -3,6 +3,8 @@
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc;
 
 use anyhow::{Context, Result};
 use larkspur_protocol::{Position, Skip};
@@ -45,10 +47,15 @@ pub enum TraceEvent {
 }
 
 /// Collects records in memory. The node writes them out from another thread.
+///
+/// Recording takes no lock, for which the protocol thread would wait whenever the bulk thread lost its core.
 pub(crate) struct Trace {
-    unwritten: Mutex<Vec<u8>>,
-    file: Mutex<File>,
+    records: mpsc::Sender<Record>,
+    unwritten: AtomicUsize,
+    file: Mutex<(File, mpsc::Receiver<Record>)>,
 }
+
+type Record = [u8; RECORD_BYTES];
 
 impl Trace {
     pub fn open(path: &Path) -> Result<Self> {
@@ -60,14 +67,15 @@ impl Trace {
             Ok(file)
         };
         let file = open().with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self { unwritten: Mutex::default(), file: Mutex::new(file) })
+        let (records, queue) = mpsc::channel();
+        Ok(Self { records, unwritten: AtomicUsize::new(0), file: Mutex::new((file, queue)) })
     }
 
     fn record(&self, kind: u8, position: Position) {
         let stamp = boot_time().as_nanos().div_ceil(1000) << 8 | u64::from(kind);
-        let mut unwritten = self.unwritten.lock();
-        if unwritten.len() < MAX_UNWRITTEN_BYTES {
-            unwritten.extend_from_slice(&(u128::from(position.0) << 64 | u128::from(stamp)).to_le_bytes());
+        if self.unwritten.load(Relaxed) < MAX_UNWRITTEN_BYTES {
+            self.unwritten.fetch_add(RECORD_BYTES, Relaxed);
+            _ = self.records.send((u128::from(position.0) << 64 | u128::from(stamp)).to_le_bytes());
         }
     }
 }
@@ -91,8 +99,9 @@ impl Observer for Trace {
     }
 
     fn flush(&self) {
-        let mut file = self.file.lock();
-        let bytes = std::mem::take(&mut *self.unwritten.lock());
+        let (file, queue) = &mut *self.file.lock();
+        let bytes = Vec::from_iter(queue.try_iter()).into_flattened();
+        self.unwritten.fetch_sub(bytes.len(), Relaxed);
         if let Err(error) = file.write_all(&bytes) {
             tracing::error!(%error, "cannot write the trace");
         }
@@ -137,7 +146,7 @@ mod tests {
         let trace = Trace::open(&path).unwrap();
         trace.applied(6, position);
         trace.flush();
-        trace.file.lock().write_all(b"torn").unwrap();
+        trace.file.lock().0.write_all(b"torn").unwrap();
         let trace = Trace::open(&path).unwrap();
         trace.skipped(Skip::PastRetention);
         trace.installed(9);
