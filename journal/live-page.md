@@ -30,3 +30,24 @@ so they can say that nothing is served from cache.
 ## Checking
 
 `tests/status-page` runs 95 real edges in 90 cities, and drives Chromium at 1,360 and 380 pixels through these faults, with the watched intake wiped and a head restarted in the middle.
+
+## After the census
+
+Receipts no longer need a count of servers, so the census and `forget` went. An intake now shows whom it has heard, which brought back the first problem: a restarted one knew of no dead server.
+Model testers had also found the page wrong in five states.
+
+| Seen | Cause | Now |
+|---|---|---|
+| In a one-way cut, intakes that refused every purge were green | Being heard passed for being well | Each report already says whether its sender has a majority |
+| A dead city's reads "go to the origin", and a dead agent's readers "must use other servers" | Silence cannot tell dead from cut off, and each text picked one | Both give both outcomes |
+| No dead server was named | Only an unguarded cache sent its name | An edge sends it in its first `About`s, and then in one of eight. The address stands in until one arrives |
+| "0 / 0" and a lag of 0 ms without a majority | Sums and maxima of nothing | "Not known" |
+| On a phone, the notice that the node is silent scrolled away | It was a finding like any other | It sticks to the top, with the figures' time |
+
+| Who remembers the dead across a restart | Verdict |
+|---|---|
+| Nobody, with a note on the page | The page is green in an outage, and alerts clear |
+| A file at each intake | The census again, and a replaced intake has none |
+| **Ask the other intakes whom they have missed for longer than this one has run** | It rides on the question about disks that each already asks every second, and is empty but for a restart in an outage. Nothing is passed on or stored, so it ends when its source forgets |
+
+Restarting every intake during one outage therefore forgets its servers. A name in every `About` was not built: it is about 15 bytes, 2.5 times a second, from every server to every intake.

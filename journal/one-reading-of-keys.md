@@ -71,3 +71,7 @@ Sparing only the top level would have passed the script, and left `/news/a` reva
 ## What still differs
 
 A list file can have columns, and lines that have run together with no scheme between them. Only the command sees a list, so it still adds those readings. Joints at a scheme moved to the intake, where every API gets them.
+
+A spreadsheet with an open quote, or with no telling which column has the keys, is still refused with its line. Purging every cell would send referrers and other sites' links, which get the list refused
+less clearly, and a person is there to mend the file. Four lists were saved again in 147 ways, as Windows and spreadsheets do. Each kept its keys or was refused with the cause, except for two things.
+Accents that were saved apart from their letters would have missed, so that is now one more layer on both sides. And the refusal of a title above a sheet of tags did not say where the heading belongs.

@@ -3,10 +3,11 @@
 use std::borrow::Cow;
 use std::iter::successors;
 
+use icu_normalizer::ComposingNormalizer;
 use percent_encoding::percent_decode;
 
 /// Programs that each escape the same key give `&amp;amp;`.
-const MAX_LAYERS: usize = 3;
+const MAX_LAYERS: usize = 4;
 
 /// A way to escape text.
 #[derive(Clone, Copy)]
@@ -17,6 +18,8 @@ pub enum Escape {
     Percent,
     /// `\/`, `\"` and `\u0026`, as in JSON and in quoted strings.
     Backslash,
+    /// A letter and then its accent, as in the names of files on a Mac.
+    Decomposed,
 }
 
 impl Escape {
@@ -32,6 +35,9 @@ impl Escape {
         let undone: Vec<u8> = match self {
             Self::Html => html_escape::decode_html_entities(str::from_utf8(text).ok()?).as_bytes().into(),
             Self::Percent => percent_decode(text).collect(),
+            Self::Decomposed => {
+                ComposingNormalizer::new_nfc().normalize(str::from_utf8(text).ok()?).as_bytes().into()
+            }
             Self::Backslash => without_backslashes(text),
         };
         (undone != text).then_some(undone)

@@ -7,7 +7,7 @@ use crate::{Escape, KeyError};
 /// Every hit reads one word of memory for each tag. A reply with more is not cached.
 pub const MAX_TAGS: usize = 16_384;
 
-const ESCAPES: [Escape; 3] = [Escape::Html, Escape::Percent, Escape::Backslash];
+const ESCAPES: [Escape; 4] = [Escape::Html, Escape::Percent, Escape::Backslash, Escape::Decomposed];
 
 /// One tag, of any length. Letter case and surrounding blanks make no difference.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

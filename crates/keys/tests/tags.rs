@@ -27,7 +27,8 @@ const TAGS: [&str; 12] = [
     "l'eau",
     "🙂",
 ];
-const ESCAPES: [fn(&str) -> String; 5] = [
+const ESCAPES: [fn(&str) -> String; 6] = [
+    |text| text.replace('é', "e\u{301}").replace('É', "E\u{301}"),
     |text| text.to_owned(),
     |text| text.to_owned(),
     // An escaped bar is part of a tag, so this leaves bars alone.

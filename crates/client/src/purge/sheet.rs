@@ -45,7 +45,7 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     };
     let [column] = candidates[..] else {
         bail!(
-            "cannot tell which column has the keys: give it, and no other, the heading {:?}",
+            "cannot tell which column has the keys: give it, and no other, the heading {:?} in the first row",
             kind.name().to_lowercase()
         )
     };

@@ -24,10 +24,6 @@ const TOTAL_BURST: Duration = Duration::from_millis(50);
 /// keeps to the promised rate can still stall and catch up.
 const MODEST_PER_S: u32 = 50_000;
 const MODEST_BURST: Duration = Duration::from_millis(1000 * MAX_BURST_PURGES as u64 / MODEST_PER_S as u64);
-/// A publisher this far ahead of its rate is heavy. Only those are refused while the whole allowance is overdrawn.
-const HEAVY_LEAD: Duration = Duration::from_millis(100);
-/// At a small share, one modest request gives that lead. So it must also have sent a second's worth lately, or this many.
-const HEAVY_PURGES: u32 = 5_000;
 
 /// A publisher that sends more requests than this in a window counts as busy.
 const QUIET_REQUESTS: u32 = 32;
@@ -45,6 +41,8 @@ pub struct Verdict {
 #[derive(Default)]
 struct Account {
     bucket: TokenBucket,
+    /// What it has sent since its rate last paid for everything.
+    purges_unpaused: u64,
     purges_in_window: u64,
     lasting_demand_per_s: f64,
     limit_per_s: u32,
@@ -56,12 +54,6 @@ struct Account {
 impl Account {
     fn delay(&self, now: Time) -> Duration {
         self.bucket.ready_at() - now
-    }
-
-    fn is_heavy(&self, now: Time, purges_per_s: u32) -> bool {
-        let sent_lately =
-            self.lasting_demand_per_s * DEMAND_FADES_IN.as_secs_f64() + self.purges_in_window as f64;
-        !self.bucket.is_unused(now + HEAVY_LEAD) && sent_lately >= purges_per_s.min(HEAVY_PURGES).into()
     }
 }
 
@@ -123,8 +115,14 @@ impl Rates {
             Duration::from_secs(1).min(Duration::from_secs(MAX_BURST_PURGES.into()) / limit_per_s.max(1));
         account.bucket.set_rate(purges_per_s.into(), burst);
         let delay = account.delay(now);
+        if account.bucket.is_unused(now) {
+            account.purges_unpaused = 0;
+        }
+        // Only these are refused while the whole allowance is overdrawn. One that sends less than its rate in one
+        // bunch each second is paid up before the next, and so never is.
+        let is_heavy = account.purges_unpaused >= purges_per_s.into();
         let is_modest = self.modest.is_ready(now);
-        let must_give_way = !is_modest && !self.total.is_ready(now) && account.is_heavy(now, purges_per_s);
+        let must_give_way = !is_modest && !self.total.is_ready(now) && is_heavy;
         account.slowed_in_window |= must_give_way || !delay.is_zero();
         if must_give_way || delay > self.longest_delay {
             let delay = delay.max(self.total.ready_at() - now);
@@ -134,6 +132,7 @@ impl Rates {
         self.total.spend(now, purges);
         // An overdrawn bucket is charged no more, or a flood's debt would outlast the flood.
         self.modest.spend(now, if is_modest { purges } else { 0 });
+        account.purges_unpaused += purges as u64;
         account.purges_in_window += purges as u64;
         self.purges_in_window += purges as u64;
         account.requests_in_window += u32::from(purges > 0);
@@ -246,7 +245,7 @@ mod tests {
     #[test]
     fn while_the_allowance_is_overdrawn_only_heavy_publishers_are_refused() {
         let mut rates = rates();
-        let mut admits = |ms, publisher, purges| rates.charge(at_ms(ms), publisher, 50_000, purges).admitted;
+        let mut admits = |ms, publisher, purges| rates.charge(at_ms(ms), publisher, 20_000, purges).admitted;
         assert!(admits(0, "heavy", 10_000) && admits(0, "heavy", 10_001));
         assert!(!admits(0, "heavy", 1));
         assert!(admits(0, "light", 100) && admits(0, "light", 100));
@@ -272,10 +271,8 @@ mod tests {
         }
     }
 
-    /// What is left of its last bunches counts with this one, and together they make it heavy.
     #[test]
-    #[should_panic(expected = "a publisher below its share was refused")]
-    fn known_issue_a_publisher_that_sends_most_of_its_share_in_one_bunch_is_refused_in_a_flood() {
+    fn a_publisher_that_sends_most_of_its_share_in_one_bunch_is_not_refused_in_a_flood() {
         for (ms, verdict) in bunches_in_a_flood(10, 100) {
             assert!(verdict.purges_per_s > 1_000, "its share is {}", verdict.purges_per_s);
             assert!(verdict.admitted, "a publisher below its share was refused at {ms} ms");

@@ -19,8 +19,11 @@ pub fn read(kind: Kind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear
     if let Err(cause @ (KeyError::TooLong | KeyError::ControlCharacter)) = Url::parse(text) {
         return Err(cause.into());
     }
-    let layers: Vec<_> =
-        Escape::layers(&[Escape::Html, Escape::Backslash], without_comment(text.trim_ascii())).collect();
+    let layers: Vec<_> = Escape::layers(
+        &[Escape::Html, Escape::Backslash, Escape::Decomposed],
+        without_comment(text.trim_ascii()),
+    )
+    .collect();
     // The likeliest reading has no escape left.
     for layer in layers.iter().rev() {
         let whole = larkspur_keys::text(layer);

@@ -35,6 +35,7 @@ fn every_reading_of_a_key_is_purged() {
             &["url:p0.example/p?a=1&amp;amp;b=2", "url:p0.example/p?a=1&amp;b=2", "url:p0.example/p?a=1&b=2"],
         ),
         ("urls", r"https:\/\/p0.example\/a?b=1\u0026c=2", &["url:p0.example/a?b=1&c=2"]),
+        ("urls", "p0.example/cre\u{300}me", &["url:p0.example/cre\u{300}me", "url:p0.example/crème"]),
         ("urls", "<https://p0.example/a>", &["url:p0.example/a"]),
         ("urls", "p0.example/a # see *.jpg", &["url:p0.example/a"]),
         ("urls", "p0.example/a #why", &["url:p0.example/a", "url:p0.example/a%20"]),

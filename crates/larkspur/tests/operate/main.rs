@@ -39,6 +39,8 @@ fn init_keeps_secrets_private_and_never_overwrites() {
     site.ok("init --dir mixed --one-disk-trial --intake oslo=192.0.2.1 --edge lima=192.0.2.2 --agent lima=192.0.2.3");
     let checked = site.ok("check --config mixed/agent-lima-2.toml");
     assert!(checked.starts_with("ok: agent in lima") && checked.ends_with("enrolled as lima-2"), "{checked}");
+    let edge = fs::read_to_string(site.path().join("mixed/edge-lima-1.toml")).unwrap();
+    assert!(edge.contains(r#"data = "/var/lib/larkspur/edge""#), "{edge}");
 
     let error = site.refused("init --dir new --intake oslo=192.0.2.1 --intake Oslo=192.0.2.2");
     assert!(error.contains("a city of its own") && !site.path().join("new").exists());
@@ -76,6 +78,16 @@ fn tokens_change_without_a_restart() {
     site.ok(&format!("token revoke {first_id}"));
     eventually("the token is refused", || site.purge(0, &token) == 401);
     assert_eq!(site.purge(0, &second), 200);
+}
+
+#[test]
+fn explain_takes_the_name_that_an_edge_was_enrolled_under() {
+    let site = Site::init();
+    let _daemons = site.start_all();
+    site.add_publisher();
+    let explain = |name| site.run(&format!("explain news.example/ --edge {name} --admin {}", site.admin(0)));
+    eventually("the edge answers", || explain("lima-1").status.success());
+    assert!(String::from_utf8_lossy(&explain("lima-2").stderr).contains("no edge named"));
 }
 
 #[test]

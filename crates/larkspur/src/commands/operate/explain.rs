@@ -16,7 +16,7 @@ pub struct Args {
     /// Ask every edge in this city. Without it or --edge, edges in every city are asked
     #[arg(long)]
     city: Option<String>,
-    /// Ask one edge, by the name in a reply's Larkspur-Edge header
+    /// Ask one edge, by the name in a reply's Larkspur-Edge header or the one that it was enrolled under
     #[arg(long, value_name = "NAME")]
     edge: Option<String>,
     #[command(flatten)]

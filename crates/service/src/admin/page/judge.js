@@ -12,6 +12,7 @@ const LOSSY_PERCENT = 5;
 const BAD_SHARE_OUT = 0.25;
 
 const CUT_OFF_AFTER_LOSS = "cut off after heavy loss";
+const REFUSING = "refusing purges";
 const FROM_ORIGIN = "Every read there goes to the origin, or fails if the origin does";
 
 /** What an edge may report of itself, worst first. With `isOut`, it does not count as serving from cache. */
@@ -78,14 +79,15 @@ export function judgeCities(intake) {
   return intake.cities.map(judge).sort(order);
 }
 
-export function judgeIntake(peer) {
+/** `isRefusing` is for the intake that serves the page, which knows of more reasons than a missing majority. */
+export function judgeIntake(peer, isRefusing) {
   if (peer.disk_failed) return { tone: "bad", state: "disk failed" };
   if (peer.standing !== "voting") {
     return { tone: "note", state: `${peer.standing}, ${judgeIntake({ ...peer, standing: "voting" }).state}` };
   }
   if (peer.silent_ms === null) return { tone: "bad", state: "never heard" };
   if (peer.silent_ms >= SILENT_MS) return { tone: "bad", state: `silent ${duration(peer.silent_ms)}` };
-  if (peer.lacks_majority) return { tone: "bad", state: "refusing purges" };
+  if (peer.lacks_majority || (isRefusing && peer.recovered)) return { tone: "bad", state: REFUSING };
   return peer.recovered ? { tone: "good", state: "up" } : { tone: "warn", state: "recovering" };
 }
 
@@ -146,21 +148,22 @@ function* readerFindings(cities) {
 export const voters = (intakes) => intakes.filter((intake) => intake.standing === "voting");
 
 function publisherFinding(status, intakes, cities) {
-  const out = intakes.filter((intake) => intake.tone !== "good");
+  // When this one refuses, those that refuse with it are not the cause.
+  const out = intakes.filter((intake) => intake.tone !== "good" && !(status.trouble && intake.state === REFUSING));
   const spare = intakes.length - out.length - (Math.floor(intakes.length / 2) + 1);
   const missing = `${out.length} of ${counted(intakes.length, "intake")} (${names(out.map((intake) => intake.city))})`;
   if (status.intake.state === "disk_failed") {
     return ["bad", `Purges are refused here, since this intake's disk has failed or is full: ${status.details.disk_failure}. Publishers must use another intake.`];
   }
   if (status.trouble && spare >= 0) return ["bad", `Purges are refused here: ${status.trouble}. Publishers must use another intake.`];
-  if (status.trouble || spare < 0) {
+  if (status.trouble || (spare < 0 && out.every((intake) => intake.state !== REFUSING))) {
     const elsewhere = cities.some((city) => city.confirmed > 0)
       ? "Some edges still serve from cache, so other intakes may accept them"
       : "Unless this intake is the one cut off, they are refused everywhere";
     return ["bad", `Purges are refused here, for want of ${missing}. ${elsewhere}.`];
   }
   if (out.length === 0) return ["good", "Purges are accepted."];
-  return spare === 0
+  return spare <= 0
     ? ["bad", `Purges are accepted without ${missing}. If one more fails, all are refused and every read goes to the origin.`]
     : ["warn", `Purges are accepted without ${missing}. ${spare} more may fail.`];
 }

@@ -33,7 +33,7 @@ function purgeRate(node) {
 
 function showNetwork(status) {
   const { node, intakes: peers } = status.intake;
-  const intakes = peers.filter((peer) => peer.standing !== "removed").map((peer) => ({ ...peer, ...judgeIntake(peer) }));
+  const intakes = peers.filter((peer) => peer.standing !== "removed").map((peer) => ({ ...peer, ...judgeIntake(peer, peer.address === status.address && !status.ready) }));
   const places = judgeCities(status.intake);
   const cities = places.filter((city) => city.servers > 0);
   showFindings(networkFindings(status, intakes, cities));
