@@ -1,6 +1,9 @@
 //! Intakes come back without a revocation. They take no purge until an operator has approved their table.
 
 use std::fs;
+use std::process::Command;
+
+use larkspur_harness::Signal;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
@@ -86,4 +89,22 @@ fn with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_ho
     machines.daemons[EDGE] = None;
     machines.restart(&[0, 1, 2]);
     assert_eq!(machines.tokens.each_ref().map(|token| machines.site.purge(0, token)), [401, 200]);
+}
+
+#[test]
+fn folders_that_are_all_put_back_from_copies_are_held_once_an_edge_has_shown_the_loss() {
+    let mut machines = Machines::start();
+    let (file, site) = (machines.file(0), machines.site.path().to_owned());
+    let data = |intake: usize, name| site.join(NODES[intake]).join(name);
+    for intake in 0..EDGE {
+        machines.signal(intake, Signal::STOP);
+        let copy = Command::new("cp").arg("-a").args([data(intake, "data"), data(intake, "copy")]).status();
+        assert!(copy.unwrap().success());
+        machines.signal(intake, Signal::CONT);
+    }
+    lose_a_revocation(&mut machines, &file);
+    (0..EDGE).for_each(|intake| fs::rename(data(intake, "copy"), data(intake, "data")).unwrap());
+    machines.start_intakes();
+    await_the_alarm(&machines, "CHANGES LOST");
+    repeat_the_revocation_and_approve(&machines);
 }
