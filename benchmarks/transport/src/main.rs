@@ -18,6 +18,7 @@ fn cases() -> Vec<(&'static str, Case)> {
         ("A shared machine", machine.clone()),
         ("A shared machine, 20 readers", Case { readers: 20, ..machine.clone() }),
         ("A shared machine, hosts frozen 30%", Case { stalls_percent: 30.0, ..machine.clone() }),
+        ("A shared machine, hosts frozen 80%", Case { stalls_percent: 80.0, ..machine.clone() }),
         ("A shared machine, after a flood", Case { flood_s: 1.0..4.0, queue_ms: 60.0, ..machine }),
         ("20 Mbit/s, 2 s of queue, 12 readers", Case { readers: 12, ..Case::thin_city(20.0, 2000.0) }),
         ("20 Mbit/s, 2 s of queue", Case::thin_city(20.0, 2000.0)),

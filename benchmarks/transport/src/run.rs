@@ -83,9 +83,12 @@ fn sample(hosts: &mut [Box<dyn Host>], case: &Case) -> (Vec<Duration>, Vec<usize
         for (number, host) in hosts.iter_mut().enumerate() {
             if next_turns[number] <= now {
                 let inbox = std::mem::take(&mut inboxes[number]);
-                host.turn(now, inbox, &mut |to, bytes| network.send(now, number, to, bytes));
                 let stall_ms = if random.f64() < stall_chance { random.u64(STALL_MS) } else { 0 };
-                next_turns[number] = now + BULK_BURST + Duration::from_millis(stall_ms);
+                let resumes = now + Duration::from_millis(stall_ms);
+                // Half of the stalls strike between reading the clock and sending.
+                let sent = if random.bool() { resumes } else { now };
+                host.turn(now, inbox, &mut |to, bytes| network.send(sent, number, to, bytes));
+                next_turns[number] = resumes + BULK_BURST;
             }
         }
         if now - Time::ZERO >= SAMPLE_INTERVAL * queues.len() as u32 {

@@ -69,6 +69,7 @@ pub(crate) struct Controller {
     most_rate: f32,
     capacity: Capacity,
     least_round_trip: Duration,
+    recent_delay: LeastDelay,
     least_delay: LeastDelay,
     least_wait: LeastDelay,
     last_queueing: Duration,
@@ -79,8 +80,8 @@ pub(crate) struct Controller {
     last_clear: Time,
     last_queued: Option<Time>,
     has_sample: bool,
-    /// When the source sent the newest piece that has come, on the reader's clock less the way there.
-    newest_sent: Time,
+    /// When the source sent the last piece that came, on the reader's clock less the way there.
+    last_sent: Time,
     jitter: Duration,
 }
 
@@ -94,6 +95,7 @@ impl Controller {
             most_rate,
             capacity: Capacity::default(),
             least_round_trip: round_trip,
+            recent_delay: LeastDelay { least: [Duration::MAX; 2], ..LeastDelay::new(now, 2 * BULK_BURST) },
             least_delay: LeastDelay::new(now, QUEUE_STANDS_AFTER),
             least_wait: LeastDelay::new(now, QUEUE_STANDS_AFTER / 8),
             last_queueing: Duration::ZERO,
@@ -102,7 +104,7 @@ impl Controller {
             last_clear: now,
             last_queued: None,
             has_sample: false,
-            newest_sent: Time::ZERO,
+            last_sent: Time::ZERO,
             jitter: Duration::ZERO,
         }
     }
@@ -161,9 +163,10 @@ impl Controller {
 
     /// Takes when each piece was sent, in the order in which they came.
     pub fn notice_order(&mut self, sent: Time) {
-        let held = (self.newest_sent - sent).saturating_sub(SLIGHT_JITTER);
-        self.jitter = held.max(self.jitter - self.jitter / JITTER_KEPT_FOR_PIECES);
-        self.newest_sent = self.newest_sent.max(sent);
+        let held = (std::mem::replace(&mut self.last_sent, sent) - sent).saturating_sub(SLIGHT_JITTER);
+        // A host that stalls between reading its clock and sending seems to step back too, but only once.
+        self.jitter =
+            held.clamp(self.jitter - self.jitter / JITTER_KEPT_FOR_PIECES, self.jitter + SLIGHT_JITTER);
     }
 
     /// Of the pieces that were `sent` in one answer, so many have `come`, the last of them `spread` after the first.
@@ -216,7 +219,8 @@ impl Controller {
     /// How much of a round trip was spent in queues.
     fn queueing(&mut self, now: Time, round_trip: Duration) -> Duration {
         self.least_round_trip = self.least_round_trip.min(round_trip);
-        let delay = round_trip - self.least_round_trip;
+        // A queue delays every answer, and a stall only those of one turn.
+        let delay = self.recent_delay.add(now, round_trip - self.least_round_trip);
         let standing = self.least_delay.add(now, delay);
         // On a very thin link a few pieces are a long queue.
         let few_pieces_s = self.capacity.pieces_per_s().map_or(0.0, |rate| FIRST_PIECES / rate.max(1.0));

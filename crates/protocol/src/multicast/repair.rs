@@ -177,7 +177,8 @@ impl Puller {
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| stream.held.gaps(span));
-        let wants = lacking.map(|span| Want {
+        let has_room = self.queue < LONGEST_QUEUE;
+        let wants = lacking.filter(|gap| has_room || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
             stream: index,
             span,
             holder,
@@ -203,8 +204,11 @@ impl Puller {
             [&mut self.pushed_frames, &mut self.ordered_frames, &mut self.repaired_frames]
                 .map(std::mem::take);
         let is_wasteful = ordered.saturating_sub(repaired) > usize::from(MAX_TRIES) + (pushed + repaired) / 2;
-        self.backoff =
-            if is_wasteful { MAX_BACKOFF.min(self.backoff + 2) } else { self.backoff.saturating_sub(1) };
+        self.backoff = if is_wasteful || self.queue >= LONGEST_QUEUE {
+            MAX_BACKOFF.min(self.backoff + 2)
+        } else {
+            self.backoff.saturating_sub(1)
+        };
     }
 
     /// A full link has little room for repairs.

@@ -21,10 +21,6 @@ pub(crate) const LATE_AFTER: Duration = ms(20);
 pub(crate) const LONGEST_QUEUE: Duration = ms(250);
 /// A link is full when frames have queued and been lost for this long. A stall's backlog is read far sooner.
 pub(crate) const FULL_AFTER: Duration = ms(60);
-/// Answers that have all been late for this long stand in a queue, or come by a longer path.
-pub(crate) const QUEUE_STANDS_AFTER: Duration = ms(500);
-/// No change of path adds so much to a round trip.
-pub(crate) const DEEP_QUEUE: Duration = ms(600);
 /// A feeder whose link has filled sheds its copies for this long, unless the load falls.
 pub(crate) const THIN_FOR: Duration = secs(20);
 /// The more sites there are, the longer the direct push waits, so that it takes as many datagrams in any fleet.

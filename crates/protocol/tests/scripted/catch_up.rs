@@ -280,7 +280,11 @@ fn a_gap_of_many_epochs_takes_only_a_few_round_trips() {
 }
 
 /// Whether an edge that has missed 20 s of 3,300 purges a second is back within 30 s, while they go on.
-pub fn catches_up_beside_the_push(net: &mut Net, edge: NodeId, narrow_link: impl FnOnce(&mut Net)) -> bool {
+pub fn catches_up_beside_the_push(
+    net: &mut Net,
+    edges: &[NodeId],
+    narrow_link: impl FnOnce(&mut Net),
+) -> bool {
     let purge_for = |net: &mut Net, seconds: usize| {
         for step in 0..seconds * 1000 / 3 {
             net.submit(step % 3, 10);
@@ -288,18 +292,18 @@ pub fn catches_up_beside_the_push(net: &mut Net, edge: NodeId, narrow_link: impl
         }
     };
     net.checks_promises = false;
-    net.isolate(&[edge]);
+    net.isolate(edges);
     purge_for(net, 20);
     net.heal();
     narrow_link(net);
     purge_for(net, 30);
-    net.is_serving(edge)
+    edges.iter().all(|&edge| net.is_serving(edge))
 }
 
 /// The purges take a fifth of the link, and the backlog would take six seconds of it.
 #[test]
 fn an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push() {
     let (mut net, edges) = far_cities(1, Tuning::default());
-    assert!(catches_up_beside_the_push(&mut net, edges[0], |net| net.throttle(edges[0], 1.0)));
+    assert!(catches_up_beside_the_push(&mut net, &edges[..1], |net| net.throttle(edges[0], 1.0)));
     assert_eq!(net[edges[0]].host.last_resorts(), []);
 }

@@ -269,7 +269,7 @@ fn catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it() {
 fn an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time() {
     for queue in [secs(1), secs(2)] {
         let (mut net, edges) = region(1, 1, ms(40));
-        let is_in_time = catches_up_beside_the_push(&mut net, edges[0], |net| share_link(net, 0.8, queue));
+        let is_in_time = catches_up_beside_the_push(&mut net, &edges[..1], |net| share_link(net, 0.8, queue));
         assert!(is_in_time, "the push makes way too late behind {queue:?} of queue");
     }
 }
@@ -279,7 +279,18 @@ fn an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time() {
 fn two_feeders_on_a_link_that_the_push_half_fills_catch_up_in_time() {
     for delay in [20, 30, 40, 50, 60] {
         let (mut net, edges) = region(1, 2, ms(delay));
-        let is_in_time = catches_up_beside_the_push(&mut net, edges[0], |net| share_link(net, 0.8, secs(1)));
+        let is_in_time =
+            catches_up_beside_the_push(&mut net, &edges[..1], |net| share_link(net, 0.8, secs(1)));
+        assert!(is_in_time, "the city catches up late");
+    }
+}
+
+/// Finding that the link is thin and draining its queue take 8 s, and the backlog needs 14 s of what the push leaves.
+#[test]
+fn a_whole_city_on_a_link_that_the_push_half_fills_catches_up_in_time() {
+    for delay in [20, 30, 40, 50, 60] {
+        let (mut net, edges) = region(1, 2, ms(delay));
+        let is_in_time = catches_up_beside_the_push(&mut net, &edges, |net| share_link(net, 0.8, secs(1)));
         assert!(is_in_time, "the city catches up late");
     }
 }

@@ -10,7 +10,7 @@ use larkspur_types::Time;
 
 use crate::backpressure::Queue;
 use crate::contact::Contact;
-use crate::timing::{DEEP_QUEUE, FULL_AFTER, LATE_AFTER, LONGEST_QUEUE, QUEUE_STANDS_AFTER, THIN_FOR};
+use crate::timing::{FULL_AFTER, LATE_AFTER, LONGEST_QUEUE, THIN_FOR};
 use crate::wire::LinkState;
 
 /// The shares of lost and of late answers are averages over about so many.
@@ -49,12 +49,8 @@ pub(super) struct Health {
     queue: Duration,
     /// When the last two answers came that had met no queue, the earlier first.
     unqueued: [Time; 2],
-    /// When an answer last came that was not late, and one that had met no deep queue.
-    last_prompt: Time,
-    last_shallow: Time,
-    last_answer: Time,
     /// How much longer the last few answers took than their paths ever have.
-    queueings: [Duration; 3],
+    queueings: [Duration; 4],
     /// When the link was last found full, and until when it counts as thin.
     thin: Option<Range<Time>>,
     /// Since then.
@@ -69,16 +65,28 @@ impl Health {
     /// Takes another city's answer to an ask that was sent at `asked`, before the contact does.
     pub fn hear(&mut self, now: Time, contact: &Contact, asked: Time) {
         let queueing = (now - asked).saturating_sub(contact.shortest_round_trip());
-        self.hear_standing_queue(now, queueing);
+        self.queueings.rotate_left(1);
+        self.queueings[0] = queueing;
         let by = (now - asked).saturating_sub(contact.round_trip());
         // Otherwise the end of a split would look like heavy loss, and a longer path or a freeze like a queue.
-        if contact.is_lost(now) || !contact.has_answered() || by > LONGEST_QUEUE {
-            return;
-        }
-        if let Some(was_lost) = contact.shows_loss(asked) {
+        let is_usual = !contact.is_lost(now) && contact.has_answered() && by <= LONGEST_QUEUE;
+        if self.is_steadily_late() && queueing > LONGEST_QUEUE {
+            (0..=contact.asks_passed(asked)).for_each(|ask| self.lost.add(ask > 0, BAD_LOST_SHARES));
+        } else if let Some(was_lost) = contact.shows_loss(asked).filter(|_| is_usual) {
             self.lost.add(was_lost, BAD_LOST_SHARES);
         }
-        if queueing < LATE_AFTER / 4 && contact.is_measured() {
+        // Frames cannot show a queue that stood before they came, as after a heal. Catch-up keeps queues short, so one
+        // that overflows is the push's own. A longer path loses nothing, and jitter and a busy host are not steady.
+        if self.lost.is_bad
+            && self.is_steadily_late()
+            && self.thin.as_ref().is_none_or(|thin| thin.end <= now)
+        {
+            (self.thin, self.peak_purges_per_s) = (Some(now..now + THIN_FOR), 0);
+        }
+        if !is_usual {
+            return;
+        }
+        if by < LATE_AFTER / 4 && contact.is_measured() {
             self.unqueued = [self.unqueued[1], now];
         }
         self.late.add(by > LATE_AFTER, BAD_LATE_SHARES);
@@ -87,21 +95,12 @@ impl Health {
         }
     }
 
-    /// Frames cannot show a queue that stood before they came, as after a heal. Catch-up keeps queues short, so one that
-    /// stands, and is deep or loses much, is the push's own. A busy host makes neither, nor does a longer path.
-    fn hear_standing_queue(&mut self, now: Time, queueing: Duration) {
-        self.queueings = [self.queueings[1], self.queueings[2], queueing];
-        let was_silent = now - std::mem::replace(&mut self.last_answer, now) > 2 * QUEUE_STANDS_AFTER;
-        if queueing < LATE_AFTER || was_silent {
-            self.last_prompt = now;
-        }
-        if queueing < DEEP_QUEUE || was_silent {
-            self.last_shallow = now;
-        }
-        let since = if self.lost.is_bad { self.last_prompt } else { self.last_shallow };
-        if now - since > QUEUE_STANDS_AFTER && self.thin.as_ref().is_none_or(|thin| thin.end <= now) {
-            (self.thin, self.peak_purges_per_s) = (Some(now..now + THIN_FOR), 0);
-        }
+    /// Whether the last answers were all late by about the same time, as behind a queue that is full.
+    fn is_steadily_late(&self) -> bool {
+        let [least, most] = [Duration::min, Duration::max].map(|it| self.queueings.into_iter().reduce(it));
+        least
+            .zip(most)
+            .is_some_and(|(least, most)| least >= LATE_AFTER && most - least < least / 8 + LATE_AFTER / 2)
     }
 
     /// A link is full when every frame queues and many are lost. A busy machine or a longer path loses none. Each
@@ -160,7 +159,7 @@ impl Health {
 
     /// It may be a path that has grown. Answers that lay in a frozen process add only so much.
     pub fn standing_queue(&self) -> Duration {
-        self.queueings.into_iter().fold(2 * DEEP_QUEUE, Duration::min)
+        self.queueings.into_iter().fold(4 * LONGEST_QUEUE, Duration::min)
     }
 
     pub fn is_lossy(&self) -> bool {
