@@ -66,3 +66,29 @@ The price is that a shield which has lost its copy learns nothing from its child
 The shield adds no `Age` either. The label says how long it has held the copy, and the child backdates its own after its config has run. That replaces guessing whether a VCL's lifetime allows for age.
 
 One case costs the origin more. If it gives the shield no reply, the child tries it once itself, since only then are its reader's error page and stale copy what they would have been.
+
+## What the property found
+
+`tests/caches/compare.py` draws a config and seven pages, and sends 200 reads and purges to three children with no shield and to three with one. Every reply must be the same, and the second fleet must never have cost more.
+
+| Run | Result |
+|---|---|
+| The first, of 84 cases | Three cost the origin one request more. A shield whose origin gave a 500 fell back to its own copy, even one too old for that child, which then asked the origin. A child now gets the failure |
+| After that | 290 cases passed, in three runs whose seeds partly overlap |
+| With only `Cookie`, `Authorization` and `Range` in the shield's key | 7 of 19 cases fail |
+| With a child that takes a copy which its config withholds | 1 of 19, and 4 once such a page names its read |
+
+I had also compared ranges of bodies that Varnish streams. Those differ with no shield too, by how much has arrived.
+
+Writing the test showed one more thing. A shield asks the origin of the request's `Host`, where a child's config may have one backend for all hosts and no host in its key.
+Another publisher's page could then have been stored for this one's readers. So a copy that came through a shield is never given to another publisher's reader.
+
+Sharing is as it was. These are origin requests for 12,000 reads at 12 children, from one run each of a development build at a load of 50 to 110:
+
+| | Built in | Varnish | nginx |
+|---|---|---|---|
+| 1,000 pages once at each child, in a burst | 1,001, from 1,000 | 1,001, from 1,000 | 1,000, from 1,000 |
+| Ten hot pages with no majority | 1,185, from 1,186 | 1,186, from 1,211 | 1,186, from 1,213 |
+| 1,000 pages by Zipf's law with no majority | 8,070, from 8,077 | 8,053, from 7,619 | 8,062, from 7,680 |
+
+The last row is 5% worse for Varnish and nginx, which now have the built-in shield's figure. The switch removed 2,743 lines of Rust and added 1,389.

@@ -5,7 +5,6 @@ Pages are drawn with no regard for the config, so many are ones that the config 
 Only a page that depends on the reader's browser or address is always protected, by the origin or by the config.
 """
 
-import argparse
 import contextlib
 import gzip
 import hashlib
@@ -20,7 +19,7 @@ from http.server import BaseHTTPRequestHandler
 
 import sites
 from rig import OriginServer, send
-from shielded import Publishers, Shielded, hosts_of, nginx_upstream, serving, varnish_lines
+from shielded import Publishers, Shielded, hosts_of, nginx_upstream, parse_arguments, serving, varnish_lines
 from sites import Place, Site
 
 CHILDREN = 3
@@ -346,13 +345,7 @@ def comparable(headers: Message) -> list[tuple[str, str]]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
-    parser.add_argument("--first", type=int, default=random.randrange(10**9), help="seed")
-    parser.add_argument("--cases", type=int, default=40, help="each with the next seed")
-    parser.add_argument("--steps", type=int, default=200, help="in each case")
-    args = parser.parse_args()
+    args = parse_arguments(__doc__, steps=200)
     counts: Counter[str] = Counter()
 
     def passes(seed: int) -> bool:

@@ -4,7 +4,6 @@ The model is one rule. The origin has one version for all its pages, which rises
 done, a read that it names gets that version or a later one. Beside that, the caches must go on caching.
 """
 
-import argparse
 import contextlib
 import random
 import re
@@ -19,7 +18,7 @@ from urllib.parse import unquote
 
 from configs import NO_QUERY, Config, Url
 from rig import OriginServer, Reply
-from shielded import Publishers, Shielded, hosts_of
+from shielded import Publishers, Shielded, hosts_of, parse_arguments
 from sites import Place, Site
 
 PATHS = ["/docs/a", "/docs/a/", "/Docs/a", "/old/a", "/docs/a/index.html", "/docs/%61", "/docs/b"]
@@ -254,13 +253,7 @@ class Case:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
-    parser.add_argument("--first", type=int, default=random.randrange(10**9), help="seed")
-    parser.add_argument("--cases", type=int, default=40, help="each with the next seed")
-    parser.add_argument("--steps", type=int, default=30, help="in each case")
-    args = parser.parse_args()
+    args = parse_arguments(__doc__, steps=30)
     counts: Counter[str] = Counter()
 
     def passes(seed: int) -> bool:

@@ -1,7 +1,9 @@
 """A cluster with a built-in edge for a shield, and the lines that make a Varnish or nginx its child."""
 
+import argparse
 import contextlib
 import queue
+import random
 import threading
 from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
@@ -65,3 +67,14 @@ class Publishers(Generic[AnyOrigin]):
             yield publisher, origin
         finally:
             self.free.put((publisher, origin))
+
+
+def parse_arguments(about: str, steps: int) -> argparse.Namespace:
+    """For a script that runs random cases."""
+    parser = argparse.ArgumentParser(
+        description=about, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--first", type=int, default=random.randrange(10**9), help="seed")
+    parser.add_argument("--cases", type=int, default=40, help="each with the next seed")
+    parser.add_argument("--steps", type=int, default=steps, help="in each case")
+    return parser.parse_args()

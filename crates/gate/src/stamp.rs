@@ -72,11 +72,6 @@ impl Stamp {
         self.marks.iter().map(|mark| mark.key)
     }
 
-    /// Those of its keys whose purges have matched it.
-    pub fn purged_keys(&self) -> impl Iterator<Item = Fingerprint> {
-        self.marks.iter().filter(|mark| self.judge([&mark.purged]) != Verdict::Serve).map(|mark| mark.key)
-    }
-
     pub fn carries(&self, key: Fingerprint) -> bool {
         self.marks.binary_search_by_key(&key, |mark| mark.key).is_ok()
     }
@@ -99,13 +94,9 @@ impl Stamp {
         if self.void || self.gate.is_invalidated(self.fetch_number) {
             return Verdict::Refetch;
         }
-        self.judge(self.marks.iter().map(|mark| &mark.purged).chain([self.gate.everything()]))
-    }
-
-    #[inline]
-    fn judge<'a>(&self, keys: impl IntoIterator<Item = &'a rule::Purged>) -> Verdict {
         let validated = if self.is_weakly_validated { self.body_began } else { self.began };
         let copy = Fetched { at_origin: self.at_origin, body_began: self.body_began, validated };
+        let keys = self.marks.iter().map(|mark| &mark.purged).chain([self.gate.everything()]);
         rule::judge(copy, self.gate.late_until(), keys)
     }
 }

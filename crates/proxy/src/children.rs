@@ -1,21 +1,16 @@
-//! This edge as a shield. It serves a child only once it has applied all that the child has, and alters nothing: the
-//! origin gets the child's request, and the child gets the origin's reply and a label.
+//! This edge as a shield alters nothing. The origin gets a child's request, and the child gets the origin's reply and a label.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use http::header::{TE, TRAILER};
-use http::request::Parts;
-use http::{HeaderMap, HeaderValue, Method, StatusCode};
-use hyper::body::{Body as _, Incoming};
+use http::{HeaderMap, HeaderValue, StatusCode};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::PublisherKeys;
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
-use larkspur_tier::{Demand, LABEL_HEADER, Label, POLL_INTERVAL, Progress, Provenance};
+use larkspur_tier::{Demand, LABEL_HEADER, Label, Provenance};
 use larkspur_types::Time;
-use tokio::time::sleep;
 
-use crate::Proxy;
 use crate::body::Body;
 use crate::cache::Object;
 use crate::reply::{self, Refusal, Response};
@@ -31,41 +26,19 @@ pub struct Child {
     reads_trailers: bool,
 }
 
-/// Waits until the demand is met, and leaves the request as the origin is to get it. No refusal has a label, so the child
-/// then asks the origin.
-pub async fn admit(
-    proxy: &Proxy,
-    demand: &HeaderValue,
-    request: &mut Parts,
-    body: &Incoming,
-) -> Result<Child, Refusal> {
-    let unsigned = Refusal(StatusCode::FORBIDDEN, "Larkspur-Demand is not from an edge of this network");
-    let demand = proxy.keys.read().tier.admit(demand.as_bytes(), proxy.clock.now()).ok_or(unsigned)?;
-    if request.method != Method::GET || !body.is_end_stream() {
-        return Err(Refusal(StatusCode::BAD_REQUEST, "a shield takes only a GET with no body"));
-    }
-    loop {
-        let now = proxy.clock.now();
-        match demand.progress(&proxy.holdings, proxy.gate.is_confirmed(now), now) {
-            Progress::Met => break,
-            Progress::Waiting => sleep(POLL_INTERVAL).await,
-            Progress::Behind => {
-                let message = "this shield has yet to apply all that the edge has";
-                return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, message));
-            }
-        }
-    }
-    let reads_trailers = fields::has_member(&request.headers, &TE, "trailers");
-    fields::remove_hop_by_hop(&mut request.headers, |_| false);
-    let partition = Partition::of(demand.terms().cache_key, &request.headers);
-    Ok(Child { demand, partition, written_off: proxy.holdings.written_off(), reads_trailers })
-}
-
 /// Marks a reply as the origin's to this very request. It turns true if tags or caching headers follow the body.
 #[derive(Clone)]
 pub struct Own(pub Arc<AtomicBool>);
 
 impl Child {
+    /// It leaves the request's headers as the origin is to get them.
+    pub fn new(demand: Demand, written_off: Time, request: &mut HeaderMap) -> Self {
+        let reads_trailers = fields::has_member(request, &TE, "trailers");
+        fields::remove_hop_by_hop(request, |_| false);
+        let partition = Partition::of(demand.terms().cache_key, request);
+        Self { demand, partition, written_off, reads_trailers }
+    }
+
     /// Otherwise the child could not use the reply, and its own request to the origin would be the second.
     pub fn check_publisher(&self, publisher: PublisherKeys) -> Result<(), Refusal> {
         let is_same = self.demand.terms().owners.iter().all(|&owner| owner == publisher.everything());

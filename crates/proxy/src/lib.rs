@@ -2,6 +2,7 @@
 //!
 //! `rules` is HTTP caching with no state, `cache` holds copies, and every decision about purges is the gate's.
 
+mod admission;
 mod ask;
 mod body;
 mod cache;

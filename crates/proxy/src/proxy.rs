@@ -19,7 +19,7 @@ use crate::forwarding::Peer;
 use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
 use crate::rules::fields::{self, DEMAND};
-use crate::{Proxy, children, miss, pass, relay};
+use crate::{Proxy, admission, miss, pass, relay};
 
 static EDGE: HeaderName = HeaderName::from_static("larkspur-edge");
 static LABEL: HeaderName = HeaderName::from_static(LABEL_HEADER);
@@ -64,7 +64,7 @@ impl Proxy {
         // The slow paths are boxed, so that a hit does not move their large futures about.
         let child = match request.headers.remove(&DEMAND) {
             None => None,
-            Some(demand) => match Box::pin(children::admit(&self, &demand, &mut request, &body)).await {
+            Some(demand) => match Box::pin(admission::admit(&self, &demand, &mut request, &body)).await {
                 Ok(child) => Some(Arc::new(child)),
                 Err(refusal) => return self.refuse(refusal),
             },

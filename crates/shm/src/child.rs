@@ -1,31 +1,24 @@
-//! A fetch that goes through a shield. `docs/shields.md` has the rules.
-
-use std::time::Duration;
+//! What a fetch knows as the child of a shield.
 
 use larkspur_clock::boot_time;
-use larkspur_gate::{Doubt, Verdict};
-use larkspur_tier::{Demand, Label, Provenance, Terms, TierKeys};
+use larkspur_tier::{Demand, Provenance};
 use larkspur_types::{Fingerprint, Purge, Time};
 
-use crate::fetch::{Fetch, ReplyLines, distinct};
-use crate::index::{Carried, Claim};
 use crate::region::Region;
-use crate::stamp::Stamp;
 
-/// What a fetch knows as the child of a shield.
 #[derive(Default)]
 pub(crate) struct Child {
     /// The index keeps under this key when the page was last fetched past the shield, even once that copy is evicted.
     page: Option<Fingerprint>,
-    cache_key: u64,
-    insists: bool,
+    pub cache_key: u64,
+    pub insists: bool,
     /// With its text.
-    demand: Option<(Demand, String)>,
+    pub demand: Option<(Demand, String)>,
     /// The reply is a shield's, and so from the origin that the table has for its host.
     pub is_answered: bool,
     /// `None` unless the reply is a copy of the shield's.
     pub shields_copy: Option<Provenance>,
-    has_passed_shield: bool,
+    pub has_passed_shield: bool,
 }
 
 impl Child {
@@ -46,138 +39,7 @@ impl Child {
         }
     }
 
-    fn last_detour(&self, region: &Region) -> Option<Time> {
+    pub fn last_detour(&self, region: &Region) -> Option<Time> {
         region.index().holding(self.page?).filter_map(|slot| slot.purged.last()).max()
-    }
-}
-
-impl Fetch {
-    /// Has a shield share its copy only among requests with the same texts, such as the cache key. Call it before the demand.
-    pub fn keep_apart(&mut self, text: &[u8]) {
-        let Some(region) = &self.region else { return };
-        // Every child of the network has the publisher's keys, so those with one config share a copy.
-        let mut digest = self.asked.owners().next().unwrap_or_else(|| region.nobody()).digest();
-        digest.add(&self.child.cache_key.to_le_bytes());
-        digest.add(text);
-        self.child.cache_key = digest.finish();
-    }
-
-    /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.
-    pub fn insist(&mut self) {
-        self.child.insists = true;
-    }
-
-    /// For the header of the request to a shield. Without an agent it is one that every shield refuses.
-    pub fn demand(&mut self) -> &str {
-        if self.child.demand.is_none() {
-            let sign = |region: &Region| {
-                let [first, second, third] = region.header().tier_keys();
-                let keys = TierKeys([first.get()?, second.get()?, third.get()?]);
-                let demand = keys.demand(region.holdings(), self.began, || self.terms(region));
-                let text = demand.to_text();
-                Some((demand, text))
-            };
-            self.child.demand = self.region.as_deref().and_then(sign);
-        }
-        self.child.demand.as_ref().map_or("none", |(_, text)| text)
-    }
-
-    fn is_confirmed(&self, region: &Region) -> bool {
-        region.is_confirmed_for(boot_time(), self.asked.tenures())
-    }
-
-    fn terms(&self, region: &Region) -> Terms {
-        let (began, is_confirmed) = (region.lineage().time(self.began), self.is_confirmed(region));
-        let keys = distinct(self.asked.keys.iter().copied());
-        let clean_from = keys.iter().map(|&key| region.ledger().clean_from(key)).max().unwrap_or_default();
-        // A copy that is in doubt only because this cache is unconfirmed is one that a shield can vouch for.
-        let is_outdated = |old: &&Stamp| {
-            let verdict = old.purges(region, boot_time()).given(is_confirmed);
-            old.epoch.is_some_and(|epoch| region.lineage().knows(epoch, old.indexed))
-                && verdict != Verdict::Revalidate(Doubt::Unconfirmed)
-        };
-        let last_had = self.replaced.iter().filter(is_outdated).map(|old| old.indexed);
-        let last_had =
-            last_had.chain(self.child.last_detour(region)).chain(self.child.insists.then_some(began));
-        Terms {
-            cache_key: self.child.cache_key,
-            owners: self.asked.owners().map(|owner| owner.everything()).collect(),
-            keys,
-            clean_for: if is_confirmed { began - clean_from } else { Duration::ZERO },
-            max_age: last_had.max().map(|time| began - time),
-        }
-    }
-
-    /// Takes the label of a shield's reply. If it returns false, the reply must not be used.
-    #[must_use]
-    pub fn accept_label(&mut self, text: &[u8]) -> bool {
-        let label = self.child.demand.as_ref().and_then(|(demand, _)| Label::parse(text, demand));
-        self.child.is_answered = label.is_some();
-        self.child.shields_copy = label.and_then(Label::into_copy);
-        self.child.is_answered
-    }
-
-    /// Whether the shield's reply is a copy, which it may have fetched for another reader.
-    pub fn is_shared(&self) -> bool {
-        self.child.shields_copy.is_some()
-    }
-
-    /// For how long the shield has had that copy.
-    pub fn held(&self) -> Duration {
-        self.child.shields_copy.as_ref().map_or(Duration::ZERO, |copy| copy.held)
-    }
-
-    /// Whether the shield's reply must not be used. `is_withheld` if this cache's config would not store it. Ask after
-    /// giving the headers as the config has left them.
-    pub fn may_be_anothers(&self, is_withheld: bool) -> bool {
-        let (Some(copy), Some(region)) = (&self.child.shields_copy, self.region.as_deref()) else {
-            return false;
-        };
-        is_withheld
-            || !self.may_store()
-            || !self.is_clean_of_added_tags(region, copy)
-            || !self.answers_doubts(region)
-    }
-
-    /// The shield's copy lacks the tags that this cache's config adds, so only its age shows that it has escaped no purge.
-    fn is_clean_of_added_tags(&self, region: &Region, copy: &Provenance) -> bool {
-        let carried = distinct(copy.keys.iter().copied());
-        let tags =
-            self.asked.owners().flat_map(|owner| self.reply.tags.iter().map(move |tag| owner.tag(tag)));
-        let at_origin = copy.at_origin(region.lineage().time(self.began));
-        // Read first, since they vouch only for what the ledger had by then.
-        let has_every_purge = self.is_confirmed(region)
-            && self.child.demand.as_ref().is_some_and(|(demand, _)| demand.is_met_by(region.holdings()));
-        let mut added = tags.filter(|key| carried.binary_search(key).is_err());
-        added.all(|key| has_every_purge && region.ledger().clean_from(key) <= at_origin)
-    }
-
-    /// The reply may be a 304, and then it must answer for each key by which the old copy is in doubt.
-    fn answers_doubts(&self, region: &Region) -> bool {
-        let is_confirmed = self.is_confirmed(region);
-        let has_validators = |old: &&Stamp| old.purges(region, boot_time()) != Verdict::Refetch;
-        self.replaced.iter().filter(has_validators).all(|old| {
-            let is_in_doubt = |&claim: &Claim| {
-                let purged = region.index().slot(claim).map(|slot| &slot.purged);
-                old.judge(region, purged).given(is_confirmed) != Verdict::Serve
-            };
-            let doubted = Vec::from_iter(old.claims.iter().copied().filter(is_in_doubt));
-            self.is_vouched_for(old, &region.index().carried(&doubted))
-        })
-    }
-
-    /// Whether the reply answers for these keys of the `old` copy. The origin answers for every key, and a shield's copy
-    /// for those that it carries or that were demanded.
-    pub(crate) fn is_vouched_for(&self, old: &Stamp, keys: &Carried) -> bool {
-        self.child.shields_copy.as_ref().is_none_or(|copy| {
-            let known = copy.keys.iter().chain(&self.asked.keys).chain(&old.hosts).chain(&self.variant_key);
-            keys.lies_within(known.copied())
-        })
-    }
-
-    /// Says that the origin is asked, though this cache has a shield. It forgets any earlier reply.
-    pub fn pass_over(&mut self) {
-        self.reply = ReplyLines::default();
-        (self.child.is_answered, self.child.shields_copy, self.child.has_passed_shield) = (false, None, true);
     }
 }

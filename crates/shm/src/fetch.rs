@@ -11,7 +11,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
 use crate::child::Child;
-use crate::index::Claim;
+use crate::index::{Carried, Claim};
 use crate::region::Region;
 use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
 use crate::stamp::{Digests, Stamp};
@@ -236,6 +236,15 @@ impl Fetch {
             stamp.owners(region).map(|owner| owner.everything()).chain(self.asked.keys.iter().copied());
         let keys = keys.chain(self.variant_key.filter(|_| self.is_variant));
         distinct(keys.chain(self.keys_of_tags(region, stamp)))
+    }
+
+    /// Whether the reply answers for these keys of the `old` copy. The origin answers for every key, and a shield's copy
+    /// for those that it carries or that were demanded.
+    pub(crate) fn is_vouched_for(&self, old: &Stamp, keys: &Carried) -> bool {
+        self.child.shields_copy.as_ref().is_none_or(|copy| {
+            let known = copy.keys.iter().chain(&self.asked.keys).chain(&old.hosts).chain(&self.variant_key);
+            keys.lies_within(known.copied())
+        })
     }
 
     /// Makes `stamp` that of the old body, and returns the keys that the 304 adds. `None` if the body is dead.

@@ -50,6 +50,7 @@ mod recent;
 mod region;
 mod request;
 mod seat;
+mod shield;
 mod slices;
 mod stamp;
 mod writer;

@@ -1,0 +1,38 @@
+//! This edge as a shield serves a child only once it has applied all that the child has.
+
+use http::request::Parts;
+use http::{HeaderValue, Method, StatusCode};
+use hyper::body::{Body as _, Incoming};
+use larkspur_tier::{POLL_INTERVAL, Progress};
+use tokio::time::sleep;
+
+use crate::Proxy;
+use crate::children::Child;
+use crate::reply::Refusal;
+
+/// Waits until the demand is met. No refusal has a label, so the child
+/// then asks the origin.
+pub async fn admit(
+    proxy: &Proxy,
+    demand: &HeaderValue,
+    request: &mut Parts,
+    body: &Incoming,
+) -> Result<Child, Refusal> {
+    let unsigned = Refusal(StatusCode::FORBIDDEN, "Larkspur-Demand is not from an edge of this network");
+    let demand = proxy.keys.read().tier.admit(demand.as_bytes(), proxy.clock.now()).ok_or(unsigned)?;
+    if request.method != Method::GET || !body.is_end_stream() {
+        return Err(Refusal(StatusCode::BAD_REQUEST, "a shield takes only a GET with no body"));
+    }
+    loop {
+        let now = proxy.clock.now();
+        match demand.progress(&proxy.holdings, proxy.gate.is_confirmed(now), now) {
+            Progress::Met => break,
+            Progress::Waiting => sleep(POLL_INTERVAL).await,
+            Progress::Behind => {
+                let message = "this shield has yet to apply all that the edge has";
+                return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, message));
+            }
+        }
+    }
+    Ok(Child::new(demand, proxy.holdings.written_off(), &mut request.headers))
+}
