@@ -52,6 +52,13 @@ A second property holds the new rules to whatever matched in 0.4.0, against both
 
 The long run found four faults that the short one had passed. Cutting `\"a\"\u00a0\"b\"` at its quotes left `u00a0`, which strangers shared. The others missed copies of 0.4.0, by cutting in another order than it had.
 
+### What it costs
+
+Plain keys take the same single pass as before; I did not time them again. Hostile ones I did, with `larkspur purge` on a 4 MB list and a busy machine. Ten tags of 400 KB, each with four layers of escapes and three kinds of separator,
+took 7.9 s of processor against 0.2 s in 0.4.0. They gave the same few readings over and over, so no limit saw them, and an intake's thread would have been held that long.
+Now repeats count as steps, a request may take 320,000, and it is charged for them even if it is refused. That list gets 413 after its first key, in 0.4 to 0.6 s.
+An origin's header of that kind still costs an edge as much on each fetch.
+
 ## Queries
 
 | Way | Why not |

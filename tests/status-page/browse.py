@@ -34,7 +34,7 @@ def box(locator: Locator) -> Any:
 
 def check_healthy(page: Page) -> None:
     expect(total(page, "Serving from cache")).to_have_text(f"{ALL_SERVERS} / {ALL_SERVERS}")
-    expect(total(page, "Intakes up")).to_have_text("7 / 7")
+    expect(total(page, "Intakes accepting")).to_have_text("7 / 7")
     expect(page.locator("#map circle")).to_have_count(90)
     expect(finding(page, "good", "Every server is serving from cache")).to_be_visible()
     expect(finding(page, "good", "Purges are accepted")).to_be_visible()
@@ -131,13 +131,13 @@ def check_a_one_way_cut(page: Page, cluster: Cluster) -> None:
         expect(page.locator("#intakes li.bad", has_text=city)).to_contain_text("refusing purges")
         assert purge(cluster, f"{city}-intake")[0] == 503
     expect(finding(page, "warn", "Purges are accepted without 2 of 7")).to_be_visible()
-    expect(total(page, "Intakes up")).to_have_text("5 / 7")
+    expect(total(page, "Intakes accepting")).to_have_text("5 / 7")
     text = cluster.status("osaka-intake")
     assert re.search("^london .* REFUSING ", text, re.MULTILINE), text
     assert re.search(r"^sao-paulo +0/2 +2 +- +- +- +- +\d+ (s|min) ago$", text, re.MULTILINE), text
     assert re.search(r"^last heard in tokyo: tokyo-4 \(\d+ (s|min) ago\)$", text, re.MULTILINE), text
     picture(page, "one-way")
-    expect(total(page, "Intakes up")).to_have_text("7 / 7")
+    expect(total(page, "Intakes accepting")).to_have_text("7 / 7")
 
 
 def check_a_new_intakes_doubt(page: Page) -> None:
@@ -169,7 +169,7 @@ def check_only_voters_count(page: Page) -> None:
 
     page.route("**/status", change)
     expect(finding(page, "bad", "Purges are accepted without 3 of 7")).to_be_visible()
-    expect(total(page, "Intakes up")).to_have_text("4 / 7")
+    expect(total(page, "Intakes accepting")).to_have_text("4 / 7")
     expect(page.locator("#intakes li", has_text="oslo")).to_contain_text("joining")
     page.unroute_all(behavior="wait")
 
@@ -185,7 +185,7 @@ def check_a_cut_off_intake(page: Page, cluster: Cluster) -> None:
     expect(row(page, "chicago")).to_contain_text("not heard here")
     picture(page, "cut-off")
     cluster.publishers.write_text(text)
-    expect(total(page, "Intakes up")).to_have_text("7 / 7")
+    expect(total(page, "Intakes accepting")).to_have_text("7 / 7")
 
 
 def check_nobody_is_called_down(page: Page) -> None:

@@ -13,6 +13,9 @@ use crate::meaning::{self, Key, Kind, MAX_READINGS, MAX_READINGS_BYTES, Unclear}
 
 /// Some tens of microseconds of work, after which a large batch lets other requests run.
 const KEYS_PER_TURN: usize = 256;
+/// Reading keys does not let others run, so a request may take only so many steps.
+const MAX_STEPS: usize = 8 * MAX_READINGS;
+const STEPS_PER_PURGE: usize = 4;
 
 /// An order as it is saved, and as the history keeps it.
 pub struct Purges {
@@ -26,7 +29,11 @@ pub struct Order<'a> {
     /// How many keys the sender wrote. One of them can have several readings.
     written: usize,
     text_bytes: usize,
+    /// See [`meaning::readings_and_steps`].
+    steps: usize,
     soft: bool,
+    /// It is kept until [`Self::checked`], so that the work up to it is charged for.
+    refusal: Option<Failure>,
 }
 
 struct Reading<'a> {
@@ -41,7 +48,7 @@ pub fn count_readings(kind: Kind, text: &[u8]) -> anyhow::Result<usize> {
     if kind == Kind::Tag {
         refuse_tag_pattern(text)?;
     }
-    let order = Order::new(false).with(kind, [text])?.within(1)?;
+    let order = Order::new(false).with(kind, [text]).within(1).checked()?;
     Parsed::new(order.readings[0].kind, &order.readings[0].text)?;
     Ok(order.size())
 }
@@ -54,28 +61,30 @@ pub fn refuse_tag_pattern(tag: &[u8]) -> Result<(), Failure> {
 
 impl<'a> Order<'a> {
     pub fn new(soft: bool) -> Self {
-        Self { readings: Vec::new(), written: 0, text_bytes: 0, soft }
+        Self { readings: Vec::new(), written: 0, text_bytes: 0, steps: 0, soft, refusal: None }
     }
 
     /// Adds all that a sender may mean by these keys. It stops once there are enough to refuse the request.
-    pub fn with(
-        mut self,
-        kind: Kind,
-        keys: impl IntoIterator<Item: Into<Cow<'a, [u8]>>>,
-    ) -> Result<Self, Failure> {
+    pub fn with(mut self, kind: Kind, keys: impl IntoIterator<Item: Into<Cow<'a, [u8]>>>) -> Self {
         for key in keys {
-            if self.written > MAX_REQUEST_PURGES || self.is_overfull() {
+            if self.written > MAX_REQUEST_PURGES || self.is_overfull() || self.refusal.is_some() {
                 break;
             }
             let key = key.into();
             if meaning::is_plain(kind, &key) {
                 self.push([(kind, key)]);
             } else {
-                let refusal = |cause| Failure::BadKey { kind: kind.name(), key: quote(&key), cause };
-                self.push(meaning::readings(kind, &key).map_err(refusal)?);
+                let (readings, steps) = meaning::readings_and_steps(kind, &key);
+                self.steps += steps;
+                match readings {
+                    Ok(readings) => self.push(readings),
+                    Err(cause) => {
+                        self.refusal = Some(Failure::BadKey { kind: kind.name(), key: quote(&key), cause })
+                    }
+                }
             }
         }
-        Ok(self)
+        self
     }
 
     pub fn with_literal(mut self, keys: impl IntoIterator<Item = (Kind, Vec<u8>)>) -> Self {
@@ -95,7 +104,7 @@ impl<'a> Order<'a> {
     }
 
     fn is_overfull(&self) -> bool {
-        self.size() > MAX_READINGS || self.text_bytes > MAX_READINGS_BYTES
+        self.size() > MAX_READINGS || self.text_bytes > MAX_READINGS_BYTES || self.steps > MAX_STEPS
     }
 
     pub fn with_everything(mut self, wanted: bool) -> Self {
@@ -110,24 +119,29 @@ impl<'a> Order<'a> {
     }
 
     /// `limit` is the API's own, on the keys as written.
-    pub fn within(self, limit: usize) -> Result<Self, Failure> {
-        match self.size() {
-            0 => Err(Failure::BadRequest("the request names nothing to purge".into())),
-            _ if self.written > limit => Err(Failure::TooManyKeys { limit }),
-            _ if self.is_overfull() => Err(Failure::TooManyReadings),
-            _ => Ok(self),
-        }
+    pub fn within(mut self, limit: usize) -> Self {
+        self.refusal = self.refusal.take().or(match self.size() {
+            0 => Some(Failure::BadRequest("the request names nothing to purge".into())),
+            _ if self.written > limit => Some(Failure::TooManyKeys { limit }),
+            _ => self.is_overfull().then_some(Failure::TooManyReadings),
+        });
+        self
     }
 
-    /// The most purges that it becomes for this publisher.
+    pub fn checked(mut self) -> Result<Self, Failure> {
+        self.refusal.take().map_or(Ok(self), Err)
+    }
+
+    /// The most purges that it becomes for this publisher, or the work of reading it if that is more.
     pub fn cost(&self, publisher: &Publisher) -> usize {
         let on_a_host = self.readings.iter().filter(|one| !matches!(one.kind, Kind::Tag | Kind::Everything));
-        self.size() + if publisher.www_alias { on_a_host.count() } else { 0 }
+        let purges = self.size() + if publisher.www_alias { on_a_host.count() } else { 0 };
+        (self.steps / STEPS_PER_PURGE).max(if self.refusal.is_some() { 1 } else { purges })
     }
 
     /// A pattern of hosts can make it far more than the request had.
     pub fn text_bytes(&self) -> usize {
-        self.text_bytes
+        if self.refusal.is_some() { 0 } else { self.text_bytes }
     }
 
     /// Fails as a whole if any key could never match a copy of this publisher's.

@@ -204,7 +204,7 @@ impl Service {
         let verdict =
             self.admission.charge(publisher, cost.max(bytes.len().max(text) / BODY_BYTES_PER_PURGE))?;
         let keys = self.fingerprinter.publisher(&publisher.id);
-        let (order, table) = (order?, self.publishers.current());
+        let (order, table) = (order?.checked()?, self.publishers.current());
         Ok((order.purges(publisher, &table, keys).await?, verdict))
     }
 

@@ -33,6 +33,7 @@ impl Escape {
     /// `None` if the text has no such escape.
     pub(crate) fn undo(self, text: &[u8]) -> Option<Vec<u8>> {
         let undone: Vec<u8> = match self {
+            _ if !self.may_be_in(text) => return None,
             Self::Html => html_escape::decode_html_entities(str::from_utf8(text).ok()?).as_bytes().into(),
             Self::Percent => percent_decode(text).collect(),
             Self::Decomposed => {
@@ -41,6 +42,16 @@ impl Escape {
             Self::Backslash => without_backslashes(text),
         };
         (undone != text).then_some(undone)
+    }
+
+    fn may_be_in(self, text: &[u8]) -> bool {
+        match self {
+            Self::Html => text.contains(&b'&'),
+            Self::Percent => text.contains(&b'%'),
+            Self::Backslash => text.contains(&b'\\'),
+            // The first combining accent is U+0300, which begins with this byte.
+            Self::Decomposed => text.iter().any(|&byte| byte >= 0xcc),
+        }
     }
 }
 

@@ -66,6 +66,9 @@ impl Tag {
 }
 
 fn read_word(word: &str, found: &mut impl FnMut(Tag)) {
+    if Tag::is_plain(word.as_bytes()) {
+        return Tag::parse(word).into_iter().for_each(found);
+    }
     // The semicolon of `&amp;` and the quote of `\"` separate nothing. The next layer has the word without them.
     let has = |escape: Escape| escape.undo(word.as_bytes()).is_some();
     let (has_html, has_backslash) = (has(Escape::Html), has(Escape::Backslash));
@@ -77,14 +80,17 @@ fn read_word(word: &str, found: &mut impl FnMut(Tag)) {
         // If a lone bracket were a tag, every list that is printed as an array would match every other.
         if !bare.is_empty() {
             let unquoted = part.trim_matches(['"', '\'', '[', ']']);
-            [part, unquoted, bare].into_iter().flat_map(Tag::parse).for_each(&mut *found);
+            [part, unquoted, bare]
+                .chunk_by(|one, next| one == next)
+                .flat_map(|same| Tag::parse(same[0]))
+                .for_each(&mut *found);
         }
     }
 }
 
 /// The text, and then its parts if it has a separator.
 fn whole_and_parts(text: &str, is_separator: impl Fn(char) -> bool) -> impl Iterator<Item = &str> {
-    [text].into_iter().chain(text.split(is_separator).filter(|part| part.len() < text.len()))
+    [text].into_iter().chain(text.split(is_separator).filter(|part| (1..text.len()).contains(&part.len())))
 }
 
 /// A no-break space may be inside an origin's tag, or between two that were copied from a page.

@@ -100,11 +100,11 @@ pub fn word(failure: &Failure) -> serde_json::Value {
 
 fn translate(body: &[u8], soft: bool) -> Result<Order<'_>, Failure> {
     let request: Request = parse_object(body)?;
-    Order::new(soft)
-        .with(Kind::Url, request.files.0.into_iter().map(|(File::Url(url) | File::Object { url, .. })| url))?
-        .with(Kind::Tag, request.tags.0)?
-        .with(Kind::Host, request.hosts.0)?
-        .with(Kind::Prefix, request.prefixes.0)?
+    Ok(Order::new(soft)
+        .with(Kind::Url, request.files.0.into_iter().map(|(File::Url(url) | File::Object { url, .. })| url))
+        .with(Kind::Tag, request.tags.0)
+        .with(Kind::Host, request.hosts.0)
+        .with(Kind::Prefix, request.prefixes.0)
         .with_everything(request.purge_everything == Some(true))
-        .within(MAX_ITEMS)
+        .within(MAX_ITEMS))
 }

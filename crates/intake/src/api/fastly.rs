@@ -45,7 +45,7 @@ pub async fn purge_url(
     // Without a slash it can only be a bare host, or a URL that the client has escaped up to its own query.
     let (page, query) = url.split_at(memchr::memchr(b'?', url).unwrap_or(url.len()));
     let page = if page.contains(&b'/') { page.into() } else { Cow::from(percent_decode(page)) };
-    purge_head(service, &publisher, head, body, |order| order.with(Kind::Url, [[&page, query].concat()]))
+    purge_head(service, &publisher, head, body, |order| Ok(order.with(Kind::Url, [[&page, query].concat()])))
         .await
 }
 
@@ -69,7 +69,7 @@ pub async fn purge_service(
             let bare = path.strip_suffix(b"/").unwrap_or(path);
             let tags = [tag].into_iter().chain((bare != tag && !bare.is_empty()).then_some(bare));
             purge_head(service, &publisher, head, body, |order| {
-                order.with(Kind::Tag, tags.map(<[u8]>::to_vec))
+                Ok(order.with(Kind::Tag, tags.map(<[u8]>::to_vec)))
             })
             .await
         }
@@ -111,7 +111,7 @@ pub async fn purge_head(
                 let message = "this request takes no body; to purge a list of keys, POST it to /v1/purges";
                 return Err(Failure::BadRequest(message.into()));
             }
-            select(order)?.within(MAX_REQUEST_PURGES)
+            Ok(select(order)?.within(MAX_REQUEST_PURGES))
         })
         .await?;
     Ok(vendor_reply(&saved, &json!({"status": "ok", "id": saved.text})))
@@ -138,7 +138,7 @@ async fn purge_batch(
                 let listed = parse_object::<Batch>(body)?.surrogate_keys.0;
                 tags.extend(listed.iter().map(|tag| tag.0.as_bytes().to_vec()));
             }
-            order.with(Kind::Tag, tags.clone())?.within(MAX_TAGS)
+            Ok(order.with(Kind::Tag, tags.clone()).within(MAX_TAGS))
         })
         .await?;
     // The SDKs send a header's text as Latin-1, and look for the same text in the reply.

@@ -113,13 +113,13 @@ pub fn word(failure: &Failure) -> serde_json::Value {
 fn translate(body: &[u8]) -> Result<Order<'_>, Failure> {
     let request: Request = parse_object(body)?;
     request.tags.0.iter().try_for_each(|tag| refuse_tag_pattern(tag.0.as_bytes()))?;
-    Order::new(request.soft == Some(true))
-        .with(Kind::Url, request.urls.0)?
-        .with(Kind::Tag, request.tags.0)?
-        .with(Kind::Prefix, request.prefixes.0)?
-        .with(Kind::Host, request.hosts.0)?
+    Ok(Order::new(request.soft == Some(true))
+        .with(Kind::Url, request.urls.0)
+        .with(Kind::Tag, request.tags.0)
+        .with(Kind::Prefix, request.prefixes.0)
+        .with(Kind::Host, request.hosts.0)
         .with_everything(request.all == Some(true))
-        .within(MAX_REQUEST_PURGES)
+        .within(MAX_REQUEST_PURGES))
 }
 
 /// A misspelt parameter is refused: ignoring it would pass off a saved purge as an applied one.

@@ -133,7 +133,7 @@ pub fn read(
     for host in hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
         order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));
-        order = order.with(Kind::Url, plain_target.map(on_host))?;
+        order = order.with(Kind::Url, plain_target.map(on_host));
     }
     Ok(order)
 }
@@ -149,14 +149,14 @@ pub fn refuse_anothers(publisher: &Publisher, publishers: &Publishers, host: &Ho
 }
 
 fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, Failure> {
-    order = order.with(Kind::Tag, values(head, Selector::Tags).map(<[u8]>::to_vec))?;
-    order = order.with(Kind::Tag, values(head, Selector::Typo3Page).map(Tag::of_typo3_page))?;
+    order = order.with(Kind::Tag, values(head, Selector::Tags).map(<[u8]>::to_vec));
+    order = order.with(Kind::Tag, values(head, Selector::Typo3Page).map(Tag::of_typo3_page));
     for text in values(head, Selector::TagPattern) {
         // Symfony's client lists tags unescaped under the name that its Varnish client uses for a pattern.
         order = if head.method == "PURGETAGS" {
-            order.with(Kind::Tag, [text.to_vec()])?
+            order.with(Kind::Tag, [text.to_vec()])
         } else if let Some(tags) = pattern::tags(text).map_err(unclear(text))? {
-            order.with(Kind::Tag, tags.into_iter().map(String::into_bytes))?
+            order.with(Kind::Tag, tags.into_iter().map(String::into_bytes))
         } else {
             order.with_everything(true)
         };

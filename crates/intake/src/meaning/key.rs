@@ -11,6 +11,7 @@ use crate::settings::MAX_BODY_BYTES;
 /// A request's limits are on the keys as they were written. These leave a full one four readings of each.
 pub const MAX_READINGS: usize = 4 * MAX_REQUEST_PURGES;
 pub const MAX_READINGS_BYTES: usize = 4 * MAX_BODY_BYTES;
+const BYTES_PER_STEP: usize = 256;
 /// An edge takes no reply with more bytes of headers.
 pub const MAX_TAG_BYTES: usize = 400 << 10;
 
@@ -45,10 +46,13 @@ pub type Key<'a> = (Kind, Cow<'a, [u8]>);
 pub struct Distinct {
     pub keys: Vec<Key<'static>>,
     seen: HashSet<Key<'static>>,
+    /// The work of finding them, repeats included. One short reading is one step.
+    pub steps: usize,
 }
 
 impl Distinct {
     pub fn add(&mut self, kind: Kind, text: &[u8]) {
+        self.steps += 1 + text.len() / BYTES_PER_STEP;
         let key: Key = (kind, text.to_vec().into());
         if self.keys.len() <= MAX_READINGS && self.seen.insert(key.clone()) {
             self.keys.push(key);

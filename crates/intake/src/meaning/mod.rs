@@ -15,6 +15,8 @@ pub use key::{Key, Kind, MAX_READINGS, MAX_READINGS_BYTES, Unclear, without_comm
 use larkspur_keys::{KeyError, Tag, refuse_controls};
 pub use wildcards::{ends_in_wildcard, sign_in_tag};
 
+const SCANNED_BYTES_PER_STEP: usize = 32;
+
 /// Whether a key has only its literal reading. Nearly every key does, so this is quick.
 pub fn is_plain(kind: Kind, text: &[u8]) -> bool {
     match kind {
@@ -26,17 +28,27 @@ pub fn is_plain(kind: Kind, text: &[u8]) -> bool {
 
 /// All that a key may mean, with the likeliest reading first. There is at least one.
 pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
+    readings_and_steps(kind, text).0
+}
+
+/// Also tells how much work that was, since a key can be made to give the same readings many times over.
+pub fn readings_and_steps(kind: Kind, text: &[u8]) -> (Result<Vec<Key<'static>>, Unclear>, usize) {
     let mut found = Distinct::default();
+    let outcome = read(kind, text, &mut found);
+    (outcome.map(|()| found.keys), found.steps + text.len() / SCANNED_BYTES_PER_STEP)
+}
+
+fn read(kind: Kind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
     match kind {
         Kind::Tag if text.len() > MAX_TAG_BYTES => return Err(Unclear::LongTag),
         Kind::Tag => {
             Tag::words(text).try_for_each(refuse_controls)?;
             Tag::readings(text, |tag| found.add(kind, tag.as_bytes()));
         }
-        Kind::Url | Kind::Prefix => urls::read(kind, text, &mut found)?,
+        Kind::Url | Kind::Prefix => urls::read(kind, text, found)?,
         Kind::Queries | Kind::Host | Kind::Everything => found.add(kind, text),
     }
-    if found.keys.is_empty() { Err(KeyError::EmptyTag.into()) } else { Ok(found.keys) }
+    if found.keys.is_empty() { Err(KeyError::EmptyTag.into()) } else { Ok(()) }
 }
 
 impl Kind {

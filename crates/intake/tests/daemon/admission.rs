@@ -29,6 +29,16 @@ fn keys_that_come_in_no_body_count_by_their_length_too() {
 }
 
 #[test]
+fn a_key_that_gives_the_same_readings_over_and_over_is_cut_short_and_charged_for() {
+    let intake = Fixture::start();
+    let repeats = "a|".repeat(190_000);
+    intake.purge(0, json!({"tags": vec![&repeats; 10]})).expect(413, "readings");
+    // Its bytes alone would count as 40 keys, which is within the burst.
+    intake.purge(2, json!({"tags": [&repeats[..20_000], "\0"]})).expect(400, "control character");
+    intake.purge(2, json!({"all": true})).expect(429, "100 purges a second");
+}
+
+#[test]
 fn a_client_that_obeys_retry_after_gets_through() {
     let intake = Fixture::with_limits(Limits { longest_delay_ms: 0, ..Limits::default() });
     let batch = || intake.purge(2, json!({"tags": tags(300)}));

@@ -53,7 +53,7 @@ function showNetwork(status) {
   showTotals([
     ["Serving from cache", ...(unknown < servers ? [`${count(confirmed)} / ${count(servers - unknown)}`, confirmed < servers && cities[0].tone] : NOT_KNOWN)],
     ...(unknown ? [["Servers not heard here", count(unknown), "unknown"]] : []),
-    ["Intakes up", `${up} / ${voting.length}`, up < voting.length && (2 * up > voting.length ? "warn" : "bad")],
+    ["Intakes accepting", `${up} / ${voting.length}`, up < voting.length && (2 * up > voting.length ? "warn" : "bad")],
     ["Purges a second", purgeRate(node)],
     ["Worst lag of those heard", ...(lags.length ? [lag(Math.max(...lags)), Math.max(...lags) >= LAGGING_MS && "warn"] : NOT_KNOWN)],
     ["Publishers' version", String(node.table_version)],

@@ -1,6 +1,6 @@
 // The table of cities, with its filter and order.
 import { element, find, showRows } from "./dom.js";
-import { count, duration } from "./text.js";
+import { count, duration, names } from "./text.js";
 
 // Intakes do not follow lag past the staleness bound.
 const LONGEST_LAG_MS = 10_000;
@@ -21,7 +21,7 @@ const COLUMNS = [
   ["Repairs/s", ifHeard((city) => count(city.repaired_frames_per_s)), highestFirst((city) => city.repaired_frames_per_s)],
   ["Publishers", ifHeard((city) => `version ${city.table_version}`), highestFirst((city) => -city.table_version)],
   ["Silent for", (city) => duration(city.silent_ms), highestFirst((city) => city.silent_ms)],
-  ["Servers not heard", (city) => Object.keys(city.silent).join(" "), highestFirst((city) => Object.keys(city.silent).length)],
+  ["Servers not heard", (city) => names(Object.keys(city.silent)), highestFirst((city) => Object.keys(city.silent).length)],
 ];
 
 export const summary = (city) => COLUMNS.map(([heading, text]) => `${heading}: ${text(city)}`).join("\n");
