@@ -73,7 +73,7 @@ For its first 3 s, a new process adds the servers that its peers count and it ha
 - **A restore may show only later**, when an edge returns with a newer table. So a network that took itself for new gives that up.
 - **The first model had 35 million states** for three intakes. Nothing can go wrong once the edge has the change or its lease has ended, and leaving those out, with one restart fewer, leaves 286,000.
 - **Receipts of 11 to 13 s in a wave of crashes** were blamed on the census, and were still there without it: p99.9 was 13.6 s, and 13.5 s in 0.4.0, on 37 real processes of a busy machine. The lab's publisher asks each intake in turn,
-  and a restarted one timed the dead edges' leases again from its own start. Reports now call settled whatever is done.
+  and a restarted one timed the dead edges' leases again from its own start. Reports now call settled whatever is done, and one more run gave 9.3 s.
 
 The scripts of the returning intake, the real folders and the revocation beside a change of origin pass unchanged. Those of the revoked edge, the moved edge and the overgrown register need a file or a live upgrade that is gone,
 so `operate/reroutes.rs` and `scripted/origins.rs` show their situations.

@@ -59,11 +59,11 @@ class RestartPhases(Phases):
             await asyncio.gather(*(self.faults.apply("leave", 6, where=head) for head in self.some_heads(4)))
 
     async def edge_starts_in_split(self) -> None:
-        """It hears its own continent, so it keeps what it fetches before the heal."""
-        edge = self.random.choice(
-            [name for name in self.faults.nodes_in(["eu"]) if name in self.clients.edges]
-        )
-        split = self.clients.spawn(self.split(["eu"], ["rest"], seconds=16, kept=[edge]))
+        """It refuses until the heal. Its neighbours ask the origin, and keep what they fetch."""
+        edges = [name for name in self.faults.nodes_in(["eu"]) if name in self.clients.edges]
+        edge = self.random.choice(edges)
+        others = [name for name in edges if name != edge]
+        split = self.clients.spawn(self.split(["eu"], ["rest"], seconds=16, kept=others))
         await asyncio.sleep(2)
         await self.faults.apply("kill", 0.5, where=edge, strike="both")
         await asyncio.sleep(RESTART_S + 2)

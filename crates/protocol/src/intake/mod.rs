@@ -3,6 +3,7 @@
 mod leases;
 mod network;
 mod origins;
+mod places;
 mod receipts;
 mod roster;
 mod table;
@@ -49,7 +50,7 @@ pub struct Intake {
     granter: Granter,
     early_claims: EarlyClaims,
     origins: OriginLeases,
-    places: origins::Places,
+    places: places::Places,
     unguarded: Unguarded,
     fleet: Fleet,
     /// Those that the other intakes have yet to be sent.
@@ -80,10 +81,9 @@ impl Intake {
             config.recall_addresses(roster);
         }
         let (intakes, incarnation) = (config.intakes.len(), config.incarnation);
-        let predates_table = table.version() == 0 && stored.marks.fences[usize::from(own.index)].epoch > 0;
         let overlay = Overlay::new(now, &config, Some(own.index));
         let mut node = Node::new(config, Some(&stored), now);
-        let mut receipts = Receipts::new(incarnation, intakes, predates_table);
+        let mut receipts = Receipts::new(incarnation, intakes);
         receipts.recall_done(table.done());
         let began_with_table = table.version() > 0;
         let tables_network = table.network();

@@ -1,6 +1,5 @@
 //! Connects an intake's origin leases to its quorum, its edges and its host.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
@@ -9,19 +8,8 @@ use super::Intake;
 use crate::datagram::Network;
 use crate::multicast::send_to_intake;
 use crate::origins::{OriginMessage, Outlook, StoredOriginLeases};
-use crate::timing::{ABOUT_INTERVAL, ORIGIN_STEP};
+use crate::timing::ORIGIN_STEP;
 use crate::wire::Body;
-
-/// A status names no more places than this.
-const MAX_PLACES: usize = 100;
-
-/// Where the holders are that lack the newest version, each place with its least one. A place is a city, or the address of
-/// an edge that this process has not heard. Every waiting receipt names them, so they are worked out only now and then.
-#[derive(Default)]
-pub(super) struct Places {
-    least_versions: BTreeMap<String, u64>,
-    next_count: Time,
-}
 
 impl Intake {
     /// No edge asks an origin that this version of the table, or an earlier one, has replaced. It only rises.
@@ -31,25 +19,12 @@ impl Intake {
 
     /// Where edges may still ask origins by a table from before this version.
     pub fn misrouting(&self, version: u64) -> Vec<String> {
-        let lacking = self.places.least_versions.iter().filter(|(_, least)| **least < version);
-        let count = if version > self.routes_done() { MAX_PLACES } else { 0 };
-        lacking.take(count).map(|(place, _)| place.clone()).collect()
+        if version > self.routes_done() { self.places.lacking(version) } else { Vec::new() }
     }
 
     /// About how long they can keep that version from being done.
     pub fn misrouting_for(&self, version: u64) -> Duration {
         if version > self.routes_done() { self.origins.longest_wait(version) } else { Duration::ZERO }
-    }
-
-    fn count_places(&mut self, now: Time) {
-        let mut least_versions = BTreeMap::<String, u64>::new();
-        for holder in self.origins.lacking(self.node.table.installed()) {
-            let place =
-                self.fleet.city_of(holder.id.0).map_or_else(|| holder.address.to_string(), String::from);
-            let least = least_versions.entry(place).or_insert(holder.table);
-            *least = holder.table.min(*least);
-        }
-        self.places = Places { least_versions, next_count: now + ABOUT_INTERVAL };
     }
 
     /// Call it before any input, with what [`Self::take_origin_write`] gave to the last process.
@@ -105,9 +80,7 @@ impl Intake {
             self.origins.notice_birth();
         }
         self.origins.tick(now, &outlook);
-        if self.places.next_count <= now {
-            self.count_places(now);
-        }
+        self.places.tick(now, self.node.table.installed(), &self.origins, &self.fleet);
     }
 
     pub(super) fn send_origin_messages(&mut self, now: Time, network: &mut impl Network) {

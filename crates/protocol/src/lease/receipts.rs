@@ -63,11 +63,8 @@ pub(crate) struct Receipts {
     /// How long those leases may last from then on.
     first_wait: Duration,
     knows_all_leases: bool,
-    /// Whether this index's log is older than any table. Its edges may hold the longer leases of that time.
-    predates_table: bool,
     /// A new network's only intake may have no edge yet, and so no second clock by which to time its first wait.
     pub starts_alone: bool,
-    is_timer_held: bool,
     /// The version that the host has in force. The host qualifies each receipt by its table, so a purge is not done
     /// here while that may lack a change from before the purge.
     pub installed: u64,
@@ -84,7 +81,7 @@ pub(crate) struct Receipts {
 }
 
 impl Receipts {
-    pub fn new(incarnation: u64, intakes: usize, predates_table: bool) -> Self {
+    pub fn new(incarnation: u64, intakes: usize) -> Self {
         let zero = Progress::zero(intakes);
         Self {
             askers: LeaseTable::new(intakes),
@@ -93,9 +90,7 @@ impl Receipts {
             took_over: Some(Time::NEVER),
             first_wait: lease_wait(STALENESS_BOUND),
             knows_all_leases: false,
-            predates_table,
             starts_alone: false,
-            is_timer_held: false,
             installed: u64::MAX,
             progress: zero.clone(),
             settled: zero.clone(),
@@ -124,7 +119,7 @@ impl Receipts {
     /// Even in a network's first epoch, edges may hold leases from the network before. Only the lab can rule that out.
     pub fn recovered(&mut self, now: Time, is_first_ever: bool) {
         self.took_over = (!is_first_ever).then_some(now);
-        self.first_wait = if self.predates_table { STALENESS_BOUND } else { lease_wait(STALENESS_BOUND) };
+        self.first_wait = lease_wait(STALENESS_BOUND);
         self.knows_all_leases = false;
         // A process that gets its index back has been counting without the leases that another gave meanwhile.
         self.settled = Progress::zero(self.settled.positions.len());
@@ -206,20 +201,18 @@ impl Receipts {
         let votes = quorum.table_votes();
         let saved_table = saved_version(&votes, quorum.voters().majority());
         let saved = Progress { positions: quorum.saved(), table: saved_table };
-        self.is_timer_held = self.predates_table && saved.table > 0 && !self.knows_all_leases;
         if self.timeline.back().is_none_or(|last| !last.saved.covers(&saved)) {
             let newest_version = votes.iter().map(|vote| vote.committed.version).max().unwrap_or(0);
             self.timeline.drain(..self.timeline.len().saturating_sub(MAX_MOMENTS));
             self.timeline.push_back(Moment { at: now, saved, newest_version });
         }
-        while let Some(moment) = self.timeline.pop_front_if(|moment| {
-            moment.at < horizon && !self.is_timer_held && moment.newest_version <= self.installed
-        }) {
+        while let Some(moment) = self
+            .timeline
+            .pop_front_if(|moment| moment.at < horizon && moment.newest_version <= self.installed)
+        {
             self.done.raise_to(&moment.saved);
         }
-        if !self.is_timer_held {
-            self.done.table = self.done.table.max(self.aged_at_two.min(saved_table));
-        }
+        self.done.table = self.done.table.max(self.aged_at_two.min(saved_table));
         self.ticked = now;
         self.count(progress, quorum);
     }
@@ -263,7 +256,7 @@ impl Receipts {
     /// so after `known_to`, and applies it only to confirmations that are later still.
     pub fn done_under(&self, terms: Terms, known_to: Time, clocks: &PeerClocks) -> Positions {
         let mut done = self.done.positions.clone();
-        if terms.since <= self.done.table && !self.is_timer_held {
+        if terms.since <= self.done.table {
             let horizon =
                 clocks.horizon(self.ticked, lease_wait(terms.bound.min(STALENESS_BOUND))).min(known_to);
             if let Some(last) = self.timeline.partition_point(|moment| moment.at < horizon).checked_sub(1) {

@@ -127,7 +127,7 @@ pub struct Real {
 
 impl Leasing for Real {
     fn start(name: Name, took_over: Option<Tick>, _: &Bounds) -> Self {
-        let mut receipts = Receipts::new(name.incarnation.into(), 1, false);
+        let mut receipts = Receipts::new(name.incarnation.into(), 1);
         receipts.recovered(time(took_over.unwrap_or(0)), took_over.is_none());
         Self { lease: Lease::default(), granter: Granter::new(1), clocks: PeerClocks::default(), receipts }
     }

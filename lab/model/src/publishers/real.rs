@@ -48,7 +48,7 @@ impl Seat for Real {
                 (fences, Default::default()),
                 (Positions::zero(bounds.seats), table),
             ),
-            receipts: Receipts::new(incarnation, bounds.seats, false),
+            receipts: Receipts::new(incarnation, bounds.seats),
             clocks: PeerClocks::default(),
             table,
             progress: Progress::zero(bounds.seats),

@@ -153,7 +153,7 @@ impl World {
         quorum.claim_next_epoch();
         quorum.handle_synced((quorum.fences().clone(), Default::default()), positions(false));
         assert!(quorum.try_recover().is_some());
-        let mut receipts = Receipts::new(1, 1, false);
+        let mut receipts = Receipts::new(1, 1);
         receipts.recovered(Time::ZERO, true);
 
         let mut saves: Vec<_> =

@@ -138,17 +138,6 @@ fn terms_from_an_older_table_do_not_shorten_a_receipt() {
 }
 
 #[test]
-fn intakes_that_take_over_logs_from_before_the_table_wait_out_the_longer_leases_of_that_time() {
-    let mut net = Net::new(3);
-    (0..3).for_each(|intake| net.restart(intake));
-    net.settle();
-    net.acknowledged_change(0, b"a");
-    let purge = net.acknowledged_purge(0);
-    net.run_while(ms(9900), |net| !receipt(net, purge, 1).done && net.table_done() == 0);
-    net.run_until(ms(500), |net| net.is_done(purge) && net.table_done() == 1);
-}
-
-#[test]
 fn a_short_bound_still_ends_receipts_just_after_every_intake_has_restarted() {
     let (mut net, _) = with_table();
     net.run(ms(100));
