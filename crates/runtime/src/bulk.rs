@@ -51,6 +51,9 @@ struct Desk {
 pub fn lower_priority() {
     // Linux keeps this for each thread, and lets any process raise its own.
     _ = rustix::process::nice(NICENESS);
+    // A batch thread never takes a core from another when it wakes. One of the idle class would be starved.
+    // SAFETY: the kernel only reads the parameters, for which all zeroes is valid.
+    _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
 
 impl BulkThread {

@@ -152,7 +152,8 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         while self.limit.is_ready(now)
             && let Some((source, flow)) = next_turn(now, &mut self.flows, self.last_asked)
         {
-            self.limit.spend(now, flow.ask_next(now, burst, &mut |fetch| send(source, fetch)));
+            self.limit
+                .spend(flow.waiting_since(now), flow.ask_next(now, burst, &mut |fetch| send(source, fetch)));
             self.last_asked = Some(source);
         }
         self.is_at_limit = !self.limit.is_ready(now);

@@ -11,7 +11,9 @@ use larkspur_types::Time;
 
 use crate::controller::{Controller, Sample};
 use crate::messages::{Blob, Fetch, Indexes, Limits, MOST_COPIES, Piece, Ticket};
-use crate::timing::{BULK_BURST, FAR_ROUND_TRIP, LONGEST_ROUND_TRIP_ALLOWANCE, SOURCE_SILENT_AFTER};
+use crate::timing::{
+    BULK_BURST, FAR_ROUND_TRIP, LONGEST_ROUND_TRIP_ALLOWANCE, MOST_MADE_UP, SOURCE_SILENT_AFTER,
+};
 use crate::transfer::{Progress, Transfer};
 
 /// A source that ignores so many is given up, after about half a second and as many round trips. They are counted and
@@ -61,6 +63,7 @@ pub(crate) struct Flow<Name> {
     round_trip: Duration,
     /// When a piece last came, or the present wait began.
     pub last_active: Time,
+    last_piece: Time,
     probes: u8,
     /// When the oldest request was sent that it has given up.
     abandoned: Option<Time>,
@@ -78,6 +81,7 @@ impl<Name: Clone> Flow<Name> {
             round_trip: controller.least_round_trip().min(LONGEST_ROUND_TRIP_ALLOWANCE),
             controller,
             last_active: now,
+            last_piece: Time::NEVER,
             probes: 0,
             abandoned: None,
         }
@@ -120,6 +124,11 @@ impl<Name: Clone> Flow<Name> {
         if can_ask { self.controller.ready_at() } else { Time::NEVER }
     }
 
+    /// When it would have asked, had its thread run as soon as the last piece came. Paces are charged as of then.
+    pub fn waiting_since(&self, now: Time) -> Time {
+        self.last_piece.clamp(now - MOST_MADE_UP, now)
+    }
+
     /// Whether a new transfer would be next in line.
     pub fn is_idle(&self) -> bool {
         self.controller.has_room(self.on_order) && self.next_ask() == Time::NEVER
@@ -153,7 +162,7 @@ impl<Name: Clone> Flow<Name> {
                 abandoned.map_or(self.round_trip, |asked| (came - asked).min(SOURCE_SILENT_AFTER));
             return;
         };
-        (self.last_active, self.probes) = (self.last_active.max(came), 0);
+        (self.last_active, self.last_piece, self.probes) = (self.last_active.max(came), came, 0);
         let waited_at_source = Duration::from_micros(piece.waited_us.into()).min(came - request.asked);
         self.controller.notice_order(request.asked + waited_at_source);
         let pieces = piece.label.map_or(0, |label| label.pieces(self.limits.piece_bytes));
@@ -283,7 +292,7 @@ impl<Name: Clone> Flow<Name> {
         let (Fetch { indexes, .. }, answered) = (fetch, Time::NEVER);
         let pieces = copies * indexes.len();
         self.on_order += indexes.len();
-        let load = self.controller.ask(now, pieces, self.on_order);
+        let load = self.controller.ask(self.waiting_since(now), pieces, self.on_order);
         self.requests.push_back(Request {
             ticket,
             indexes,

@@ -4,6 +4,8 @@ use std::time::Duration;
 pub const SOURCE_SILENT_AFTER: Duration = Duration::from_millis(500);
 /// No more than this much of a bulk transfer goes out in one go, so fresh frames never queue long behind it.
 pub const BULK_BURST: Duration = Duration::from_millis(2);
+/// On a full machine a thread's turns are far apart. It then makes up for this much of the time that it has waited.
+pub(crate) const MOST_MADE_UP: Duration = Duration::from_millis(12);
 /// What each reader adds to the queue of a link that it fills.
 pub const QUEUE_SHARE: Duration = Duration::from_millis(2);
 /// A request may wait this long at a source that is merely resting, busy or reading its disk.

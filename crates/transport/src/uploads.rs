@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use larkspur_types::{Time, TokenBucket};
 
 use crate::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket, stamp_us};
-use crate::timing::{BULK_BURST, SOURCE_SILENT_AFTER};
+use crate::timing::{BULK_BURST, MOST_MADE_UP, SOURCE_SILENT_AFTER};
 
 /// Further requests are ignored, like lost ones.
 pub const MOST_WAITING: usize = 4096;
@@ -115,7 +115,7 @@ impl<Name> Uploads<Name> {
                 let label = content.label;
                 for &index in (0..copies).flat_map(|_| &fetch.indexes) {
                     if let Some(place) = label.place(index, self.piece_bytes) {
-                        self.pace.spend(now, place.len());
+                        self.pace.spend(came.max(now - MOST_MADE_UP), place.len());
                         send(Piece { label: Some(label), index, ..piece }, &content.piece(place));
                     }
                 }

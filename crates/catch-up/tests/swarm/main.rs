@@ -16,7 +16,7 @@ fn city() -> Region {
     Region::new(1, 4, 3)
 }
 
-/// Pieces on these paths pass one in 5 ms, behind a queue of 100 ms. That would take 35 s for the backlog.
+/// Pieces on these paths pass one in 5 ms, behind a queue of 100 ms. That would take 90 s for the backlog.
 fn trickle(
     is_slow: impl Fn(&Packet) -> bool + 'static,
 ) -> impl FnMut(Duration, &mut Packet) -> Option<Duration> {
@@ -107,4 +107,12 @@ fn members_read_the_logs_when_both_feeders_bring_nothing() {
     let took = city.run(&[2, 5]);
     let copies = city.copies(|from, _| from.city.is_none());
     assert!(took < Duration::from_secs(10) && copies < 2.0, "{took:?}, {copies} copies");
+}
+
+#[test]
+fn nodes_that_seldom_get_a_core_make_up_for_it_in_each_turn() {
+    let mut region = Region::new(2, 3, 3);
+    region.turn_ms = 30;
+    let took = region.run(&[]);
+    assert!(took < Duration::from_secs(7), "{took:?}");
 }

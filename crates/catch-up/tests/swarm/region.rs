@@ -15,7 +15,7 @@ use larkspur_types::position::Position;
 use larkspur_types::span::SpanSet;
 
 pub const CHUNKS: u64 = 200;
-pub const CHUNK_BYTES: usize = 40_000;
+pub const CHUNK_BYTES: usize = 100_000;
 const LOGS: usize = 2;
 const STEP: Duration = Duration::from_millis(1);
 
@@ -47,6 +47,8 @@ pub struct Region {
     /// The bytes of pieces that have arrived, by sender and receiver.
     pub carried: BTreeMap<(usize, usize), usize>,
     trouble: Trouble,
+    /// Each node gets a core only once in so many milliseconds.
+    pub turn_ms: usize,
 }
 
 #[derive(Default)]
@@ -80,7 +82,7 @@ impl Region {
                 |port| node(([10, city, host, 1], port).into(), Some(city.into()), host < 2 && port == 0);
             nodes.extend((0..servers_on_a_host).map(server));
         }
-        Self { nodes, carried: BTreeMap::new(), trouble: Box::new(|_, _| Some(Duration::ZERO)) }
+        Self { nodes, carried: BTreeMap::new(), trouble: Box::new(|_, _| Some(Duration::ZERO)), turn_ms: 1 }
     }
 
     pub fn with(self, trouble: impl FnMut(Duration, &mut Packet) -> Option<Duration> + 'static) -> Self {
@@ -124,24 +126,33 @@ impl Region {
         let numbers =
             BTreeMap::from_iter(self.nodes.iter().zip(0..).map(|(node, number)| (node.address, number)));
         let (mut random, mut links) = (fastrand::Rng::with_seed(1), BTreeMap::new());
-        let mut under_way = BTreeMap::<(usize, u128), Vec<Packet>>::new();
+        let mut under_way = BTreeMap::<(usize, Duration), Vec<Packet>>::new();
+        let mut next_views = vec![Duration::ZERO; self.nodes.len()];
         for elapsed in (1..30_000).map(|step| STEP * step) {
             let now = Time::ZERO + elapsed;
             for number in 0..self.nodes.len() {
+                if elapsed > STEP && !(elapsed.as_millis() as usize + number * 7).is_multiple_of(self.turn_ms)
+                {
+                    continue;
+                }
                 // Nodes learn that they are behind up to 100 ms apart.
-                let phase = (elapsed.as_millis() as usize).checked_sub(1 + number * 37 % 100);
-                let is_round =
-                    elapsed == STEP || phase.is_some_and(|it| it % VIEW_INTERVAL.as_millis() as usize == 0);
-                let view = is_round.then(|| self.view(&self.nodes[number]));
-                let packets = under_way.remove(&(number, elapsed.as_millis())).unwrap_or_default();
+                let learns = Duration::from_millis(1 + number as u64 * 37 % 100);
+                let view = (elapsed >= next_views[number]).then(|| self.view(&self.nodes[number]));
+                if view.is_some() {
+                    next_views[number] = if elapsed < learns { learns } else { elapsed + VIEW_INTERVAL };
+                }
+                let come = under_way.extract_if((number, Duration::ZERO)..=(number, elapsed), |_, _| true);
+                let packets = Vec::from_iter(
+                    come.flat_map(|((_, came), all)| all.into_iter().map(move |it| (came, it))),
+                );
                 if view.is_none() && packets.is_empty() && self.nodes[number].due > now {
                     continue;
                 }
                 let mut sent = Sent::default();
-                for Packet { from, message, bytes, .. } in packets {
+                for (came, Packet { from, message, bytes, .. }) in packets {
                     *self.carried.entry((from, number)).or_default() += bytes.len();
                     let received = Received {
-                        came: now,
+                        came: Time::ZERO + came,
                         from: self.nodes[from].address,
                         header: message,
                         bytes: &bytes,
@@ -157,7 +168,7 @@ impl Region {
                 let node = &mut self.nodes[number];
                 if let Some(view) = view {
                     node.swarm
-                        .set_view(now, View { target: view.target.filter(|_| phase.is_some()), ..view });
+                        .set_view(now, View { target: view.target.filter(|_| elapsed >= learns), ..view });
                 }
                 node.turn(now, &blob, &mut sent);
                 node.done = node.done.or((node.held.prefix().0 == CHUNKS * CHUNK_FRAMES).then_some(elapsed));
@@ -173,8 +184,8 @@ impl Region {
                     }
                     if let Some(delay) = (self.trouble)(elapsed, &mut packet).filter(|_| random.u8(..10) > 0)
                     {
-                        let arrives = leaves + Self::one_way(sender, receiver) + delay + STEP;
-                        under_way.entry((packet.to, arrives.as_millis())).or_default().push(packet);
+                        let arrives = leaves + Self::one_way(sender, receiver) + delay + STEP / 4;
+                        under_way.entry((packet.to, arrives)).or_default().push(packet);
                     }
                 }
             }
