@@ -118,6 +118,8 @@ pub(crate) struct Group {
     pub is_for_others: bool,
     /// What each earlier turn adds to this node's wait.
     pub head_start: Duration,
+    /// The same if links and hosts are idle.
+    pub least_head_start: Duration,
 }
 
 pub(crate) struct Peers {
@@ -317,6 +319,7 @@ impl Peers {
             rivals: readers & self.mask(|peer| duty(peer.duty) == duty(self.duty)),
             is_for_others: self.duty == Duty::Member && tier.duty() > Duty::Member,
             head_start: LEAST_HEAD_START + chunk_time,
+            least_head_start: LEAST_HEAD_START + in_round_trips(round_trip),
         }
     }
 

@@ -487,6 +487,10 @@ impl Swarm {
             let likely_bytes = self.likely_bytes[usize::from(name.stream)].unwrap_or(guess);
             let peer = self.peers.get(slot);
             self.downloads.begin(now, name, peer.address, peer.round_trip, likely_bytes);
+            // Publishers may be waiting for this intake's vote, and a few chunks cannot queue for long.
+            if self.settings.is_intake && !self.wants.is_long() {
+                self.downloads.hurry(peer.address);
+            }
             idle &= !(1 << slot);
         }
         idle != all_idle

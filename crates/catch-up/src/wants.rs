@@ -194,7 +194,7 @@ impl Wants {
         self.choices.len() > PLENTY
     }
 
-    /// Whether the gap is so long that the whole city may have it.
+    /// Whether it wants more than a moment's work.
     pub fn is_long(&self) -> bool {
         self.all.len() > PLENTY
     }
@@ -310,6 +310,7 @@ impl Wants {
     /// Decides from which peers each chunk may be fetched now, and in what order.
     pub fn plan(&mut self, now: Time, outlook: &Outlook) {
         let (mut choices, mut held_back, in_use) = (Vec::new(), Vec::new(), self.in_use());
+        let is_long = self.is_long();
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
         for (index, want) in self.all.values_mut().enumerate() {
             if want.failed != 0 && now - want.failed_at > FAILURE_COUNTS_FOR {
@@ -330,10 +331,14 @@ impl Wants {
             }
             let waited =
                 want.download.map(|it| it.began).or(want.since).map_or(Duration::ZERO, |it| now - it);
-            // Moving is for a download that takes several times as long as its tier's usually do.
+            // Moving is for a download that takes several times as long as its tier's usually do. The last few have
+            // the links to themselves, so there is no excuse for them.
             let is_patient = |it: Download| {
-                let group = outlook.groups.iter().find(|group| group.members & it.mask != 0);
-                waited < group.unwrap_or(nearest).head_start * (2 << it.moves.min(8))
+                let group =
+                    outlook.groups.iter().find(|group| group.members & it.mask != 0).unwrap_or(nearest);
+                waited
+                    < if is_long { 2 * group.head_start } else { group.least_head_start }
+                        * (1 << it.moves.min(8))
             };
             if want.download.is_some_and(is_patient) {
                 continue;

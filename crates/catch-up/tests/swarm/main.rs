@@ -114,5 +114,5 @@ fn nodes_that_seldom_get_a_core_make_up_for_it_in_each_turn() {
     let mut region = Region::new(2, 3, 3);
     region.turn_ms = 30;
     let took = region.run(&[]);
-    assert!(took < Duration::from_secs(7), "{took:?}");
+    assert!(took < Duration::from_secs(5), "{took:?}");
 }

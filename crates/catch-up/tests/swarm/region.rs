@@ -130,16 +130,16 @@ impl Region {
         let mut next_views = vec![Duration::ZERO; self.nodes.len()];
         for elapsed in (1..30_000).map(|step| STEP * step) {
             let now = Time::ZERO + elapsed;
-            for number in 0..self.nodes.len() {
+            for (number, next_view) in next_views.iter_mut().enumerate() {
                 if elapsed > STEP && !(elapsed.as_millis() as usize + number * 7).is_multiple_of(self.turn_ms)
                 {
                     continue;
                 }
                 // Nodes learn that they are behind up to 100 ms apart.
                 let learns = Duration::from_millis(1 + number as u64 * 37 % 100);
-                let view = (elapsed >= next_views[number]).then(|| self.view(&self.nodes[number]));
+                let view = (elapsed >= *next_view).then(|| self.view(&self.nodes[number]));
                 if view.is_some() {
-                    next_views[number] = if elapsed < learns { learns } else { elapsed + VIEW_INTERVAL };
+                    *next_view = if elapsed < learns { learns } else { elapsed + VIEW_INTERVAL };
                 }
                 let come = under_way.extract_if((number, Duration::ZERO)..=(number, elapsed), |_, _| true);
                 let packets = Vec::from_iter(
