@@ -22,7 +22,8 @@ use larkspur_types::{Time, TokenBucket};
 use crate::capacity::Capacity;
 use crate::messages::PIECES_IN_A_FETCH;
 use crate::timing::{
-    BULK_BURST, LONGEST_DETOUR, LONGEST_STANDING_QUEUE, QUEUE_SHARE, QUEUE_STANDS_AFTER, USUAL_WAIT,
+    BULK_BURST, LONGEST_DETOUR, LONGEST_STANDING_QUEUE, QUEUE_SHARE, QUEUE_STANDS_AFTER, SOURCE_SILENT_AFTER,
+    USUAL_WAIT,
 };
 
 /// About as many as TCP begins with, for all sources together. A whole region begins at once, and may share one link.
@@ -80,6 +81,9 @@ pub(crate) struct Controller {
     last_clear: Time,
     last_queued: Option<Time>,
     has_sample: bool,
+    /// When the first answer came since the reader's last turn, and how long such have lately waited for it.
+    first_unseen: Option<Time>,
+    lateness: Duration,
     /// When the source sent the last piece that came, on the reader's clock less the way there.
     last_sent: Time,
     jitter: Duration,
@@ -104,6 +108,8 @@ impl Controller {
             last_clear: now,
             last_queued: None,
             has_sample: false,
+            first_unseen: None,
+            lateness: Duration::ZERO,
             last_sent: Time::ZERO,
             jitter: Duration::ZERO,
         }
@@ -140,6 +146,12 @@ impl Controller {
 
     pub fn ready_at(&self) -> Time {
         self.pace.ready_at()
+    }
+
+    pub fn begin_turn(&mut self, now: Time) {
+        if let Some(came) = self.first_unseen.take() {
+            self.lateness = (3 * self.lateness + (now - came).min(SOURCE_SILENT_AFTER)) / 4;
+        }
     }
 
     /// Charges for a request, after which so many are `on_order`. Returns how much of the window its answer will test.
@@ -182,8 +194,10 @@ impl Controller {
         // A line that stands at a slow source is a queue too, in which lost pieces and urgent blobs would wait.
         let line = self.least_wait.add(now, waited_at_source).saturating_sub(USUAL_WAIT);
         let queueing = self.queueing(now, round_trip) + line;
-        // The reader rests between its turns.
-        let in_all = self.least_round_trip + waited_at_source.min(USUAL_WAIT) + BULK_BURST + queueing;
+        // The window also covers the time for which each end waits for a core. The pace does not.
+        let on_path = self.least_round_trip + BULK_BURST + queueing;
+        self.first_unseen.get_or_insert(now);
+        let in_all = on_path + waited_at_source.saturating_sub(line) + self.lateness;
         let queued = load * queueing.div_duration_f32(in_all);
         let kept = self.share_kept(queueing);
 
@@ -198,7 +212,7 @@ impl Controller {
         let gain = (1.0 + (clear_for / ROUND_TRIPS_TO_DOUBLING).powi(3)).min(spare.sqrt().max(LEAST_GAIN));
         let most = match () {
             // One long wait may be a stall or the start of a line.
-            () if waited_at_source > USUAL_WAIT => load,
+            () if waited_at_source > USUAL_WAIT => load * LEAST_GAIN + share,
             () if self.capacity.is_settled() => load * MOST_GAIN + share,
             () => load * MOST_GAIN,
         };
@@ -212,7 +226,8 @@ impl Controller {
         self.window = self.window.max(LEAST_PIECES_PER_S * in_all.as_secs_f32());
         debug_assert!(self.window.is_finite() && self.window > 0.0);
         self.rate = (self.window / in_all.as_secs_f32()).min(self.most_rate);
-        self.pace.set_rate((self.rate * gain.clamp(PACE_GAIN, MOST_GAIN / 2.0)) as u64, 2 * BULK_BURST);
+        let pace = (self.window / on_path.as_secs_f32()).min(self.most_rate);
+        self.pace.set_rate((pace * gain.clamp(PACE_GAIN, MOST_GAIN / 2.0)) as u64, 2 * BULK_BURST);
         self.has_sample = true;
     }
 

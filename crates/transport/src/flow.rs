@@ -209,6 +209,7 @@ impl<Name: Clone> Flow<Name> {
 
     /// Finds the pieces that are lost, and probes a silent source. Returns false if that has been given up.
     pub fn review(&mut self, now: Time, send: &mut impl FnMut(&Fetch<Name>)) -> bool {
+        self.controller.begin_turn(now);
         while self.next_loss() <= now
             && let Some(request) = self.requests.pop_front()
         {
