@@ -83,7 +83,7 @@ def check_loss_is_no_outage(page: Page, cluster: Cluster) -> None:
 
 def check_losses_shown(page: Page) -> None:
     expect(page.locator("#findings li").first).to_contain_text(
-        re.compile("sao-paulo-0 and sao-paulo-1.*If cut off.*If down")
+        re.compile("sao-paulo-0 and sao-paulo-1.*If cut off.*caches are down")
     )
     expect(
         finding(page, "warn", r"Down or out of touch: 1 server \(tokyo-4\) in tokyo.*only an agent")

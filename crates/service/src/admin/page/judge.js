@@ -107,7 +107,8 @@ function* readerFindings(cities) {
 
   yield* group(cutOff.filter((city) => withoutCache(city) === 0), "bad", (cities, where) =>
     `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. This intake cannot tell which. ` +
-    "If cut off, every read there goes to the origin after 10 s, so nothing stale is served. If down, readers there get no answer.");
+    "If cut off, or if only agents are down, every read there goes to the origin after 10 s, so nothing stale is served. " +
+    "If the caches are down, readers there get no answer.");
   yield* group(cutOff.filter((city) => withoutCache(city) > 0), "bad", (cities, where) =>
     `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. ` +
     "Caches there were down or unguarded before that, so what its readers get is not known.");
