@@ -77,3 +77,16 @@ For its first 3 s, a new process adds the servers that its peers count and it ha
 
 The scripts of the returning intake, the real folders and the revocation beside a change of origin pass unchanged. Those of the revoked edge, the moved edge and the overgrown register need a file or a live upgrade that is gone,
 so `operate/reroutes.rs` and `scripted/origins.rs` show their situations.
+
+## Measured
+
+| What | Before | After |
+|---|---|---|
+| `sim lossy`, 400 servers, 10 s, seeds 0 and 1: p95 to a server | 121.6 and 123.0 ms | 121.8 and 121.9 ms |
+| The same: receipts' p95 | 523 and 411 ms | 405 and 410 ms |
+| The same: bytes for each purge and server | 136.2 and 137.3 | 136.9 and 137.1 |
+
+So the main job is as it was. The change itself took out 2,694 lines of the product and added 1,462, counting the unit tests in those files.
+
+In 300 seeds of `origins-in-chaos.toml`, the check of receipts examined 5.7 million reads and found no violation. It does catch an edge that outstays its lease. Seed 154 breaks `no-over-purge`, and six seeds miss
+`receipt-time`. The first needs no change of origin: an agent that restarts in a split, after a power cut and two old disks, loses its cache. Its cause was not found here. Origin leases were not run on thousands of real servers.

@@ -5,9 +5,9 @@ use std::fs;
 use larkspur_harness::Signal;
 use serde_json::{Value, json};
 
-use crate::census::await_count;
 use crate::common::{client, eventually};
 use crate::machines::Machines;
+use crate::packet_keys::await_count;
 use crate::reroutes::stop_edge;
 use crate::revocation::add_edge;
 use crate::site::{Daemon, NODES, Site};

@@ -1,7 +1,6 @@
 //! The operator's guide, followed on loopback: no emulator, and only the commands that it names.
 
 mod approval;
-mod census;
 #[path = "../common/mod.rs"]
 mod common;
 mod history;
@@ -9,6 +8,7 @@ mod intakes;
 mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]
 mod network;
+mod packet_keys;
 mod publishers;
 mod recovery;
 mod reroutes;
