@@ -123,9 +123,11 @@ static ngx_chain_t *request_with_demand(ngx_http_request_t *r, const fetch_t *fe
     larkspur_fetch_keep_apart(fetch->call, text(r->cache->file_cache->shm_zone->shm.name));
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
-    larkspur_text demand = larkspur_fetch_demand(fetch->call);
     const ngx_buf_t *head = r->upstream->request_bufs->buf;
     const u_char *end = end_of_first_line(r);
+    if (end[-1] == '0')
+        larkspur_fetch_use_http_10(fetch->call);
+    larkspur_text demand = larkspur_fetch_demand(fetch->call);
     ngx_chain_t *request = ngx_alloc_chain_link(r->pool);
     ngx_buf_t *longer = ngx_create_temp_buf(r->pool, head->last - head->pos + sizeof CRLF DEMAND_HEADER ": " + demand.length);
     if (!request || !longer)

@@ -165,6 +165,7 @@ class Pages(BaseHTTPRequestHandler):
         text = (
             f"{self.server.name} page {self.path} v{page.version} for {self.headers[page.depends_on]} {seen}"
         )
+        text += f" in {self.request_version}"
         read = self.headers["X-Request-Id"] if "Mine" in page.marks else ""
         body = f"{text} {read} {page.markup}".encode()
         headers = {"Cache-Control": "max-age=3600", "Content-Type": "text/html", "Cache-Tag": f"t{number}"}

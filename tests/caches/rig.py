@@ -38,6 +38,7 @@ class Page:
     status: int = 200
     headers: dict[str, str] = field(default_factory=dict)
     requests: list[Message] = field(default_factory=list)
+    protocols: list[str] = field(default_factory=list)
     # A request that finds this waits for it, once its reply has been chosen.
     hold: threading.Event | None = None
     # Its body is the request's X-Reader, whatever its date, and it is slow enough for readers to overlap.
@@ -56,6 +57,7 @@ class Origin(BaseHTTPRequestHandler):
         body = (page.text or str(version)).encode()
         headers = {"Cache-Control": "max-age=3600", "ETag": f'"{version}"'} | page.headers
         page.requests.append(self.headers)
+        page.protocols.append(self.request_version)
         if page.is_personal:
             body, headers["ETag"] = self.headers.get("X-Reader", "").encode(), WITHHELD
             time.sleep(0.1)

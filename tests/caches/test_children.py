@@ -231,6 +231,11 @@ class Nginx(Children):
     def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
         return self.site(f"http://127.0.0.1:{shield} timeout=1s", lines)
 
+    def test_the_origin_is_asked_in_the_childs_version_of_http(self) -> None:
+        for lines in ["proxy_http_version 1.0;", "proxy_http_version 1.1;"] * 2:
+            self.enterContext(self.start(self.shield, lines)).get(self.path)
+        self.assertEqual(self.page.protocols, ["HTTP/1.0", "HTTP/1.1"])
+
     def test_a_refusal_does_not_count_against_a_shield_but_its_death_does(self) -> None:
         dead = free_port()
         shields = (

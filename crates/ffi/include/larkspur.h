@@ -237,6 +237,9 @@ void larkspur_fetch_keep_apart(larkspur_fetch *fetch, larkspur_text text);
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
 void larkspur_fetch_insist(larkspur_fetch *fetch);
 
+/* Has the shield ask the origin in HTTP/1.0, as this cache would. Call it before the demand is made. */
+void larkspur_fetch_use_http_10(larkspur_fetch *fetch);
+
 /* For the header Larkspur-Demand, which only a shield may get. It is valid until `fetch` is freed or given a URL. */
 larkspur_text larkspur_fetch_demand(larkspur_fetch *fetch);
 

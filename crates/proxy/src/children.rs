@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use http::header::{TE, TRAILER};
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::request::Parts;
+use http::{HeaderMap, HeaderValue, StatusCode, Version};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::PublisherKeys;
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
@@ -21,6 +22,8 @@ use crate::rules::partition::Partition;
 pub struct Child {
     pub demand: Demand,
     pub partition: Partition,
+    /// The one in which the child would ask the origin.
+    pub version: Version,
     /// See [`larkspur_tier::Holdings::written_off`].
     written_off: Time,
     reads_trailers: bool,
@@ -32,11 +35,14 @@ pub struct Own(pub Arc<AtomicBool>);
 
 impl Child {
     /// It leaves the request's headers as the origin is to get them.
-    pub fn new(demand: Demand, written_off: Time, request: &mut HeaderMap) -> Self {
+    pub fn new(demand: Demand, written_off: Time, request: &mut Parts) -> Self {
+        let is_http_10 = demand.terms().is_http_10 || request.version == Version::HTTP_10;
+        let (version, request) =
+            (if is_http_10 { Version::HTTP_10 } else { Version::HTTP_11 }, &mut request.headers);
         let reads_trailers = fields::has_member(request, &TE, "trailers");
         fields::remove_hop_by_hop(request, |_| false);
-        let partition = Partition::of(demand.terms().cache_key, request);
-        Self { demand, partition, written_off, reads_trailers }
+        let partition = Partition::of(demand.terms().cache_key, version, request);
+        Self { demand, partition, version, written_off, reads_trailers }
     }
 
     /// Otherwise the child could not use the reply, and its own request to the origin would be the second.

@@ -12,6 +12,7 @@ pub(crate) struct Child {
     page: Option<Fingerprint>,
     pub cache_key: u64,
     pub insists: bool,
+    pub is_http_10: bool,
     /// With its text.
     pub demand: Option<(Demand, String)>,
     /// The reply is a shield's, and so from the origin that the table has for its host.

@@ -27,6 +27,11 @@ impl Fetch {
         self.child.insists = true;
     }
 
+    /// Has a shield ask the origin in HTTP/1.0, as this cache would. Call it before the demand.
+    pub fn use_http_10(&mut self) {
+        self.child.is_http_10 = true;
+    }
+
     /// For the header of the request to a shield. Without an agent it is one that every shield refuses.
     pub fn demand(&mut self) -> &str {
         if self.child.demand.is_none() {
@@ -65,6 +70,7 @@ impl Fetch {
             keys,
             clean_for: if is_confirmed { began - clean_from } else { Duration::ZERO },
             max_age: last_had.max().map(|time| began - time),
+            is_http_10: self.child.is_http_10,
         }
     }
 

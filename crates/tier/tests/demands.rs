@@ -111,6 +111,7 @@ fn only_a_whole_demand_from_the_same_network_is_admitted() {
         keys: vec![Fingerprint::from_hash(2), Fingerprint::from_hash(4)],
         clean_for: Duration::from_secs(5),
         max_age: Some(Duration::ZERO),
+        is_http_10: true,
     };
     let text = KEYS.demand(&holding(5, &[]), Time::ZERO, terms).to_text();
     assert_eq!(KEYS.admit(text.as_bytes(), Time::ZERO).unwrap().terms(), &terms());

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::header::{CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
+use http::header::{CONNECTION, CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, Version};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use larkspur_runtime::Clock;
@@ -100,7 +100,8 @@ impl Origins {
         headers: HeaderMap,
         body: Body,
     ) -> Result<Reply, Failure> {
-        self.send_to(read.publisher.everything(), &read.origin_uri, method, headers, body).await
+        let version = read.child.as_ref().map_or(Version::HTTP_11, |child| child.version);
+        self.send_in(version, read.publisher.everything(), &read.origin_uri, method, headers, body).await
     }
 
     pub async fn send_to(
@@ -111,6 +112,22 @@ impl Origins {
         headers: HeaderMap,
         body: Body,
     ) -> Result<Reply, Failure> {
+        self.send_in(Version::HTTP_11, publisher, uri, method, headers, body).await
+    }
+
+    async fn send_in(
+        &self,
+        version: Version,
+        publisher: Fingerprint,
+        uri: &Uri,
+        method: Method,
+        mut headers: HeaderMap,
+        body: Body,
+    ) -> Result<Reply, Failure> {
+        // Otherwise hyper would keep a connection that the origin is about to close.
+        if version == Version::HTTP_10 {
+            headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        }
         let target = uri.path_and_query().cloned();
         let route = Route::new(uri, method.is_safe() && body.is_end_stream());
         // The head is held by the fetch, for a second attempt, and in the connection's buffer.
@@ -122,6 +139,7 @@ impl Origins {
         let mut request = Request::new(body);
         let target = target.map_or_else(Uri::default, Uri::from);
         (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, target, headers);
+        *request.version_mut() = version;
         let reply = tokio::select! {
             reply = self.connections.send(route, publisher, request) => reply?,
             () = silence(upload, self.timeout) => return Err(Failure::Timeout),

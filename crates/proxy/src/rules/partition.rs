@@ -8,7 +8,7 @@ use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
-use http::HeaderMap;
+use http::{HeaderMap, Version};
 
 const OF_ANY_GUEST: &str = "accept accept-charset accept-encoding accept-language cache-control dnt if-modified-since \
     if-none-match pragma priority purpose referer upgrade-insecure-requests user-agent";
@@ -26,7 +26,7 @@ fn may_differ(name: &str) -> bool {
         || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 
-/// A digest of a child's cache key and of its request's other headers. Its text ends the key of a shield's copy.
+/// A digest of a child's cache key and of its request's version and other headers. Its text ends the key of a shield's copy.
 #[derive(Clone, Copy)]
 pub struct Partition([u64; 2]);
 
@@ -35,14 +35,14 @@ impl Partition {
     pub const MARK: &str = " child=";
     const DIGITS: usize = 32;
 
-    pub fn of(cache_key: u64, request: &HeaderMap) -> Self {
+    pub fn of(cache_key: u64, version: Version, request: &HeaderMap) -> Self {
         // The digest is keyed, so that no reader can find a collision.
         static HASHERS: LazyLock<[RandomState; 2]> = LazyLock::new(Default::default);
         let lines = request.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
         let mut lines = Vec::from_iter(lines.filter(|(name, _)| !may_differ(name)));
         // The sort is stable, so the lines of one header keep their order.
         lines.sort_by_key(|&(name, _)| name);
-        Self(HASHERS.each_ref().map(|hasher| hasher.hash_one((cache_key, &lines))))
+        Self(HASHERS.each_ref().map(|hasher| hasher.hash_one((cache_key, version, &lines))))
     }
 
     /// Whether a copy's key ends with the text of one.
