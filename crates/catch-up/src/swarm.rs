@@ -232,6 +232,9 @@ impl Swarm {
             relays_tried: 0,
         });
         self.choose_peers();
+        for (log, reach) in &self.view.around.synced {
+            self.peers.find(*log).into_iter().for_each(|slot| self.wants.hear_report(slot, reach));
+        }
     }
 
     fn choose_peers(&mut self) {
@@ -487,8 +490,7 @@ impl Swarm {
             let likely_bytes = self.likely_bytes[usize::from(name.stream)].unwrap_or(guess);
             let peer = self.peers.get(slot);
             self.downloads.begin(now, name, peer.address, peer.round_trip, likely_bytes);
-            // Publishers may be waiting for this intake's vote, and a few chunks cannot queue for long.
-            if self.settings.is_intake && !self.wants.is_long() {
+            if self.view.is_unsaved(name) {
                 self.downloads.hurry(peer.address);
             }
             idle &= !(1 << slot);

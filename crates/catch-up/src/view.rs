@@ -43,6 +43,8 @@ pub struct Surroundings {
     /// On a site: its next hops towards the intakes, the best first.
     pub upstreams: PerIntake<SocketAddr>,
     pub intakes: PerIntake<SocketAddr>,
+    /// On an intake: how far the other logs have reported that they reach without a gap.
+    pub synced: Vec<(SocketAddr, Positions)>,
 }
 
 impl View {
@@ -62,6 +64,13 @@ impl View {
 
     pub(crate) fn is_in_log(&self, name: ChunkName) -> bool {
         self.holder(name).and_then(|stream| stream.discarded).is_some_and(|it| it < name.position)
+    }
+
+    /// Whether a majority of the logs lacks it, this one included. Its stream acknowledges nothing until that changes.
+    pub(crate) fn is_unsaved(&self, name: ChunkName) -> bool {
+        let Surroundings { synced, intakes, .. } = &self.around;
+        let holders = synced.iter().filter(|(_, reach)| name.position <= reach[name.stream.into()]).count();
+        !synced.is_empty() && 2 * holders <= intakes.len() + 1
     }
 
     /// What the node offers from its history or its log. An edge leaves out the runs that end at a hole in the middle

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::Time;
+use larkspur_types::position::Positions;
 use larkspur_types::span::Span;
 use serde::Serialize;
 
@@ -293,6 +294,13 @@ impl Wants {
             set(&mut want.ready, is_ready(want.name));
             set(&mut want.coming, is_coming(want.name));
             set(&mut want.declined, is_declined(want.name));
+        }
+    }
+
+    /// Another intake's report stands for an offer, which saves a round trip.
+    pub fn hear_report(&mut self, slot: usize, reach: &Positions) {
+        for want in self.all.values_mut().filter(|it| it.name.position <= reach[it.name.stream.into()]) {
+            want.ready |= 1 << slot & !want.declined;
         }
     }
 

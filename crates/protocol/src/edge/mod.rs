@@ -316,6 +316,7 @@ impl Edge {
                 Some(overlay) => overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
                 None => config.present_intakes().collect(),
             },
+            synced: Vec::new(),
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
     }

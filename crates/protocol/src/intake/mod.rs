@@ -423,12 +423,13 @@ impl Intake {
             &node.clocks,
         );
         self.replication.backfill(now, &node.streams, &mut node.catch_up, &mut node.cx.events);
-        let overlay = &self.overlay;
+        let (overlay, reports) = (&self.overlay, self.replication.quorum().in_touch(now));
         let around = |_: &Config| Surroundings {
             feeders: Vec::new(),
             sites: Some(overlay.sites(now)),
             upstreams: overlay.upstreams(now),
             intakes: overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
+            synced: reports.map(|it| (overlay.intake_address(it.index), it.synced.clone())).collect(),
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
         // An acknowledgement waits for this intake's vote, and beside a short round trip a beat is long.
