@@ -10,7 +10,7 @@ use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Positions};
 use larkspur_types::span::{Span, SpanSet};
 
-use crate::chunk::{Chunk, ChunkName};
+use crate::chunk::{CHUNK_FRAMES, Chunk, ChunkName};
 use crate::messages::{Ask, MOST_COPIES, Message, Neighbours, Offer, SPANS_IN_A_MESSAGE};
 use crate::peers::{Mask, Peers, Tier, slots};
 use crate::rank::hash;
@@ -486,11 +486,15 @@ impl Swarm {
             && self.downloads.spare_bytes() > 0
             && let Some((name, slot)) = self.wants.begin(now, idle, &self.peers)
         {
-            let guess = PIECES_IN_A_FETCH * self.settings.limits.piece_bytes;
-            let likely_bytes = self.likely_bytes[usize::from(name.stream)].unwrap_or(guess);
+            // A guess that is too small costs a round trip, and one that is too large only some of the window.
+            let is_unsaved = self.view.is_unsaved(name);
+            let pieces =
+                if is_unsaved && !self.wants.is_long() { CHUNK_FRAMES as usize } else { PIECES_IN_A_FETCH };
+            let likely_bytes = self.likely_bytes[usize::from(name.stream)]
+                .unwrap_or(pieces * self.settings.limits.piece_bytes);
             let peer = self.peers.get(slot);
             self.downloads.begin(now, name, peer.address, peer.round_trip, likely_bytes);
-            if self.view.is_unsaved(name) {
+            if is_unsaved {
                 self.downloads.hurry(peer.address);
             }
             idle &= !(1 << slot);

@@ -9,9 +9,13 @@ use crate::streams::{LONG_GAP_FRAMES, Streams};
 use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, LAST_RESORT_AFTER, TICK, WORD_TRUSTED_FOR};
 use crate::wire::Nonce;
 
+/// An intake reads a gap of more at once. Repair would take several round trips, and publishers wait for its vote.
+const AWAITED_GAP_FRAMES: u64 = 64;
+
 /// Decides when a node is far enough behind to read chunks, and when that leads nowhere.
 #[derive(Default)]
 pub(crate) struct Backlog {
+    is_intakes: bool,
     /// Positions that some intake's log holds, and when that was last heard.
     goal: Option<(Positions, Time)>,
     unreached: Option<Unreached>,
@@ -37,6 +41,10 @@ struct Unreached {
 }
 
 impl Backlog {
+    pub(super) fn new(is_intakes: bool) -> Self {
+        Self { is_intakes, ..Self::default() }
+    }
+
     /// A goal in a late answer is ignored. Its source may be out of reach again, and chasing it would end in the
     /// last resort.
     pub fn set_goal(&mut self, now: Time, asked: Time, goal: Positions) {
@@ -132,7 +140,9 @@ impl Backlog {
             (unreached.idle_ticks, unreached.pieces) = (0, 0);
             (unreached.lacking, unreached.progressed, unreached.gain) = (lacking, now, ClockGain::default());
         }
-        if self.is_long || TICK * unreached.idle_ticks >= GAP_NEEDS_CATCH_UP_AFTER {
+        let is_awaited =
+            self.is_intakes && gaps(streams, goal).any(|(_, gap)| gap.len() > AWAITED_GAP_FRAMES);
+        if self.is_long || is_awaited || TICK * unreached.idle_ticks >= GAP_NEEDS_CATCH_UP_AFTER {
             self.catching_up_since.get_or_insert(now);
         }
     }

@@ -69,7 +69,7 @@ impl CatchUp {
     /// Only an intake has a log, which has `discarded` the frames up to there.
     pub fn new(config: &Config, discarded: Option<Positions>) -> Self {
         Self {
-            backlog: Backlog::default(),
+            backlog: Backlog::new(discarded.is_some()),
             discarded,
             gone: Positions::zero(config.intakes.len()),
             reserved: Positions::default(),

@@ -128,3 +128,19 @@ fn fresh_purges_are_on_time_on_machines_whose_servers_share_a_deep_queue() {
     let run = short_split().fault("stalls", 9.0..22.0, shared).run();
     run.is_safe().passes(&["fast"]).hits(21.0..22.0, &["eu"]);
 }
+
+/// It took a second of the burst before it missed its majority, and must have that copied first.
+#[test]
+fn a_far_intake_acknowledges_in_time_after_a_split_in_a_burst_under_loss() {
+    let late = |seed| {
+        let trial = Trial::lasting(9).args(|args| {
+            (args.servers, args.settle, args.seed) = (Some(6), Some(0.0), seed);
+            args.intakes = ["tokyo", "london", "frankfurt"].map(String::from).into();
+        });
+        let trial = trial.and_load("purges_per_s = 40000, batch = 800, from = 'tokyo', distinct = true");
+        let run = trial.cut_off(2.0..6.0, &["as"]).lossy(0.0..9.0).run();
+        assert!(run.report.is_safe(), "{}", run.report);
+        run.report.checks["accepts"].violations
+    };
+    assert_eq!(Vec::from_iter((0..12).map(late)), [0; 12]);
+}

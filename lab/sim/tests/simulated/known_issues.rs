@@ -41,17 +41,3 @@ fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
         assert_eq!(late_after_heavy_loss(seed), 0, "some purges are not acknowledged in time");
     }
 }
-
-/// It took a second of the burst before it missed its majority, and must have that copied first.
-#[test]
-#[should_panic(expected = "some purges are not acknowledged in time")]
-fn known_issue_an_intake_is_slow_to_acknowledge_after_a_split_in_a_burst_under_loss() {
-    let trial = Trial::lasting(9).args(|args| {
-        (args.servers, args.settle) = (Some(6), Some(0.0));
-        args.intakes = ["tokyo", "london", "frankfurt"].map(String::from).into();
-    });
-    let trial = trial.and_load("purges_per_s = 40000, batch = 800, from = 'tokyo', distinct = true");
-    let run = trial.cut_off(2.0..6.0, &["as"]).lossy(0.0..9.0).run();
-    assert!(run.report.is_safe(), "{}", run.report);
-    assert_eq!(run.report.checks["accepts"].violations, 0, "some purges are not acknowledged in time");
-}
