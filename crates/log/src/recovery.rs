@@ -160,7 +160,8 @@ impl Recovered {
         self.stored.marks.mileages = checkpoint.mileages.unwrap_or_default();
         self.raise_own_epoch(checkpoint.epoch, options);
         self.stored.marks.voted_at = checkpoint.voted_at;
-        if checkpoint.network.leaps >= self.stored.marks.network.leaps {
+        // The checkpoint's record of the network is lost if damage has spared only the one before it.
+        if checkpoint.network.id.is_named() || !self.stored.marks.network.id.is_named() {
             self.stored.marks.network = checkpoint.network;
         }
     }

@@ -200,3 +200,16 @@ fn a_log_with_an_era_opens_whole_and_its_versions_keep_their_leap() {
         );
     }
 }
+
+#[test]
+fn damage_to_the_checkpoints_record_of_the_network_leaves_the_segments() {
+    let (intact, options) = (copy_of("format-1-era"), Options { index: 0, ..options() });
+    let network = open_folder(&intact, options).unwrap().1.marks.network;
+    let path = intact.path().join("checkpoint");
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(8).position(|it| it == network.id.0.to_le_bytes()) {
+        bytes[at] ^= 1;
+    }
+    fs::write(path, bytes).unwrap();
+    assert_eq!(open_folder(&intact, options).unwrap().1.marks.network, network);
+}

@@ -25,7 +25,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             let latest = &latest[reread.read.object];
             verdict.judge(
                 is_kept,
-                || may_be_dated_late(evidence, reread),
+                || may_be_dated_late(evidence, reread) || may_share_time_with_sweep(evidence, reread),
                 || describe(evidence, reread, latest),
             );
         }
@@ -203,4 +203,11 @@ pub(super) fn may_be_swept(evidence: &Evidence, reread: &Reread) -> bool {
     let mut sweeps = evidence.plan.schedule.sweep_spans(reread.read.server);
     reread.served() == Some(Served::Revalidated)
         && sweeps.any(|sweep| sweep.start <= reread.read.ended_us && reread.fetched_us < sweep.end)
+}
+
+/// On a clock that has stopped, every later fetch seems to have been overtaken by the sweep, and is not stored.
+fn may_share_time_with_sweep(evidence: &Evidence, reread: &Reread) -> bool {
+    let (schedule, server) = (&evidence.plan.schedule, reread.read.server);
+    schedule.sweep_spans(server).any(|sweep| sweep.contains(&reread.fetched_us))
+        && schedule.own_time_us(server, reread.fetched_us - 1000..reread.fetched_us) == 0
 }

@@ -184,8 +184,8 @@ fn six_of_seven_wait_for_the_last_copy_of_some_purges() {
 fn four_of_seven_serve_again_once_three_of_them_have_restarted() {
     let trial = Trial::lasting(75).lossy(0.0..75.0).cut_off(1.0..35.0, &["oc"]);
     let run = trial.intakes("kill", 5.0..70.0, &THREE).intakes("kill", 5.0..7.0, &OTHER_THREE).run();
-    run.is_safe().passes(&["accepts", "not-hiding", "catch-up"]).acknowledges(32.0..70.0, &OTHER_FOUR);
-    assert_eq!(run.hits(40.0..75.0, &["all"]).report.last_resorts, 32);
+    run.is_safe().passes(&["accepts", "not-hiding", "catch-up"]).acknowledges(14.0..70.0, &OTHER_FOUR);
+    assert_eq!(run.hits(40.0..75.0, &["all"]).report.last_resorts, 0);
 }
 
 #[test]
