@@ -254,10 +254,12 @@ fn go_on_beside_successor(others: [usize; 2], voters: &[usize]) -> Vec<Action> {
     .concat()
 }
 
-/// Seat 4 misses the replacement of seat 1, and seat 2 saw it. The old machine learns of that from seat 2.
+/// Seat 4 misses the replacement of seat 1. Seat 2 saw it, but is replaced by a machine that never hears seat 1's.
 #[test]
 fn a_replacement_forgets_that_its_predecessor_saw_another() {
     let actions =
         [replace(1, 5, &[0, 2, 3]), replace(2, 6, &[0, 3, 4]), go_on_beside_successor([4, 6], &[3, 5])];
-    assert_breaks(IN_EVERY_MAJORITY, Rule::KeptDoubts, Bounds::with_skips(5), actions.concat());
+    for rule in [Rule::SharedDoubts, Rule::KeptDoubts] {
+        assert_breaks(IN_EVERY_MAJORITY, rule, Bounds::with_skips(5), actions.concat());
+    }
 }
