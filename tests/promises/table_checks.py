@@ -91,6 +91,11 @@ def in_force(history: History) -> Finding:
         if read.purpose != "in force":
             continue
         command = history.commands["add", read.url.partition(".")[0]][0]
+        # After a power cut the table takes no change until the missing intakes return.
+        if "missing intakes return" in command.output and any(
+            fault.kind == "power_cut" and fault.start <= command.sent for fault in history.faults
+        ):
+            continue
         start, end = command.sent, command.sent + 1
         if not all(connected.throughout(node, start, end) for node in (read.edge, command.intake)):
             continue

@@ -88,8 +88,10 @@ impl Trial {
             && after < opening
             && opening < self.position
             && self.position < frame.position
+            && !frame.is_sweep()
         {
-            // The witness itself may never have been saved, and be written off. Its epoch's opening was.
+            // The witness itself may never have been saved, and be written off. Its epoch's opening was. A sweep
+            // may cover that too, but it stands in for all that it covers, and uses no position again.
             self.finding = Finding::Refuted;
         }
         frame.position > self.applied

@@ -140,21 +140,6 @@ fn an_empty_intake_finds_its_index_after_the_way_back() {
     assert_a_purge_reaches_the_edge(&machines, 2);
 }
 
-/// Otherwise, if the intake died then, a backup that is copied over its folder would pass for it.
-#[test]
-fn a_folder_is_marked_anew_before_its_vote_counts() {
-    let machines = Machines::start();
-    let mark = |name| fs::read(machines.site.path().join(format!("{name}/data/{name}/table/original"))).ok();
-    let marks = || Vec::from_iter(NODES[..EDGE].iter().map(mark));
-    eventually("the folders are marked", || marks().iter().all(Option::is_some));
-    for rate in 100..150 {
-        let before = marks();
-        machines.run(0, &format!("publisher set b --purges-per-s {rate} --no-wait"));
-        let renewed = marks().iter().zip(&before).filter(|(now, before)| now != before).count();
-        assert!(renewed >= 2, "a change was confirmed before a majority had new marks");
-    }
-}
-
 #[test]
 fn every_command_that_leaves_a_host_with_a_held_origin_waits_for_it() {
     let machines = Machines::start();

@@ -267,6 +267,30 @@ fn an_edge_that_was_away_gets_the_hard_purges_from_before_the_sweep() {
 }
 
 #[test]
+fn a_resumed_edge_keeps_its_copies_although_a_sweep_covers_the_epoch_of_its_bookmark() {
+    let mut net = Net::new(3);
+    let ([away], [other]) = (net.add_city("north"), net.add_city("south"));
+    net.crash(2);
+    let snapshot = net[0].host.disk.clone();
+    net.restart_process(0);
+    net.run(ms(500));
+    net.run_with_purges(ms(500), 0, ms(10));
+    net.run(secs(2));
+    let bookmark = net[away].edge().unwrap().bookmark();
+    net[away].is_paused = true;
+    // No running node is left with that epoch's frames.
+    [0, 1, other].into_iter().for_each(|node| net.crash(node));
+    net.run(ms(100));
+    restore_unnoticed(&mut net, 0, snapshot);
+    net.restart(2);
+    net.run(secs(5));
+    net.resume(away, bookmark);
+    await_service(&mut net, &[0, 2], away);
+    assert!(net[away].host.sweeps() > 0);
+    assert_eq!(net[away].host.last_resorts(), []);
+}
+
+#[test]
 fn an_intake_with_a_full_disk_leaves_the_sweep_to_the_others() {
     let mut net = Net::new(5);
     let [edge] = net.add_city("north");

@@ -7,28 +7,8 @@
 //! - Nothing stands in for a change to the table. So only a *verified* intake votes on it, which is one that is sure to
 //!   hold every change that its index has ever voted for.
 
-use super::{Answer, Phase, Quorum};
+use super::{Answer, Basis, Phase, Quorum};
 use crate::home::Home;
-
-/// The best that applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Basis {
-    /// A majority of verified peers has answered, or everyone has.
-    Verified,
-    /// Its own disk is proven, and makes a majority with peers that are recovered or proven.
-    Proven,
-    /// A majority of recovered peers has answered. They hold every acknowledged frame, or a later sweep.
-    Recovered,
-    /// A majority has answered whose disks are not known to be old, or the operator has given up the rest.
-    Bare,
-}
-
-impl Basis {
-    /// Whether no epoch of this index can be known only to the missing intakes.
-    pub fn knows_every_epoch(self) -> bool {
-        matches!(self, Self::Verified | Self::Proven)
-    }
-}
 
 impl Quorum {
     pub(super) fn basis<'a>(&self, answers: impl Iterator<Item = (u8, &'a Answer)> + Clone) -> Option<Basis> {

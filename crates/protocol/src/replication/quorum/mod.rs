@@ -21,7 +21,6 @@ use crate::roster::Voters;
 use crate::table::Registers;
 use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 use crate::wire::{DiskStanding, Nonce, Report};
-pub(crate) use basis::Basis;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -38,6 +37,26 @@ pub(crate) enum Recovery {
     Whole,
     /// It may lack some, so its epoch must open with a sweep.
     Sweeping,
+}
+
+/// What a starting intake may recover on. The first that applies counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Basis {
+    /// A majority of verified peers has answered, or everyone has.
+    Verified,
+    /// Its own disk is proven, and makes a majority with peers that are recovered or proven.
+    Proven,
+    /// A majority of recovered peers has answered. They hold every acknowledged frame, or a later sweep.
+    Recovered,
+    /// A majority has answered whose disks are not known to be old, or the operator has given up the rest.
+    Bare,
+}
+
+impl Basis {
+    /// Whether no epoch of this index can be known only to the missing intakes.
+    pub fn knows_every_epoch(self) -> bool {
+        matches!(self, Self::Verified | Self::Proven)
+    }
 }
 
 /// What a peer had synced at some time after this intake asked.
