@@ -61,3 +61,37 @@ a newer version by anyone, takes no purge and renews no lease. `larkspur intakes
   No rule can close it: the same messages come after a plain power cut, which must go on. It is no longer for good.
 - A snapshot of memory and disk together brings its record along, or its running process. It is a disk that lies. Any peer that has seen a later epoch or a higher mileage exposes it: the peer drops its votes,
   and the intake gives up its epoch and opens the next with a sweep. If every peer in reach has been away since before the snapshot, nothing shows.
+
+## What it gains
+
+Seven intakes in the brief's world at 50 purges a second, seed 0, on one busy machine. The simulator had 32 servers, and `bench` 16.
+
+| Fault | Build | Purges acknowledged | Bodies kept |
+|---|---|---|---|
+| Two are dead, and two restart for a second. Only the proof acts | 0.4.0, simulated | 1,316 of 2,298 | 0% |
+| | Now, simulated; real | All; all | 100%, and every bystander read is a hit |
+| All lose power for 2 s, and four return. Only the sweep acts | 0.4.0, simulated | 1,141 of 2,298 | 0% |
+| | Now, simulated; real | 2,002 of 2,298; 1,967 of 2,279 | 100% |
+
+The simulated four accept purges 4.4 s after their start. Two of three real intakes on loopback are ready 0.12 to 0.17 s after a crash, and 3.3 s after their records are deleted.
+Folders that 0.2.0, 0.3.0 and 0.4.0 wrote in an era went on with a bare majority, took back an intake that had missed the era, and took a change. Those of 0.1.0 need every intake, since they have no table.
+
+## Wrong guesses
+
+- **That the first answers after a skip are the ones that it was made for.** They always make a bare majority first, so each intake that returned swept again. One that skipped for a recovered majority now waits for that.
+- **That an operator's word is for an unverified intake.** The command reaches any intake, and one that had never stopped did nothing.
+- **That a sweep needs nothing on an edge.** A resumed edge took an opening that covered its bookmark's epoch for a restore, and emptied its cache.
+- **That every unverified intake should sweep.** It is the simpler rule, but missing intakes that return one by one would each cost a check of every copy. So only a bare majority, or a disk that is known to be old, sweeps.
+
+## Checking
+
+[The model](../lab/model/README.md#bare-majorities) breaks without each of the record's two rules, the sweep, its being saved first, the skip, the homes, and the table's three rules. It did not show that only waiting is safe.
+It leaves out an edge that takes a later intake's plain opening over a lost frame, and then a lease from before the power cut, without the sweep. That takes two unnoticed old disks, and ends with that lease.
+
+`chaos` ran 350 fresh seeds, and 500 more with one to three bare majorities each. No read was stale. Three of the first 300 aimed seeds failed a safety check, and none of the later 200:
+
+| Seed | What | Cause |
+|---|---|---|
+| 5500169 | An intake stopped for good | Damage to one record of its checkpoint overwrote the network that its segments named. It is as old as identities, and is mended |
+| 5500218 | A needless fetch | On a stopped clock nothing is stored after a sweep. The checker now allows that |
+| 5500139 | A needless fetch | Open, and the same in 0.4.0: see `known_issue_a_refused_purge_whose_intake_is_wiped_…` |
