@@ -1,4 +1,7 @@
-/* Keeps nginx from telling a reader that it has a page which it has not. It runs before nginx's own test for that. */
+/*
+ * Keeps nginx from telling a reader that it has a page which it has not, and the config from taking a reader for the one
+ * who fetched a shield's copy. It runs before nginx's own filters.
+ */
 
 #include "headers.h"
 #include "reader.h"
@@ -41,7 +44,15 @@ static bool will_be_assembled(ngx_http_request_t *r) {
            (addition && (addition->before_body.len || addition->after_body.len) && ngx_http_test_content_type(r, &addition->types));
 }
 
+/* nginx goes by this status until it has settled on a reply, so it cannot be changed sooner. */
+static void show_shared_as_hit(ngx_http_request_t *r) {
+    const reader_t *reader = reader_of(r);
+    if (reader && reader->fetch && larkspur_fetch_is_shared(reader->fetch->call) && r->upstream->cache_status != NGX_HTTP_CACHE_STALE)
+        r->upstream->cache_status = NGX_HTTP_CACHE_HIT;
+}
+
 static ngx_int_t filter_header(ngx_http_request_t *r) {
+    show_shared_as_hit(r);
     if (r != r->main)
         return next_header_filter(r);
     /* A page's validators say nothing of its fragments, and those may come from a cache. */

@@ -300,12 +300,18 @@ static void add_status(VRT_CTX, const struct reader *reader) {
     add_header(ctx->http_resp, H_CACHE_STATUS, text(status));
 }
 
-/* Without the module this read would have been a hit, and VCL may keep a stored header from those. */
-static void show_renewal_as_hit(struct reader *reader) {
+/*
+ * VCL may give a header only to the reader who fetched it. So a read whose headers are from another's fetch counts as a
+ * hit: one that a shield's copy has answered, and one that only the module has revalidated.
+ */
+static void show_reuse_as_hit(struct reader *reader) {
     struct req *req = reader->req;
+    if (req->is_hit || !reader->gate || req->objcore->flags & OC_F_PRIVATE)
+        return;
     bool is_in_doubt = reader->finding.verdict == LARKSPUR_SOFT_PURGED || reader->finding.verdict == LARKSPUR_UNCONFIRMED;
-    if (req->is_hit || !is_in_doubt || req->objcore->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP) ||
-        !larkspur_check(reader->gate, &reader->request, stamp_of(req->wrk, req->objcore)).is_second_hand)
+    bool is_kept = !(req->objcore->flags & (OC_F_HFM | OC_F_HFP));
+    larkspur_finding fetched = larkspur_check(reader->gate, &reader->request, stamp_of(req->wrk, req->objcore));
+    if (!fetched.is_shared && !(is_in_doubt && is_kept && fetched.is_second_hand))
         return;
     req->is_hit = 1;
     __atomic_add_fetch(&req->objcore->hits, 1, __ATOMIC_RELAXED);
@@ -326,7 +332,7 @@ VCL_VOID vmod_deliver(VRT_CTX) {
         http_SetHeader(ctx->http_resp, "Larkspur-Tags: hidden");
     limit_conditions(req, is_assembled);
     add_status(ctx, reader);
-    show_renewal_as_hit(reader);
+    show_reuse_as_hit(reader);
     char name[LARKSPUR_NAME_BYTES];
     size_t length = reader->gate ? larkspur_name(reader->gate, name, sizeof name) : 0;
     if (length)

@@ -46,6 +46,7 @@ TRAITS = [
 ]
 NGINX_MAPS = """map $http_user_agent $by_agent { guest ""; default $http_user_agent; }
     map $remote_addr $by_address { 127.0.0.1 ""; default $remote_addr; }
+    map $upstream_cache_status $own_token { HIT ""; default $upstream_http_token; }
     map $http_cookie $currency { ~alice eur; default usd; }"""
 
 # What a config does about the trait. All but the first two protect a page that depends on it.
@@ -119,6 +120,11 @@ MARKED = {
     "varnish": "sub vcl_backend_response { if (beresp.http.Mine) { set beresp.uncacheable = true; } }",
     "nginx": "proxy_no_cache $upstream_http_mine;",
 }
+# Every reply with a body has a token that names its read. Every config gives that only to the reader who fetched it.
+OWN_TOKEN = {
+    "varnish": "sub vcl_deliver { if (obj.hits > 0) { unset resp.http.Token; } }",
+    "nginx": "proxy_hide_header Token; add_header Token $own_token;",
+}
 MARKUP = {"nginx": '<!--# include virtual="/0" -->', "varnish": '<esi:include src="/0"/>'}
 
 # No shield shares a reply with one of these but the last. Every config here withholds that, and its body names the read.
@@ -132,8 +138,8 @@ PROTECTIONS = [
 OTHER_MARKS = [{}, {}, {}, {"Cache-Control": "public, s-maxage=3600"}, {"Cache-Control": ""}, {"ETag": ""}]
 # These differ between any two requests, or between a read and its revalidation.
 UNSEEN = "accept-encoding connection if-modified-since if-none-match user-agent x-forwarded-for x-request-id x-varnish via"
-# These differ with the moment, or with whether a body was whole before it was sent.
-UNCOMPARED = "accept-ranges age content-length date expires transfer-encoding x-varnish"
+# These differ with the moment, with who fetched the page, or with whether a body was whole before it was sent.
+UNCOMPARED = "accept-ranges age content-length date expires token transfer-encoding x-varnish"
 
 
 @dataclass
@@ -177,6 +183,8 @@ class Pages(BaseHTTPRequestHandler):
         status = page.status
         if status == 200 and self.headers["If-None-Match"] == headers["ETag"]:
             status, body = 304, b""
+        else:
+            headers["Token"] = "READ"
         self.send_response(status)
         for name, value in (headers | {"Content-Length": "" if status == 304 else str(len(body))}).items():
             if value:
@@ -215,7 +223,9 @@ class Config:
     ) -> contextlib.AbstractContextManager[Site]:
         trait, lines = (
             self.trait,
-            "\n".join([POLICIES[self.cache][self.policy], MARKED[self.cache], *self.settings]),
+            "\n".join(
+                [POLICIES[self.cache][self.policy], MARKED[self.cache], OWN_TOKEN[self.cache], *self.settings]
+            ),
         )
         for word, text in {
             "BETEST": trait.in_vcl.replace("REQ", "bereq"),
@@ -293,6 +303,7 @@ class Case:
             before = self.origin.requests
             reply = send(fleet.children[child].port, "GET", path, headers, source=source)
             fleet.origin_requests += self.origin.requests - before
+            assert reply.headers["Token"] in (None, headers["X-Request-Id"]), f"{headers} got another's token"
             got.append(
                 (
                     reply.status,

@@ -11,6 +11,7 @@ from http.server import BaseHTTPRequestHandler
 from typing import ClassVar
 
 import sites
+from known_issue import known_issue
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, OriginServer, Page, eventually, free_port, port_of, send
 from sites import Site
@@ -110,6 +111,14 @@ class Children(unittest.TestCase):
                 child.get(self.path, User_Agent=reader)
                 self.assertEqual([request["User-Agent"] for request in self.page.requests], [reader], rule)
 
+    def test_a_shields_copy_is_a_hit_to_a_config_that_keeps_a_header_from_hits(self) -> None:
+        first, second = self.child("own_token"), self.child("own_token")
+        for self.page.version in 1, 2:
+            self.page.headers = {"Token": "alice"}
+            self.assertEqual([it.get(self.path).headers["Token"] for it in (first, second)], ["alice", None])
+            self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
+        self.assertEqual(len(self.page.requests), 2)
+
     def test_a_page_lives_once_over_both_tiers(self) -> None:
         for rule, lifetime in ("no_grace", "max-age=4"), ("four_seconds", "max-age=3600"):
             with self.subTest(rule):
@@ -157,6 +166,9 @@ class Varnish(Children):
         "withholds_by_agent": """sub vcl_backend_response {
                 if (bereq.http.User-Agent == "alice") { set beresp.uncacheable = true; }
             }""",
+        "own_token": "sub vcl_deliver { if (obj.hits > 0) { unset resp.http.Token; } }",
+        "marks_misses": """sub vcl_miss { set req.http.Missed = "1"; }
+            sub vcl_deliver { if (!req.http.Missed) { unset resp.http.Token; } }""",
         "no_grace": "sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }",
         "four_seconds": "sub vcl_backend_response { set beresp.ttl = 4s; set beresp.grace = 0s; set beresp.keep = 1h; }",
         "stale": """sub vcl_backend_response {
@@ -189,6 +201,20 @@ class Varnish(Children):
         self.cluster.purge(urls=["p0.example/canonical"])
         self.assertEqual(child.get(self.path).body, b"2")
 
+    @known_issue("another reader's token")
+    def test_vcl_that_goes_by_vcl_miss_keeps_a_token_from_a_shields_copy(self) -> None:
+        self.page.headers = {"Token": "alice"}
+        tokens = [self.child("marks_misses").get(self.path).headers["Token"] for _ in range(2)]
+        self.assertEqual(tokens, ["alice", None], "another reader's token")
+
+    @known_issue("another reader's token")
+    def test_vcl_that_goes_by_vcl_miss_keeps_a_token_from_a_revalidation(self) -> None:
+        child, self.page.headers = self.child("marks_misses", free_port()), {"Token": "alice"}
+        child.get(self.path)
+        self.page.headers = {}
+        self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
+        self.assertIsNone(child.get(self.path).headers["Token"], "another reader's token")
+
     def test_the_shield_can_stand_in_for_a_director(self) -> None:
         vcl = f"""import directors; backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
             sub vcl_init {{ new origins = directors.round_robin(); origins.add_backend(origin); }}
@@ -215,10 +241,12 @@ class Nginx(Children):
         "withholds_by_agent": "proxy_no_cache $alices;",
         "stale": "proxy_cache_use_stale error http_503;",
         "sliced": "slice 4; proxy_cache_key $host$uri$slice_range; proxy_set_header Range $slice_range;",
+        "own_token": "proxy_hide_header Token; add_header Token $own_token;",
         "no_grace": "proxy_cache_revalidate on;",
         "four_seconds": "proxy_cache_revalidate on; proxy_ignore_headers Cache-Control; proxy_cache_valid 4s;",
     }
     MAPS = """map $upstream_status $tries { 200 first; default $upstream_status; }
+        map $upstream_cache_status $own_token { HIT ""; default $upstream_http_token; }
         map $http_user_agent $is_alice { alice 1; } map $upstream_http_mine $alices { 1 $is_alice; }"""
 
     def site(self, url: str, lines: str = "", http: str = "") -> contextlib.AbstractContextManager[Site]:

@@ -65,6 +65,8 @@ typedef struct {
     bool lacks_publisher;
     /* Its last fetch was answered by a 304, or from a shield's copy. So its headers may be from another reader's reply. */
     bool is_second_hand;
+    /* It was answered from a shield's copy. */
+    bool is_shared;
     /* When the copy's last fetch began, as larkspur_now() counts. Zero if that is of no use to this reader. */
     uint64_t began;
 } larkspur_finding;

@@ -37,6 +37,7 @@ pub struct Finding {
     is_confirmed: bool,
     lacks_publisher: bool,
     is_second_hand: bool,
+    is_shared: bool,
     began: u64,
 }
 
@@ -100,6 +101,7 @@ pub unsafe extern "C" fn larkspur_check(gate: &Gate, request: &Request, stamp: T
         is_confirmed: finding.is_confirmed,
         lacks_publisher: finding.lacks_publisher,
         is_second_hand: finding.is_second_hand,
+        is_shared: finding.is_shared,
         began: finding.began.as_nanos(),
     }
 }

@@ -217,6 +217,7 @@ impl Fetch {
             trust: shields_copy.map_or(trust, |copy| copy.trust.min(trust)),
             is_second_hand: shields_copy.is_some(),
             is_from_shield: self.child.is_answered,
+            is_shared: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
             hosts: self.asked.tenures().chain(inherited.iter().copied()).collect(),
             claims: SmallVec::new(),
@@ -267,6 +268,7 @@ impl Fetch {
             validated,
             is_second_hand: true,
             is_from_shield: stamp.is_from_shield,
+            is_shared: stamp.is_shared,
             ..old
         };
         let is_confirmed = region.is_confirmed_for(now, renewed.hosts.iter().copied());

@@ -44,6 +44,8 @@ pub struct Finding {
     pub lacks_publisher: bool,
     /// Its last fetch was answered by a 304, or from a shield's copy.
     pub is_second_hand: bool,
+    /// It was answered from a shield's copy.
+    pub is_shared: bool,
     /// When its last fetch began. Zero if that is not known, or proves nothing to this reader.
     pub began: Time,
 }
@@ -139,6 +141,7 @@ impl Gate {
                 validators: Usable::None,
                 lacks_publisher: false,
                 is_second_hand: stamp.as_ref().is_some_and(|stamp| stamp.is_second_hand),
+                is_shared: stamp.as_ref().is_some_and(|stamp| stamp.is_shared),
                 began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
             };
         };
@@ -157,6 +160,7 @@ impl Gate {
             validators: stamp.trust.usable(verdict),
             lacks_publisher: stamp.lacks_publisher,
             is_second_hand: stamp.is_second_hand,
+            is_shared: stamp.is_shared,
             began: if fits_reader { stamp.began } else { began_for_another(region, stamp, request) },
         }
     }

@@ -17,6 +17,7 @@ const DIGITS: usize = 16;
 
 // The third word has the count of claims, that of hosts, and then these. Release 0.2.0 left them all zero.
 const HOSTS_SHIFT: u32 = 32;
+const IS_SHARED: u64 = 1 << 51;
 /// Releases up to 0.4.0 left it zero. Their shields could be Varnish or nginx, whose configs altered replies.
 const IS_UNALTERED: u64 = 1 << 52;
 const IS_FROM_SHIELD: u64 = 1 << 55;
@@ -59,6 +60,8 @@ pub struct Stamp {
     pub is_second_hand: bool,
     /// A shield answered its last fetch, and vouched for no keys but those that it carries.
     pub is_from_shield: bool,
+    /// It answered from a copy, which it may have fetched for another reader.
+    pub is_shared: bool,
     pub lacks_publisher: bool,
     /// The tenure key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
@@ -76,6 +79,7 @@ impl Stamp {
             | (self.trust as u64) << TRUST_SHIFT
             | flag(IS_SECOND_HAND, self.is_second_hand)
             | flag(IS_FROM_SHIELD, self.is_from_shield)
+            | flag(IS_SHARED, self.is_shared)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
             | IS_UNALTERED
             | flag(HAS_REQUEST, self.request.is_some())
@@ -120,6 +124,7 @@ impl Stamp {
             trust: Trust::from_number(shape >> TRUST_SHIFT & 3),
             is_second_hand: shape & IS_SECOND_HAND != 0,
             is_from_shield: shape & IS_FROM_SHIELD != 0,
+            is_shared: shape & IS_SHARED != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
             hosts: hosts.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             claims: claims.iter().map(|bytes| Claim(word(bytes))).collect(),
