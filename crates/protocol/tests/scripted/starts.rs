@@ -248,3 +248,16 @@ fn an_edge_whose_head_resumed_in_the_same_split_keeps_its_copies() {
         assert_eq!(last_emptied(&net, member), emptied, "the cache is emptied at the heal: {resumptions}");
     }
 }
+
+/// It starts from its first grant and skips the purges before that, which may be hard.
+#[test]
+#[should_panic(expected = "what it fetched after its first word is dropped")]
+fn known_issue_a_new_edge_empties_its_cache_again_at_its_first_grant() {
+    let mut net = Net::new(3);
+    net.add_city::<2>("north");
+    net.acknowledged_purge(0);
+    let edge = net.add_edge("north");
+    net.run_with_purges(secs(2), 0, ms(10));
+    let emptyings = net[edge].host.told.iter().filter(|(_, told)| matches!(told, Told::InvalidateAll(_)));
+    assert_eq!(emptyings.count(), 1, "what it fetched after its first word is dropped");
+}
