@@ -158,8 +158,8 @@ impl Want {
     }
 
     fn needs_relay(&self, outlook: &Outlook) -> bool {
-        let sources = self.ready | outlook.logs & outlook.live & !self.declined;
-        sources & !self.failed == 0 && self.needs_logs(outlook)
+        let sources = self.ready | outlook.logs & !self.declined;
+        sources & outlook.live & !self.failed == 0 && self.needs_logs(outlook)
     }
 }
 
