@@ -171,6 +171,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An origin that had been undone came back](an-undone-origin-came-back.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
+- [An upgrade kept copies that the earlier release had misread](an-upgrade-kept-misread-copies.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
 - [Behind a Varnish shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-varnish.md)

@@ -13,6 +13,8 @@ void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     reader->joint = ngx_larkspur_check_joint(r, (slice_t){true, reader->note.stamp, c->etag, c->last_modified});
     larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND ? reader->note.stamp : (larkspur_text){0};
     reader->finding = larkspur_check(gate_of(r), &reader->request, stamp);
+    if (reader->finding.is_inherited && !larkspur_reads_alike(gate_of(r), text((ngx_str_t){c->body_start, c->buf->pos})))
+        reader->finding = larkspur_check(gate_of(r), &reader->request, reader->note.stamp = (larkspur_text){0});
     reader->is_judged = true;
 }
 

@@ -67,6 +67,8 @@ typedef struct {
     bool is_second_hand;
     /* It was answered from a shield's copy. */
     bool is_shared;
+    /* An earlier release stamped it, so this finding holds only if larkspur_reads_alike(). */
+    bool is_inherited;
     /* When the copy's last fetch began, as larkspur_now() counts. Zero if that is of no use to this reader. */
     uint64_t began;
 } larkspur_finding;
@@ -221,6 +223,9 @@ typedef struct {
 
 /* It points into `head`. It is empty if it is missing or torn, and that reads as purged. */
 larkspur_note larkspur_note_read(larkspur_text head);
+
+/* Whether this release would have stored the copy with this head, and under no tag that the stamp in its note lacks. */
+bool larkspur_reads_alike(const larkspur_gate *gate, larkspur_text head);
 void larkspur_note_write(larkspur_note note, char *buffer);
 
 /* Fetching through a shield. docs/shields.md has the rules. */

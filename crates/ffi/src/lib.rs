@@ -38,6 +38,7 @@ pub struct Finding {
     lacks_publisher: bool,
     is_second_hand: bool,
     is_shared: bool,
+    is_inherited: bool,
     began: u64,
 }
 
@@ -102,6 +103,7 @@ pub unsafe extern "C" fn larkspur_check(gate: &Gate, request: &Request, stamp: T
         lacks_publisher: finding.lacks_publisher,
         is_second_hand: finding.is_second_hand,
         is_shared: finding.is_shared,
+        is_inherited: finding.is_inherited,
         began: finding.began.as_nanos(),
     }
 }

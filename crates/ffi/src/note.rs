@@ -2,6 +2,8 @@
 //!
 //! The spare room lets a 304 rewrite it in place. Neither a read nor a power cut is atomic against that, so it has a checksum.
 
+use larkspur_shm::{Gate, HeaderLine};
+
 use crate::changes;
 use crate::handles::Text;
 use crate::renewal::is_cookie;
@@ -69,6 +71,26 @@ pub unsafe extern "C" fn larkspur_note_write(note: Note, buffer: *mut u8) {
     }
 }
 
+/// Binary bytes may stand before a name, as FastCGI's framing does. So any word before a colon is taken for one.
+fn stored_lines(headers: &[u8]) -> impl Iterator<Item = HeaderLine<'_>> {
+    headers.split(|&byte| byte == b'\n').flat_map(|line| {
+        (0..line.len()).filter(|&place| line[place] == b':').map(|colon| {
+            let mut words =
+                line[..colon].rsplit(|byte| !byte.is_ascii_alphanumeric() && !b"-_".contains(byte));
+            HeaderLine { name: words.next().unwrap_or_default(), value: line[colon + 1..].trim_ascii() }
+        })
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_reads_alike(gate: &Gate, head: Text) -> bool {
+    let head = unsafe { head.bytes() };
+    read(head).is_some_and(|(stamp, changes, room)| {
+        let headers = &head[..head.len() - FOOTER_BYTES - room];
+        gate.reads_alike(stamp, stored_lines(headers).chain(changes::lines(changes)))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -94,6 +116,13 @@ mod tests {
         let (stamp, changes, room) = read(head).unwrap();
         assert!(stamp.starts_with(b"744a4887") && changes.ends_with(b"Edition\0second\0"));
         assert!(head.ends_with(&write(stamp, changes, room)));
+    }
+
+    #[test]
+    fn a_stored_header_is_found_behind_any_framing() {
+        let head = b"\x01\x06\0\x01\0:\0\0Cache-Tag: a:b\r\nVary: x\r\n\r\n";
+        let lines = Vec::from_iter(stored_lines(head).map(|line| (line.name, line.value)));
+        assert!(lines.contains(&(b"Cache-Tag", b"a:b")) && lines.contains(&(b"Vary", b"x")));
     }
 
     #[test]

@@ -6,7 +6,6 @@ use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
-use larkspur_tier::marks;
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
@@ -166,9 +165,7 @@ impl Fetch {
 
     /// Takes one line of the reply's headers.
     pub fn add_header(&mut self, line: HeaderLine<'_>) {
-        let name = line.name.to_ascii_lowercase();
-        self.reply.is_for_one_reader |=
-            marks::forbids_storing(&name, line.value) || marks::is_from_another_cache(&name, line.value);
+        self.reply.is_for_one_reader |= line.keeps_reply_out();
         self.reply.validators.add(line);
         line.read_tags(|tag| self.reply.tags.push(tag));
     }
@@ -219,6 +216,7 @@ impl Fetch {
             is_from_shield: self.child.is_answered,
             is_shared: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
+            is_current: true,
             hosts: self.asked.tenures().chain(inherited.iter().copied()).collect(),
             claims: SmallVec::new(),
         }

@@ -19,7 +19,7 @@ use crate::fetch::Fetch;
 use crate::file_id::FileId;
 use crate::per_core::PerCore;
 use crate::region::Region;
-use crate::request::{Request, RequestKeys};
+use crate::request::{HeaderLine, Request, RequestKeys};
 use crate::seat::Seat;
 use crate::stamp::Stamp;
 
@@ -42,6 +42,8 @@ pub struct Finding {
     pub validators: Usable,
     /// No purge can reach the copy.
     pub lacks_publisher: bool,
+    /// An earlier release stamped it, so the verdict holds only if [`Gate::reads_alike`].
+    pub is_inherited: bool,
     /// Its last fetch was answered by a 304, or from a shield's copy.
     pub is_second_hand: bool,
     /// It was answered from a shield's copy.
@@ -140,6 +142,7 @@ impl Gate {
                 is_confirmed: region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero()),
                 validators: Usable::None,
                 lacks_publisher: false,
+                is_inherited: false,
                 is_second_hand: stamp.as_ref().is_some_and(|stamp| stamp.is_second_hand),
                 is_shared: stamp.as_ref().is_some_and(|stamp| stamp.is_shared),
                 began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
@@ -151,7 +154,7 @@ impl Gate {
         // An unconfirmed cache has only its last fetch to go by. The origin answers for every key, but a shield does not.
         let trusts_ledger = is_confirmed || !stamp.is_from_shield;
         let is_clean = |key| trusts_ledger && region.ledger().clean_from(key) <= stamp.at_origin;
-        let fits_reader = fits_by_digests(region, stamp, request, is_clean)
+        let fits_reader = stamp.is_current && fits_by_digests(region, stamp, request, is_clean)
             || fits(region, stamp, &request.keys(region), is_clean);
         let verdict = if fits_reader { purges.given(is_confirmed) } else { Verdict::Refetch };
         Finding {
@@ -159,10 +162,25 @@ impl Gate {
             is_confirmed,
             validators: stamp.trust.usable(verdict),
             lacks_publisher: stamp.lacks_publisher,
+            is_inherited: !stamp.is_current,
             is_second_hand: stamp.is_second_hand,
             is_shared: stamp.is_shared,
             began: if fits_reader { stamp.began } else { began_for_another(region, stamp, request) },
         }
+    }
+
+    /// Whether this release would have stored a copy with these headers, and under no tag that its stamp lacks.
+    pub fn reads_alike<'a>(&self, stamp: &[u8], mut stored: impl Iterator<Item = HeaderLine<'a>>) -> bool {
+        let region = self.region(boot_time());
+        let (Some(region), Some(stamp)) = (region.as_deref(), Stamp::parse(stamp)) else { return false };
+        let carried = stamp.carried(region);
+        stored.all(|line| {
+            let mut is_alike = !line.keeps_reply_out();
+            line.read_tags(|tag| {
+                is_alike &= stamp.owners(region).all(|owner| carried.contains(owner.tag(&tag)))
+            });
+            is_alike
+        })
     }
 }
 

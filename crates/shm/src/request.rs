@@ -1,6 +1,7 @@
 //! A reader's request, and the keys whose purges that reader must see.
 
 use larkspur_keys::{Host, PublisherKeys, Tag, Url};
+use larkspur_tier::marks;
 use larkspur_types::Fingerprint;
 use memchr::memchr;
 use smallvec::SmallVec;
@@ -49,6 +50,12 @@ pub struct Request<'a> {
 }
 
 impl HeaderLine<'_> {
+    /// Whether no config may store a reply that has this line.
+    pub(crate) fn keeps_reply_out(self) -> bool {
+        let name = self.name.to_ascii_lowercase();
+        marks::forbids_storing(&name, self.value) || marks::is_from_another_cache(&name, self.value)
+    }
+
     pub(crate) fn read_tags(self, found: impl FnMut(Tag)) {
         let name = String::from_utf8_lossy(self.name).to_ascii_lowercase();
         Tag::for_each_in_header(&name, self.value, found);

@@ -18,8 +18,8 @@ const DIGITS: usize = 16;
 // The third word has the count of claims, that of hosts, and then these. Release 0.2.0 left them all zero.
 const HOSTS_SHIFT: u32 = 32;
 const IS_SHARED: u64 = 1 << 51;
-/// Releases up to 0.4.0 left it zero. Their shields could be Varnish or nginx, whose configs altered replies.
-const IS_UNALTERED: u64 = 1 << 52;
+/// Releases up to 0.4.0 left it zero.
+const IS_CURRENT: u64 = 1 << 52;
 const IS_FROM_SHIELD: u64 = 1 << 55;
 const TRUST_SHIFT: u32 = 56;
 const IS_SECOND_HAND: u64 = 1 << 58;
@@ -63,6 +63,8 @@ pub struct Stamp {
     /// It answered from a copy, which it may have fetched for another reader.
     pub is_shared: bool,
     pub lacks_publisher: bool,
+    /// If not, an earlier release fetched the body, and may have read other keys from its URL and headers.
+    pub is_current: bool,
     /// The tenure key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
     pub claims: SmallVec<[Claim; 16]>,
@@ -81,7 +83,7 @@ impl Stamp {
             | flag(IS_FROM_SHIELD, self.is_from_shield)
             | flag(IS_SHARED, self.is_shared)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
-            | IS_UNALTERED
+            | flag(IS_CURRENT, self.is_current)
             | flag(HAS_REQUEST, self.request.is_some())
             | flag(HAS_AT_ORIGIN, at_origin.is_some())
             | flag(HAS_QUERIES, queries.is_some())
@@ -112,7 +114,8 @@ impl Stamp {
         let (hosts, claims) = rest.split_at_checked(usize::from((shape >> HOSTS_SHIFT) as u16))?;
         // After a 304 from the origin, only the body's age shows that it came through a shield.
         let has_been_at_shield = shape & IS_FROM_SHIELD != 0 || at_origin.is_some_and(|time| time != 0);
-        let may_be_altered = has_been_at_shield && shape & IS_UNALTERED == 0;
+        // An earlier release's shield could be Varnish or nginx, whose config altered replies.
+        let may_be_altered = has_been_at_shield && shape & IS_CURRENT == 0;
         (claims.len() == shape as u32 as usize).then(|| Self {
             epoch: Some(epoch).filter(|&epoch| epoch != 0 && !may_be_altered),
             began: Time::from_nanos(if clock_id == *CLOCK_ID { began } else { 0 }),
@@ -126,6 +129,7 @@ impl Stamp {
             is_from_shield: shape & IS_FROM_SHIELD != 0,
             is_shared: shape & IS_SHARED != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
+            is_current: shape & IS_CURRENT != 0,
             hosts: hosts.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             claims: claims.iter().map(|bytes| Claim(word(bytes))).collect(),
         })
