@@ -10,15 +10,15 @@ an endless promise needs an exact list of who is running, and nobody can have on
 
 The promise now ends. An unconfirmed edge asks origins only on an *origin lease* of an hour, which it renews each minute.
 
-1. The edge asks its intake, in its ordinary asks. That intake has a majority *note* the lease on disk, and then grants it. The edge adopts it only while it is confirmed, and only within 7.13 s of asking.
+1. The edge asks its intake, in its ordinary asks. That intake has a majority *note* the lease on disk, and grants it once a later confirmation shows that none of them has restarted. The edge adopts it only while it is confirmed.
 2. An intake *releases* a version of the table when that is `done` for confirmations, and each lease that it has noted has run out, or its holder has the version or has said goodbye.
 3. A change of origin is done when a majority has released its version. Until then that publisher's receipts are not `done`.
 
 **Why it is safe.** The majority that noted a lease meets the majority that released the version. If that intake noted first, it waited for the holder. If it released first, the version was
 done before the grant, so the confirmed edge that adopted the lease had it.
 
-That needs an intake to remember. So a new process releases nothing until it has copied the holders of a majority that has forgotten nothing, or of every voter if most of them have their files, or
-until a whole lease has passed. It copies only after 8.7 s: a grant that its predecessor noted is then adopted or too late, so every intake that counted for it has it. The same copy follows a change of voters.
+That needs an intake to remember. So a new process releases nothing until its record of votes has proven its file, or it has copied the holders of a majority that has forgotten nothing, or of every voter if most of them have their files, or
+until a whole lease has passed. An answer from its predecessor either was void, or every other answer for that lease had come before the copy began. The same copy follows a change of voters.
 This is the grace period of an NFSv4 server, which ends early when the clients on its disk have all come back, with a majority in place of one disk.
 
 ## Options
@@ -30,7 +30,7 @@ This is the grace period of an NFSv4 server, which ends early when the clients o
 | Holders in memory on a majority, copied at a start | Survives slow rolling restarts. A fast one, or a power cut, still costs the hour. The file adds about 100 lines |
 | Holders in the table of publishers | Durable and agreed for free, but 200 servers a minute would each make a version that all 20,000 must install |
 | Compare digests of the holders, in place of a copy | One dead edge makes them differ for an hour |
-| Count votes by epochs, as for frames | Needs the epochs in every message. The short wait gives the same order with one comparison |
+| Copy only 8.7 s after a start, in place of the later confirmation | Built first, since it saves a round trip in each grant. But intakes that were replaced one after another outran it, and all lost their leases |
 | Keep an edge's lease on its disk, so that it can restart in a split | This was the registration, with its read-only, hung and copied disks. A restarted edge has no cache either, so it now answers 503 until it is confirmed |
 | Let `node revoke` end the wait | A revoked edge that is cut off would serve the former origin after `done`. An operator's word was how the register gave false receipts |
 
@@ -42,15 +42,14 @@ This is the grace period of an NFSv4 server, which ends early when the clients o
 | An edge crashes, and starts again at its address | Not at all. A later process at the same address under the same name speaks for the earlier |
 | An edge dies, is cut off, is revoked or is given new keys | Until 80 minutes after that, or until it is heard again |
 | Intakes restart or come back empty, one at a time, or all at once with their files | About 9 s after the last start |
-| A bare majority restarts while the rest are down | Until the rest return, or 80 minutes |
-| A restore, an upgrade from 0.1.0, or most files lost | Until 80 minutes after that, once |
+| A machine in a bare majority reboots while the rest are down | Until the rest return, or 80 minutes |
+| A restore, an upgrade from before 0.4.0, or most files lost | Until 80 minutes after that, once |
 | The intakes are out of reach for over an hour | Built-in edges answer 503. `origin_lease_s` sets the hour |
 
 The wait is 61 minutes times 11/9, for clocks that err by a tenth each way, counted in steps of 8 s that a peer's clock must witness. In a fleet that loses servers every minute,
 every change of origin takes that long. No design that keeps `done` true can do better, since a dead server and one that is cut off look alike.
 
-A new network cannot tell from blank disks that it is no restore. It goes by its table: one that came from a backup, or outlived the logs, means an earlier network. A folder with the census of an earlier
-release counts as a file that lists no lease.
+A new network cannot tell from blank disks that it is no restore. It goes by its table: one that came from a backup, or outlived the logs, means an earlier network.
 
 ## Unguarded caches
 
@@ -74,6 +73,15 @@ For its first 3 s, a new process adds the servers that its peers count and it ha
 - **The first model had 35 million states** for three intakes. Nothing can go wrong once the edge has the change or its lease has ended, and leaving those out, with one restart fewer, leaves 286,000.
 - **Receipts of 11 to 13 s in a wave of crashes** were blamed on the census, and were still there without it: p99.9 was 13.6 s, and 13.5 s in 0.4.0, on 37 real processes of a busy machine. The lab's publisher asks each intake in turn,
   and a restarted one timed the dead edges' leases again from its own start. Reports now call settled whatever is done, and one more run gave 9.3 s.
+
+Model testers then found four more.
+
+| Finding | Cause | Now |
+|---|---|---|
+| A false `done` after a restore from a backup whose origin had been edited | The first version has no earlier one to differ from | A command that edits the file lists the publishers that it reroutes. After an edit by hand, all count as rerouted |
+| A false `done` for a change of origin that 0.4.0 was still waiting for | I had the migration drop those marks, taking every old edge for stopped | The marks stay, and the old register's running edges count as holders until they are upgraded, or for one lease. They have no lease that ends, so beyond that it is an assumption: only a list without an end could do more |
+| Replacing every intake in turn cost the hour | The copy waited 8.7 s, and `status` did not | The copy begins at once, and `status` waits for it |
+| So did a restart of one of three while another was dead, and the third showed no reason | The proof of an unbroken disk did not cover the file | The record of votes counts the file's writes. An intake also reports a wait that is the others' |
 
 The scripts of the returning intake, the real folders and the revocation beside a change of origin pass unchanged. Those of the revoked edge, the moved edge and the overgrown register need a file or a live upgrade that is gone,
 so `operate/reroutes.rs` and `scripted/origins.rs` show their situations.

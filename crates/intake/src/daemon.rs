@@ -176,10 +176,11 @@ impl Daemon {
         let disk =
             Disk::start(log, store, votes, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
         let results = protocol.clone();
-        let (origin_file, origin_leases) =
-            OriginFile::open(settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE), move || {
-                results.send(Command::OriginLeasesWritten)
-            })?;
+        let (origin_file, origin_leases) = OriginFile::open(
+            settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE),
+            stored_table.version(),
+            move || results.send(Command::OriginLeasesWritten),
+        )?;
         // The streams' clocks go on from the marks, and must not lose the time that this start has taken.
         stored.marks_age += node.clock.now() - log_opened;
         let mut intake =

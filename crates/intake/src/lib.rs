@@ -22,6 +22,7 @@ mod index;
 mod machine;
 mod meaning;
 mod metrics;
+mod old_register;
 mod order;
 mod origin_file;
 mod outcomes;

@@ -164,6 +164,9 @@ pub struct IntakeStatus {
     /// The daemon sets it, while that change is not done: about how long it can still take.
     #[serde(default)]
     pub misrouting_for_s: u64,
+    /// It has yet to copy those of an intake that is up.
+    #[serde(default)]
+    pub is_copying_origin_leases: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,6 +25,8 @@ pub struct PublishersFile {
     pub revision: Option<Revision>,
     /// Publishers whose change of origin was still waited for. Only a restore reads it.
     pub rerouted: Vec<String>,
+    /// The checksum of the publishers as a command left them that edited only the file, and added to `rerouted`.
+    pub rerouted_as_of: Option<u64>,
 }
 
 /// See [`Publishers::tenure_began_ms`].
@@ -57,14 +59,28 @@ impl PublishersFile {
 
     /// The file as a command leaves it when it has no intake at hand. That is an edit like any other.
     pub fn edited(&self, operation: Operation, now_ms: u64) -> Result<Self> {
-        let old = &self.publishers;
+        let marks = self.rerouted.iter().map(|id| (id.clone(), self.publishers.version()));
+        let old = Publishers { rerouted: Arc::new(marks.collect()), ..self.publishers.clone() };
         let publishers = old.after(old.version() + 1, &old.dated(old.plan(0, &[operation])?, now_ms))?;
         publishers.check_limits()?;
+        let is_backup = self.revision.is_some_and(|revision| revision.version > 0);
         Ok(Self {
-            publishers,
             revision: self.revision.or(Some(Revision::default())),
-            rerouted: self.rerouted.clone(),
+            rerouted: publishers.rerouted_after(0).filter(|_| is_backup).cloned().collect(),
+            rerouted_as_of: self.lists_every_reroute().then(|| publishers.checksum()),
+            publishers,
         })
+    }
+
+    fn lists_every_reroute(&self) -> bool {
+        self.is_unedited() || self.rerouted_as_of == Some(self.publishers.checksum())
+    }
+
+    /// The publishers for which an edge of the lost network may ask another origin than this file's. That may be any of
+    /// them after an edit by hand, or if an earlier release wrote it.
+    pub(crate) fn rerouted_for_restore(&self) -> Vec<String> {
+        let everyone = || self.publishers.iter().map(|publisher| publisher.id.clone()).collect();
+        if self.lists_every_reroute() { self.rerouted.clone() } else { everyone() }
     }
 
     /// Whether it is still the copy of a version that a command wrote.
@@ -109,6 +125,10 @@ impl PublishersFile {
         write(&mut text, removed);
         write(&mut text, hosts);
         write(&mut text, self.rerouted.iter().map(|id| json!({"rerouted_publisher": id})));
+        write(
+            &mut text,
+            self.rerouted_as_of.map(|checksum| json!({"rerouted_as_of": format!("{checksum:016x}")})),
+        );
         write(&mut text, revision(""));
         // A blank line tells a file that is empty on purpose from one that a failed copy left.
         if text.is_empty() { "\n".into() } else { String::from_utf8(text).expect("JSON is UTF-8") }
@@ -176,6 +196,9 @@ impl Parser {
                     );
                 }
                 table.revoke(token);
+            }
+            Some(("rerouted_as_of", checksum)) => {
+                self.file.rerouted_as_of = Some(u64::from_str_radix(&read::<String>(checksum)?, 16)?)
             }
             Some(("rerouted_publisher", id)) => self.file.rerouted.push(read(id)?),
             _ if fields.is_empty() => {}

@@ -23,7 +23,7 @@ impl Publishers {
         let revision = file.revision.unwrap_or_default();
         let cause = match revived {
             None if self.is_unused() && revision.version > 0 && !revision.is_of(self) => {
-                let rerouted = file.rerouted.clone();
+                let rerouted = file.rerouted_for_restore();
                 return Ok(Change { descent: Some(Descent::Backup), rerouted, ..change });
             }
             None if is_forced || self.is_unused() || change.is_empty() || revision.is_current_in(self) => {

@@ -136,7 +136,7 @@ pub fn snapshot(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let (updates, dates) = entries.into_iter().map(|(id, record, dates)| ((id, Some(record)), dates)).unzip();
     let (stored, more) = take::<SecretSnapshot>(secret)?;
     let SecretSnapshot { records, revoked, steps, table_id: id, is_edited, lost_after, .. } = stored;
-    let ((_, patched, files, [former, _]), ending) =
+    let ((_, patched, files, [former, rerouted]), ending) =
         take::<(u64, Vec<Step<Patches>>, Vec<TakenFile>, [Times; 2])>(more)?;
     let steps = if more.is_empty() { steps.into_iter().map(as_patches).collect() } else { patched };
 
@@ -153,7 +153,7 @@ pub fn snapshot(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let changed_at = steps.last().map_or(0, |step| step.0);
     add_departures(&mut content, steps);
     let provenance = Provenance { id, changed_at, is_edited, lost_after, requests, ..Provenance::default() };
-    Ok(Snapshot { content, dates, provenance, rerouted: BTreeMap::new() })
+    Ok(Snapshot { content, dates, provenance, rerouted })
 }
 
 /// Releases before 0.4.0 kept the whole of each record that a change replaced.

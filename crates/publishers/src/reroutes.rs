@@ -28,11 +28,8 @@ impl Publishers {
         later.map(|(id, _)| id).filter(|id| self.by_id(id).is_some())
     }
 
-    /// `change` has made this version out of `old`. No edge of an earlier release can still be in the network.
+    /// `change` has made this version out of `old`.
     pub(crate) fn note_reroutes(&mut self, old: &Self, change: &Change) {
-        if change.is_legacy {
-            return;
-        }
         let is_routed_anew = |id: &str| self.entry(id).is_none_or(|entry| entry.since == self.version);
         let ids = change.updates.iter().map(|(id, _)| id).filter(|id| is_routed_anew(id));
         let records = ids.flat_map(|id| [old.by_id(id), self.by_id(id)]).flatten();

@@ -1,7 +1,7 @@
 //! One origin lease and one change of origin, while intakes restart, lose their disks and change.
 //!
-//! Time appears only as the order of three things: the ask, the end of the time in which its grant may be adopted, and the
-//! end of the lease. The other models show that a version which is done for confirmations bars every edge without it.
+//! The other models show that a version which is done for confirmations bars every edge without it, and that a confirmation
+//! shows each restart that came before it.
 //! Nothing can go wrong once the edge has the change or its lease has ended, so the search stops short of both.
 
 use stateright::{Model, Property};
@@ -22,11 +22,9 @@ pub enum Rule {
     /// An intake releases a version only once no edge without it can be confirmed.
     ReleasedAfterConfirmations,
     AdoptedWhileConfirmed,
-    /// An edge refuses a late grant.
-    AdoptedSoon,
-    /// A new process copies the others only once the grants that its predecessor noted are too late to adopt.
-    CopiedAfterWait,
-    /// A new process does not trust its file alone.
+    /// An answer stops counting if its intake restarts before the grant.
+    RestartVoidsAnswer,
+    /// A new process does not trust its file alone, unless that is proven.
     FileMayBeOld,
     /// Files count only if every voter has been read.
     FilesOfEveryone,
@@ -52,6 +50,8 @@ pub struct Bounds {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Disk {
+    Proven,
+    /// As after a power cut.
     Kept,
     Wiped,
     /// It is from before the ask.
@@ -68,8 +68,7 @@ pub enum Action {
     Lapse,
     /// No edge without the change can be confirmed any longer.
     TableDone,
-    /// The grant becomes too late to adopt.
-    Age,
+    Grant,
     Restart(usize, Disk),
     /// The first reads all of the second's holders.
     Copy(usize, usize),
@@ -91,11 +90,11 @@ enum Knowledge {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Age {
+enum Stage {
     #[default]
     Unasked,
-    Adoptable,
-    Lasting,
+    Asked,
+    Granted,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -103,8 +102,6 @@ struct Intake {
     roster: usize,
     knowledge: Knowledge,
     has_holder: bool,
-    /// Whether its process began after the ask.
-    started_late: bool,
     is_waiting: bool,
     /// What each other intake knew when this one read it.
     passes: [Option<Knowledge>; MAX_INTAKES],
@@ -113,7 +110,7 @@ struct Intake {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct World {
     intakes: [Intake; MAX_INTAKES],
-    age: Age,
+    stage: Stage,
     /// The roster under which the lease is noted, and by whom.
     asked_under: usize,
     noted: [bool; MAX_INTAKES],
@@ -153,12 +150,6 @@ impl Bounds {
         self.are_most(roster, |index| world.intakes[index].roster >= roster)
     }
 
-    fn may_copy(&self, world: &World, intake: &Intake) -> bool {
-        let has_waited =
-            !intake.started_late || world.age > Age::Adoptable || !self.has(Rule::CopiedAfterWait);
-        intake.knowledge != Knowledge::Whole && has_waited
-    }
-
     fn copies_suffice(&self, own: usize, intake: &Intake) -> bool {
         let read = |index| if index == own { Some(intake.knowledge) } else { intake.passes[index] };
         let most_have = |least| self.are_most(intake.roster, |index| read(index) >= Some(least));
@@ -172,13 +163,14 @@ impl Bounds {
         let Intake { roster, knowledge, has_holder, .. } = world.intakes[index];
         let knowledge = match knowledge {
             _ if disk == Disk::Wiped => Knowledge::Partial,
-            Knowledge::Whole if !self.has(Rule::FileMayBeOld) => Knowledge::Whole,
+            Knowledge::Whole if disk == Disk::Proven || !self.has(Rule::FileMayBeOld) => Knowledge::Whole,
             Knowledge::Whole | Knowledge::Stored => Knowledge::Stored,
             Knowledge::Partial | Knowledge::Earlier => Knowledge::Partial,
         };
-        let has_holder = has_holder && disk == Disk::Kept && self.has(Rule::NotedOnDisk);
-        let started_late = world.age > Age::Unasked;
-        world.intakes[index] = Intake { roster, knowledge, has_holder, started_late, ..Intake::default() };
+        let has_holder =
+            has_holder && matches!(disk, Disk::Proven | Disk::Kept) && self.has(Rule::NotedOnDisk);
+        world.noted[index] &= !self.has(Rule::RestartVoidsAnswer);
+        world.intakes[index] = Intake { roster, knowledge, has_holder, ..Intake::default() };
         world.restarts += 1;
         world.wipes += u8::from(disk == Disk::Wiped);
         world.rollbacks += u8::from(disk == Disk::RolledBack);
@@ -213,21 +205,21 @@ impl Model for Bounds {
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         let mut allow = |action, is_allowed: bool| actions.extend(is_allowed.then_some(action));
-        (0..self.rosters.len()).for_each(|roster| allow(Action::Ask(roster), world.age == Age::Unasked));
-        let is_soon =
-            world.age == Age::Adoptable || world.age == Age::Lasting && !self.has(Rule::AdoptedSoon);
+        (0..self.rosters.len()).for_each(|roster| allow(Action::Ask(roster), world.stage == Stage::Unasked));
+        let is_asked = world.stage == Stage::Asked;
         let is_noted = self.are_enough(Rule::MajorityNotes, world.asked_under, &world.noted);
         let may_adopt = world.is_confirmed || !self.has(Rule::AdoptedWhileConfirmed);
-        allow(Action::Adopt, is_soon && is_noted && may_adopt && !world.has_lease);
+        allow(Action::Grant, is_asked && is_noted);
+        allow(Action::Adopt, world.stage == Stage::Granted && may_adopt && !world.has_lease);
         allow(Action::Confirm, !world.is_confirmed && !world.is_table_done);
         allow(Action::Lapse, world.is_confirmed);
         allow(Action::TableDone, !world.is_table_done && !world.is_confirmed);
-        allow(Action::Age, world.age == Age::Adoptable);
         for index in self.members(0) {
             let intake = &world.intakes[index];
             let is_voter = self.rosters[intake.roster].contains(&index);
-            allow(Action::Note(index), is_soon && is_voter && intake.roster == world.asked_under);
+            allow(Action::Note(index), is_asked && is_voter && intake.roster == world.asked_under);
             if is_voter && world.restarts < self.restarts {
+                allow(Action::Restart(index, Disk::Proven), true);
                 allow(Action::Restart(index, Disk::Kept), true);
                 allow(Action::Restart(index, Disk::Wiped), world.wipes < self.wipes);
                 allow(Action::Restart(index, Disk::RolledBack), world.rollbacks < self.rollbacks);
@@ -236,13 +228,13 @@ impl Model for Bounds {
                 let has_same_voters = world.intakes[other].roster == intake.roster;
                 allow(
                     Action::Copy(index, other),
-                    is_voter && has_same_voters && self.may_copy(world, intake),
+                    is_voter && has_same_voters && intake.knowledge != Knowledge::Whole,
                 );
             }
             let may_wait = is_voter && intake.knowledge != Knowledge::Whole;
             let is_confirmed =
                 self.is_in_force(world, intake.roster) || !self.has(Rule::WaitAfterConfirmation);
-            allow(Action::BeginWait(index), may_wait && is_confirmed && world.age == Age::Unasked);
+            allow(Action::BeginWait(index), may_wait && is_confirmed && world.stage == Stage::Unasked);
             allow(Action::EndWait(index), intake.is_waiting);
             let is_barred = world.is_table_done || !self.has(Rule::ReleasedAfterConfirmations);
             let knows_all = intake.knowledge == Knowledge::Whole;
@@ -255,13 +247,13 @@ impl Model for Bounds {
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut next = world.clone();
         match action {
-            Action::Ask(roster) => (next.age, next.asked_under) = (Age::Adoptable, roster),
+            Action::Ask(roster) => (next.stage, next.asked_under) = (Stage::Asked, roster),
             Action::Note(index) => (next.noted[index], next.intakes[index].has_holder) = (true, true),
             Action::Adopt => next.has_lease = true,
             Action::Confirm => next.is_confirmed = true,
             Action::Lapse => next.is_confirmed = false,
             Action::TableDone => next.is_table_done = true,
-            Action::Age => next.age = Age::Lasting,
+            Action::Grant => (next.stage, next.noted) = (Stage::Granted, Default::default()),
             Action::Restart(index, disk) => self.restart(&mut next, index, disk),
             Action::Copy(index, other) => {
                 let (intake, source) = (&mut next.intakes[index], &world.intakes[other]);
@@ -275,7 +267,7 @@ impl Model for Bounds {
         }
         for index in self.members(0) {
             let intake = next.intakes[index];
-            let has_copied = self.may_copy(&next, &intake) && self.copies_suffice(index, &intake);
+            let has_copied = self.copies_suffice(index, &intake);
             if has_copied || intake.knowledge == Knowledge::Whole {
                 let (knowledge, has_holder) = (Knowledge::Whole, intake.has_holder);
                 next.intakes[index] =

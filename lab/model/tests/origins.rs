@@ -46,7 +46,7 @@ fn each_rule_is_needed() {
     use Rule::*;
     let cases = [
         (THREE, &[MajorityNotes, MajorityReleases, NotedOnDisk, ReleasedAfterConfirmations][..]),
-        (THREE, &[AdoptedWhileConfirmed, AdoptedSoon, CopiedAfterWait]),
+        (THREE, &[AdoptedWhileConfirmed, RestartVoidsAnswer]),
         (ONE_OLD_DISK, &[FileMayBeOld, FilesOfEveryone]),
         (MOST_DISKS_LOST, &[MostHaveFiles]),
         (LONE_INTAKE_MOVES, &[CopiedAfterNewVoters, OnlyVotersJustBefore, WaitAfterConfirmation]),

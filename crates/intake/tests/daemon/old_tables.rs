@@ -55,7 +55,8 @@ fn the_table_of_each_release_opens_whole_on_intakes_and_edges() {
         for (id, host) in [("news", "moved.example"), ("gone", "gone.example")] {
             assert!(table.may_have_had(id, &Host::parse_pattern(host).unwrap()), "{release}");
         }
-        assert_eq!((table.former_ids().count(), table.last_rerouted_at()), (2, 0));
+        assert_eq!((table.former_ids().count(), table.last_rerouted_at()), (2, replayed.last_rerouted_at()));
+        assert!(table.last_rerouted_at() > 0, "{release}");
 
         let change =
             replayed.encode_checked(&replayed.plan(1, &[Operation::Remove { id: "late".into() }]).unwrap());

@@ -188,8 +188,9 @@ fn intakes_whose_files_are_lost_or_damaged_wait_out_the_leases_that_they_cannot_
 }
 
 #[test]
-fn intakes_with_the_folders_of_an_earlier_release_have_no_leases_to_wait_out() {
+fn intakes_with_the_folders_of_an_earlier_release_wait_for_no_change_that_it_had_finished() {
     let mut machines = start(Machines::prepare());
+    assert_reroute_is_done(&machines, 1);
     machines.daemons.fill_with(|| None);
     let census = INTAKES.map(|intake| origin_file(&machines, intake).with_file_name("census.json"));
     for intake in INTAKES {
@@ -197,7 +198,7 @@ fn intakes_with_the_folders_of_an_earlier_release_have_no_leases_to_wait_out() {
         fs::write(&census[intake], r#"{"lima":{"revision":0,"servers":1,"location":null}}"#).unwrap();
     }
     machines = start(machines);
-    assert_reroute_is_done(&machines, 1);
+    machines.purge(0, &machines.tokens[0], "a.example");
     assert!(!census.iter().any(|file| file.exists()));
 }
 

@@ -124,7 +124,8 @@ impl Intake {
 
     /// Takes what [`IntakeHost::record_votes`] was last given for this disk, on this boot. Call it before any input.
     pub fn recall_votes(&mut self, record: VoteRecord) {
-        self.replication.recall_votes(record);
+        let writes = record.origin_writes;
+        self.origins.recall_writes(writes, self.replication.recall_votes(record));
     }
 
     /// Takes an operator's word that the missing intakes are off, and that changes which only they hold may be lost. This
@@ -352,7 +353,7 @@ impl Intake {
             self.replication.review_epoch(now, &self.node.streams, &self.node.cx, host)
         {
             self.receipts.recovered(now, epoch == 1 && self.has_fresh_keys);
-            self.origins.recover(now, self.network(), self.replication.quorum().voters());
+            self.origins.recover(now, self.network(), self.replication.quorum().voters(), epoch);
             self.receipts.starts_alone = epoch == 1 && self.roster().voters().count() == 1;
             if let Some(last) =
                 self.succession.take().filter(|it| it.leads_to(now, self.replication.quorum()))
@@ -371,7 +372,7 @@ impl Intake {
             self.replication.announce(now, &mut self.node.cx.events);
             return now + TICK;
         }
-        self.replication.record_votes(host);
+        self.replication.record_votes(self.origins.synced_writes(), host);
         let seal_due = self.replication.seal(now);
         self.publish_sealed(now);
         let node_due = self.node.poll(now, |need, tries| self.overlay.repair_source(now, need, tries), host);
@@ -518,6 +519,7 @@ impl Intake {
             routes_done: self.routes_done(),
             misrouting: Vec::new(),
             misrouting_for_s: 0,
+            is_copying_origin_leases: self.is_copying_origin_leases(),
         }
     }
 

@@ -27,6 +27,12 @@ impl Intake {
         if version > self.routes_done() { self.origins.longest_wait(version) } else { Duration::ZERO }
     }
 
+    /// Whether it has yet to copy the origin leases of an intake that is up. No other should lose its disk meanwhile.
+    pub fn is_copying_origin_leases(&self) -> bool {
+        self.origins
+            .is_copying(self.overlay.other_intakes().filter(|&index| self.process_at(index).is_some()))
+    }
+
     /// Call it before any input, with what [`Self::take_origin_write`] gave to the last process.
     pub fn recall_origin_leases(&mut self, stored: StoredOriginLeases) {
         self.origins.recall(stored);

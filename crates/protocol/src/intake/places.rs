@@ -2,15 +2,20 @@
 //! they are worked out only now and then.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use larkspur_types::Time;
 
 use crate::fleet::Fleet;
-use crate::origins::OriginLeases;
+use crate::origins::{EARLIER_RELEASE, OriginLeases};
 use crate::timing::ABOUT_INTERVAL;
 
 /// A receipt or a status names no more than this.
 const MAX_PLACES: usize = 100;
+
+fn name(address: SocketAddr) -> String {
+    if address == EARLIER_RELEASE { "an edge of an earlier release".into() } else { address.to_string() }
+}
 
 /// A place is a city, or the address of an edge that this process has not heard.
 #[derive(Default)]
@@ -27,7 +32,7 @@ impl Places {
         self.next_count = now + ABOUT_INTERVAL;
         self.least_versions.clear();
         for holder in origins.lacking(newest) {
-            let place = fleet.city_of(holder.id.0).map_or_else(|| holder.address.to_string(), String::from);
+            let place = fleet.city_of(holder.id.0).map_or_else(|| name(holder.address), String::from);
             let least = self.least_versions.entry(place).or_insert(holder.table);
             *least = holder.table.min(*least);
         }

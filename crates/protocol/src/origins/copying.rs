@@ -70,6 +70,10 @@ impl Copying {
         fetches
     }
 
+    pub fn has_read(&self, index: u8) -> bool {
+        self.passes.get(&index).is_some_and(|pass| pass.lanes.is_empty())
+    }
+
     /// Whether the finished passes and this intake's `own` knowledge include every lease that a majority has noted.
     ///
     /// That takes a majority that has forgotten nothing. Failing that it takes every voter, since a minority of their

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use larkspur_credentials::EdgeId;
 
-use super::messages::{HolderId, OriginHolder};
+use super::messages::{EARLIER_RELEASE, HolderId, OriginHolder};
 
 /// A goodbye is kept for so long even if its process is unknown, since it may have overtaken the note.
 const GOODBYE_STEPS: u32 = 3;
@@ -65,6 +65,8 @@ impl Holders {
         for (_, entry) in self.entries.range_mut((edge, 0)..=(edge, u64::MAX)) {
             if entry.address == address {
                 entry.table = entry.table.max(table);
+            } else if entry.address == EARLIER_RELEASE {
+                entry.table = u64::MAX;
             }
         }
     }

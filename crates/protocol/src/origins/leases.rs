@@ -14,7 +14,7 @@ use super::own::{OriginGrant, length, renewal_interval};
 use super::rounds::Rounds;
 use crate::network_id::NetworkId;
 use crate::roster::Voters;
-use crate::timing::{ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
+use crate::timing::{INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
 
 /// Notes that wait for the disk. Further ones are dropped, and their senders repeat them.
 const MAX_UNANSWERED: usize = 4096;
@@ -44,14 +44,22 @@ pub(crate) struct OriginLeases {
     predates_leases: bool,
     knowledge: Knowledge,
     holders: Holders,
-    /// When the present step began, and when this process last recovered.
+    /// When the present step began. It is endless until this process has recovered.
     step_began: Time,
-    recovered: Time,
+    /// It copies nothing for a while after it has learned of a restore, since the others may not have yet.
+    restore_noticed: Time,
     /// The step by which every lease that it does not know of has run out. Until a majority has confirmed it under the
     /// present voters, earlier ones may still grant such leases.
     unknown_until: Option<u64>,
-    /// It is `None` until the grants that an earlier process noted are too late to adopt.
     copying: Option<Copying>,
+    /// The intakes that have lately said that they know every lease, and when.
+    known_by: BTreeMap<u8, Time>,
+    /// Its own, or until it has recovered that of the process that wrote its file.
+    epoch: u32,
+    /// The number of the file on disk, the one that the last process's votes rested on, and the highest ever given.
+    written: u64,
+    proven_write: Option<u64>,
+    last_write: u64,
     rounds: Rounds,
     /// By the sender's index and the round.
     unanswered: BTreeMap<(u8, u64), Vec<OriginHolder>>,
@@ -80,9 +88,14 @@ impl OriginLeases {
             knowledge: Knowledge::Partial,
             holders: Holders::default(),
             step_began: Time::NEVER,
-            recovered: Time::NEVER,
+            restore_noticed: Time::ZERO,
             unknown_until: None,
             copying: None,
+            known_by: BTreeMap::new(),
+            epoch: 0,
+            written: 0,
+            proven_write: None,
+            last_write: 0,
             rounds: Rounds::default(),
             unanswered: BTreeMap::new(),
             released: BTreeMap::new(),
@@ -97,11 +110,25 @@ impl OriginLeases {
 
     /// Call it before [`Self::recover`].
     pub fn recall(&mut self, stored: StoredOriginLeases) {
-        let StoredOriginLeases { network, voters, is_restored, knowledge, done, holders, predates_leases } =
-            stored;
-        (self.is_restored, self.predates_leases) = (is_restored, predates_leases);
+        let StoredOriginLeases { network, voters, knowledge, done, epoch, writes, .. } = stored;
+        (self.is_restored, self.predates_leases) = (stored.is_restored, stored.predates_leases);
         (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
-        holders.into_iter().for_each(|holder| self.holders.merge(holder));
+        (self.epoch, self.written, self.last_write) = (epoch, writes, self.last_write.max(writes));
+        let least_steps = if self.predates_leases { self.full_steps() } else { 0 };
+        for holder in stored.holders {
+            self.holders.merge(OriginHolder { steps: holder.steps.max(least_steps), ..holder });
+        }
+    }
+
+    /// Takes the count from the last process's record of votes, which `is_unbroken` if the rest of the disk bears it out.
+    pub fn recall_writes(&mut self, writes: u64, is_unbroken: bool) {
+        self.proven_write = is_unbroken.then_some(writes);
+        self.last_write = self.last_write.max(writes);
+    }
+
+    /// For the record of votes. No answer rests on a later write.
+    pub fn synced_writes(&self) -> u64 {
+        self.last_write - u64::from(self.next_write == Time::NEVER)
     }
 
     /// How many steps surely outlast a lease, if the edge's clock is a tenth slow and the intakes' are a tenth fast.
@@ -109,18 +136,23 @@ impl OriginLeases {
         steps_in(length(self.term) * 11 / 9) + 1
     }
 
-    /// Another process may have noted leases in this index until now.
-    pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters) {
-        if std::mem::take(&mut self.predates_leases) && !self.is_restored {
-            (self.network, self.voters, self.knowledge) = (network, voters, Knowledge::Stored);
+    /// Another process may have noted leases in this index until now, unless this one follows it on a proven file.
+    pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters, epoch: u32) {
+        if std::mem::take(&mut self.predates_leases) {
+            self.voters = voters;
+            // Without a list of edges, the file named no network.
+            self.network = if self.knowledge == Knowledge::Stored { self.network } else { network };
         }
+        let is_current = self.proven_write.take().is_some_and(|write| write <= self.written);
+        let is_proven = is_current && self.epoch.checked_add(1) == Some(epoch);
         if network != self.network {
             // Leases of the former network are unknown here. Versions keep their meaning only along one line.
             self.done = if network.line() == self.network.line() { self.done } else { 0 };
             (self.network, self.knowledge, self.holders) = (network, Knowledge::Partial, Holders::default());
         }
-        (self.step_began, self.recovered) = (now, now);
+        (self.step_began, self.epoch) = (now, epoch);
         self.begin_copying(match self.knowledge {
+            Knowledge::Whole if voters == self.voters && is_proven => Knowledge::Whole,
             Knowledge::Whole | Knowledge::Stored if voters == self.voters => Knowledge::Stored,
             _ => Knowledge::Partial,
         });
@@ -135,11 +167,10 @@ impl OriginLeases {
         self.has_news_for_disk = true;
     }
 
-    /// No intake knows the leases of the network from which the table came. That may show only after a while, so it
-    /// waits as a new process does before it copies the others. By then they have the table that shows it.
+    /// No intake knows the leases of the network from which the table came. That may show only after a while.
     pub fn notice_restore(&mut self, now: Time) {
         if !std::mem::replace(&mut self.is_restored, true) {
-            self.recovered = self.recovered.max(now);
+            self.restore_noticed = now;
             self.begin_copying(Knowledge::Partial);
         }
     }
@@ -189,12 +220,13 @@ impl OriginLeases {
         if voters != self.voters {
             return;
         }
+        self.known_by.extend((knowledge == Knowledge::Whole).then_some((index, now)));
         if let Some(copying) = self.copying.as_mut().filter(|_| index != self.index) {
             copying.meet(index, (incarnation, knowledge), &mut self.rng);
         }
         match topic {
             Topic::Note { round, holders } => self.note(now, index, round, holders),
-            Topic::Noted { round } => self.rounds.hear_noted(round, index, incarnation),
+            Topic::Noted { round } => self.rounds.hear_noted(now, round, index, incarnation),
             Topic::Fetch { pass, first } => self.send(now, index, copying::page(&self.holders, pass, first)),
             Topic::Page { pass, first, holders, next } => {
                 if self.copying.as_mut().is_some_and(|copying| copying.take_page(index, pass, first, next)) {
@@ -245,7 +277,9 @@ impl OriginLeases {
             self.unknown_until.get_or_insert(self.holders.step + u64::from(self.full_steps()));
         }
         let mut topics = self.rounds.tick(now, outlook, &mut self.rng);
-        if self.knowledge != Knowledge::Whole && self.recovered < outlook.lease_horizon {
+        self.known_by.retain(|_, heard| now - *heard < INTAKE_DOWN_AFTER);
+        let may_copy = self.restore_noticed == Time::ZERO || self.restore_noticed < outlook.lease_horizon;
+        if self.knowledge != Knowledge::Whole && may_copy {
             let copying = self.copying.get_or_insert_default();
             topics.extend(copying.take_fetches(now));
             if copying.suffices(self.voters, (self.index, self.knowledge))
@@ -297,10 +331,16 @@ impl OriginLeases {
         self.holders.all().filter(move |holder| holder.table < version)
     }
 
-    /// About how long that can take.
+    /// Whether it has yet to read the leases of one of these intakes, and needs to.
+    pub fn is_copying(&self, mut others: impl Iterator<Item = u8>) -> bool {
+        self.copying.as_ref().is_some_and(|copying| others.any(|index| !copying.has_read(index)))
+    }
+
+    /// About how long the version can take to be done. Others that lack leases are taken to have the whole wait before them.
     pub fn longest_wait(&self, version: u64) -> Duration {
         let unknown = match self.knowledge {
-            Knowledge::Whole => 0,
+            Knowledge::Whole if self.voters.are_most(self.known_by.keys().copied()) => 0,
+            Knowledge::Whole => self.full_steps(),
             _ => {
                 self.unknown_until.map_or(self.full_steps(), |it| it.saturating_sub(self.holders.step) as u32)
             }
@@ -310,13 +350,14 @@ impl OriginLeases {
 
     /// What to write in place of the file, if that is due. Call [`Self::handle_written`] once it is synced.
     pub fn take_write(&mut self, now: Time) -> Option<StoredOriginLeases> {
-        if !self.has_news_for_disk || now < self.next_write || self.recovered == Time::NEVER {
+        if !self.has_news_for_disk || now < self.next_write || self.step_began == Time::NEVER {
             return None;
         }
         (self.has_news_for_disk, self.next_write) = (false, Time::NEVER);
+        self.last_write += 1;
         let recent = steps_in(2 * renewal_interval(self.term)).into();
         let holders = self.holders.begin_write(recent, self.full_steps());
-        let Self { network, voters, is_restored, knowledge, done, .. } = *self;
+        let Self { network, voters, is_restored, knowledge, done, epoch, last_write: writes, .. } = *self;
         Some(StoredOriginLeases {
             network,
             voters,
@@ -324,6 +365,8 @@ impl OriginLeases {
             knowledge,
             done,
             holders,
+            epoch,
+            writes,
             predates_leases: false,
         })
     }

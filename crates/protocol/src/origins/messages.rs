@@ -1,6 +1,6 @@
 //! What intakes tell each other of origin leases, and what they store.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use larkspur_credentials::EdgeId;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,9 @@ use crate::roster::Voters;
 
 /// So many fit a datagram.
 pub(super) const HOLDERS_IN_A_MESSAGE: usize = 20;
+
+/// In place of the address of an edge that an earlier release waited for. It is over once that edge runs this one.
+pub(crate) const EARLIER_RELEASE: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
 
 /// An edge, and the incarnation of one of its processes.
 pub(crate) type HolderId = (EdgeId, u64);
@@ -87,14 +90,22 @@ pub struct StoredOriginLeases {
     pub(super) knowledge: Knowledge,
     pub(super) done: u64,
     pub(super) holders: Vec<OriginHolder>,
+    /// The epoch of the process that wrote it, and how many writes there had been with this one.
+    pub(super) epoch: u32,
+    pub(super) writes: u64,
     #[serde(skip)]
     pub(super) predates_leases: bool,
 }
 
 impl StoredOriginLeases {
-    /// For a data folder that was last used by a release without origin leases. That counts as a file that lists none.
-    pub fn of_earlier_release() -> Self {
-        Self { predates_leases: true, ..Self::default() }
+    /// For a data folder that a release without origin leases has left. Its changes of origin were `done` up to a version.
+    /// If it knew which `edges` may be running, and with which versions, each is waited for as if it had a new lease.
+    pub fn of_earlier_release(network: NetworkId, done: u64, edges: Option<Vec<(EdgeId, u64)>>) -> Self {
+        let knowledge = if edges.is_some() { Knowledge::Stored } else { Knowledge::Partial };
+        let holder =
+            |(edge, table)| OriginHolder { id: (edge, 0), address: EARLIER_RELEASE, table, steps: 0 };
+        let holders = edges.into_iter().flatten().map(holder).collect();
+        Self { network, knowledge, done, holders, predates_leases: true, ..Self::default() }
     }
 
     /// How many processes it lists.

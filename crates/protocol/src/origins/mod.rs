@@ -6,8 +6,8 @@
 //! 1. A lease is granted only once a majority of intakes has *noted* it on disk, and is adopted only by a confirmed edge.
 //! 2. An intake *releases* a version of the table once no edge without it can be confirmed, and each lease that it has
 //!    noted has run out, or its holder has the version or has said goodbye.
-//! 3. An intake releases nothing until it knows every lease that its index has noted. It copies the others' to learn them,
-//!    or else waits until they have run out.
+//! 3. An intake releases nothing until it knows every lease that its index has noted. It proves its file, or copies the
+//!    others', or else waits until they have run out.
 //!
 //! Any two majorities meet, so a version that a majority has released is *done*: no edge asks an origin by an earlier one.
 //!
@@ -22,7 +22,7 @@ mod own;
 mod rounds;
 
 pub(crate) use leases::{OriginAsk, OriginLeases};
-pub(crate) use messages::OriginMessage;
 pub use messages::StoredOriginLeases;
+pub(crate) use messages::{EARLIER_RELEASE, OriginMessage};
 pub(crate) use outlook::Outlook;
 pub(crate) use own::{OriginGrant, OriginLease};

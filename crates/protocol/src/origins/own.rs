@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_types::{STALENESS_BOUND, Time, lease_term};
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::timing::ORIGIN_ROUND_TIMEOUT;
@@ -42,12 +42,10 @@ impl OriginLease {
 
     /// Returns when the lease ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
     /// that an intake released before it noted the lease.
-    ///
-    /// A late grant is refused, because an intake that noted it may have restarted and copied the others meanwhile.
     pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<Time> {
         let OriginGrant { date, term_s, predecessor } = grant;
         let term = Duration::from_secs(term_s.into());
-        (self.date < date && date <= now && now - date < lease_term(STALENESS_BOUND)).then(|| {
+        (self.date < date && date <= now).then(|| {
             (self.date, self.renewal, self.predecessor) = (date, date + renewal_interval(term), predecessor);
             date + length(term)
         })

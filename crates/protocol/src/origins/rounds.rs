@@ -21,8 +21,8 @@ struct Round {
     holders: Vec<(OriginHolder, Time)>,
     began: Time,
     next_send: Time,
-    /// The index and the incarnation of each intake that has answered.
-    noted_by: BTreeMap<u8, u64>,
+    /// By index: the process that has answered, and when that was heard.
+    noted_by: BTreeMap<u8, (u64, Time)>,
 }
 
 #[derive(Default)]
@@ -54,9 +54,12 @@ impl Rounds {
         self.requests.get(&id).filter(|request| request.is_noted).map(|request| request.date)
     }
 
-    pub fn hear_noted(&mut self, round: u64, index: u8, incarnation: u64) {
+    pub fn hear_noted(&mut self, now: Time, round: u64, index: u8, incarnation: u64) {
         if let Some(round) = self.open.get_mut(&round) {
-            round.noted_by.insert(index, incarnation);
+            let answer = round.noted_by.entry(index).or_insert((incarnation, now));
+            if answer.0 != incarnation {
+                *answer = (incarnation, now);
+            }
         }
     }
 
@@ -90,13 +93,15 @@ impl Rounds {
 
 impl Round {
     fn has_answered(&self, index: u8, outlook: &Outlook) -> bool {
-        self.noted_by.get(&index).is_some_and(|&incarnation| outlook.is_present(index, incarnation))
+        self.noted_by.get(&index).is_some_and(|&(incarnation, _)| outlook.is_present(index, incarnation))
     }
 
-    /// The confirmation shows whether a process had been replaced before the round began. One that is replaced later has a
-    /// successor that copies the others only once the grant is too late to adopt.
+    /// An answer counts only if its process still held its index in a confirmation that began after all the answers came.
+    /// So a successor that has forgotten the lease copies the others only once they have it.
     fn is_noted(&self, outlook: &Outlook) -> bool {
-        let answered = self.noted_by.keys().copied().filter(|&index| self.has_answered(index, outlook));
-        outlook.confirmed_as_of > Some(self.began) && outlook.voters.are_most(answered)
+        let confirmed = self.noted_by.iter().filter(|(_, (_, heard))| Some(*heard) < outlook.confirmed_as_of);
+        outlook
+            .voters
+            .are_most(confirmed.map(|(&index, _)| index).filter(|&it| self.has_answered(it, outlook)))
     }
 }

@@ -205,8 +205,10 @@ impl Replication {
     }
 
     /// Takes the last process's record, before any input.
-    pub fn recall_votes(&mut self, record: VoteRecord) {
-        match record.judge(&self.quorum, self.network, self.mileages.of(self.index)) {
+    /// Returns whether the disk is unbroken.
+    pub fn recall_votes(&mut self, record: VoteRecord) -> bool {
+        let verdict = record.judge(&self.quorum, self.network, self.mileages.of(self.index));
+        match verdict {
             DiskVerdict::Unbroken => self.quorum.prove(record.is_verified),
             DiskVerdict::Unproven => {}
             DiskVerdict::Outdated => {
@@ -215,12 +217,14 @@ impl Replication {
             }
         }
         self.vote_record = Some(record);
+        verdict == DiskVerdict::Unbroken
     }
 
     /// Call it before anything is acknowledged or reported.
-    pub fn record_votes(&mut self, host: &mut impl IntakeHost) {
+    pub fn record_votes(&mut self, origin_writes: u64, host: &mut impl IntakeHost) {
         // A failed disk casts no more votes, so its record still holds.
-        let record = VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index));
+        let record =
+            VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index), origin_writes);
         if record != self.vote_record && !self.has_failed() {
             host.record_votes(record.as_ref());
             self.vote_record = record;

@@ -21,6 +21,8 @@ pub struct VoteRecord {
     synced: Positions,
     table: Registers,
     pub(super) is_verified: bool,
+    /// It stands for the origin leases that it has noted, which have a file of their own.
+    pub(crate) origin_writes: u64,
 }
 
 /// What a record shows of a disk.
@@ -35,7 +37,12 @@ pub(super) enum DiskVerdict {
 
 impl VoteRecord {
     /// `None` while no peer counts on its disk. A record of such a disk would prove it at the next start.
-    pub(super) fn of(quorum: &Quorum, network: NetworkId, mileage: Position) -> Option<Self> {
+    pub(super) fn of(
+        quorum: &Quorum,
+        network: NetworkId,
+        mileage: Position,
+        origin_writes: u64,
+    ) -> Option<Self> {
         let (fences, synced) = (quorum.synced_fences().clone(), quorum.synced().clone());
         Some(Self {
             network,
@@ -44,6 +51,7 @@ impl VoteRecord {
             synced,
             table: quorum.synced_table(),
             is_verified: quorum.proof()?,
+            origin_writes,
         })
     }
 

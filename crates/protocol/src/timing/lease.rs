@@ -55,9 +55,8 @@ pub(crate) const ORIGIN_PROGRESS_INTERVAL: Duration = ms(200);
 /// The rest between two writes of the file, for each holder in it. So it takes under half a megabyte a second.
 pub(crate) const ORIGIN_WRITE_SPACING: Duration = Duration::from_micros(100);
 
-// Peers' clocks are remembered for no longer, and an edge adopts no older grant.
+// Peers' clocks are remembered for no longer.
 fits!(ORIGIN_STEP => STALENESS_BOUND);
-fits!(ORIGIN_ROUND_TIMEOUT => lease_term(STALENESS_BOUND));
 
 // ---- Receipts' counts ----
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{Credentials, EdgeId};
+use larkspur_protocol::{Credentials, EdgeId, StoredOriginLeases};
 
-use crate::network::{Disk, Net, NodeId, address, intake_keys, kind, ms, secs};
+use crate::network::{Disk, Net, NodeId, address, edge_keys, intake_keys, kind, ms, secs};
 use crate::rosters::{add, remove};
 
 const MINUTE: Duration = secs(60);
@@ -159,6 +159,59 @@ fn restarts_of_the_intakes_cost_a_change_only_seconds_while_every_edge_is_in_tou
         net.run(ms(200));
     }
     assert_change_is_done_within(&mut net, 0, secs(11));
+}
+
+#[test]
+fn intakes_may_be_replaced_as_soon_as_each_has_copied_the_leases() {
+    let (mut net, [edge, _]) = network(3);
+    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    for intake in 0..3 {
+        net.crash(intake);
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+        net.run_until(secs(1), |net| net.intake_status(intake).is_copying_origin_leases);
+        net.run_until(secs(1), |net| !net.intake_status(intake).is_copying_origin_leases);
+    }
+    net.run(ms(200));
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
+fn with_one_of_three_dead_another_may_restart_on_a_proven_file_but_not_on_an_old_one() {
+    for is_old in [false, true] {
+        let (mut net, [edge, _]) = network(3);
+        net.crash(2);
+        let old = net[1].host.disk.origin_leases.clone();
+        net.restart(edge);
+        net.run(secs(2));
+        if is_old {
+            net[1].host.disk.origin_leases = old;
+        }
+        net.restart_process(1);
+        net.run(secs(2));
+        let version = net.acknowledged_change(0, b"b");
+        assert_eq!(net.time_until(secs(20), |net| net.routes_done() >= version).is_none(), is_old);
+        assert_eq!(net[0].intake().unwrap().misrouting_for(version) > 60 * MINUTE, is_old);
+    }
+}
+
+#[test]
+fn an_edge_that_an_earlier_release_waited_for_is_waited_for_until_it_runs_this_one() {
+    let (mut net, [edge, other]) = network(3);
+    let (first, network) = (net.routes_done(), net[0].intake().unwrap().network());
+    net.crash(edge);
+    let version = net.acknowledged_change(0, b"b");
+    let edges = vec![(edge_keys(edge).id, first), (edge_keys(other).id, version)];
+    for intake in 0..3 {
+        net.crash(intake);
+        net[intake].host.disk.origin_leases =
+            StoredOriginLeases::of_earlier_release(network, first, Some(edges.clone()));
+        net.restart(intake);
+    }
+    net.run(secs(40));
+    assert_eq!((net.routes_done(), net[0].intake().unwrap().misrouting(version).len()), (first, 1));
+    net.restart(edge);
+    net.run_until(secs(3), |net| net.routes_done() >= version);
 }
 
 #[test]

@@ -81,3 +81,23 @@ fn a_restore_waits_for_just_the_changes_of_origin_that_its_backup_lists() {
     let restored = Network::founded_on(&saved(&PublishersFile { rerouted: vec!["b".into()], ..lost.pull() }));
     assert_eq!(["a", "b"].map(|id| restored.intake.rerouted_at(id)), [0, 1]);
 }
+
+#[test]
+fn a_restore_waits_for_each_origin_that_an_edit_of_its_backup_may_have_changed() {
+    let backup = Network::with(&["a", "b", "c"]).pull();
+    let waits = |file: &PublishersFile| {
+        let restored = Network::founded_on(&saved(file));
+        ["a", "b", "c"].map(|id| restored.intake.rerouted_at(id) > 0)
+    };
+    let reroute = |id| set(id, Fields { origin: "http://new.example".parse().ok(), ..Fields::default() });
+    let by_command = |file: &PublishersFile, operation| saved(&file.edited(operation, 1).unwrap());
+    assert_eq!(waits(&by_command(&backup, set_bound("a", 5))), [false; 3]);
+    assert_eq!(
+        waits(&by_command(&by_command(&backup, reroute("b")), set_bound("a", 5))),
+        [false, true, false]
+    );
+
+    let publishers = by_command(&backup, reroute("b")).publishers;
+    let by_hand = PublishersFile { publishers, ..backup };
+    assert_eq!([waits(&by_hand), waits(&by_command(&by_hand, set_bound("a", 5)))], [[true; 3]; 2]);
+}

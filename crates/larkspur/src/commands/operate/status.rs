@@ -89,8 +89,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(if status.ready && refilling(&status).is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Such an intake takes purges, but some history has only one copy, so the next must not be replaced yet.
+/// Such an intake takes purges, but some history or origin leases have too few copies, so the next must not be replaced yet.
 fn refilling(status: &Status) -> Option<String> {
+    if matches!(&status.report, Report::Intake(intake) if intake.is_copying_origin_leases) {
+        return Some("leases_refilling: it has yet to copy the origin leases; replace no other intake until it has them".into());
+    }
     let left = match status.details.get(ROWS_TO_REFILL)?.as_u64() {
         Some(0) => return None,
         Some(rows) => format!("it has yet to copy {rows} rows of the history"),
