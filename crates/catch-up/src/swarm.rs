@@ -487,7 +487,7 @@ impl Swarm {
             && let Some((name, slot)) = self.wants.begin(now, idle, &self.peers)
         {
             // A guess that is too small costs a round trip, and one that is too large only some of the window.
-            let is_unsaved = self.view.is_unsaved(name);
+            let is_unsaved = self.view.is_urgent && self.view.is_unsaved(name);
             let pieces =
                 if is_unsaved && !self.wants.is_long() { CHUNK_FRAMES as usize } else { PIECES_IN_A_FETCH };
             let likely_bytes = self.likely_bytes[usize::from(name.stream)]

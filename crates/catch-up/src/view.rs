@@ -19,6 +19,8 @@ pub struct View {
     pub around: Surroundings,
     /// It has met a false frame, so it turns to its peers only when no log will do.
     pub is_wary: bool,
+    /// Publishers may be waiting for this intake to copy what no majority has.
+    pub is_urgent: bool,
     /// The push shares the link, and comes first.
     pub pushed_bytes_per_s: u64,
 }

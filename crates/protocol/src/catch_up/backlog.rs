@@ -6,16 +6,18 @@ use crate::event::Event;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::span::Span;
 use crate::streams::{LONG_GAP_FRAMES, Streams};
-use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, LAST_RESORT_AFTER, TICK, WORD_TRUSTED_FOR};
+use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, LAST_RESORT_AFTER, TICK, URGENT_FOR, WORD_TRUSTED_FOR};
 use crate::wire::Nonce;
 
-/// An intake reads a gap of more at once. Repair would take several round trips, and publishers wait for its vote.
+/// While it is urgent, a gap of more is read at once. Repair would take several round trips.
 const AWAITED_GAP_FRAMES: u64 = 64;
 
 /// Decides when a node is far enough behind to read chunks, and when that leads nowhere.
 #[derive(Default)]
 pub(crate) struct Backlog {
-    is_intakes: bool,
+    /// On an intake: how many others are in touch, and when that last rose.
+    in_touch: usize,
+    reunited: Option<Time>,
     /// Positions that some intake's log holds, and when that was last heard.
     goal: Option<(Positions, Time)>,
     unreached: Option<Unreached>,
@@ -41,8 +43,16 @@ struct Unreached {
 }
 
 impl Backlog {
-    pub(super) fn new(is_intakes: bool) -> Self {
-        Self { is_intakes, ..Self::default() }
+    pub(super) fn notice_in_touch(&mut self, now: Time, intakes: usize) {
+        if std::mem::replace(&mut self.in_touch, intakes) < intakes {
+            self.reunited = Some(now);
+        }
+    }
+
+    /// Whether this intake has just heard from another again, whose publishers may be waiting for its vote. In a flood
+    /// logs lack frames too, but there haste would only lengthen the queues.
+    pub(super) fn is_urgent(&self, now: Time) -> bool {
+        self.reunited.is_some_and(|reunited| now - reunited < URGENT_FOR)
     }
 
     /// A goal in a late answer is ignored. Its source may be out of reach again, and chasing it would end in the
@@ -121,6 +131,8 @@ impl Backlog {
             lacking[usize::from(stream)] += gap.len();
             lacking[usize::from(stream)] > LONG_GAP_FRAMES
         });
+        let is_awaited =
+            self.is_urgent(now) && gaps(streams, goal).any(|(_, gap)| gap.len() > AWAITED_GAP_FRAMES);
         let reached = self.unreached.take_if(|unreached| streams.covers(&unreached.goal));
         self.keeps_up = !self.is_long && (self.keeps_up || reached.is_some_and(|it| !it.was_far));
         let unreached = self.unreached.get_or_insert_with(|| Unreached {
@@ -140,8 +152,6 @@ impl Backlog {
             (unreached.idle_ticks, unreached.pieces) = (0, 0);
             (unreached.lacking, unreached.progressed, unreached.gain) = (lacking, now, ClockGain::default());
         }
-        let is_awaited =
-            self.is_intakes && gaps(streams, goal).any(|(_, gap)| gap.len() > AWAITED_GAP_FRAMES);
         if self.is_long || is_awaited || TICK * unreached.idle_ticks >= GAP_NEEDS_CATCH_UP_AFTER {
             self.catching_up_since.get_or_insert(now);
         }

@@ -69,7 +69,7 @@ impl CatchUp {
     /// Only an intake has a log, which has `discarded` the frames up to there.
     pub fn new(config: &Config, discarded: Option<Positions>) -> Self {
         Self {
-            backlog: Backlog::new(discarded.is_some()),
+            backlog: Backlog::default(),
             discarded,
             gone: Positions::zero(config.intakes.len()),
             reserved: Positions::default(),
@@ -118,6 +118,11 @@ impl CatchUp {
     /// A reading of an intake's clock, on which the wait for the last resort is counted too.
     pub fn hear_clock(&mut self, now: Time, intake: u8, clock: Nonce) {
         self.backlog.hear_clock(now, intake, clock);
+    }
+
+    /// So many other intakes are in touch with this one.
+    pub fn notice_in_touch(&mut self, now: Time, intakes: usize) {
+        self.backlog.notice_in_touch(now, intakes);
     }
 
     /// Begins or ends catching up.
@@ -287,6 +292,7 @@ impl CatchUp {
             target: target.filter(|_| !self.is_paused).cloned(),
             around: around(cx.config()),
             is_wary,
+            is_urgent: self.backlog.is_urgent(now),
             pushed_bytes_per_s: (std::mem::take(&mut self.pushed_bytes) as f32 / elapsed.as_secs_f32())
                 as u64,
         };

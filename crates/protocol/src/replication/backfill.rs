@@ -83,6 +83,7 @@ impl Backfill {
         let mut goal = quorum.synced().clone();
         quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
         catch_up.set_goal(now, now, goal);
+        catch_up.notice_in_touch(now, quorum.in_touch(now).count());
         catch_up.review(now, streams, events);
         if let Some(discarded) = catch_up.discarded() {
             catch_up.notice_gone(dropped_everywhere(now, quorum, discarded));

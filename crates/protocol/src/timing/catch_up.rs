@@ -16,3 +16,5 @@ pub(crate) const WORD_TRUSTED_FOR: Duration = secs(3);
 pub(crate) const LAST_RESORT_AFTER: Duration = secs(25);
 /// How often a node that is still catching up says how it is going.
 pub(crate) const ACCOUNT_INTERVAL: Duration = secs(2);
+/// An intake that hears from another again hurries for this long to copy what that could not save.
+pub(crate) const URGENT_FOR: Duration = secs(3);
