@@ -1,5 +1,7 @@
 # Catch-up as a download
 
+Its trees were replaced by [Catch-up as a swarm](catch-up-as-a-swarm.md).
+
 **Problem.** 1,200 real servers took 28 s to read 96 MB, which is 0.8 s of a link, and a backlog with holes emptied caches.
 
 ## Why the carousel was slow
