@@ -12,7 +12,7 @@
 //! - A delay that no reader can drain, as on a busy host, slows it in proportion and never stops it.
 //!
 //! Four cases need more. A long, empty path would take too many round trips to fill share by share, so growth
-//! speeds up while the share is unused. A queue too short to show as delay shows as heavy loss. A long delay that
+//! speeds up while the share is unused. A queue too short to hold the share shows as heavy loss. A long delay that
 //! never ends is a longer path. And a delay that lets later pieces pass is jitter.
 
 use std::time::Duration;
@@ -30,6 +30,7 @@ use crate::timing::{
 const FIRST_PIECES: f32 = 12.0;
 /// A second of a burst of purges, with room for copies.
 const HURRIED_PIECES: f32 = 768.0;
+const HURRIED_QUEUE: Duration = Duration::from_millis(100);
 /// Fewer show nothing of the link's capacity.
 const SHORTEST_TRAIN: usize = 2;
 /// Enough to notice that a queue has drained.
@@ -160,10 +161,13 @@ impl Controller {
         self.window.min(2.0 * on_order as f32)
     }
 
-    /// Risks a queue, unless it has met one.
+    /// Risks a queue of [`HURRIED_QUEUE`], unless it is in one.
     pub fn hurry(&mut self) {
-        if self.last_queued.is_none() {
-            (self.window, self.rate) = (self.window.max(HURRIED_PIECES), self.most_rate);
+        if self.last_queueing < 4 * QUEUE_SHARE {
+            let time_s = (self.least_round_trip + HURRIED_QUEUE).as_secs_f32();
+            let most = self.capacity.pieces_per_s().map_or(f32::INFINITY, |rate| rate * time_s);
+            self.window = self.window.max(HURRIED_PIECES.min(most));
+            (self.rate, self.lost_share) = (self.most_rate, 0.0);
             self.pace.set_rate(self.rate as u64, BULK_BURST);
         }
     }
@@ -202,7 +206,7 @@ impl Controller {
         let kept = self.share_kept(queueing);
 
         // No train gets through a queue that overflows, so the link may have become thinner unseen.
-        let overflows = kept < 1.0 && queueing > QUEUE_SHARE;
+        let overflows = kept < 1.0;
         let capacity = self.capacity.pieces_per_s().filter(|_| !overflows).map(|it| it.min(self.most_rate));
         let pieces_in = |time: Duration| capacity.map(|rate| rate * time.as_secs_f32() / sources as f32);
         let share = pieces_in(QUEUE_SHARE).unwrap_or(0.0).max(SHORTEST_TRAIN as f32 / sources as f32);
@@ -245,12 +249,16 @@ impl Controller {
         delay.saturating_sub(detour + 2 * self.jitter)
     }
 
-    /// How much of the window the loss leaves. Loss behind a queue says nothing once that has drained.
+    /// How much of the window the loss leaves. Loss counts only behind a queue, and not once that has drained.
     fn share_kept(&mut self, queueing: Duration) -> f32 {
         if std::mem::replace(&mut self.last_queueing, queueing) > 4 * QUEUE_SHARE && queueing < QUEUE_SHARE {
             self.lost_share = 0.0;
         }
-        ((1.0 - self.lost_share) / (1.0 - RANDOM_LOSS)).min(1.0)
+        if queueing > QUEUE_SHARE / 2 {
+            ((1.0 - self.lost_share) / (1.0 - RANDOM_LOSS)).min(1.0)
+        } else {
+            1.0
+        }
     }
 
     /// For how many round trips the way has been clear. The brief queue behind a burst does not count.

@@ -216,7 +216,11 @@ impl<Name: Clone> Flow<Name> {
             self.answered -= 1;
             match request.answer {
                 Some(Answer { sent, come, came }) => {
-                    self.controller.end_answer(sent, come, came.end - came.start)
+                    self.controller.end_answer(sent, come, came.end - came.start);
+                    // Heavy loss has shrunk the window, and seems to be over.
+                    if 4 * come >= 3 * sent && self.transfers().any(|transfer| transfer.is_urgent) {
+                        self.controller.hurry();
+                    }
                 }
                 None => self.controller.end_answer(request.indexes.len(), 0, Duration::ZERO),
             }

@@ -121,13 +121,6 @@ pub struct Piece {
     /// How long the request was at the source, which is no part of the path's delay.
     #[serde(with = "postcard::fixint::le")]
     pub waited_us: u32,
-    /// On the source's clock, and of use only in differences.
-    #[serde(with = "postcard::fixint::le")]
-    pub sent_us: u32,
-}
-
-pub(crate) fn stamp_us(now: Time) -> u32 {
-    (now.as_nanos() / 1000) as u32
 }
 
 /// A message of the transport's, or about a blob, with the bytes that follow it.

@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 
 use larkspur_types::{Time, TokenBucket};
 
-use crate::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket, stamp_us};
+use crate::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket};
 use crate::timing::{BULK_BURST, MOST_MADE_UP, SOURCE_SILENT_AFTER};
 
 /// Further requests are ignored, like lost ones.
@@ -106,7 +106,7 @@ impl<Name> Uploads<Name> {
         mut send: impl FnMut(Piece, &[u8]),
     ) -> bool {
         let waited_us = (now - came).as_micros() as u32;
-        let piece = Piece { ticket: fetch.ticket, label: None, index: 0, waited_us, sent_us: stamp_us(now) };
+        let piece = Piece { ticket: fetch.ticket, label: None, index: 0, waited_us };
         let copies = fetch.copies.clamp(1, MOST_COPIES);
         match stock {
             Stock::Coming => return false,

@@ -285,13 +285,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let (entry, frame) = (encoded(Bases::default().entry(FRAME, false)), encoded(FRAME));
     let name = ChunkName { stream: 1, position: SPAN.through };
     let ticket = Ticket { transfer: 4, request: 300 };
-    let piece = Piece {
-        ticket,
-        label: Some(Label { length: 3000, checksum: 9 }),
-        index: 2,
-        waited_us: 55,
-        sent_us: 66,
-    };
+    let piece = Piece { ticket, label: Some(Label { length: 3000, checksum: 9 }), index: 2, waited_us: 55 };
     let bundles = [("chunk_piece", Body::CatchUp(catch_up::Message::Piece(piece)), frame)];
     let logs = [Log { address: address(0), round_trip_ms: 80 }].into_iter().collect();
     let spans = || PackedSpans::new([(1, SPAN)]);

@@ -50,7 +50,6 @@ fn piece(random: &mut Rng, fetch: Fetch<ChunkName>) -> Vec<u8> {
         label: Some(Label { length, ..label }).filter(|_| random.u8(..8) > 0),
         index: random.choice([0, 0, 0, 400, u32::MAX]).unwrap(),
         waited_us: random.u32(..),
-        sent_us: random.u32(..),
     };
     [body(Message::Piece(piece)), bytes].concat()
 }
