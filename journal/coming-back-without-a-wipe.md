@@ -80,6 +80,8 @@ Folders that 0.2.0, 0.3.0 and 0.4.0 wrote in an era went on with a bare majority
 
 - **That the first answers after a skip are the ones that it was made for.** They always make a bare majority first, so each intake that returned swept again. One that skipped for a recovered majority now waits for that.
 - **That an operator's word is for an unverified intake.** The command reaches any intake, and one that had never stopped did nothing.
+- **That an empty disk which an operator lets count has lost frames.** It gave up the rest of its earlier epochs, which no edge can hold, so every edge emptied its cache. Its sweep already covers them.
+- **That the table's store catches up before its intake recovers.** On an operator's word it may not. Each later write then made the disk look old again, and the intake began its recovery anew.
 - **That a sweep needs nothing on an edge.** A resumed edge took an opening that covered its bookmark's epoch for a restore, and emptied its cache.
 - **That every unverified intake should sweep.** It is the simpler rule, but missing intakes that return one by one would each cost a check of every copy. So only a bare majority, or a disk that is known to be old, sweeps.
 

@@ -46,11 +46,16 @@ impl Mileages {
         count.epoch() == self.of(peer).epoch() && count < self.of(peer)
     }
 
-    /// Takes the version that the table's store holds.
+    /// Takes the version that the table's store holds at the start.
     pub(super) fn check_table(&mut self, own: u8, version: u64) {
         if version < self.table {
             self.outdate(own);
         }
+        self.note_table(version);
+    }
+
+    /// Takes one that it has synced since. That is still behind if the operator has given the later ones up.
+    pub(super) fn note_table(&mut self, version: u64) {
         self.table = self.table.max(version);
     }
 

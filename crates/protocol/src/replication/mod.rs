@@ -467,7 +467,7 @@ impl Replication {
     }
 
     pub fn handle_table_synced(&mut self, registers: Registers) {
-        self.mileages.check_table(self.index, registers.committed.version);
+        self.mileages.note_table(registers.committed.version);
         self.quorum.handle_table_synced(registers);
         self.reporter.hurry();
     }

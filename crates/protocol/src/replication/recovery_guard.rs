@@ -52,7 +52,12 @@ impl RecoveryGuard {
     }
 
     pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
-        !quorum.majority_lacks_frames(self.lacks_frames(quorum)) && self.agrees_on_loss(now, quorum)
+        !self.majority_lacks_frames(quorum) && self.agrees_on_loss(now, quorum)
+    }
+
+    fn majority_lacks_frames(&self, quorum: &Quorum) -> bool {
+        let is_damaged = !quorum.synced().covers(&self.once_held);
+        quorum.majority_lacks_frames(self.lacks_frames(quorum), is_damaged)
     }
 
     /// Each log gives up what it once held, and some held more. An edge that started from the lesser loss would
@@ -67,7 +72,7 @@ impl RecoveryGuard {
     /// How far to give each stream up, once everyone has answered and the logs have stopped mending each other.
     pub fn beyond_mending(&mut self, now: Time, quorum: &Quorum) -> Option<Positions> {
         let is_stuck =
-            self.lacks_frames(quorum) && quorum.majority_lacks_frames(true) && quorum.has_enough_answers();
+            self.lacks_frames(quorum) && self.majority_lacks_frames(quorum) && quorum.has_enough_answers();
         let prefixes = quorum.in_touch(now).map(|report| &report.synced).chain([quorum.synced()]);
         let mended =
             prefixes.flat_map(|synced| synced.iter()).fold(0, |sum, prefix| prefix.0.wrapping_add(sum));

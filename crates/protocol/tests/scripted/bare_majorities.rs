@@ -426,6 +426,7 @@ fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
 fn the_operators_word_may_go_to_an_intake_that_never_stopped() {
     for is_wiped in [false, true] {
         let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
         net.acknowledged_change(0, b"a");
         net.run(secs(1));
         net.crash(2);
@@ -435,8 +436,32 @@ fn the_operators_word_may_go_to_an_intake_that_never_stopped() {
         net.restart(1);
         net.run(secs(10));
         give_up(&mut net, 0);
-        net.run_until(secs(5), |net| all_accept(net, 0..2));
+        await_service(&mut net, &[0, 1], edge);
         assert!(ends_leap(net.acknowledged_change(0, b"b")));
+        net.run(secs(5));
+        assert_eq!(net[edge].host.last_resorts(), []);
+    }
+}
+
+#[test]
+fn one_word_suffices_when_an_intake_has_lost_its_table_and_the_other_has_an_older_one() {
+    for told in 0..2 {
+        let mut net = Net::new(3);
+        net.checks_promises = false;
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        net.crash(1);
+        net.acknowledged_change(0, b"b");
+        net.run(secs(2));
+        [0, 2].into_iter().for_each(|intake| net.crash(intake));
+        net[0].host.disk.table.clear();
+        (0..2).for_each(|intake| net.restart(intake));
+        net.run(secs(6));
+        give_up(&mut net, told);
+        net.run(secs(5));
+        assert!(all_accept(&net, 0..2));
+        // The version that ends the leap is passed over, and the next reports the loss.
+        assert_eq!(net.acknowledged_change(0, b"z") % larkspur_types::VERSIONS_IN_A_LEAP, 3);
     }
 }
 

@@ -459,12 +459,12 @@ impl Quorum {
     }
 
     /// Whether so many logs lack frames they once held that an acknowledged one may be in none. Intakes that an operator
-    /// has given up will never mend this one's.
-    pub fn majority_lacks_frames(&self, own_lacks_frames: bool) -> bool {
+    /// has given up will never mend this one's damage. What an empty or old disk may only have held, its sweep covers.
+    pub fn majority_lacks_frames(&self, own_lacks_frames: bool, is_damaged: bool) -> bool {
         let lacks = |peer: &&Peer| peer.met.iter().chain(&peer.unmet).any(|answer| answer.lacks_frames);
         let own = self.voters.among(own_lacks_frames.then_some(self.index()));
         let missing = self.voters.count().saturating_sub(self.answers().count() + own);
-        let given_up = if self.trusts_disks && own_lacks_frames { missing } else { 0 };
+        let given_up = if self.trusts_disks && is_damaged { missing } else { 0 };
         self.peers.iter().filter(lacks).count() + own + given_up >= self.voters.majority()
     }
 
