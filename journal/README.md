@@ -10,11 +10,12 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [saving-and-epochs](saving-and-epochs.md) | Save on a majority, and give an epoch no agreed end. | |
+| [coming-back-without-a-wipe](coming-back-without-a-wipe.md) | Prove a disk by a record in memory, and cover a power cut by checking each copy once. | |
 | [log-format](log-format.md) | Append plainly, and keep a checkpoint that shows what a disk has lost. | |
 | [full-disk](full-disk.md) | Put the discard mark in the checkpoint, so that a full log can make room. | |
-| [missing-intakes](missing-intakes.md) | Let any majority recover by founding an era, at the cost of every cache. | Partly by [sound-disks](sound-disks.md) |
+| [missing-intakes](missing-intakes.md) | Let any majority recover by founding an era, at the cost of every cache. | **Wholly**, by [coming-back-without-a-wipe](coming-back-without-a-wipe.md). |
 | [claims-and-homes](claims-and-homes.md) | Decide when a second machine for an index may claim it, or help to found an era. | |
-| [sound-disks](sound-disks.md) | Let no empty or provably old disk found an era, since nothing stands in for a lost revocation. | |
+| [sound-disks](sound-disks.md) | Let no empty or provably old disk found an era, since nothing stands in for a lost revocation. | **Mostly**, by [coming-back-without-a-wipe](coming-back-without-a-wipe.md), except for mileages. |
 | [remembering-intakes](remembering-intakes.md) | Keep moved intakes' addresses on disk, where nothing safe rests on them. | By [changing-intakes](changing-intakes.md) |
 | [changing-intakes](changing-intakes.md) | Agree on a roster through the table, and change one voter at a time. | |
 
@@ -24,6 +25,7 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [leases-from-end-to-end](leases-from-end-to-end.md) | Each edge has its lease from an intake, and couriers only carry it. | **Partly**, by [leases-in-rounds](leases-in-rounds.md): how asks are carried. |
 | [leases-in-rounds](leases-in-rounds.md) | One feeder polls its city, and repeats only what was lost. | |
+| [origin-leases](origin-leases.md) | Rest `done` on an hour's lease for origins, in place of a register of every server. | |
 | [no-clock-of-its-own](no-clock-of-its-own.md) | An intake ends a wait only on other nodes' clocks, and only a stream's own clock ages its frames. | |
 | [two-dates](two-dates.md) | Clocks choose between dropping and checking a copy, and never decide that it is served. | Partly by [no-clock-of-its-own](no-clock-of-its-own.md): how the estimate moves. |
 | [starting-in-a-split](starting-in-a-split.md) | A new edge reads on from the first positions that it hears. | |
@@ -61,9 +63,11 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [loss-timer](loss-timer.md) | Every sign of a missing frame starts one timer, with one backoff. | |
 | [repair-after-a-split](repair-after-a-split.md) | Keep the repair of a long gap from starving that of fresh frames. | |
-| [catch-up-as-a-download](catch-up-as-a-download.md) | Readers share the download, by a tree for each chunk. | |
+| [catch-up-as-a-swarm](catch-up-as-a-swarm.md) | Readers ask who has what, and take turns at each link, so that none waits for one source. | |
+| [shared-machines](shared-machines.md) | Show the stall of catch-up in the simulator, on machines that share a link and cores. | |
+| [catch-up-as-a-download](catch-up-as-a-download.md) | Readers share the download, by a tree for each chunk. | **Mostly**, by [catch-up-as-a-swarm](catch-up-as-a-swarm.md), except for the chunks. |
 | [a-thread-below-the-push](a-thread-below-the-push.md) | Give catch-up a thread of its own, at a lower priority. | |
-| [feeders-send-too-much](feeders-send-too-much.md) | Have members supply a city's second feeder. | |
+| [feeders-send-too-much](feeders-send-too-much.md) | Have members supply a city's second feeder. | **Wholly**, by [catch-up-as-a-swarm](catch-up-as-a-swarm.md). |
 | [repair](repair.md) | Repair once for each city, within a budget. | **Partly**, by [loss-timer](loss-timer.md): the triggers and dampers. |
 | [catch-up](catch-up.md) | Read through a tree of caches, and keep a minute of frames on only a few edges. | **Partly**, by [catch-up-as-a-download](catch-up-as-a-download.md): who reads from whom, and at what pace. |
 | [catch-up-collapse](catch-up-collapse.md) | Take chunks in any order, so that stragglers need no streams of their own. | **Partly**, by [catch-up-as-a-download](catch-up-as-a-download.md): the laps, the transport and the limit of 60 s. |
@@ -88,6 +92,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [intake-placement](intake-placement.md) | Keep the seven intakes where they are. | |
 | [fingerprints](fingerprints.md) | Carry a purge as a keyed hash of one normal spelling. | |
 | [what-a-purge-means](what-a-purge-means.md) | Purge every reading of a key, and refuse one that cannot be expressed. | |
+| [one-reading-of-keys](one-reading-of-keys.md) | Read a page's tags and a purge's with one function. | |
 | [hosts-and-plugins](hosts-and-plugins.md) | Answer plugins' look-ups, and purge both names of a site. | |
 | [history](history.md) | Keep the text of purges at two intakes, outside the frames. | |
 | [intake-threads](intake-threads.md) | Give each HTTP thread its own listener and runtime. | **Partly**, by [intake-roofline](intake-roofline.md): the section on memory. |
@@ -97,7 +102,9 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [publishers-as-replicated-state](publishers-as-replicated-state.md) | Agree on the table by Paxos, and make leases demand its version. | |
-| [publishers-file](publishers-file.md) | Take an edit of the file as a difference, and check it against the table's history. | |
+| [publishers-file](publishers-file.md) | Take a file whole against its version, or refuse it. | |
+| [table-format](table-format.md) | Store the table in a format that can grow, and fit a million publishers on every node. | |
+| [restores](restores.md) | Take no purge after a restore until an operator approves it. | |
 | [changes-made-at-once](changes-made-at-once.md) | Let changes that are made at once share a version. | |
 
 ## The gate and the built-in edge
@@ -117,12 +124,16 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [a-bookmarks-witness](a-bookmarks-witness.md) | Test a bookmark by the link of one of its frames. | |
-| [dead-or-unguarded](dead-or-unguarded.md) | Count a cache as dead only if nothing listens where it did. | |
+| [dead-or-unguarded](dead-or-unguarded.md) | Count a cache as dead only if nothing listens where it did. | **Mostly**, by [origin-leases](origin-leases.md) and [health-checks](health-checks.md). |
 | [many-spellings](many-spellings.md) | Judge each read by its own URL, with a ledger of recent purges. | |
 | [nginx](nginx.md) | Know a request by all its names, and restamp a copy in place after a 304. | |
 | [other-caches](other-caches.md) | Put the gate in shared memory, with a module in each cache and no sidecar. | **Partly**, by [nginx](nginx.md) and [many-spellings](many-spellings.md): which keys a copy is judged by, and nginx's handling of a 304. |
 | [restarts](restarts.md) | Keep the cache through a restart, by a checkpoint and a bookmark. | **Partly**, by [two-dates](two-dates.md): the dating of what was missed. By [a-bookmarks-witness](a-bookmarks-witness.md): a bookmark from another history. |
-| [shields](shields.md) | A child demands its own highest positions of its shield, which waits up to 100 ms. | **Partly**, by [nginx](nginx.md): an nginx shield now gathers its children in an outage. |
+| [a-config-runs-once](a-config-runs-once.md) | Only the built-in edge is a shield, and it alters nothing. | |
+| [one-location-for-a-child](one-location-for-a-child.md) | Have Varnish and nginx ask a shield with a config that runs once. | |
+| [health-checks](health-checks.md) | Answer the load balancer's check in the modules. | |
+| [policy-out-of-c](policy-out-of-c.md) | Move decisions from C to Rust. | |
+| [shields](shields.md) | A child demands its own highest positions of its shield, which waits up to 100 ms. | **Partly**, by [a-config-runs-once](a-config-runs-once.md): who may be a shield, and what it shares. |
 
 ## Operating
 
@@ -173,6 +184,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [baseline](baseline.md) | Take c3445d8, the first working version, as the baseline. | |
+| [catch-up-on-many-machines](catch-up-on-many-machines.md) | Runs of the swarm on separate machines, and the questions that needed them. | |
 | [proof-on-4000-servers](proof-on-4000-servers.md) | What the runs of two ways and the download on 4,000 real servers revealed. | |
 | [four-thousand-processes](four-thousand-processes.md) | Runs on 4,000 real servers, and why they were slower than the simulator. | |
 | [earlier-comparisons](earlier-comparisons.md) | Past runs against 0.1.0, of receipts, and of Varnish and nginx. | **Wholly**, by [performance.md](../docs/performance.md). |
