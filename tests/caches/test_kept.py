@@ -1,0 +1,74 @@
+"""A cache that checks its copies with the origin keeps their bodies."""
+
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from known_issue import known_issue
+from rig import PAGES, eventually
+from test_restarts import Site
+
+
+class Unconfirmed(Site):
+    """Its agent has stopped, so every read is checked with the origin."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.paths, probe = self.pages("kept", 5), self.pages("probe", 1)
+        self.await_checkpoint()
+        self.stop("agent", signal.SIGTERM)
+        eventually("the cache is unconfirmed", lambda: not self.hits(probe))
+
+    def assert_kept(self) -> None:
+        self.assertEqual(self.stale(self.paths), [])
+        whole = [sum(not each["If-None-Match"] for each in PAGES[path].requests) for path in self.paths]
+        self.assertEqual(whole, [1] * len(self.paths), "a body was fetched again")
+
+
+class Varnish(Unconfirmed):
+    cache = "varnish"
+
+    def ride_out_errors(self, readers: int) -> None:
+        release = threading.Event()
+        for path in self.paths:
+            PAGES[path].status, PAGES[path].hold = 503, release
+        with ThreadPoolExecutor(readers * len(self.paths)) as pool:
+            replies = pool.map(lambda path: self.read([path])[0], self.paths * readers)
+            eventually("the origin is asked", lambda: all(PAGES[path].requests[1:] for path in self.paths))
+            # Nothing shows when a second reader has joined the waiting list.
+            time.sleep(1)
+            release.set()
+            self.assertEqual({reply.status for reply in replies}, {503})
+        for path in self.paths:
+            PAGES[path].status = 200
+        self.start_agent()
+        self.await_agent()
+        eventually("it recovers", lambda: {reply.status for reply in self.read(self.paths)} == {200})
+
+    def test_an_origin_that_fails_one_reader_costs_no_body(self) -> None:
+        self.ride_out_errors(readers=1)
+        self.assert_kept()
+
+    @known_issue("a body was fetched again")
+    def test_an_origin_that_fails_two_readers_at_once_costs_no_body(self) -> None:
+        self.ride_out_errors(readers=2)
+        self.assert_kept()
+
+
+class Nginx(Unconfirmed):
+    cache = "nginx"
+
+    def reboot(self) -> None:
+        self.stop("cache", signal.SIGTERM)
+        self.boot()
+
+    def test_a_reboot_keeps_a_body_that_was_not_read_since_the_checkpoint(self) -> None:
+        self.reboot()
+        self.assert_kept()
+
+    @known_issue("a body was fetched again")
+    def test_a_reboot_keeps_a_body_that_was_checked_since_the_checkpoint(self) -> None:
+        self.assertEqual(self.stale(self.paths), [])
+        self.reboot()
+        self.assert_kept()
