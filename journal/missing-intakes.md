@@ -58,7 +58,7 @@ It takes an old or empty disk on every running intake that had the change. With 
 
 | Check | Result |
 |---|---|
-| The model | [Its page](../lab/model/README.md#eras) has the searches. Each of the four rules breaks an invariant when it is removed. |
+| The model | Its searches went with the eras. Each of the four rules breaks an invariant when it is removed. |
 | The scripted network | Two of three, three of five and four of seven serve within 23 s, also with every running disk wiped. Each edge empties its cache once. |
 | Real processes | Of three intakes, one is dead and one wiped. The edge refetches and purges work again. The test takes 24 s. |
 | 800 simulated runs of 100 to 150 s, aimed at crashes, bad disks and splits | Nothing stale was served. One run with no era in it refetched two pages needlessly, as it does at ade1563. |
