@@ -50,6 +50,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A full disk counted as up, and hoarded purges](a-full-disk-counted-as-up.md)
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
 - [A graceful stop began the wait for old leases again](a-stop-began-the-wait-again.md)
+- [A header that VCL withholds came on a shield's 304](a-withheld-header-came-on-a-304.md)
 - [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
 - [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
 - [A host with two final dots took another publisher's site on every agent](a-host-with-two-dots.md)

@@ -228,6 +228,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield, VC
     if (!state || !is_for_shield(ctx, config, state, origin))
         return;
     larkspur_fetch_keep_apart(state->fetch, (larkspur_text){(const char *)ctx->bo->digest, sizeof ctx->bo->digest});
+    larkspur_fetch_limit_304(state->fetch);
     /* vcl_backend_response may withhold the reply because of such a line, and by then the shield has stored it. */
     for (unsigned line = HTTP_HDR_FIRST; line < ctx->http_bereq->nhd; line++)
         if (larkspur_vcl_goes_by(config->reading, name_in(ctx->http_bereq, line)))
@@ -251,7 +252,7 @@ static bool takes_reply(VRT_CTX, struct fetch *state) {
         return false;
     state->vary = header(bo->beresp, H_Vary);
     double held_s = larkspur_fetch_held_s(state->fetch);
-    /* No hook follows VCL's verdict on a 304, so the old object's ttl stands for it. */
+    /* No hook follows VCL's verdict on a 304. A copy's has the headers of the old object, whose ttl so stands for that. */
     if (bo->was_304) {
         read_headers(bo->beresp, state->fetch);
         if (larkspur_fetch_may_be_anothers(state->fetch, has_outlived(ctx, bo->stale_oc->ttl, held_s)))

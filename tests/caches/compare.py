@@ -117,8 +117,8 @@ SETTINGS = {
     ],
 }
 MARKED = {
-    "varnish": "sub vcl_backend_response { if (beresp.http.Mine) { set beresp.uncacheable = true; } }",
-    "nginx": "proxy_no_cache $upstream_http_mine;",
+    "varnish": "sub vcl_backend_response { if (beresp.http.Mine || beresp.http.Member) { set beresp.uncacheable = true; } }",
+    "nginx": "proxy_no_cache $upstream_http_mine $upstream_http_member;",
 }
 # Every reply with a body has a token that names its read. Every config gives that only to the reader who fetched it.
 OWN_TOKEN = {
@@ -139,7 +139,7 @@ OTHER_MARKS = [{}, {}, {}, {"Cache-Control": "public, s-maxage=3600"}, {"Cache-C
 # These differ between any two requests, or between a read and its revalidation.
 UNSEEN = "accept-encoding connection if-modified-since if-none-match user-agent x-forwarded-for x-request-id x-varnish via"
 # These differ with the moment, with who fetched the page, or with whether a body was whole before it was sent.
-UNCOMPARED = "accept-ranges age content-length date expires token transfer-encoding x-varnish"
+UNCOMPARED = "accept-ranges age content-length date expires member token transfer-encoding x-varnish"
 
 
 @dataclass
@@ -149,6 +149,8 @@ class Page:
     # The request header that its body names, if any.
     depends_on: str
     markup: str
+    # Until its next purge, it has a header that names the read, and that every config withholds. Its ETag stays.
+    has_member: bool = False
     version: int = 1
 
 
@@ -176,6 +178,8 @@ class Pages(BaseHTTPRequestHandler):
         body = f"{text} {read} {page.markup}".encode()
         headers = {"Cache-Control": "max-age=3600", "Content-Type": "text/html", "Cache-Tag": f"t{number}"}
         headers |= {"ETag": f'"{hashlib.sha1(body).hexdigest()}"', "Trail": "origin"} | page.marks
+        if page.has_member:
+            headers["Member"] = "READ"
         if "Content-Encoding" in headers:
             is_zipped = "gzip" in self.headers.get("Accept-Encoding", "")
             body = gzip.compress(body, mtime=0) if is_zipped else body
@@ -303,7 +307,10 @@ class Case:
             before = self.origin.requests
             reply = send(fleet.children[child].port, "GET", path, headers, source=source)
             fleet.origin_requests += self.origin.requests - before
-            assert reply.headers["Token"] in (None, headers["X-Request-Id"]), f"{headers} got another's token"
+            for name in "Token", "Member":
+                assert reply.headers[name] in (None, headers["X-Request-Id"]), (
+                    f"{headers} got another's {name}"
+                )
             got.append(
                 (
                     reply.status,
@@ -330,9 +337,10 @@ class Case:
         tag, changed = (
             ("added", pages) if adds_tag and self.rng.random() < 0.5 else (f"t{number}", [pages[number]])
         )
-        is_soft, has_changed = self.rng.random() < 0.5, self.rng.random() < 0.7
+        is_soft, has_changed = self.rng.random() < 0.6, self.rng.random() < 0.5
         for page in changed:
             page.version += has_changed
+            page.has_member = self.rng.random() < 0.5
         self.history.append(f"purge {tag}{' softly' * is_soft}{', after a change' * has_changed}")
         self.cluster.purge(self.publisher, tags=[tag], soft=is_soft)
 

@@ -119,6 +119,16 @@ class Children(unittest.TestCase):
             self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
         self.assertEqual(len(self.page.requests), 2)
 
+    def test_headers_that_the_config_withholds_come_on_no_304_of_the_shield(self) -> None:
+        first, second = self.child("withholds"), self.child("withholds")
+        first.get(self.path)
+        second.get(self.path)
+        self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
+        self.page.headers = {"Mine": "alice"}
+        self.assertEqual(first.get(self.path).headers["Mine"], "alice")
+        self.page.headers = {}
+        self.assertIsNone(second.get(self.path).headers["Mine"])
+
     def test_a_page_lives_once_over_both_tiers(self) -> None:
         for rule, lifetime in ("no_grace", "max-age=4"), ("four_seconds", "max-age=3600"):
             with self.subTest(rule):
@@ -167,6 +177,7 @@ class Varnish(Children):
                 if (bereq.http.User-Agent == "alice") { set beresp.uncacheable = true; }
             }""",
         "own_token": "sub vcl_deliver { if (obj.hits > 0) { unset resp.http.Token; } }",
+        "shows_304": "sub vcl_backend_response { set beresp.http.Was-304 = beresp.was_304; }",
         "marks_misses": """sub vcl_miss { set req.http.Missed = "1"; }
             sub vcl_deliver { if (!req.http.Missed) { unset resp.http.Token; } }""",
         "no_grace": "sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }",
@@ -214,6 +225,17 @@ class Varnish(Children):
         self.page.headers = {}
         self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
         self.assertIsNone(child.get(self.path).headers["Token"], "another reader's token")
+
+    def test_a_shields_copy_comes_whole_only_if_its_headers_have_changed(self) -> None:
+        first, second, got = self.child(), self.child("shows_304"), []
+        for edition in "112":
+            self.page.headers = {"Edition": edition}
+            self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
+            first.get(self.path)
+            reply = second.get(self.path)
+            got.append((reply.headers["Edition"], reply.headers["Was-304"]))
+        self.assertEqual(got, [("1", "false"), ("1", "true"), ("2", "false")])
+        self.assertEqual(len(self.page.requests), 3)
 
     def test_the_shield_can_stand_in_for_a_director(self) -> None:
         vcl = f"""import directors; backend shield {{ .host = "127.0.0.1:{self.shield}"; }}

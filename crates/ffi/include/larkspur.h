@@ -244,6 +244,12 @@ void larkspur_fetch_keep_apart(larkspur_fetch *fetch, larkspur_text text);
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
 void larkspur_fetch_insist(larkspur_fetch *fetch);
 
+/*
+ * For a cache that cannot refuse a 304 once its config has judged it. The shield's copy then comes whole, unless the
+ * config has accepted its headers before. Call it before the demand is made.
+ */
+void larkspur_fetch_limit_304(larkspur_fetch *fetch);
+
 /* Has the shield ask the origin in HTTP/1.0, as this cache would. Call it before the demand is made. */
 void larkspur_fetch_use_http_10(larkspur_fetch *fetch);
 

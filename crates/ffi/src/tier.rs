@@ -38,6 +38,11 @@ pub extern "C" fn larkspur_fetch_insist(fetch: &mut Fetch) {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_limit_304(fetch: &mut Fetch) {
+    fetch.fetch.limit_304();
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_use_http_10(fetch: &mut Fetch) {
     fetch.fetch.use_http_10();
 }

@@ -1,9 +1,10 @@
 //! This edge as a shield alters nothing. The origin gets a child's request, and the child gets the origin's reply and a label.
 
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 
-use http::header::{TE, TRAILER};
+use http::header::{AGE, DATE, EXPIRES, TE, TRAILER};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode, Version};
 use larkspur_gate::validators::Trust;
@@ -67,13 +68,17 @@ impl Child {
     pub fn share(&self, object: &Object, request: &HeaderMap, now: Time) -> Option<Response> {
         let mut headers = object.headers.clone();
         headers.extend(object.hidden.clone());
-        let mut response =
-            reply::unless_reader_has(reply::assemble(object.status, headers, object.open()?), request);
+        let digest = digest_of(&headers);
+        let mut response = reply::assemble(object.status, headers, object.open()?);
+        if self.demand.terms().accepted_headers.is_none_or(|accepted| accepted == digest) {
+            response = reply::unless_reader_has(response, request);
+        }
         let copy = Provenance {
             keys: object.stamp.keys().collect(),
             body_age: self.demand.age_of(object.stamp.at_origin()),
             held: object.elapsed(now),
             trust: object.trust,
+            headers: digest,
         };
         self.label(&mut response, &Label::Shared(copy));
         Some(response)
@@ -102,4 +107,12 @@ impl Child {
         let text = label.to_text(&self.demand).try_into().expect("a label is ASCII");
         response.headers_mut().insert(LABEL_HEADER, text);
     }
+}
+
+/// See [`Provenance::headers`]. A 304 may have changed the order of the names.
+fn digest_of(headers: &HeaderMap) -> u64 {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(Default::default);
+    let mut lines = Vec::from_iter(headers.iter().filter(|(name, _)| ![AGE, DATE, EXPIRES].contains(name)));
+    lines.sort_by_key(|&(name, _)| name.as_str());
+    HASHER.hash_one(lines) | 1
 }

@@ -13,6 +13,7 @@ pub(crate) struct Child {
     pub cache_key: u64,
     pub insists: bool,
     pub is_http_10: bool,
+    pub takes_any_304: bool,
     /// With its text.
     pub demand: Option<(Demand, String)>,
     /// The reply is a shield's, and so from the origin that the table has for its host.
@@ -24,7 +25,7 @@ pub(crate) struct Child {
 
 impl Child {
     pub fn new(page: Option<Fingerprint>) -> Self {
-        Self { page, ..Self::default() }
+        Self { page, takes_any_304: true, ..Self::default() }
     }
 
     pub fn forget_demand(&mut self) {

@@ -212,6 +212,7 @@ impl Fetch {
             at_origin: shields_copy.map_or(began, |copy| copy.at_origin(began)),
             request: self.digests,
             trust: shields_copy.map_or(trust, |copy| copy.trust.min(trust)),
+            shields_headers: shields_copy.map(|copy| copy.headers),
             is_second_hand: shields_copy.is_some(),
             is_from_shield: self.child.is_answered,
             is_shared: shields_copy.is_some(),

@@ -32,6 +32,11 @@ impl Fetch {
         self.child.is_http_10 = true;
     }
 
+    /// Has a shield send its copy whole if that has headers which the config has yet to judge. Call it before the demand.
+    pub fn limit_304(&mut self) {
+        self.child.takes_any_304 = false;
+    }
+
     /// For the header of the request to a shield. Without an agent it is one that every shield refuses.
     pub fn demand(&mut self) -> &str {
         if self.child.demand.is_none() {
@@ -71,6 +76,8 @@ impl Fetch {
             clean_for: if is_confirmed { began - clean_from } else { Duration::ZERO },
             max_age: last_had.max().map(|time| began - time),
             is_http_10: self.child.is_http_10,
+            accepted_headers: (!self.child.takes_any_304)
+                .then(|| self.replaced.as_ref().and_then(|old| old.shields_headers).unwrap_or(0)),
         }
     }
 

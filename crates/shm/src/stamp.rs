@@ -17,6 +17,7 @@ const DIGITS: usize = 16;
 
 // The third word has the count of claims, that of hosts, and then these. Release 0.2.0 left them all zero.
 const HOSTS_SHIFT: u32 = 32;
+const HAS_SHIELDS_HEADERS: u64 = 1 << 50;
 const IS_SHARED: u64 = 1 << 51;
 /// Releases up to 0.4.0 left it zero.
 const IS_CURRENT: u64 = 1 << 52;
@@ -56,6 +57,8 @@ pub struct Stamp {
     pub at_origin: Time,
     pub request: Option<Digests>,
     pub trust: Trust,
+    /// If the body is from a shield's copy. See [`larkspur_tier::Provenance::headers`].
+    pub shields_headers: Option<u64>,
     /// The body is older than `began`: it is a shield's, or a 304 has renewed it.
     pub is_second_hand: bool,
     /// A shield answered its last fetch, and vouched for no keys but those that it carries.
@@ -81,6 +84,7 @@ impl Stamp {
             | (self.trust as u64) << TRUST_SHIFT
             | flag(IS_SECOND_HAND, self.is_second_hand)
             | flag(IS_FROM_SHIELD, self.is_from_shield)
+            | flag(HAS_SHIELDS_HEADERS, self.shields_headers.is_some())
             | flag(IS_SHARED, self.is_shared)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
             | flag(IS_CURRENT, self.is_current)
@@ -89,7 +93,7 @@ impl Stamp {
             | flag(HAS_QUERIES, queries.is_some())
             | flag(ENDS_BARE, self.request.is_some_and(|it| it.ends_bare));
         let words = [*CLOCK_ID, self.epoch.unwrap_or(0), shape].into_iter().chain(times);
-        let words = words.chain(stem).chain(at_origin).chain(queries);
+        let words = words.chain(stem).chain(at_origin).chain(queries).chain(self.shields_headers);
         let words = words.chain(self.hosts.iter().map(|host| host.to_bits()));
         words.chain(self.claims.iter().map(|claim| claim.0)).fold(String::new(), |mut text, word| {
             _ = write!(text, "{word:016x}");
@@ -111,6 +115,7 @@ impl Stamp {
             |flag: u64| (shape & flag != 0).then(|| rest.split_off_first().map(word)).flatten();
         let (stem, at_origin, queries) =
             (optional(HAS_REQUEST), optional(HAS_AT_ORIGIN), optional(HAS_QUERIES));
+        let shields_headers = optional(HAS_SHIELDS_HEADERS);
         let (hosts, claims) = rest.split_at_checked(usize::from((shape >> HOSTS_SHIFT) as u16))?;
         // After a 304 from the origin, only the body's age shows that it came through a shield.
         let has_been_at_shield = shape & IS_FROM_SHIELD != 0 || at_origin.is_some_and(|time| time != 0);
@@ -125,6 +130,7 @@ impl Stamp {
             at_origin: Time::from_nanos(at_origin.unwrap_or(body_began)),
             request: stem.map(|stem| Digests { stem, queries, ends_bare: shape & ENDS_BARE != 0 }),
             trust: Trust::from_number(shape >> TRUST_SHIFT & 3),
+            shields_headers,
             is_second_hand: shape & IS_SECOND_HAND != 0,
             is_from_shield: shape & IS_FROM_SHIELD != 0,
             is_shared: shape & IS_SHARED != 0,

@@ -15,7 +15,9 @@ const PATIENCE: Duration = Duration::from_millis(100);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Every signature covers this. So a cache of a release that spoke otherwise refuses the demand, and is passed over.
-const FORMAT: u64 = 3;
+const FORMAT: u64 = 4;
+/// No digest has it.
+const ANY_HEADERS: u64 = 2;
 
 /// Sign demands, so that no reader can make one. They follow the packet key, which a revoked edge lacks.
 ///
@@ -54,6 +56,9 @@ pub struct Terms {
     /// The child would ask the origin in HTTP/1.0, and origins answer that otherwise. It asks its shield in HTTP/1.1,
     /// where a body that breaks off cannot look whole.
     pub is_http_10: bool,
+    /// The child cannot refuse a 304 once its config has judged it. So a copy comes whole, unless it has these
+    /// [`crate::Provenance::headers`], which the config has accepted before. Zero matches none.
+    pub accepted_headers: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +97,17 @@ impl TierKeys {
         let (&shown, signed) = words.split_first()?;
         // As numbers, signatures are compared in constant time.
         self.0.into_iter().find(|&key| signature(key, signed) == shown)?;
-        let &[began, cache_key, clean_for_ns, max_age_ns, is_http_10, sources, ref rest @ ..] = signed else {
+        let &[
+            began,
+            cache_key,
+            clean_for_ns,
+            max_age_ns,
+            is_http_10,
+            accepted_headers,
+            sources,
+            ref rest @ ..,
+        ] = signed
+        else {
             return None;
         };
         let mut rest = rest;
@@ -109,6 +124,7 @@ impl TierKeys {
             clean_for: Duration::from_nanos(clean_for_ns),
             max_age: (max_age_ns != u64::MAX).then(|| Duration::from_nanos(max_age_ns)),
             is_http_10: is_http_10 != 0,
+            accepted_headers: (accepted_headers != ANY_HEADERS).then_some(accepted_headers),
         };
         Some(Demand { signature: shown, began: Time::from_nanos(began), wanted, terms, arrived })
     }
@@ -121,10 +137,10 @@ fn signature(key: u128, signed: &[u64]) -> u64 {
 
 impl Demand {
     fn signed_words(&self) -> Vec<u64> {
-        let Terms { cache_key, owners, keys, clean_for, max_age, is_http_10 } = &self.terms;
+        let Terms { cache_key, owners, keys, clean_for, max_age, is_http_10, accepted_headers } = &self.terms;
         let (clean_for, max_age) = (words::nanos(*clean_for), max_age.map_or(u64::MAX, words::nanos));
         let mut words = vec![self.began.as_nanos(), *cache_key, clean_for, max_age, u64::from(*is_http_10)];
-        words.push(self.wanted.len() as u64);
+        words.extend([accepted_headers.unwrap_or(ANY_HEADERS), self.wanted.len() as u64]);
         let runs = self.wanted.iter().map(|runs| Vec::from_iter(runs.iter().flat_map(|run| run.to_words())));
         let keys = [owners, keys].map(|keys| Vec::from_iter(keys.iter().map(|key| key.to_bits())));
         for list in runs.chain(keys) {

@@ -28,6 +28,8 @@ pub struct Provenance {
     pub held: Duration,
     /// The child cannot judge that alone, since a 304 may have changed `Date`.
     pub trust: Trust,
+    /// A digest of its headers, less those that only tell the time. It is odd.
+    pub headers: u64,
 }
 
 impl Provenance {
@@ -49,8 +51,8 @@ impl Label {
     /// It repeats the demand's signature, so a label that some cache in between has stored answers no other demand.
     pub fn to_text(&self, demand: &Demand) -> String {
         let mut words = vec![demand.signature];
-        if let Self::Shared(Provenance { keys, body_age, held, trust }) = self {
-            words.extend([words::nanos(*body_age), words::nanos(*held), *trust as u64]);
+        if let Self::Shared(Provenance { keys, body_age, held, trust, headers }) = self {
+            words.extend([words::nanos(*body_age), words::nanos(*held), *trust as u64, *headers]);
             words.extend(keys.iter().map(|key| key.to_bits()));
         }
         words::to_text(words)
@@ -61,11 +63,12 @@ impl Label {
         match words::parse(text)?[..] {
             [signature, ..] if signature != demand.signature => None,
             [_] => Some(Self::Own),
-            [_, body_age_ns, held_ns, trust, ref keys @ ..] => Some(Self::Shared(Provenance {
+            [_, body_age_ns, held_ns, trust, headers, ref keys @ ..] => Some(Self::Shared(Provenance {
                 keys: words::fingerprints(keys),
                 body_age: Duration::from_nanos(body_age_ns),
                 held: Duration::from_nanos(held_ns),
                 trust: Trust::from_number(trust),
+                headers,
             })),
             _ => None,
         }

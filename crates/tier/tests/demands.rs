@@ -112,6 +112,7 @@ fn only_a_whole_demand_from_the_same_network_is_admitted() {
         clean_for: Duration::from_secs(5),
         max_age: Some(Duration::ZERO),
         is_http_10: true,
+        accepted_headers: Some(0),
     };
     let text = KEYS.demand(&holding(5, &[]), Time::ZERO, terms).to_text();
     assert_eq!(KEYS.admit(text.as_bytes(), Time::ZERO).unwrap().terms(), &terms());
@@ -129,7 +130,8 @@ fn a_label_answers_only_its_own_demand() {
     let child = holding(5, &[]);
     let [earlier, later] = [1, 2].map(|began| KEYS.demand(&child, Time::from_nanos(began), Terms::default));
     let (body_age, held) = (Duration::from_secs(9), Duration::from_millis(1500));
-    let copy = Provenance { keys: vec![Fingerprint::from_hash(2)], body_age, held, trust: Trust::Weak };
+    let copy =
+        Provenance { keys: vec![Fingerprint::from_hash(2)], body_age, held, trust: Trust::Weak, headers: 7 };
     for label in [Label::Own, Label::Shared(copy)] {
         let text = label.to_text(&earlier);
         assert_eq!(Label::parse(text.as_bytes(), &earlier), Some(label));

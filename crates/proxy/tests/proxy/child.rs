@@ -38,7 +38,7 @@ fn demand_in(asked: &Asked<TcpStream>) -> Demand {
 fn copy_with(tags: &[Fingerprint]) -> Provenance {
     let page = larkspur_keys::Url::parse("p0.example/").unwrap();
     let keys = keys().implicit(&page).chain(tags.iter().copied()).collect();
-    Provenance { keys, body_age: Duration::ZERO, held: Duration::ZERO, trust: Trust::Strong }
+    Provenance { keys, body_age: Duration::ZERO, held: Duration::ZERO, trust: Trust::Strong, headers: 1 }
 }
 
 fn label_of(asked: &Asked<TcpStream>, label: Label) -> String {

@@ -31,6 +31,7 @@ fn share(fetch: &mut Fetch, tags: &[&str], at_origin: Time) {
     let demand = demand_of(fetch);
     let keys = demand.terms().keys.iter().copied().chain(tags.iter().map(|tag| tag_key(tag))).collect();
     let copy = Provenance {
+        headers: 1,
         keys,
         body_age: demand.age_of(at_origin),
         held: boot_time() - at_origin,
