@@ -120,6 +120,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A shield's `vcl_deliver` hid `Vary` from its children](a-shields-vcl-deliver-hid-vary.md)
 - [A shield's copy passed for the reader's own fetch](a-shields-copy-passed-for-a-fetch.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
+- [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
 - [A start looked up every dropped host, for each change that it replayed](a-start-looked-up-every-dropped-host.md)
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)

@@ -3,7 +3,7 @@
 #include "bare_url.h"
 #include "headers.h"
 #include "names.h"
-#include "reader.h"
+#include "shield.h"
 
 #include <ngx_md5.h>
 
@@ -84,6 +84,8 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
             return refuse_copy(r, reader);
     }
     ngx_int_t outcome = call_with_own_parser(r, reader, reader->process_header);
+    if (outcome == NGX_AGAIN && !r->cached)
+        ngx_larkspur_wait_for_rest(r, reader->fetch);
     if (outcome != NGX_OK)
         return outcome;
     if (take_vary(r) != NGX_OK)

@@ -209,6 +209,11 @@ static bool is_withheld(ngx_http_request_t *r, const reader_t *reader) {
     return ngx_larkspur_backdate(r, reader->fetch, expiry) < ngx_time();
 }
 
+void ngx_larkspur_wait_for_rest(ngx_http_request_t *r, const fetch_t *fetch) {
+    if (fetch && fetch->detour)
+        ngx_add_timer(r->upstream->peer.connection->read, fetch->detour->origins_settings->read_timeout);
+}
+
 bool ngx_larkspur_accept_reply(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;

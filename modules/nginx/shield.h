@@ -6,7 +6,7 @@
 
 typedef struct shield {
     ngx_http_upstream_srv_conf_t *servers;
-    /* For the reply's headers. */
+    /* For the reply's first byte. */
     ngx_msec_t timeout;
     /* An ngx_ssl_t, or NULL without TLS. */
     void *tls;
@@ -23,6 +23,9 @@ ngx_int_t ngx_larkspur_install_shields(ngx_conf_t *cf);
 
 /* Takes the place of the balancer of an upstream that has a shield. */
 ngx_int_t ngx_larkspur_init_peer(ngx_http_request_t *r, ngx_http_upstream_srv_conf_t *origin);
+
+/* Call it when part of a reply's headers has come. A shield that has begun to reply gets as long as the origin would. */
+void ngx_larkspur_wait_for_rest(ngx_http_request_t *r, const fetch_t *fetch);
 
 /* Call it for each reply. If it is false, the reply must not be used, and the next try goes to the origin. */
 bool ngx_larkspur_accept_reply(ngx_http_request_t *r, reader_t *reader);

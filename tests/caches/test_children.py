@@ -129,6 +129,14 @@ class Children(unittest.TestCase):
         self.page.headers = {}
         self.assertIsNone(second.get(self.path).headers["Mine"])
 
+    def test_a_page_that_is_slower_than_the_shields_timeout_is_fetched_once(self) -> None:
+        child = self.child()
+        for sharing in "max-age=3600", "private":
+            page = Page(headers={"Cache-Control": sharing}, hold=(hold := threading.Event()))
+            PAGES[path := f"{self.path}/{sharing}"] = page
+            threading.Timer(2.5, hold.set).start()
+            self.assertEqual((child.get(path).body, len(page.requests)), (b"1", 1))
+
     def test_a_page_lives_once_over_both_tiers(self) -> None:
         for rule, lifetime in ("no_grace", "max-age=4"), ("four_seconds", "max-age=3600"):
             with self.subTest(rule):

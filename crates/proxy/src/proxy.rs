@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
@@ -9,6 +10,7 @@ use http::request::Parts;
 use http::{HeaderName, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
 use larkspur_service::CancellationToken;
+use larkspur_service::http::acknowledge_after;
 use larkspur_service::tls::TlsAcceptor;
 use larkspur_tier::LABEL_HEADER;
 use tokio::net::TcpListener;
@@ -20,6 +22,10 @@ use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
 use crate::rules::fields::{self, DEMAND};
 use crate::{Proxy, admission, miss, pass, relay};
+
+/// A child gives up on a silent shield within seconds. Once it has heard from it, it waits as long as for its origin, even
+/// if the shield then freezes. So only a slow fetch is acknowledged.
+const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(500);
 
 static EDGE: HeaderName = HeaderName::from_static("larkspur-edge");
 static LABEL: HeaderName = HeaderName::from_static(LABEL_HEADER);
@@ -72,6 +78,9 @@ impl Proxy {
         let peer = Peer::new(address, is_tls, &self.trusted_proxies, &request.headers);
         let response = match self.route(&request, &body, peer, child.as_ref()) {
             Ok(Route::Answered(response)) => response,
+            Ok(Route::Miss(read)) if child.is_some() => {
+                Box::pin(acknowledge_after(ACKNOWLEDGE_DELAY, miss::answer(Arc::clone(&self), read))).await
+            }
             Ok(Route::Miss(read)) => Box::pin(miss::answer(Arc::clone(&self), read)).await,
             Ok(Route::Pass(read)) => Box::pin(pass::answer(Arc::clone(&self), read, body)).await,
             Ok(Route::Relay(read)) => Box::pin(relay::answer(Arc::clone(&self), *read, body)).await,

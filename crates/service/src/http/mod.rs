@@ -1,5 +1,6 @@
 //! The one accept loop and the one connection loop behind every HTTP port.
 
+mod acknowledge;
 mod activity;
 mod capacity;
 mod exchange;
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+pub use self::acknowledge::acknowledge_after;
 use self::activity::Activity;
 pub use self::capacity::Capacity;
 pub use self::exchange::{held_bytes, unread_bytes};
@@ -77,7 +79,8 @@ pub async fn serve<H, F, B>(
     accept(listener, tls, limits, capacity, shutdown, move |Connection { mut stream, peer, session }| {
         let handler = handler.clone();
         async move {
-            let ending = session.serve(&mut stream, |request| handler(request, peer)).await;
+            let serving = session.serve(&mut stream, |request| handler(request, peer));
+            let ending = acknowledge::allow(serving).await;
             stream.close(ending).await;
         }
     })

@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
+use super::acknowledge::{self, FIRST_BYTE};
 use super::activity::Activity;
 
 /// Every HTTP/2 client begins with it, whether it chose by ALPN or by prior knowledge.
@@ -40,6 +41,8 @@ pub struct Stream {
     transport: Take<Transport>,
     /// What was read to learn the protocol.
     start: Bytes,
+    /// The next reply's first byte has been sent already.
+    has_acknowledged: bool,
     activity: Arc<Activity>,
     // Copies of what `activity` knows, since hyper polls far more often than they change.
     read_limit: usize,
@@ -68,6 +71,7 @@ impl Stream {
         Ok(Self {
             transport: transport.take(0),
             start: Bytes::new(),
+            has_acknowledged: false,
             activity,
             read_limit: 0,
             is_blocked: false,
@@ -140,6 +144,10 @@ impl AsyncRead for Stream {
 
 impl AsyncWrite for Stream {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        if !bytes.is_empty() && std::mem::take(&mut self.has_acknowledged) {
+            debug_assert!(bytes.starts_with(FIRST_BYTE));
+            return Poll::Ready(Ok(FIRST_BYTE.len()));
+        }
         self.write(|transport| transport.poll_write(cx, bytes))
     }
 
@@ -148,6 +156,11 @@ impl AsyncWrite for Stream {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.has_acknowledged
+            && let Some(first) = parts.iter().find(|part| !part.is_empty())
+        {
+            return self.poll_write(cx, first);
+        }
         self.write(|transport| transport.poll_write_vectored(cx, parts))
     }
 
@@ -156,6 +169,10 @@ impl AsyncWrite for Stream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // hyper flushes only once it has written all of any earlier reply.
+        if !self.has_acknowledged && acknowledge::is_due() {
+            self.has_acknowledged = ready!(self.write(|transport| transport.poll_write(cx, FIRST_BYTE)))? > 0;
+        }
         self.write(|transport| transport.poll_flush(cx))
     }
 
