@@ -5,6 +5,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A 304 gave one variant to all of Varnish's readers](a-304-narrowed-vary-in-varnish.md)
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
+- [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
 - [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
 - [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
 - [A Varnish child lost its grace when the origin was down](a-varnish-child-lost-its-grace.md)

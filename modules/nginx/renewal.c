@@ -73,7 +73,8 @@ static void store(ngx_http_request_t *r, const reader_t *reader, larkspur_note n
 ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
-    u->cache_status = NGX_HTTP_CACHE_REVALIDATED;
+    /* Without the module a refused copy would have been a hit, and the config may keep a stored header from those. */
+    u->cache_status = reader->is_refused ? NGX_HTTP_CACHE_HIT : NGX_HTTP_CACHE_REVALIDATED;
     larkspur_lines stored = lines_of(r->pool, &u->headers_in.headers), latest = lines_of(r->pool, fetch->renewal);
     size_t size = reader->note.changes.length + u->conf->buffer_size + SPARE_BYTES;
     char *buffer = ngx_pnalloc(r->pool, size);
@@ -96,8 +97,5 @@ ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     }
     if (fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader))
         store(r, reader, (larkspur_note){fetch->stamp, changes, reader->note.room}, larkspur_has_new_vary(stored, latest));
-    /* Without the module this read would have been a hit, and the config may keep a stored header from those. */
-    if (fetch->may_store_renewal && reader->is_refused)
-        u->cache_status = NGX_HTTP_CACHE_HIT;
     return NGX_OK;
 }

@@ -309,9 +309,8 @@ static void show_reuse_as_hit(struct reader *reader) {
     if (req->is_hit || !reader->gate || req->objcore->flags & OC_F_PRIVATE)
         return;
     bool is_in_doubt = reader->finding.verdict == LARKSPUR_SOFT_PURGED || reader->finding.verdict == LARKSPUR_UNCONFIRMED;
-    bool is_kept = !(req->objcore->flags & (OC_F_HFM | OC_F_HFP));
     larkspur_finding fetched = larkspur_check(reader->gate, &reader->request, stamp_of(req->wrk, req->objcore));
-    if (!fetched.is_shared && !(is_in_doubt && is_kept && fetched.is_second_hand))
+    if (!fetched.is_shared && !(is_in_doubt && fetched.is_second_hand))
         return;
     req->is_hit = 1;
     __atomic_add_fetch(&req->objcore->hits, 1, __ATOMIC_RELAXED);

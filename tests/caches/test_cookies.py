@@ -63,11 +63,14 @@ class Cookies(unittest.TestCase):
                 self.assertIsNone(self.cookie_of(site, path))
                 self.assertEqual(PAGES[path].requests[-1]["If-None-Match"], '"1"', "a clean copy is renewed")
 
-    def test_the_cookie_of_a_304_goes_to_its_own_reader_alone(self) -> None:
+    def test_the_cookie_of_a_304_goes_to_no_other_reader(self) -> None:
         for name, site in self.sites():
             with self.subTest(name):
                 self.cookie_of(site, path := f"/{self.cache}/renewed/{name}")
-                self.assertEqual(self.cookie_of(site, path, "alice"), "alice")
+                # The read is a hit, and the other configs take every cookie off those.
+                self.assertEqual(
+                    self.cookie_of(site, path, "alice"), "alice" if name == "runs-once" else None
+                )
                 self.assertEqual(PAGES[path].requests[-1]["If-None-Match"], '"1"')
                 PAGES[path].headers = {}
                 self.assertIsNone(site.get(path).headers["Set-Cookie"])
@@ -77,6 +80,11 @@ class Cookies(unittest.TestCase):
         page = PAGES[path := f"/{self.cache}/token"] = Page(headers={"Token": "alice"})
         self.assertEqual(site.get(path).headers["Token"], "alice")
         page.headers = {}
+        self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+        self.assertIsNone(site.get(path).headers["Token"])
+        self.assertEqual(page.requests[-1]["If-None-Match"], '"1"')
+        # Nor if the 304 is one that renews nothing.
+        page.headers = {"Set-Cookie": "bob"}
         self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
         self.assertIsNone(site.get(path).headers["Token"])
         self.assertEqual(page.requests[-1]["If-None-Match"], '"1"')
