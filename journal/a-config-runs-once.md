@@ -83,6 +83,9 @@ I had also compared ranges of bodies that Varnish streams. Those differ with no 
 Writing the test showed one more thing. A shield asks the origin of the request's `Host`, where a child's config may have one backend for all hosts and no host in its key.
 Another publisher's page could then have been stored for this one's readers. So a copy that came through a shield is never given to another publisher's reader.
 
+A model tester then showed four things that the comparison had not drawn: [the version of HTTP](bugs/a-shield-asked-in-another-version.md), [a header for the fetcher alone](bugs/a-shields-copy-passed-for-a-fetch.md),
+[one that comes on a 304](bugs/a-withheld-header-came-on-a-304.md), and [a slow page](bugs/a-slow-page-was-fetched-twice.md). It now draws the first three, and at once found [a fifth](bugs/a-304-that-was-not-kept-passed-for-a-fetch.md).
+
 Sharing is as it was. These are origin requests for 12,000 reads at 12 children, from one run each of a development build at a load of 50 to 110:
 
 | | Built in | Varnish | nginx |
