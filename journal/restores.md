@@ -17,7 +17,19 @@ Commands work meanwhile, so the operator repeats the revocations first. The flag
 An approval is a command of its own. `pull` and `push` used to clear a loss, but a job that pushes each hour would then have given the word.
 
 An edge of the lost network can show its later version at any time, even months on, and a stolen one can do so at will. After an approved restore that is reported but stops no purge, since the operator has already given those changes up.
-The table cannot tell that report from a later loss of its own, so in a restored network that too only raises the alert.
+
+**Whose loss it is.** At first the table could not tell that report from a later loss of its own, and neither stopped purges. So one approval disarmed the hold for good. A model tester got a revoked token to work under `CHANGES LOST`,
+even in a network that had never been restored, since a loss of the first edit passes for a restore. The intake that proposes the skip does know, from the line in the edge's voucher. It only had to say so.
+
+| Option | Why not |
+|---|---|
+| Every report stops purges | Any old edge, or a stolen one, could then stop a healthy network's purges |
+| Only a skip that follows a leap stops them | Folders that are put back from copies lose changes with no leap |
+| A mark in the entry | It changes the stored format, and what the intakes sign |
+| A skip for another line lands on a multiple of 1,000, and no other skip does | Chosen. Leaps are told from skips in the same way, and every release's tables read as before |
+
+Such a skip may pass over a version of the table's own that an edge shows only later. That is the same case as a leap that hides a loss, and the same rule reports it.
+A network with no line, as 0.3.0 founded them, takes every loss for its own, which is the safe side. The model of networks does not tell the two skips apart; a scripted test tries both orders.
 
 **What it costs.** A restore takes one more command, and no purge is taken until somebody runs it. That is the brief's order of priorities: an intake may refuse.
 

@@ -78,7 +78,7 @@ impl Fields {
 pub(crate) enum Descent {
     #[default]
     New,
-    /// It stands in for a lost table, whose last changes it may lack.
+    /// It stands in for a lost table, whose last changes it may lack, or it has since lost some of its own.
     Backup,
     /// Likewise, and an operator has approved it.
     Restored,

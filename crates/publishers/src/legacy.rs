@@ -120,12 +120,14 @@ pub fn change(table: &Publishers, public: &[u8], secret: &[u8]) -> Result<Change
     let ((file, former), _) = take::<(Option<TakenFile>, Times)>(more)?;
     let table_id = if table.provenance.changed_at == 0 { request } else { table.id() };
     let is_restore = table.is_unused() && file.is_some_and(|file| file.is_backup_for(table_id));
+    let descent =
+        if table.lost_after().is_some() && !settles_loss { Descent::Backup } else { Descent::Restored };
     let (updates, rest) = take(public)?;
     Ok(Change {
         requests: [request].into_iter().chain(carried.iter().copied().map(u64::from_le_bytes)).collect(),
         former_publishers: former_publishers(former),
         file: is_takeover.then_some(0),
-        descent: (is_restore || settles_loss && table.is_restored()).then_some(Descent::Restored),
+        descent: (is_restore || settles_loss && table.is_restored()).then_some(descent),
         is_approval: settles_loss,
         ..content(updates, rest, records, revoked)?
     })
@@ -144,7 +146,7 @@ pub fn snapshot(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let is_restore = files.iter().find(|file| file.digest != 0).is_some_and(|file| file.is_backup_for(id));
     let descent = match (is_restore, follows_lost_table, lost_after) {
         (false, false, _) => Descent::New,
-        (false, true, Some(_)) => Descent::Backup,
+        (_, _, Some(_)) => Descent::Backup,
         _ => Descent::Restored,
     };
     let mut content = content(updates, rest, records, revoked)?;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use larkspur_types::reports_loss;
+use larkspur_types::{reports_loss, reports_own_loss};
 
 use crate::change::{Change, Descent};
 
@@ -43,13 +43,16 @@ impl Provenance {
         self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
     }
 
-    /// Intakes skip versions to report that changes were lost. Before any edit, those were an earlier table's.
+    /// Intakes skip versions to report that changes were lost. Before any edit, those may be an earlier table's.
+    /// The approval of a restore covers only what the earlier table has lost.
     pub fn note_step(&mut self, from: u64, to: u64) {
         if reports_loss(from, to) {
             self.lost_after.get_or_insert(from);
-            if !self.is_edited && self.descent == Descent::New {
-                self.descent = Descent::Backup;
-            }
+            self.descent = match self.descent {
+                Descent::New if !self.is_edited => Descent::Backup,
+                Descent::Restored if reports_own_loss(from, to) => Descent::Backup,
+                descent => descent,
+            };
         }
     }
 

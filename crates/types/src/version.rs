@@ -4,19 +4,33 @@
 /// that only those intakes hold.
 pub const VERSIONS_IN_A_LEAP: u64 = 1_000_000_000;
 
-/// The version to follow `base` after so many leaps. One that passes over any that were `used` is never the first of a
-/// leap, whose gap is no report.
+/// A skip lands on a multiple of this if it passes only versions of a table that a restore replaced.
+const ROUND: u64 = 1000;
+
+/// The version to follow `base` after so many leaps. If it passes over any that were `used`, it [reports their
+/// loss](reports_own_loss).
 pub fn next_version(base: u64, used: u64, leaps: u64) -> Option<u64> {
-    let version = used.max(leaps * VERSIONS_IN_A_LEAP).checked_add(1)?;
-    version.checked_add(u64::from(used > base && ends_leap(version)))
+    let least = used.max(leaps * VERSIONS_IN_A_LEAP).checked_add(1)?;
+    (least..=u64::MAX).find(|&version| used <= base || reports_own_loss(base, version))
+}
+
+/// The version to follow `base` when nothing of this table is lost, but an edge has had one that a restore `replaced`.
+pub fn version_past_replaced(base: u64, replaced: u64, leaps: u64) -> Option<u64> {
+    let passed = replaced.max(base.checked_add(1)?).max(leaps * VERSIONS_IN_A_LEAP);
+    passed.checked_add(1)?.checked_next_multiple_of(ROUND)
 }
 
 pub fn ends_leap(version: u64) -> bool {
     version % VERSIONS_IN_A_LEAP == 1
 }
 
+/// Whether changes were lost, either this table's or those of one that it replaced.
 pub fn reports_loss(base: u64, version: u64) -> bool {
     version.saturating_sub(base) > 1 && !ends_leap(version)
+}
+
+pub fn reports_own_loss(base: u64, version: u64) -> bool {
+    reports_loss(base, version) && !version.is_multiple_of(ROUND)
 }
 
 #[cfg(test)]
@@ -27,9 +41,18 @@ mod tests {
     fn only_a_skip_past_used_versions_reads_as_a_loss() {
         let leap = VERSIONS_IN_A_LEAP;
         for (base, used, leaps, expected) in
-            [(4, 4, 0, 5), (4, 4, 1, leap + 1), (4, 6, 0, 7), (4, 6, 1, leap + 2)]
+            [(4, 4, 0, 5), (4, 4, 1, leap + 1), (4, 6, 0, 7), (4, 6, 1, leap + 2), (4, 999, 0, 1001)]
         {
             assert_eq!(next_version(base, used, leaps), Some(expected));
+        }
+    }
+
+    #[test]
+    fn a_skip_past_a_replaced_table_never_reads_as_this_ones_loss() {
+        for (base, replaced, leaps) in [(1, 5, 0), (7, 5, 0), (999, 5, 0), (1, 1000, 0), (4, 6, 1)] {
+            let version = version_past_replaced(base, replaced, leaps).unwrap();
+            assert!(version > replaced.max(leaps * VERSIONS_IN_A_LEAP));
+            assert!(reports_loss(base, version) && !reports_own_loss(base, version));
         }
     }
 }

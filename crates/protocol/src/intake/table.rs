@@ -124,13 +124,13 @@ impl TableDuties {
         FormerTable { version, voucher }: FormerTable,
         replica: &Replica,
     ) {
-        let is_replaced = replica.owes_report_of(version, &voucher);
-        let is_news = is_replaced || version > self.rumoured() || replica.hides_loss_of(version);
-        if is_news && is_vouched_for(version, &voucher, &self.keys) {
-            if is_replaced {
+        let is_true = || is_vouched_for(version, &voucher, &self.keys);
+        if replica.has_replaced(&voucher) {
+            if replica.owes_report_of(version, &voucher) && is_true() {
                 self.voter.hear_of_replaced(version);
             }
-            self.voter.hear_rumour(now, version);
+        } else if (version > self.voter.rumoured() || replica.hides_loss_of(version)) && is_true() {
+            self.voter.hear_rumour(now, version, Some(voucher));
             self.voter.look_for_loss(version, replica);
         }
     }
@@ -138,7 +138,7 @@ impl TableDuties {
     /// The log says that the table's store once held this version.
     pub fn recall(&mut self, now: Time, version: u64) {
         if version > self.synced().committed.version {
-            self.voter.hear_rumour(now, version);
+            self.voter.hear_rumour(now, version, None);
         }
     }
 
@@ -148,7 +148,7 @@ impl TableDuties {
 
     /// The highest version that any node has claimed.
     pub fn rumoured(&self) -> u64 {
-        self.voter.rumoured()
+        self.voter.rumoured().max(self.voter.replaced())
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, node: &mut Node) {

@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use larkspur_credentials::IntakeKeys;
-use larkspur_types::{Time, ends_leap, reports_loss};
+use larkspur_types::{Time, reports_loss, reports_own_loss};
 
 use super::entry::{Base, TableEntry};
 use super::rules::Revision;
@@ -69,11 +69,11 @@ impl History {
         self.changes.iter().rev().chain(&self.snapshot).find(|entry| entry.version() <= version)
     }
 
-    /// Whether a leap was made without `version`, and no skip has reported a loss since.
+    /// Whether `version`, which is this table's, was passed over, and no skip has reported such a loss since.
     pub fn hides_loss_of(&self, version: u64) -> bool {
         let mut later = self.changes_above(version);
-        later.next().is_some_and(|next| ends_leap(next.version()) && base_version(next) < version)
-            && later.all(|change| !reports_loss(base_version(change), change.version()))
+        later.clone().next().is_some_and(|next| base_version(next) < version)
+            && later.all(|change| !reports_own_loss(base_version(change), change.version()))
     }
 
     /// Whether a skip since the snapshot has reported a loss, and gone past `version`. Earlier changes do not count,

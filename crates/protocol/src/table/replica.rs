@@ -184,9 +184,14 @@ impl Replica {
         self.history.hides_loss_of(version)
     }
 
+    /// Whether the voucher is for a table that a restore replaced. None is, until the network is known.
+    pub fn has_replaced(&self, voucher: &Mac) -> bool {
+        is_foreign(voucher, self.line)
+    }
+
     /// Whether that version is of a table that a restore replaced, and no skip is known to have reported it.
     pub fn owes_report_of(&self, version: u64, voucher: &Mac) -> bool {
-        is_foreign(voucher, self.line) && !self.history.has_reported_loss_of(version)
+        self.has_replaced(voucher) && !self.history.has_reported_loss_of(version)
     }
 
     /// The answer to a request. Only intakes are given secrets, unreleased versions and `proposal`.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use larkspur_types::{Time, VERSIONS_IN_A_LEAP, next_version};
+use larkspur_credentials::Mac;
+use larkspur_types::{Time, VERSIONS_IN_A_LEAP, next_version, version_past_replaced};
 
 use super::disk::{Recorder, StoredTable, TableBatch};
 use super::entry::{Base, TableContent, TableEntry};
@@ -45,10 +46,12 @@ pub(crate) struct Voter {
     accepted: Option<(TableEntry, Time)>,
     recorder: Recorder,
     proposer: Proposer,
-    /// The highest version that any edge has claimed, and when. It is above all that the intakes hold only if
-    /// more of their disks were lost than the rules allow for. Edges would ignore the versions up to it.
+    /// The highest version of this table that any edge has claimed, and when. It is above all that the intakes hold only
+    /// if more of their disks were lost than the rules allow for. Edges would ignore the versions up to it.
     rumoured: (u64, Time),
-    /// A version that it or an edge has had, and that a leap may have been made without.
+    /// Its voucher, which may turn out to be a replaced table's once the network is known.
+    rumours_voucher: Option<Mac>,
+    /// A version that it or an edge has had, and that the table may have passed over.
     passed_over: Option<u64>,
     /// The highest version that an edge has shown of a table that a restore replaced, until a skip reports it.
     replaced: Option<u64>,
@@ -65,6 +68,7 @@ impl Voter {
             recorder,
             proposer: Proposer::default(),
             rumoured: (0, now),
+            rumours_voucher: None,
             passed_over: None,
             replaced: None,
             rng,
@@ -105,12 +109,16 @@ impl Voter {
         self.rumoured.0
     }
 
-    pub fn hear_rumour(&mut self, now: Time, version: u64) {
+    pub fn replaced(&self) -> u64 {
+        self.replaced.unwrap_or(0)
+    }
+
+    pub fn hear_rumour(&mut self, now: Time, version: u64, voucher: Option<Mac>) {
         if version / VERSIONS_IN_A_LEAP > self.rumoured.0 / VERSIONS_IN_A_LEAP {
             self.passed_over = self.passed_over.max(Some(self.rumoured.0));
         }
         if version > self.rumoured.0 {
-            self.rumoured = (version, now);
+            (self.rumoured, self.rumours_voucher) = ((version, now), voucher);
         }
     }
 
@@ -193,12 +201,17 @@ impl Voter {
         }
 
         let base = self.registers.committed;
+        if self.rumours_voucher.take_if(|voucher| replica.has_replaced(voucher)).is_some() {
+            let version = std::mem::take(&mut self.rumoured.0);
+            self.hear_of_replaced(version);
+        }
         self.look_for_loss(self.rumoured.0, replica);
         let hides_loss = self.passed_over.is_some_and(|version| replica.history.hides_loss_of(version));
         self.passed_over.take_if(|&mut version| version <= base.version && !hides_loss);
         self.replaced.take_if(|&mut version| replica.history.has_reported_loss_of(version));
-        let hides_loss = hides_loss || self.replaced.is_some() && base.version > 0;
+        let owes_report = self.replaced.is_some() && base.version > 0;
         let is_forgotten = hides_loss
+            || owes_report
             || (1..self.rumoured.0).contains(&base.version) && self.rumoured.1 < voting.confirmed_as_of;
         let is_abandoned = self.accepted.as_ref().is_some_and(|&(_, since)| now - since > CHANGE_DUE_AFTER);
         // A table's first version is the host's to make.
@@ -218,10 +231,13 @@ impl Voter {
             return None;
         }
         if self.accepted.is_none() {
-            // A skip is how every intake's host learns of a loss.
+            // A skip is how every intake's host learns of a loss, and where it lands tells whose.
             let own = base.version.saturating_add(hides_loss.into());
             let used = own.max(self.rumoured.0).max(voting.roster.version);
-            let version = next_version(base.version, used, voting.leaps)?;
+            let version = match owes_report && used == base.version {
+                true => version_past_replaced(base.version, self.replaced(), voting.leaps)?,
+                false => next_version(base.version, used.max(self.replaced()), voting.leaps)?,
+            };
             let revision = Revision { version, id: self.rng.u64(..) };
             let change = self.proposer.take_change(base, revision);
             let content = change.map(|change| complete(base.version, change)).unwrap_or_default();

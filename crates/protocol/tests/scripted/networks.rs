@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::{IntakeConfig, IntakeState, NetworkId, Position, Skip};
-use larkspur_types::reports_loss;
+use larkspur_types::{reports_loss, reports_own_loss};
 
 use crate::network::{Disk, Net, NodeId, ms, secs};
 
@@ -98,8 +98,43 @@ fn the_restored_table_passes_over_the_versions_that_an_edge_had() {
     restore(&mut net);
     net.acknowledged_change(0, b"z");
     net.heal();
-    net.run_until(secs(5), |net| net.all_have(lost + 1));
+    net.run_until(secs(5), |net| net.table(0).version > lost && net.all_have(net.table(0).version));
     assert_eq!(net.table(edge).public, b"z");
+}
+
+#[test]
+fn a_restored_networks_own_loss_is_told_from_the_last_ones_whichever_shows_first() {
+    for is_own_first in [true, false] {
+        let mut net = Net::new(3);
+        let [old] = net.add_city("north");
+        (0..5).for_each(|_| _ = net.acknowledged_change(0, b"a"));
+        net.run(secs(1));
+        net.isolate(&[old]);
+        restore(&mut net);
+        net.checks_promises = false;
+        let [new] = net.add_city("south");
+        net.acknowledged_change(0, b"z");
+        net.run(secs(1));
+        let copies = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
+        let lost = net.acknowledged_change(0, b"y");
+        net.run_until(secs(5), |net| net.table(new).version == lost);
+        [old, new].into_iter().for_each(|edge| net[edge].is_paused = true);
+        (0..3).for_each(|intake| net.crash(intake));
+        for (intake, copy) in copies.into_iter().enumerate() {
+            net[intake].host.disk = copy;
+            net.restart(intake);
+        }
+        net.heal();
+        await_intakes(&mut net, &[0, 1, 2]);
+        for edge in if is_own_first { [new, old] } else { [old, new] } {
+            let base = net.table(0).version;
+            net[edge].is_paused = false;
+            net.run(secs(15));
+            let version = net.table(0).version;
+            assert!(reports_loss(base, version), "{base} to {version} raises no alarm");
+            assert_eq!(reports_own_loss(base, version), edge == new, "{base} to {version}");
+        }
+    }
 }
 
 #[test]
@@ -124,6 +159,7 @@ fn lost_changes_are_reported_once_however_far_the_restored_table_has_come() {
         assert!(net.is_serving(edge) && net.table(edge).public == net.table(0).public);
         let reported = net.table(0).version;
         assert!(reports_loss(restored, reported), "lost changes raise no alarm");
+        assert!(!reports_own_loss(restored, reported), "an old edge stops the purges");
 
         (0..3).chain([later]).for_each(|node| net.restart(node));
         net[later].edge_mut().unwrap().recall_table(claim);

@@ -1,6 +1,7 @@
 //! A table that may lack a revocation takes no purge until an operator has approved it.
 
 use larkspur_publishers::{Fields, Operation, Publishers, PublishersFile};
+use larkspur_types::version_past_replaced;
 
 use crate::{Network, publisher, revoke, saved, set, set_bound};
 
@@ -12,6 +13,12 @@ impl Network {
     /// The sign that an edge has shown a version which the intakes have lost.
     fn skip_versions(&mut self) {
         self.intake.apply(self.intake.version() + 5, &[], &[]).unwrap();
+        self.reload();
+    }
+
+    /// The sign that an edge has shown a version of a table that a restore replaced.
+    fn pass_a_replaced_table(&mut self) {
+        self.intake.apply(version_past_replaced(self.intake.version(), 5, 0).unwrap(), &[], &[]).unwrap();
         self.reload();
     }
 }
@@ -29,8 +36,25 @@ fn a_backup_waits_for_an_approval_and_nothing_else_stands_in_for_one() {
     assert!(network.intake.plan(1, &[Operation::Approve]).unwrap().is_empty());
 
     // An edge of the lost network returns.
-    network.skip_versions();
+    network.pass_a_replaced_table();
     assert!(!network.intake.awaits_approval() && network.intake.lost_after().is_some());
+}
+
+#[test]
+fn no_approval_stands_for_a_later_loss_of_the_tables_own_changes() {
+    let restored = Network::founded_on(&Network::with(&["a"]).pull());
+    let mut lost_its_first_edit = Network::founded_on(&first_file());
+    lost_its_first_edit.skip_versions();
+    for mut network in [restored, lost_its_first_edit] {
+        for _ in 0..2 {
+            network.run(&[Operation::Approve]).unwrap();
+            network.pass_a_replaced_table();
+            assert!(!network.intake.awaits_approval());
+            network.skip_versions();
+            network.pass_a_replaced_table();
+            assert!(network.intake.awaits_approval());
+        }
+    }
 }
 
 #[test]
