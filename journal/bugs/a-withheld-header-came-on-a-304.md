@@ -15,6 +15,9 @@ Otherwise the copy comes whole, and is judged like any other. The origin gets no
 | The shield's 304 has no headers | A soft purge would then leave old headers at children |
 | Copies always come whole | An unconfirmed child would fetch the body for every read |
 
+A copy with a tag that only the child's VCL adds keeps no digest, and so always comes whole. The comparison (seed 858117113) showed that a shield's 304 cannot answer for that tag, so the
+renewed copy was dead and cost another fetch.
+
 **Cost.** A body crosses between the tiers once more after a child's own fetch, after a shield restarts, and whenever the origin's 304 changes a header other than `Date`, `Expires` or `Age`, as a request's id does.
 
 **Tests.** `test_headers_that_the_config_withholds_come_on_no_304_of_the_shield`, `test_a_shields_copy_comes_whole_only_if_its_headers_have_changed`, and the members' header in `compare.py`.

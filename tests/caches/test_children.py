@@ -186,6 +186,7 @@ class Varnish(Children):
             }""",
         "own_token": "sub vcl_deliver { if (obj.hits > 0) { unset resp.http.Token; } }",
         "shows_304": "sub vcl_backend_response { set beresp.http.Was-304 = beresp.was_304; }",
+        "adds_tag": 'sub vcl_backend_response { set beresp.http.xkey = "added"; }',
         "marks_misses": """sub vcl_miss { set req.http.Missed = "1"; }
             sub vcl_deliver { if (!req.http.Missed) { unset resp.http.Token; } }""",
         "no_grace": "sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }",
@@ -244,6 +245,15 @@ class Varnish(Children):
             got.append((reply.headers["Edition"], reply.headers["Was-304"]))
         self.assertEqual(got, [("1", "false"), ("1", "true"), ("2", "false")])
         self.assertEqual(len(self.page.requests), 3)
+
+    def test_a_copy_with_a_tag_that_vcl_adds_is_a_hit_again_after_a_soft_purge(self) -> None:
+        first, second = self.child("adds_tag"), self.child("adds_tag")
+        for _ in range(2):
+            first.get(self.path)
+            second.get(self.path)
+            self.assertTrue(second.get(self.path).is_hit)
+            self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
+        self.assertEqual(len(self.page.requests), 2)
 
     def test_the_shield_can_stand_in_for_a_director(self) -> None:
         vcl = f"""import directors; backend shield {{ .host = "127.0.0.1:{self.shield}"; }}

@@ -185,6 +185,13 @@ impl Fetch {
             None => Some(self.keys_of_new_copy(region, &stamp)),
             Some(renewal) => self.renew(region, &mut stamp, renewal),
         };
+        // The shield's 304 could not answer for a tag that only this cache's config adds, and so would renew nothing.
+        if let Some(copy) = self.child.shields_copy.as_ref().filter(|_| renewal.is_none()) {
+            let carried = distinct(copy.keys.iter().copied());
+            if self.keys_of_tags(region, &stamp).iter().any(|key| carried.binary_search(key).is_err()) {
+                stamp.shields_headers = None;
+            }
+        }
         let keys = keys.filter(|keys| self.may_store() && keys.len() <= MAX_TAGS);
         if keys.as_ref().and_then(|keys| self.index(region, &mut stamp, keys)).is_some() {
             stamp.epoch = self.epoch;
