@@ -31,7 +31,7 @@ The price of the second row is that `/wiki/Sagittarius_A*` empties `/wiki/`, unl
 
 ## Tags
 
-`Tag::readings` reads both a page's headers and a purge. Blanks and commas always separate. A semicolon, a bar, a quote, a bracket, and a percent, HTML or backslash escape each count both ways.
+`Tag::readings` reads both a page's headers and a purge. Blanks and commas always separate. A semicolon, a bar, a quote or bracket at either end, and a percent, HTML or backslash escape each count both ways.
 The parser of `Cache-Groups` went, since that is only a list with quotes and backslashes.
 
 Cutting at bars on both sides has a cost, [which kept it out before](what-a-purge-means.md): a purge of `auth0|17` now reaches `auth0|18`.
@@ -52,12 +52,26 @@ A second property holds the new rules to whatever matched in 0.4.0, against both
 
 The long run found four faults that the short one had passed. Cutting `\"a\"\u00a0\"b\"` at its quotes left `u00a0`, which strangers shared. The others missed copies of 0.4.0, by cutting in another order than it had.
 
+### Two cuts too many
+
+A model tester then found that a purge of `Post:{"id":"100"}`, which is Apollo's cache key, or of `product%3B100` removed all 20 sibling pages, where 0.4.0 removed one. Words were cut at inner quotes, which gave `id`,
+and at semicolons after their escapes were undone. The property could not see it, since no two of its tags had a word in common.
+
+Now nothing is cut at a quote. Every list has another separator between its quotes, and trimming the ends finds the rest. Semicolons are cut before percent escapes are undone, as bars were.
+
+That has a price. `a%3Bb` cannot be both one tag and a list, so **a purge of `a%3Bb` no longer reaches a page tagged `a`**, as it did in 0.4.0, and the generator no longer escapes the semicolons that join a list.
+Cutting only the purge there would keep that match, but then no spelling would purge `product;100` and spare `product;101`. `%20` and `%2C` still separate, as in 0.4.0: a purge of `big hat` is two words, and must reach `big%20hat`.
+
+A third property bounds the excess. Two tags of any punctuation that differ only in a number never reach each other, if the purge escapes its bars and semicolons. It fails on the earlier code, and two million cases of each property pass.
+
 ### What it costs
 
 Plain keys take the same single pass as before; I did not time them again. Hostile ones I did, with `larkspur purge` on a 4 MB list and a busy machine. Ten tags of 400 KB, each with four layers of escapes and three kinds of separator,
 took 7.9 s of processor against 0.2 s in 0.4.0. They gave the same few readings over and over, so no limit saw them, and an intake's thread would have been held that long.
 Now repeats count as steps, a request may take 320,000, and it is charged for them even if it is refused. That list gets 413 after its first key, in 0.4 to 0.6 s.
-An origin's header of that kind still costs an edge as much on each fetch.
+An origin's header of that kind still costs an edge on each fetch. The worst of 14 shapes of 400 KB takes 0.2 s to read, with or without the cut at quotes, against 4 ms for plain tags (best of five, a busy machine, no fingerprints).
+I found no simple bound. Stopping after so many readings leaves 0.1 s, since one long word gives under 100 readings and 17 MB. Dropping readings is a silent miss. Not caching such a reply
+would need a new limit in both readers of headers, and make every read a fetch.
 
 ## Queries
 

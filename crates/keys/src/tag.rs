@@ -37,18 +37,23 @@ impl Tag {
     /// Gives every tag that `list` may name, some of them twice. A copy carries all the readings of its headers and
     /// a purge names all of its own, so the two meet however each side has joined, quoted or escaped a tag.
     ///
-    /// Blanks and commas always separate tags. A semicolon, bar, quote, bracket or escape may be part of a tag or
-    /// not, so a word counts both ways.
+    /// Blanks and commas always separate tags. A semicolon, a bar, an escape, or a quote or bracket at either end may
+    /// be part of a tag or not, so a word counts both ways.
+    ///
+    /// Each cut makes tags that share a part reach each other. So there is none at an inner quote, as in
+    /// `Post:{"id":"17"}`, or at a percent-escaped bar or semicolon: `auth0%7C17` names one user.
     pub fn readings(list: &[u8], mut found: impl FnMut(Self)) {
         for word in Self::words(list) {
             if Self::is_plain(word) {
                 found(Self::parse(word).expect("a plain word has no control character"));
                 continue;
             }
-            // Bars are cut before escapes are undone. So `auth0%7C17` names one user, and not all who have `auth0`.
             for part in whole_and_parts(&spelling::text(word), |letter| letter == '|') {
-                for layer in Escape::layers(&ESCAPES, part.as_bytes()) {
-                    Self::words(&layer).for_each(|word| read_word(&spelling::text(word), &mut found));
+                read_unescaped(part, &mut found);
+                // The semicolon of `&amp;` separates nothing.
+                let bare = Escape::layers(&[Escape::Html], part.as_bytes()).last().unwrap_or_default();
+                for part in parts(&spelling::text(&bare), |letter| letter == ';') {
+                    read_unescaped(part, &mut found);
                 }
             }
         }
@@ -65,17 +70,17 @@ impl Tag {
     }
 }
 
+fn read_unescaped(text: &str, found: &mut impl FnMut(Tag)) {
+    for layer in Escape::layers(&ESCAPES, text.as_bytes()) {
+        Tag::words(&layer).for_each(|word| read_word(&spelling::text(word), found));
+    }
+}
+
 fn read_word(word: &str, found: &mut impl FnMut(Tag)) {
     if Tag::is_plain(word.as_bytes()) {
         return Tag::parse(word).into_iter().for_each(found);
     }
-    // The semicolon of `&amp;` and the quote of `\"` separate nothing. The next layer has the word without them.
-    let has = |escape: Escape| escape.undo(word.as_bytes()).is_some();
-    let (has_html, has_backslash) = (has(Escape::Html), has(Escape::Backslash));
-    let parts = whole_and_parts(word, is_wide_blank)
-        .flat_map(|part| whole_and_parts(part, |letter| letter == ';' && !has_html))
-        .flat_map(|part| whole_and_parts(part, |letter| letter == '"' && !has_backslash));
-    for part in parts {
+    for part in whole_and_parts(word, is_wide_blank) {
         let bare = part.trim_matches(is_wrapper);
         // If a lone bracket were a tag, every list that is printed as an array would match every other.
         if !bare.is_empty() {
@@ -88,9 +93,13 @@ fn read_word(word: &str, found: &mut impl FnMut(Tag)) {
     }
 }
 
-/// The text, and then its parts if it has a separator.
 fn whole_and_parts(text: &str, is_separator: impl Fn(char) -> bool) -> impl Iterator<Item = &str> {
-    [text].into_iter().chain(text.split(is_separator).filter(|part| (1..text.len()).contains(&part.len())))
+    [text].into_iter().chain(parts(text, is_separator))
+}
+
+/// There are none if the text has no separator.
+fn parts(text: &str, is_separator: impl Fn(char) -> bool) -> impl Iterator<Item = &str> {
+    text.split(is_separator).filter(|part| (1..text.len()).contains(&part.len()))
 }
 
 /// A no-break space may be inside an origin's tag, or between two that were copied from a page.

@@ -12,8 +12,8 @@ const SEPARATORS: [&str; 10] = [" ", ",", ", ", "\t", ";", "; ", "|", " | ", "\u
 const QUOTES: [(&str, &str); 6] = [("", ""), ("", ""), ("\"", "\""), ("'", "'"), ("`", "`"), ("“", "”")];
 const ENDS: [(&str, &str); 8] =
     [("", ""), ("", ""), ("[", "]"), ("[ ", " ]"), ("(", ")"), ("{", "}"), (";", ";"), ("|", "|")];
-/// No two have a word in common.
-const TAGS: [&str; 12] = [
+/// None is a reading of another.
+const TAGS: [&str; 14] = [
     "news",
     "node:17",
     "Été",
@@ -26,13 +26,17 @@ const TAGS: [&str; 12] = [
     "100%",
     "l'eau",
     "🙂",
+    r#"Post:{"id":"100"}"#,
+    r#"Post:{"id":"101"}"#,
 ];
+/// Letters, and all of ASCII's punctuation but the comma and the signs that begin an escape.
+const AFFIX: &str = r#"[a-zé!"\#$'()*+./:;<=>?@\[\]^_`{|}~-]{0,8}"#;
 const ESCAPES: [fn(&str) -> String; 6] = [
     |text| text.replace('é', "e\u{301}").replace('É', "E\u{301}"),
     |text| text.to_owned(),
     |text| text.to_owned(),
-    // An escaped bar is part of a tag, so this leaves bars alone.
-    |text| utf8_percent_encode(text, NON_ALPHANUMERIC).to_string().replace("%7C", "|"),
+    // An escaped bar or semicolon is part of a tag, so this leaves those alone.
+    |text| percent_encoded(text).replace("%7C", "|").replace("%3B", ";"),
     |text| text.replace('&', "&amp;").replace('"', "&quot;").replace('\'', "&#39;"),
     |text| {
         let escaped = text.encode_utf16().map(|unit| match unit {
@@ -43,6 +47,10 @@ const ESCAPES: [fn(&str) -> String; 6] = [
         escaped.collect()
     },
 ];
+
+fn percent_encoded(text: &str) -> String {
+    utf8_percent_encode(text, NON_ALPHANUMERIC).to_string()
+}
 
 /// Some of the tags, and a list of them as some program would write it.
 fn list() -> impl Strategy<Value = (Vec<&'static str>, String)> {
@@ -116,6 +124,21 @@ proptest! {
         }
     }
 
+    /// Only blanks, commas, bars and semicolons may cut a tag, and the last two not if the purge escapes them.
+    #[test]
+    fn a_purge_of_one_tag_spares_those_that_differ_only_in_a_number(
+        header in select(&HEADERS), before in AFFIX, after in AFFIX, escapes in any::<[bool; 2]>()
+    ) {
+        let written = |number: u32, is_escaped: bool| {
+            let tag = format!("{before}{number}{after}");
+            if is_escaped { percent_encoded(&tag) } else { tag }
+        };
+        let has_separator = before.contains(['|', ';']) || after.contains(['|', ';']);
+        let purge = of_purge(&written(100, escapes[0] || has_separator));
+        prop_assert!(!purge.is_disjoint(&of_page(header, &written(100, escapes[1]))));
+        prop_assert!(purge.is_disjoint(&of_page(header, &written(101, escapes[1]))), "{:?}", purge);
+    }
+
     #[test]
     fn any_text_reaches_a_page_that_has_it(header in select(&HEADERS), text in r#"[ab%27C0&#;|,"'\[\]\\u é]{0,12}"#) {
         prop_assert!(of_purge(&text).is_subset(&of_page(header, &text)));
@@ -123,10 +146,16 @@ proptest! {
 }
 
 #[test]
-fn an_escaped_bar_is_part_of_the_tag() {
-    let purge = of_purge("auth0%7C17");
-    assert!(!purge.is_disjoint(&of_page("xkey", "users auth0|17")));
-    assert!(purge.is_disjoint(&of_page("xkey", "users auth0|18")));
+fn an_escaped_separator_or_an_inner_quote_is_part_of_the_tag() {
+    for (named, carried) in [
+        ("auth0%7C17", "auth0|17"),
+        ("product%3B17", "product;17"),
+        ("product%3B17", "product%3B17"),
+        (r#"Post:{"id":"17"}"#, r#"Post:{"id":"17"}"#),
+    ] {
+        let reaches = |tag: &str| !of_purge(named).is_disjoint(&of_page("xkey", &format!("all {tag}")));
+        assert!(reaches(carried) && !reaches(&carried.replace("17", "18")), "{named}");
+    }
 }
 
 #[test]
