@@ -120,6 +120,18 @@ These are too few and too noisy to credit any one change. The faults themselves 
 
 **Wrong guess:** that the idle class would settle priority for good. It does, but its threads seem to gather on a few cores, and a server that readers keep busy would never catch up.
 
+### Against the release
+
+The two builds ran in turn on one machine, whose memory had been touched beforehand. The new one has the new congestion controller too, and the misses ended with that in the simulator.
+
+| Seed | Release 0.4.0: catch-up, misses, Europe's p95 meanwhile | 553b7ac5 |
+|---|---|---|
+| 7 | 18.4 s, 132, 798 ms | 19.4 s, 0, 75 ms |
+| 8 | 17.0 s, 132, 861 ms | 13.6 s, 0, 72 ms |
+| 9 | 18.3 s, 132, 858 ms | 13.8 s, 0, 72 ms |
+
+The 19.4 s is not explained, and that run's logs were not kept. Its host withheld 62 core-seconds, against 2 to 15 in the other five.
+
 ## The roofline
 
 Core-seconds on an edge's bulk thread for 12 million purges, in a warm run of the machine above, with empty caches.
