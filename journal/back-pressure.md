@@ -71,6 +71,36 @@ queues, which I take to have cut the estimate to its floor. A cut now needs the 
 
 **`overload` acknowledges 0.51 of what is offered.** It takes the limit of 600,000 a second, which is 0.40, and then two more seconds of retries after the load has ended.
 
+## Growing back after the first second
+
+`a_fleet_with_thin_links_slows_only_its_heavy_publishers` wants a median within 20 ms of the floor, and had come to fail on most seeds. A trace showed why. Admission refuses a flood only after a second of its new share,
+so the rate stayed above 250,000 a second for 300 ms after the first cut. Three more cuts took the estimate to its floor, and at 1.5% an interval it was still only 82,000 when the flood ended.
+So the links idled, and the overshoot was a large part of all that was admitted.
+
+These are that test's scenario on seeds 0 to 7 of one build, with the median over the floor in ms.
+
+| Change | Mean | Range | Acknowledged, thousands |
+|---|---|---|---|
+| None | 23.7 | 15.3 to 31.2 | 830 |
+| **Growth of 4%** | 18.1 | 13.1 to 22.2 | 1,216 |
+| Growth of 3% | 19.3 | 13.7 to 23.2 | 1,049 |
+| Heavy after a tenth of a second's share, which would refuse bunches again | 18.2 | 16.5 to 21.7 | 814 |
+| The mildest cut leaves 0.6 | 21.2 | 16.7 to 28.5 | 819 |
+| The deepest cut leaves 0.35 | 19.8 | 15.1 to 24.2 | 818 |
+| A new flood's first cut is the deepest | 21.2 | 17.2 to 27.2 | 816 |
+| Those two, and growth of 3% | 16.7 | 14.9 to 18.6 | 1,068 |
+| Cut by the queue that its growth predicts | 21.8 | 19.5 to 27.2 | 825 |
+| Cuts 600 ms apart | 26.5 | 16.3 to 41.0 | 818 |
+| No cut until the last has taken effect | 23.0 | 14.2 to 38.5 | 972 |
+| No cut while the queue shrinks | 23.3 | 15.2 to 31.2 | 818 |
+| Growth of 15% up to 0.7 of the first cut | 26.4 | 15.6 to 37.2 | 1,008 |
+
+I first chose the best median, and the test failed on its other demand, which my runs had not read. With cuts to 0.35, up to three requests of light publishers took over 400 ms, on two or three seeds at each rate of growth. I did not find why.
+Growth of 4% alone had none on eight seeds of a later build, and a mean of 17.3 against 21.8. Seven of those seeds are within the limit, where two were. On seeds 8 to 15, which had no part in the choice, the mean is 15.7 against 20.0.
+
+**The price** is a longer queue at each probe. In a flood of 20 s, on four seeds, the median over the floor is 17.4 ms against 14.0, with the same p95 and 18% more purges acknowledged.
+The 150-server figures above are from before this change.
+
 ## What is left
 
 - The first second of a flood on a thin fleet fills its queues before any report is back, and that is when servers miss. Starting low would cure it, but then `flood` would be refused for its first seconds.

@@ -11,8 +11,8 @@ use crate::timing::{BACKPRESSURE_LAG, QUEUEING_SEVERE, QUEUEING_TARGET};
 use crate::wire::MAX_SITES;
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
-/// later, so this sets how long a queue gets.
-const PROBING_GAIN: f64 = 1.015;
+/// later, so this sets how long a queue gets. It also sets how long links idle after a run of cuts.
+const PROBING_GAIN: f64 = 1.04;
 /// What is left of the rate after the shortest queue, and after a severe one.
 const CUTS: [f64; 2] = [0.85, 0.5];
 
