@@ -161,9 +161,18 @@ impl Controller {
         self.window.min(2.0 * on_order as f32)
     }
 
+    /// Whether the last answer met next to no queue.
+    pub fn is_clear(&self) -> bool {
+        self.last_queueing < QUEUE_SHARE
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.lost_share > RANDOM_LOSS
+    }
+
     /// Risks a queue of [`HURRIED_QUEUE`], unless it is in one.
     pub fn hurry(&mut self) {
-        if self.last_queueing < 4 * QUEUE_SHARE {
+        if self.is_clear() {
             let time_s = (self.least_round_trip + HURRIED_QUEUE).as_secs_f32();
             let most = self.capacity.pieces_per_s().map_or(f32::INFINITY, |rate| rate * time_s);
             self.window = self.window.max(HURRIED_PIECES.min(most));

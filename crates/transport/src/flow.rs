@@ -218,7 +218,10 @@ impl<Name: Clone> Flow<Name> {
                 Some(Answer { sent, come, came }) => {
                     self.controller.end_answer(sent, come, came.end - came.start);
                     // Heavy loss has shrunk the window, and seems to be over.
-                    if 4 * come >= 3 * sent && self.transfers().any(|transfer| transfer.is_urgent) {
+                    if self.controller.is_lossy()
+                        && 4 * come >= 3 * sent
+                        && self.transfers().any(|transfer| transfer.is_urgent)
+                    {
                         self.controller.hurry();
                     }
                 }
@@ -286,7 +289,8 @@ impl<Name: Clone> Flow<Name> {
         let (ticket, transfer) =
             (Ticket { transfer: number, request: self.next_request }, &self.transfers[&number]);
         self.next_request = self.next_request.wrapping_add(1);
-        let doublings = tries.saturating_sub(1).max(transfer.is_urgent.into());
+        let doublings =
+            tries.saturating_sub(1).max((transfer.is_urgent && self.controller.is_clear()).into());
         let repeats = 1_usize << doublings.min(MOST_COPIES.ilog2() as u8);
         let copies = repeats.min(self.controller.longest_answer() / indexes.len()).max(1);
         let fetch = Fetch { name: transfer.name.clone(), ticket, copies: copies as u8, indexes };
