@@ -61,16 +61,20 @@ So the share needs the link's capacity. The pieces of an answer leave back to ba
 | A thread that loses its core between reading the clock and sending looks like queueing and jitter | The least delay of two turns counts, and jitter rises by steps | With hosts frozen 80% of the time, the queue fell from 56 to 37 ms |
 | On a full machine each end waits tens of milliseconds for a core, which the round trip left out | The window covers those waits | With a turn every 40 ms, 100 MB took 11.9 s for 16.6. At 25 ms, 8.3 for 7.1 |
 | 80% random loss shrank the window | Loss counts only behind a queue | 6.4 to 8.2 s came within the 6 allowed |
+| Intakes that hurried over a thin link sent every piece twice | They hurry only while the path is clear | 60 servers on 30 Mbit/s had taken 11.0 s, and took 8.2 with no haste |
 | A lower least rate on very thin links | None. It slowed recovery, and was taken out | |
 
 ## What makes a link thin
 
 A queue that catch-up met used to make the link thin, and so cost the push its copies. That was the whole regression on one machine. Now:
 
-- **During a long catch-up the measured capacity decides.** The link is thin if the push would take two thirds of it. Otherwise catch-up takes what is left, so twelve edges behind 19 Mbit/s take 16 s where they took about 11, and their fresh purges stay on time.
+- **During a long catch-up the measured capacity decides.** The link is thin if the push would take two thirds of it. Otherwise catch-up takes what is left, and fresh purges keep their copies.
+  **That is a trade.** Twelve scripted edges behind 19 Mbit/s take 16.1 s where they took 10.8, so that test's limit went from 14 s to 18. It now also demands 99% of fresh purges within 100 ms, but only from 2 s after the heal: until then eight feeders' first pulls and requests queue for up to 450 ms.
 - **A link that the push itself overfills** passes no train. It shows as answers that are all late by the same time, of which many are lost.
   My first rule took any delay of over 600 ms for such a queue. `chaos` seed 5012, with a path 400 ms longer each way, then had 16 misses. Counting asks between answers in place of lost ones took 10% loss for an overflow.
 - The old rule for a burst over a thin link, by frames that are late and have gaps, stays. It is overruled while a capacity is known, since after a heal it fires on any busy host.
+  On 1,000 real servers, feeders still called their links thin 91 times. So it now needs eight gaps for three, or answers that are steadily late. On simulated busy machines 21 verdicts became 3.
+  With 20 gaps, or steady answers alone, `thin-city` was found out seconds late.
 
 **Repair was the other load.** Each feeder pulled the newest 512 frames of every stream, however old: 13 MB for eight feeders, beside a backlog of 16. It now stops at the first frame that is no longer fresh, which took that case from 17.1 to 13.7 s.
 Behind a queue it waits for that queue, and pulls only short gaps.

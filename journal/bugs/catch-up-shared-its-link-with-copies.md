@@ -42,4 +42,4 @@ Waiting 1 s between pulls gained under 2 s, and was left out. The cost is that o
 On 1 Mbit/s it takes 21 s, against 36 before. `known_issue_two_feeders_on_a_link_that_the_push_half_fills_catch_up_late` shows it.
 Nothing was run on 4,000 processes.
 
-**Tests.** `the_push_and_its_repair_make_way_on_a_link_that_catch_up_fills`, `an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time` and `an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.
+**Tests.** `catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it` (since [the push came first](../congestion-control.md#what-makes-a-link-thin)), `an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time` and `an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.

@@ -258,7 +258,10 @@ fn catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it() {
             let due = step.checked_sub(3).filter(|&sent| sent >= 2 * 30).map(|sent| tickets[sent]);
             late += edges.iter().filter(|&&edge| due.is_some_and(|it| net.lacks(edge, it))).count();
         }
-        assert!(late * 100 <= tickets.len() * edges.len(), "{late} are late behind {queue:?} of queue");
+        assert!(
+            late * 100 <= (tickets.len() - 63) * edges.len(),
+            "{late} are late behind {queue:?} of queue"
+        );
         assert!(edges.iter().all(|&edge| net.is_serving(edge)), "behind {queue:?} of queue");
         assert!(edges.iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
     }

@@ -21,6 +21,8 @@ const BAD_LOST_SHARES: [f32; 2] = [0.4, 0.28];
 const BAD_LATE_SHARES: [f32; 2] = [0.45, 0.3];
 /// Each frame comes several ways, so random loss seldom leaves this many gaps at once.
 const GAPS_IN_AN_OVERFLOW: usize = 3;
+/// A busy host is slow to repair them, and so can have more. Its answers are not steadily late, though.
+const GAPS_ON_NO_BUSY_HOST: usize = 8;
 /// A link has no room for catch-up below the first of these multiples of one feeder's push, until it is over the
 /// second. At the first, both feeders' copies take about two thirds of it.
 const ROOMY_LINKS: [u64; 2] = [2, 4];
@@ -117,7 +119,9 @@ impl Health {
         // Answers that overtake the frames show that those queue further upstream.
         if queue.began < self.unqueued[0] && self.unqueued[1] < queue.ended {
             self.thin.take_if(|thin| queue.began <= thin.start);
-        } else if self.thin.as_ref().is_none_or(|thin| thin.end <= now && thin.start < queue.began) {
+        } else if (queue.gaps >= GAPS_ON_NO_BUSY_HOST || self.is_steadily_late())
+            && self.thin.as_ref().is_none_or(|thin| thin.end <= now && thin.start < queue.began)
+        {
             (self.thin, self.peak_purges_per_s) = (Some(now..now + THIN_FOR), 0);
         }
     }
