@@ -55,6 +55,8 @@ pub(super) struct Health {
     queueings: [Duration; 4],
     /// When the link was last found full, and until when it counts as thin.
     thin: Option<Range<Time>>,
+    /// Only frames showed that, and they may have queued further upstream.
+    rests_on_frames: bool,
     /// Since then.
     peak_purges_per_s: u32,
     /// What the push brings this node while it has its copies, smoothed.
@@ -83,7 +85,7 @@ impl Health {
             && self.is_steadily_late()
             && self.thin.as_ref().is_none_or(|thin| thin.end <= now)
         {
-            (self.thin, self.peak_purges_per_s) = (Some(now..now + THIN_FOR), 0);
+            self.find_full(now, false);
         }
         if !is_usual {
             return;
@@ -95,6 +97,11 @@ impl Health {
         if self.late.is_bad {
             self.late_until = now + THIN_FOR;
         }
+    }
+
+    fn find_full(&mut self, now: Time, rests_on_frames: bool) {
+        (self.thin, self.rests_on_frames, self.peak_purges_per_s) =
+            (Some(now..now + THIN_FOR), rests_on_frames, 0);
     }
 
     /// Whether the last answers were all late by about the same time, as behind a queue that is full.
@@ -118,11 +125,11 @@ impl Health {
         };
         // Answers that overtake the frames show that those queue further upstream.
         if queue.began < self.unqueued[0] && self.unqueued[1] < queue.ended {
-            self.thin.take_if(|thin| queue.began <= thin.start);
+            self.thin.take_if(|thin| queue.began <= thin.start && self.rests_on_frames);
         } else if (queue.gaps >= GAPS_ON_NO_BUSY_HOST || self.is_steadily_late())
             && self.thin.as_ref().is_none_or(|thin| thin.end <= now && thin.start < queue.began)
         {
-            (self.thin, self.peak_purges_per_s) = (Some(now..now + THIN_FOR), 0);
+            self.find_full(now, true);
         }
     }
 
