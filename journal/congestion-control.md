@@ -82,7 +82,7 @@ Behind a queue it waits for that queue, and pulls only short gaps.
 | Case, simulated or scripted | 0.4.0 | Now |
 |---|---|---|
 | Europe's cities on 40 Mbit/s read 14 MB at 10% loss, 200 servers | 10.5 s, and 55 miss `fast` | 12.2 s, and none |
-| Two feeders on 0.8 Mbit/s with 1 s of queue, both behind, five delays | Late even with one behind | 26 to 28 s |
+| Two feeders on 0.8 Mbit/s with 1 s of queue, both behind, five delays | Late even with one behind | 25 to 29 s, which is little to spare |
 | `lossy`, `burst`, `burst-stalls` and five of the `thin-` and `-transit` scenarios, 200 servers for 8 s | No miss | No miss, and p95 at most 0.1 ms later, before the last changes |
 | `chaos`, 200 seeds | 124 misses in 15 seeds | 167 in 15, and 162 with the rules of this section off |
 

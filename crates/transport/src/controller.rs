@@ -250,9 +250,10 @@ impl Controller {
         // A queue delays every answer, and a stall only those of one turn.
         let delay = self.recent_delay.add(now, round_trip - self.least_round_trip);
         let standing = self.least_delay.add(now, delay);
-        // On a very thin link a few pieces are a long queue.
-        let few_pieces_s = self.capacity.pieces_per_s().map_or(0.0, |rate| FIRST_PIECES / rate.max(1.0));
-        let is_detour = standing > LONGEST_STANDING_QUEUE + Duration::from_secs_f32(few_pieces_s);
+        // On a very thin link a few pieces make so long a queue.
+        let is_thin = |rate: f32| rate * LONGEST_STANDING_QUEUE.as_secs_f32() < FIRST_PIECES;
+        let is_detour =
+            standing > LONGEST_STANDING_QUEUE && !self.capacity.pieces_per_s().is_some_and(is_thin);
         let detour = if is_detour { standing.min(LONGEST_DETOUR) } else { Duration::ZERO };
         // Jitter strikes both ways.
         delay.saturating_sub(detour + 2 * self.jitter)
