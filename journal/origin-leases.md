@@ -83,6 +83,15 @@ Model testers then found four more.
 | Replacing every intake in turn cost the hour | The copy waited 8.7 s, and `status` did not | The copy begins at once, and `status` waits for it |
 | So did a restart of one of three while another was dead, and the third showed no reason | The proof of an unbroken disk did not cover the file | The record of votes counts the file's writes. An intake also reports a wait that is the others' |
 
+**A change of voters could outrun the copy.** A model tester replaced a dead intake, and the next change of origin waited 75 minutes with every node up. Two of three that knew every lease are no majority of four, so the newcomer
+must have copied before it votes. Likewise intakes that have only their files lose that standing at a change. Once the copy began at once, the tester's scripts passed, but only because it won the race on loopback. With its messages lost for 2 s it still lost.
+
+| Option | Why it lost |
+|---|---|
+| Half of the new voters suffice after an addition | It is a new safety rule, an intake that has skipped a roster cannot tell an addition, and it does nothing for a change after a power cut |
+| The voters change only when all know every lease | After a loss of most files, a dead intake could not be replaced for 80 minutes |
+| They change only when each that is up has read every other that is up | Chosen. It only delays a step that the model takes at any moment, so the safety rule and its search are unchanged |
+
 The scripts of the returning intake, the real folders and the revocation beside a change of origin pass unchanged. Those of the revoked edge, the moved edge and the overgrown register need a file or a live upgrade that is gone,
 so `operate/reroutes.rs` and `scripted/origins.rs` show their situations.
 

@@ -422,6 +422,7 @@ impl Intake {
             self.replication.quorum(),
             &self.overlay,
             &node.clocks,
+            &self.origins,
         );
         self.replication.backfill(now, &node.streams, &mut node.catch_up, &mut node.cx.events);
         let (overlay, reports) = (&self.overlay, self.replication.quorum().in_touch(now));

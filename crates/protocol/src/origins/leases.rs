@@ -1,6 +1,6 @@
 //! An intake's side of origin leases: it notes them, waits for them, and works out which changes of origin are done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub(crate) struct OriginLeases {
     copying: Option<Copying>,
     /// The intakes that have lately said that they know every lease, and when.
     known_by: BTreeMap<u8, Time>,
+    /// The intakes whose last word, under these voters, was that they have nothing more to copy.
+    copied_by: BTreeSet<u8>,
     /// Its own, or until it has recovered that of the process that wrote its file.
     epoch: u32,
     /// The number of the file on disk, the one that the last process's votes rested on, and the highest ever given.
@@ -92,6 +94,7 @@ impl OriginLeases {
             unknown_until: None,
             copying: None,
             known_by: BTreeMap::new(),
+            copied_by: BTreeSet::new(),
             epoch: 0,
             written: 0,
             proven_write: None,
@@ -164,6 +167,7 @@ impl OriginLeases {
         self.unknown_until = None;
         self.unanswered.clear();
         self.released.clear();
+        self.copied_by.clear();
         self.has_news_for_disk = true;
     }
 
@@ -233,7 +237,8 @@ impl OriginLeases {
                     holders.into_iter().for_each(|holder| self.holders.merge(holder));
                 }
             }
-            Topic::Progress { released, done } => {
+            Topic::Progress { released, done, is_copying } => {
+                _ = if is_copying { self.copied_by.remove(&index) } else { self.copied_by.insert(index) };
                 let known = self.released.entry(index).or_default();
                 *known = released.max(*known);
                 self.count_releases(done);
@@ -290,7 +295,8 @@ impl OriginLeases {
         }
         if self.release(outlook.table_done) || self.next_progress <= now {
             self.next_progress = now + ORIGIN_PROGRESS_INTERVAL;
-            let progress = Topic::Progress { released: self.own_release(), done: self.done };
+            let is_copying = self.is_copying(outlook.working.iter().copied().filter(|&it| it != self.index));
+            let progress = Topic::Progress { released: self.own_release(), done: self.done, is_copying };
             topics.extend(outlook.processes.keys().map(|&index| (index, progress.clone())));
         }
         topics.into_iter().for_each(|(to, topic)| self.send(now, to, topic));
@@ -334,6 +340,11 @@ impl OriginLeases {
     /// Whether it has yet to read the leases of one of these intakes, and needs to.
     pub fn is_copying(&self, mut others: impl Iterator<Item = u8>) -> bool {
         self.copying.as_ref().is_some_and(|copying| others.any(|index| !copying.has_read(index)))
+    }
+
+    /// Whether that intake has read all that it can. What it has not read by the next change of voters counts for nothing.
+    pub fn has_copied(&self, index: u8) -> bool {
+        self.copied_by.contains(&index)
     }
 
     /// About how long the version can take to be done. Others that lack leases are taken to have the whole wait before them.

@@ -78,6 +78,8 @@ pub(crate) enum Topic {
     Progress {
         released: u64,
         done: u64,
+        /// Whether it has yet to read the leases of an intake that works, and needs to.
+        is_copying: bool,
     },
 }
 

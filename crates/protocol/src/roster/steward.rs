@@ -2,13 +2,15 @@
 //!
 //! Majorities of two rosters in a row meet, but those of the first and third need not. So the voters change only when
 //! nothing rests on the voters before them: a majority of the present ones has caught up, and older leases have run out.
+//! It also waits for those that are copying origin leases, since a change would cost them what they have read.
 
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
-use super::{Member, Roster, RosterChange, RosterRefusal, Standing};
+use super::{Member, Roster, RosterChange, RosterRefusal, Standing, Voters};
 use crate::config::Config;
 use crate::lease::PeerClocks;
 use crate::multicast::Overlay;
+use crate::origins::OriginLeases;
 use crate::replication::Quorum;
 use crate::timing::PROPOSAL_TIMEOUT;
 
@@ -50,6 +52,7 @@ impl Steward {
         quorum: &Quorum,
         overlay: &Overlay,
         clocks: &PeerClocks,
+        origins: &OriginLeases,
     ) {
         let (roster, voters) = (&config.roster, config.roster.voters());
         self.caught_up.take_if(|(since, _)| *since != voters.since);
@@ -60,9 +63,12 @@ impl Steward {
             let has_run_out = |(_, at)| at < clocks.horizon(now, lease_wait(STALENESS_BOUND));
             voters.since == 0 || self.caught_up.is_some_and(has_run_out)
         };
-        let is_allowed = |next: &Roster| {
-            next.voters() == voters || may_change_voters() && next.voters().are_most(quorum.working(now))
+        let are_ready = |next: Voters| {
+            next.are_most(quorum.working(now))
+                && next.among(quorum.working(now).filter(|&index| !origins.has_copied(index))) == 0
         };
+        let is_allowed =
+            |next: &Roster| next.voters() == voters || may_change_voters() && are_ready(next.voters());
         let wish = self.wish.as_ref().filter(|(_, until)| now < *until);
         let wished = wish.and_then(|(change, _)| roster.after(change).ok()).filter(|next| next != roster);
         let is_over = wished.is_none();

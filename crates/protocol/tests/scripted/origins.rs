@@ -150,6 +150,48 @@ fn so_do_intakes_that_have_all_been_added_since() {
     net.run_until(secs(15), |net| net.routes_done() >= version);
 }
 
+/// Loses every message about origin leases for two seconds, which is longer than a change of voters takes.
+fn hold_up_copies(net: &mut Net) {
+    let until = net.now() + secs(2);
+    net.drop_if(move |packet| packet.kind() == kind::ORIGINS && packet.sent < until);
+}
+
+#[test]
+fn a_dead_intake_is_replaced_without_a_wait_however_slowly_the_new_one_copies() {
+    let (mut net, _) = network(3);
+    net.step = ms(1);
+    net.crash(2);
+    net.run(secs(4));
+    hold_up_copies(&mut net);
+    add(&mut net, 0, "oslo");
+    assert_change_is_done_within(&mut net, 0, secs(11));
+}
+
+#[test]
+fn a_change_of_voters_just_after_a_power_cut_costs_no_wait_and_forgets_no_lease() {
+    for is_addition in [true, false] {
+        let (mut net, [edge, _]) = network(3);
+        net.step = ms(1);
+        cut_off_with_a_lease_from(&mut net, edge, &[2]);
+        net.heal();
+        net[edge].is_paused = true;
+        (0..3).for_each(|intake| net.crash(intake));
+        hold_up_copies(&mut net);
+        (0..3).for_each(|intake| net.restart(intake));
+        net.run(ms(500));
+        if is_addition {
+            add(&mut net, 2, "oslo");
+        } else {
+            remove(&mut net, 2, 0);
+        }
+        net.run(secs(1));
+        let version = net.acknowledged_change(2, b"b");
+        net.run_while(secs(15), |net| net.routes_done() < version);
+        net[edge].is_paused = false;
+        net.run_until(secs(5), |net| net.routes_done() >= version);
+    }
+}
+
 #[test]
 fn restarts_of_the_intakes_cost_a_change_only_seconds_while_every_edge_is_in_touch() {
     let (mut net, _) = network(3);
