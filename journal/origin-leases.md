@@ -106,4 +106,4 @@ so `operate/reroutes.rs` and `scripted/origins.rs` show their situations.
 So the main job is as it was. The change itself took out 2,694 lines of the product and added 1,462, counting the unit tests in those files.
 
 In 300 seeds of `origins-in-chaos.toml`, the check of receipts examined 5.7 million reads and found no violation. It does catch an edge that outstays its lease. Seed 154 breaks `no-over-purge`, and six seeds miss
-`receipt-time`. The first needs no change of origin: an agent that restarts in a split, after a power cut and two old disks, loses its cache. Its cause was not found here. Origin leases were not run on thousands of real servers.
+`receipt-time`, for [other reasons](unsafe-seeds-in-chaos.md#late-receipts). The first needs no change of origin: an agent that restarts in a split, after a power cut and two old disks, loses its cache. Its cause was not found here. Origin leases were not run on thousands of real servers.

@@ -61,3 +61,25 @@ All three fail in the same way at 5ca372e, so the mends since did not cause them
 |---|---|---|
 | 732748 | **A stale copy for good,** on a cut-off edge in Tokyo. The audit also found 159 dates that were too early | Asia was cut off from 6.5 to 26 s. Six intakes' clocks ran 8.3% fast from 11.7 to 25 s, and Washington's was slowed for 3 s of that. The purge was Frankfurt's, at 9.1 s |
 | 730041, 730318 | Bystanders were fetched again | Not replayed |
+
+## An intake that stayed at version 1
+
+While origin leases were built, the pinned seed 732748 once failed `table`, and passed on a later commit. A pass by luck would have hidden a fault, so the failing commit was built again.
+No node had a wrong table. Washington's intake came back from a corrupt disk with no network's identity, took its peers for a later network, and refused everything for good. Its log's checkpoint had lost the record of the network, and the blank overwrote the sound one from the segments.
+That was mended later for another seed, in "Keep a log's network when only its checkpoint has lost that record". The same rule, added alone to the failing commit, makes the seed pass every check. Today 160 seeds of that scenario break no safety check.
+
+## Late receipts
+
+Ten of 600 seeds of `origins-in-chaos.toml` missed `receipt-time`, and so did 5067 of `chaos`. Origin leases were the first suspect, wrongly: every miss was under a bound of 2 or 3 s.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 72 | A lone intake's last edge said goodbye. The checker took it to be heard for the 2 s that a hand-over may last | The checker is mended |
+| 206, 324 | The checker began a lone intake's wait again at the instant of a heal, before any ask could arrive | It allows half a second |
+| 210 | The bound changed while a lone intake's wait was put off. The checker looked for changes only in the first seconds | It looks at the whole wait |
+| 114, 5067 | An intake's clock is 8.3% slow. The wait of 1.58 s then takes 1.72 s, which leaves 0.28 s for the asks that show it on a second clock. Late by up to 0.21 s | A known issue |
+| 358, 363, 489, 573 | Late by 0.03 to 0.22 s, in a split. By their faults, the only second clock is far away or changes during the wait. This was not traced further | The same known issue |
+| 361 | 7.3 s, for a bound that was lowered 0.1 s before a split. By its times, that intake never heard that the change was done. The promise allows 10 s, but the checker allows a second for that news | Left |
+
+The slow clock is no regression. With 6 servers, one intake, a split and 10% loss, six seeds gave 11 late receipts of 967, against 14 in 0.4.0. With no loss both gave 8, and with a true clock both gave none.
+A shorter lease under the lowest bound would make room, but it is only 1.29 s, and far edges need that for their hits under loss. A receipt that is a fifth of a second late is the smaller harm.

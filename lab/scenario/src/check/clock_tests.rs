@@ -2,7 +2,7 @@
 
 use crate::Served::{Fetched, Hit, Revalidated, Unconfirmed};
 use crate::story::{BYSTANDER, PAGE, Story, us};
-use crate::{Outcome, Receipt};
+use crate::{ChangeRecord, Outcome, Receipt};
 
 const INTAKE: &str = "washington-intake";
 const NEAR: &str = "washington-0";
@@ -199,6 +199,22 @@ fn the_only_intake_owes_a_prompt_receipt_for_as_long_as_it_hears_any_server() {
         let request = story.purge(INTAKE, 20.0).request;
         story.record.receipts.push(Receipt { request, done_us: Some(us(done_s)) });
         assert_eq!(story.verdict("receipt-time").1, violations, "{away}");
+    }
+}
+
+#[test]
+fn its_time_begins_again_from_the_last_goodbye_and_only_with_the_first_ask_after_it() {
+    let leave = "fault='leave', role='edge', where='all', at_ms=21000, for_ms=20000";
+    let raise = "change = [{change='set_bound', publisher=0, seconds=5, at_ms=42000}]";
+    for (change, done_s, violations) in [("", 43.3, 0), ("", 43.6, 1), (raise, 51.3, 0), (raise, 51.6, 1)] {
+        let settings =
+            format!("seconds = 100\nload = [{{purges_per_s = 1}}]\nstaleness_bounds_s = [2]\n{change}");
+        let mut story = Story::with_intakes(&["washington"], &settings, &[leave]);
+        let sent = ChangeRecord { change: 0, sent_us: us(42.0), saved: None, done_us: None };
+        story.record.changes.extend((!change.is_empty()).then_some(sent));
+        let request = story.purge(INTAKE, 20.0).request;
+        story.record.receipts.push(Receipt { request, done_us: Some(us(done_s)) });
+        assert_eq!(story.verdict("receipt-time"), (1, violations), "{done_s}");
     }
 }
 

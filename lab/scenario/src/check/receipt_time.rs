@@ -14,7 +14,8 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         // Another intake may have confirmed the bound a moment before this one knew that.
         let from_us = attempt.sent_us - SECOND;
         let own_us = tenures.bound_us(site, acknowledged_us, acknowledged_us);
-        let bound_us = tenures.steady_bound_us(site, from_us, acknowledged_us + own_us).unwrap_or(BOUND_US);
+        let own_due_us = plan.schedule.witnessed_by_us(acknowledged_us, own_us);
+        let bound_us = tenures.steady_bound_us(site, from_us, own_due_us).unwrap_or(BOUND_US);
         let due_us = plan.schedule.witnessed_by_us(acknowledged_us, bound_us);
         if !plan.schedule.faults.is_empty()
             && plan.table.reroutes(site).any(|it| plan.table.changes[it].at_us < due_us)

@@ -12,6 +12,8 @@ const SLEW: f64 = 0.100_001;
 /// A server that is connected for this long after a purge's arrival gets it promptly. It also has a
 /// fresh reading of the intake's clock from this near to either end of an absence.
 pub(crate) const PROMPT_US: Micros = SECOND;
+/// A server that has started, or can be heard again, has shown an intake its clock within this time.
+const FIRST_ASK_US: Micros = SECOND / 2;
 /// A wall clock that is stepped forward by no more than this is no sign of a freeze.
 const HARMLESS_STEP_MS: f64 = 250.0;
 
@@ -101,7 +103,7 @@ impl Schedule {
     pub(crate) fn witnessed_by_us(&self, from_us: Micros, wait_us: Micros) -> Micros {
         self.lone_intake.absences().fold(from_us + wait_us, |due_us, silence| {
             let breaks_wait = silence.start <= due_us && silence.end > from_us - PROMPT_US;
-            if breaks_wait { due_us.max(silence.end.saturating_add(wait_us)) } else { due_us }
+            if breaks_wait { due_us.max(silence.end.saturating_add(FIRST_ASK_US + wait_us)) } else { due_us }
         })
     }
 

@@ -241,8 +241,16 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             let away = (0..intakes).filter(|&peer| !is_near(&in_touch, intake, peer));
             timeline.extend(now..until, away.map(|peer| 1 << peer).sum());
         }
+        // One that is handing over may already have said goodbye.
+        let is_leaving = |server: usize| {
+            let mut leaves = faults.iter().filter(|fault| fault.action() == Some(NodeFault::Leave));
+            leaves.any(|fault| {
+                (fault.start_us..fault.end_us).contains(&now) && fault.affected.contains(&server)
+            })
+        };
         let is_heard = |server: usize| {
             !halted[server]
+                && !is_leaving(server)
                 && in_touch[groups.of[server]].is_some()
                 && links.quality(server, 0, USABLE_MTU.into(), now_ns).loss <= USABLE_LOSS
         };
