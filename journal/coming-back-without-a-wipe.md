@@ -49,14 +49,14 @@ a newer version by anyone, takes no purge and renews no lease. `larkspur intakes
 | | A fixed skip of epochs | The same snapshot, restored twice, opens the same epoch twice |
 | | A random skip | It may land below a forgotten epoch, whose holders take every new frame for held |
 | | Epochs from the wall clock | 24 bits give one a minute, and one wrong clock uses them up |
-| | **A skip by the time since the disk last voted** | Chosen: two epochs a second for the first hour, and fewer after |
+| | **A skip by the time since the disk last voted** | Chosen: two epochs a second for the first day, and fewer after. [The first rule was too small](bugs/skips-did-not-add-up.md) |
 | The table | Wait while a change may be missing | It is the power cut again |
 | | Go on and take changes, as eras did | A later change buries a lost revocation for good |
 | | **Freeze it, and stop when shown a newer one** | Chosen |
 
 ## What it costs in assumptions
 
-- Eras needed no clock. A skip needs one, but only if an unnoticed old disk has forgotten more than 24 epochs that no present peer saw, as after an earlier bare majority. Frames in a forgotten epoch still make its intake give way.
+- Eras needed no clock. A skip needs one, but only if an unnoticed old disk has forgotten epochs that no present peer saw, as after an earlier bare majority. Frames in a forgotten epoch still make its intake give way.
 - Between an unnoticed snapshot and the first word from any node that has the later table, a token that was revoked since works. Turnout narrowed that, at the price of a list of all servers and of power cuts that needed an operator.
   No rule can close it: the same messages come after a plain power cut, which must go on. It is no longer for good.
 - A snapshot of memory and disk together brings its record along, or its running process. It is a disk that lies. Any peer that has seen a later epoch or a higher mileage exposes it: the peer drops its votes,

@@ -146,7 +146,8 @@ impl Replication {
             claimer: Claimer::default(),
             guard: RecoveryGuard::new(now, own.index, &stored),
             patience: Patience::default(),
-            voted_at: stored.marks.voted_at,
+            // This start's claim pays for half a second of the next skip, even if the process never votes.
+            voted_at: stored.marks.voted_at.map(|at| at + Duration::from_millis(500)),
             vote_record: None,
             owes_sweep: false,
             skip: (0, 0),
@@ -503,7 +504,9 @@ impl Replication {
         self.is_held_back = self.lacks_table() && self.quorum.basis_after_skip(|_| true).is_some();
         if self.patience.has_run_out(now, &self.quorum, self.lacks_table()) {
             let (from, wall_time) = (self.quorum.epoch(), self.birth.wall_time(now));
-            self.quorum.skip_epochs(epochs_to_skip(self.voted_at.map(|at| wall_time.saturating_sub(at))));
+            // The skip is saved with its time, so the next one covers only what follows.
+            let age = self.voted_at.replace(wall_time).and_then(|at| wall_time.checked_sub(at));
+            self.quorum.skip_epochs(epochs_to_skip(age));
             self.skip = (self.quorum.epoch(), from);
         }
         if !self.is_unlisted && !self.is_outside() {

@@ -8,6 +8,7 @@ use super::quorum::{Basis, Quorum};
 use crate::timing::MISSING_INTAKES_WAIT;
 
 const HOUR: Duration = Duration::from_secs(3600);
+const DAY: Duration = Duration::from_secs(24 * 3600);
 /// A wall clock that has leapt ahead must not use up the epochs.
 const GREATEST_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
 
@@ -50,11 +51,27 @@ impl Patience {
     }
 }
 
-/// More epochs than an index can have used since its disk last voted, which was `age` ago if that is known.
+/// More epochs than an index can have used since its disk last voted or skipped, which was `age` ago if that is known.
 ///
-/// Restarts use fewer than two a second. A forgotten skip was for an outage within that age, so it was shorter.
-/// The count grows slowly after the first hour, since there are only 16 million epochs.
+/// An index uses fewer than two epochs a second. Restarts do, and so does each skip together with its start's own claim.
+/// So whatever a disk has forgotten adds up to less than one skip over the whole time.
+/// The count grows slowly after the first day, since there are only 16 million epochs.
 pub(super) fn epochs_to_skip(age: Option<Duration>) -> u32 {
-    let age = age.unwrap_or(HOUR).clamp(MISSING_INTAKES_WAIT * 4, GREATEST_AGE);
-    (2 * age.min(HOUR).as_secs() + age.as_secs() / 30) as u32
+    let age = age.unwrap_or(HOUR).clamp(MISSING_INTAKES_WAIT, GREATEST_AGE);
+    (2 * (age.min(DAY).as_secs() - 1) + age.saturating_sub(DAY).as_secs() / 30) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_skip_passes_all_that_were_made_within_its_age() {
+        for (starts, outage_s) in [(1, 3.0), (3, 3.5), (1000, 3.0), (2, 2400.0), (23, 3600.0), (1, 1e6)] {
+            let outage = Duration::from_secs_f64(outage_s);
+            let forgotten = starts * (1 + epochs_to_skip(Some(outage)));
+            let skipped = 1 + epochs_to_skip(Some(outage * starts + MISSING_INTAKES_WAIT + outage / 1000));
+            assert!(skipped > forgotten, "{starts} starts, each after {outage_s} s");
+        }
+    }
 }

@@ -83,7 +83,7 @@ fn forget_epochs(net: &mut Net, times: usize) -> ([NodeId; 2], Ticket) {
         net.run_with_purges(ms(100), 0, ms(10));
     }
     [0, 1].into_iter().for_each(|intake| net.crash(intake));
-    net.run(secs(10 * times as u64));
+    net.run(ms(100));
     net.heal();
     net.isolate(&[first]);
     restore_unnoticed(net, 0, snapshot);
