@@ -65,6 +65,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [repair-after-a-split](repair-after-a-split.md) | Keep the repair of a long gap from starving that of fresh frames. | |
 | [catch-up-as-a-swarm](catch-up-as-a-swarm.md) | Readers ask who has what, and take turns at each link, so that none waits for one source. | |
 | [shared-machines](shared-machines.md) | Show the stall of catch-up in the simulator, on machines that share a link and cores. | |
+| [congestion-control](congestion-control.md) | Keep a share of 2 ms in each queue, in place of a pace, a floor and a window. QUIC's BBR and Cubic lost. | |
 | [catch-up-as-a-download](catch-up-as-a-download.md) | Readers share the download, by a tree for each chunk. | **Mostly**, by [catch-up-as-a-swarm](catch-up-as-a-swarm.md), except for the chunks. |
 | [a-thread-below-the-push](a-thread-below-the-push.md) | Give catch-up a thread of its own, at a lower priority. | |
 | [feeders-send-too-much](feeders-send-too-much.md) | Have members supply a city's second feeder. | **Wholly**, by [catch-up-as-a-swarm](catch-up-as-a-swarm.md). |
@@ -169,6 +170,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [independent-check](independent-check.md) | Check the promises from outside, with a checker written from the manual alone. | |
 | [a-checker-that-hides-nothing](a-checker-that-hides-nothing.md) | Close the checkers' blind spots, each with a planted fault. | |
 | [review-of-changed-tests](review-of-changed-tests.md) | Review each test that changed after 0.2.0 for lost strictness. | |
+| [review-of-tests-for-0.5.0](review-of-tests-for-0.5.0.md) | Which changed fault tests are as strict, which are weaker, and whether each new assumption is one. | |
 | [model-check-table](model-check-table.md) | Search the table's real rules, with a sketch of the quorum. | |
 | [mutation-testing](mutation-testing.md) | Find untested rules by mutating the code. | |
 | [checking-clocks-and-the-table](checking-clocks-and-the-table.md) | Read a clock that is never slewed, and test bad clocks and changes to the table. | |

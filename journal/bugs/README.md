@@ -23,6 +23,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
 - [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
 - [A burst is slow over thin city links](a-burst-over-thin-city-links.md)
+- [A cache could not tell whether its backend was one](one-cache-behind-another.md)
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
 - [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
 - [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
@@ -94,7 +95,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A reload onto another port ended a hold](a-reload-to-another-port-ended-a-hold.md)
 - [A removed intake waited for one keeper](a-leaver-waited-for-one-keeper.md)
 - [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
+- [A report's pooled figures were better than its own rows](a-report-flattered-itself.md)
 - [A restarted child went back to an older page through its shield](a-restarted-child-went-back.md)
+- [A restarted edge passed for a newcomer](a-restarted-edge-passed-for-a-newcomer.md)
 - [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
 - [A restarted intake's receipts left out cut-off servers](restarted-intake-omits-silent-servers.md)
 - [A restore forgot an edge that was cut off](a-restore-forgot-a-cut-off-edge.md)
@@ -102,6 +105,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A restore stranded the history of an added intake](a-restore-stranded-history.md)
 - [A restore used positions again](a-restore-used-positions-again.md)
 - [A resumed download killed an nginx worker](nginx-worker-dies-on-a-renewed-412.md)
+- [A revalidation gave one reader's cookie to another](a-cookie-crossed-a-304.md)
 - [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
 - [A revocation in a master copy was lost](master-copy-revokes-nothing.md)
 - [A revoked edge asked a former origin](a-revoked-edge-asked-a-former-origin.md)
@@ -151,12 +155,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
 - [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
 - [An empty intake never recovered on a detour](empty-intake-on-a-detour.md)
+- [An empty register made a majority](an-empty-register-made-a-majority.md)
 - [An era and the packet key waited for each other](an-era-and-the-packet-key-waited-for-each-other.md)
 - [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
 - [An intake refuses purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An intake that returned from a split said `done` too soon](a-returning-intake-said-done.md)
+- [An intake took an upgraded peer for silent, and skipped a refill of its history](an-upgraded-peer-stayed-silent.md)
 - [An intake trusted an old register, and distrusted a good one](an-intake-trusted-an-old-register.md)
 - [An intake whose disk hung said that it was ready](hung-disk-stays-ready.md)
 - [An intake whose disk hung was shown as up](a-hung-disk-was-shown-as-up.md)
@@ -174,6 +180,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An origin that had been undone came back](an-undone-origin-came-back.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
+- [An untouched file was called an older copy after an upgrade](an-untouched-file-was-called-older.md)
 - [An upgrade kept copies that the earlier release had misread](an-upgrade-kept-misread-copies.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
@@ -191,12 +198,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Children shared a personal page that their shield had composed](children-shared-a-page-that-their-shield-composed.md)
 - [Cloudflare's API refused a prefix with `%23`](an-escaped-hash-in-a-prefix.md)
 - [Commands aborted when their output was closed](commands-and-a-closed-output.md)
-- [Copies that nginx kept from 0.2.0 missed purges](../nginx-keeps-unpurgeable-copies-from-0.2.0.md)
+- [Copies that nginx kept from 0.2.0 missed purges](nginx-keeps-unpurgeable-copies-from-0.2.0.md)
 - [Counts stood in for servers, and publishers for hosts](counts-stood-in-for-servers.md)
 - [Eras that came late or never](eras-that-never-came.md)
 - [Every read cost the origin a whole download](a-download-for-every-read.md)
 - [Former voters founded an era](former-voters-founded-an-era.md)
 - [Header names that collide could abort an edge](colliding-header-names-aborted-an-edge.md)
+- [Headers that VCL appends to piled up over 304s](headers-piled-up-over-304s.md)
 - [Idle connections to an intake kept their largest replies](idle-connections-kept-their-replies.md)
 - [In an upgrade from 0.2.0, a cache that had yet to restart held every receipt](an-upgrade-held-every-receipt.md)
 - [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
@@ -221,6 +229,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [One stalled upload held up every other on its HTTP/2 connection](one-upload-held-up-a-connection.md)
 - [Operators' VCL restarted the module's own replies](vcl-restarted-the-modules-replies.md)
 - [Path patterns were read as plain text](patterns-read-as-text.md)
+- [Plain drift made a hard purge act as a soft one](drift-softened-a-hard-purge.md)
 - [Purges missed URLs that nginx made on the way](nginx-misses-urls-on-the-way.md)
 - [Random configs failed by chance](random-configs-failed-by-chance.md)
 - [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
@@ -232,6 +241,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Restarted edges never joined a restored network whose clock was behind](restarted-edge-stranded-by-a-clock.md)
 - [Restores that never came up](restores-that-never-came-up.md)
 - [Revoking an edge named İzmir-1 ended backups](revoked-name-breaks-pull.md)
+- [Skips of epochs did not add up](skips-did-not-add-up.md)
 - [Slow revalidations took an edge far past `memory_mib`](revalidations-held-evicted-bodies.md)
 - [Sound servers are slow behind starved feeders](starved-feeders-slow-sound-servers.md)
 - [Tags in a trailer never purged a child's copy](tags-in-a-trailer.md)

@@ -6,7 +6,7 @@ The edge restarted, was heard for a second over a slow link, and was cut off aga
 **Cause.** An intake takes a process with no table, of a server that its register lacks, for a newcomer, which asks no origin until it is confirmed. So it credits it with every change so far, and a merge keeps the higher version.
 But this edge had a record of its routes, and went by its file.
 
-**Fix.** Only the edge knows which it is. While it has a record and no table, its asks carry [the bit](bugs/an-edges-record-and-its-disk.md) that keeps the register from crediting it.
+**Fix.** Only the edge knows which it is. While it has a record and no table, its asks carry [the bit](an-edges-record-and-its-disk.md) that keeps the register from crediting it.
 
 **Cost.** An intake that has never heard such an edge holds the receipts of publishers that have changed their origin, until the edge has the table or a peer's register names it.
 

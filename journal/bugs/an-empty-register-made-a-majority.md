@@ -9,7 +9,7 @@
 | An edge is cut off, and `history/` is deleted on every intake | The same false `done`, and no intake warns. With only `history.sqlite` deleted, it waits |
 
 **Cause.** The census and the register are copied by questions, which take no detour, while an intake recovers by the protocol, which does. So an intake can vote with an empty register.
-[A majority's answers](bugs/an-intake-trusted-an-old-register.md) then need not include one that knows the edge, and the others believe its verdict.
+[A majority's answers](an-intake-trusted-an-old-register.md) then need not include one that knows the edge, and the others believe its verdict.
 
 **Ways out.** None was built.
 
