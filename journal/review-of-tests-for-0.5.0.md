@@ -1,14 +1,14 @@
 # A review of the tests that changed for 0.5.0
 
 When a fault test fails, the system is mended. A test that is wrong, or that rests on a deleted mechanism, may be replaced by one as strict,
-and someone who did not write the change checks it. This is that check, from 8a9fe682 (0.4.0) to de16ce8e. It is a model's review.
+and someone who did not write the change checks it. This is that check, from 8a9fe682 (0.4.0) to de16ce8e, and [from there on](#from-de16ce8e-on). It is a model's review.
 
 **Method.** The diff of the checkers, scenarios and fault tests was read, and compared with the authors' lists. So were the names of all tests (2,164 before and 2,010 after, with 456 gone),
 and the bodies of the unit tests that kept their names. Nothing was built or run, so every finding comes from reading.
 The deleted tests of two-tier configs, of merging files and of the register were judged by their names and successors only.
 
 **Result.** No limit of `saved`, `never-lost`, `bounded-staleness`, `no-going-back` or `receipt` was widened in either checker. No pinned seed or built-in scenario was edited.
-One replaced test waits in a way that hides a fault (1), and one limit was raised (2). Most other weakening is what the new designs ask for.
+One replaced test waited in a way that hid a fault (1), and one limit was raised (2). Most other weakening is what the new designs ask for.
 
 ## Weaker than they need be
 
@@ -30,7 +30,6 @@ Worst first. A star marks a change that its author had not listed.
 | 12 | `kept` | It allows a copy as many checks as there have been faults anywhere, so in chaos it hardly bounds them. `no-over-purge` does. | Count only faults that can reach that server or cause a sweep. |
 
 Two names claim more than their tests show. `a_snapshot_that_is_booted_undoes_no_revocation` and `a_copied_disk_undoes_no_change_…` show that the revocation *returns*, and the token works until then.
-`a_replayed_demand_cannot_claim_the_address_that_a_purge_came_from` has no successor by that name.
 
 ## Weaker, as the designs ask
 
@@ -70,3 +69,17 @@ Two names claim more than their tests show. `a_snapshot_that_is_booted_undoes_no
 | A purge by tag names a tag of every version | No. The purge does not match the old version |
 | A child's backend is the table's origin | In part: a child could skip the shield for any other backend. As it is, the operator must see to it (5) |
 | `purge_at_edges` | It is off by default, and tested both ways |
+
+## From de16ce8e on
+
+This covers the commits up to 592fa4fa, again by reading. Rows 4 to 12 above are still open.
+
+| Change | Verdict |
+|---|---|
+| Skips of epochs add up (1) | Mended for forgotten outages of up to a day. The test waits 100 ms again, and a unit test has the two long outages. Longer ones and a clock that has gone back stay an assumption with no test, although eras prevented both |
+| The 18 s of (2) | [Recorded](congestion-control.md) as a trade: 16.1 s, where it took 10.8. The budget of late pushes is now of those judged. The first 2 s are still left out |
+| A restored network's own loss (3) | Mended. It stops purges again, and both orders are tested |
+| `receipt-time` at a network's only intake | Wider: half a second for the first ask, no server that is leaving counts as heard, and a change of bound counts over the whole wait. Such an intake has no second clock until an edge asks, as the guarantees say, and each edge of the excuse is tested. The miss that remains has an expected failure |
+| `a_fleet_with_thin_links_…` | The system was changed, and the test was not |
+| `test_the_cookie_of_a_304_…` | Weaker. A 304 now shows as a hit, so a config that takes cookies off hits takes this one from its own reader too. No other reader gets it, which is still asserted |
+| `compare.py` and the properties of tags | Stricter. Each has a new kind of case |
