@@ -56,6 +56,10 @@ impl Tier {
     pub const ALL: [Self; 7] =
         [Self::Host, Self::FeederOnHost, Self::City, Self::Feeder, Self::Region, Self::Log, Self::Far];
 
+    pub(crate) fn is_on_host(self) -> bool {
+        self <= Self::FeederOnHost
+    }
+
     pub(crate) fn is_feeder(self) -> bool {
         matches!(self, Self::Feeder | Self::FeederOnHost)
     }
@@ -98,6 +102,10 @@ fn in_round_trips(round_trip: Duration) -> Duration {
     8 * round_trip.min(LONGEST_ROUND_TRIP)
 }
 
+fn smooth(average: &mut Duration, sample: Duration) {
+    *average = if average.is_zero() { sample } else { (*average * 7 + sample) / 8 };
+}
+
 impl Peer {
     fn is_silent(&self, now: Time) -> bool {
         let is_overdue = |since| now - since > SOURCE_SILENT_AFTER + self.round_trip.min(LONGEST_ROUND_TRIP);
@@ -129,9 +137,11 @@ pub(crate) struct Peers {
     slots: Vec<Option<Peer>>,
     /// To each site. It is known from before a catch-up, since a queue may stand all through one.
     round_trips: BTreeMap<SocketAddr, Duration>,
-    /// How long a chunk has lately taken from each tier beyond the city, and when to ask there next.
+    /// How long a chunk has lately taken from each tier beyond the host, and when to ask there next.
     chunk_times: [Duration; Tier::ALL.len()],
     next_asks: [Time; Tier::ALL.len()],
+    /// How long peers on this host have lately taken to answer, which is how long a thread here waits for a core.
+    host_wait: Duration,
 }
 
 impl Peers {
@@ -144,6 +154,7 @@ impl Peers {
             round_trips: BTreeMap::new(),
             chunk_times: Default::default(),
             next_asks: [Time::ZERO; _],
+            host_wait: Duration::ZERO,
         }
     }
 
@@ -310,7 +321,8 @@ impl Peers {
         let (duty, readers) =
             (|it: Duty| it.min(tier.duty()), nearer & self.mask(|peer| peer.tier != Tier::Log));
         let round_trip = slots(members).map(|slot| self.get(slot).round_trip).max().unwrap_or_default();
-        let chunk_time = self.chunk_times[tier as usize].max(in_round_trips(round_trip));
+        // Each round trip waits for a core at both ends.
+        let chunk_time = self.chunk_times[tier as usize].max(in_round_trips(round_trip + 2 * self.host_wait));
         Group {
             tier,
             members,
@@ -358,17 +370,19 @@ impl Peers {
         (peer.unanswered, peer.is_slow) = (None, false);
         let tier = peer.tier;
         self.note_wait(slot, took);
-        // The city's link may be thin for everyone. Inside the city there is no such excuse.
-        if tier >= Tier::Region {
-            let time = &mut self.chunk_times[tier as usize];
-            *time = if time.is_zero() { took } else { (*time * 7 + took) / 8 };
+        if !tier.is_on_host() {
+            smooth(&mut self.chunk_times[tier as usize], took);
         }
     }
 
     /// A download from this peer has been under way for so long.
     pub fn note_wait(&mut self, slot: usize, waited: Duration) {
+        // On a starved host every source seems slow. One there counts as slow only if others are much faster.
+        let elsewhere = self.chunk_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
+        let on_host = (4 * elsewhere).max(in_round_trips(2 * self.host_wait));
         let peer = self.peer_mut(slot);
-        peer.is_slow |= waited > SLOW_AFTER + in_round_trips(peer.round_trip);
+        let excuse = if peer.tier.is_on_host() { on_host } else { in_round_trips(peer.round_trip) };
+        peer.is_slow |= waited > SLOW_AFTER + excuse;
     }
 
     /// It has long ignored a download, which counts as much as unanswered asks.
@@ -388,6 +402,9 @@ impl Peers {
         if is_newest {
             (peer.answered, peer.unanswered) = (asked, None);
             peer.round_trip = peer.round_trip.min(now - asked);
+            if peer.tier.is_on_host() {
+                smooth(&mut self.host_wait, (now - asked).min(LONGEST_ROUND_TRIP));
+            }
         }
         is_newest
     }

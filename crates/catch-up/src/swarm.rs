@@ -420,6 +420,7 @@ impl Swarm {
             groups: self.peers.groups(self.view.is_wary),
             live: self.peers.live(now),
             slow: self.peers.slow(),
+            on_host: self.peers.mask(|peer| peer.tier.is_on_host()),
             is_early: relies_on_feeders && self.wants.is_long() && now - reading.began < ALL_READ_WITHIN,
             logs: self.peers.mask(|peer| peer.tier == Tier::Log),
             feeders: self.peers.mask(|it| relies_on_feeders && it.tier.is_feeder()),

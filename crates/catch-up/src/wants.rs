@@ -2,7 +2,7 @@
 //!
 //! A node may fetch a chunk from a peer that offers it, once it has waited out its *place*. That counts the nearer peers
 //! that should spare it the trouble: those that have the chunk, are fetching it, or want it and have an earlier turn.
-//! A place is finite, and no peer can restart the wait more than once for each tier. So nothing that a peer does or
+//! A place is finite, and no peer can restart the wait more than twice for each tier. So nothing that a peer does or
 //! says holds a chunk back for long.
 
 use std::collections::BTreeMap;
@@ -31,6 +31,8 @@ const PLENTY: usize = 48;
 const COMING: u32 = 2;
 /// A backlog at a peer that has the chunk usually means that this node is the slow one.
 const READY: u32 = 8;
+/// The same on this node's host. Fetching from elsewhere would take the processor and the link that both are short of.
+const READY_ON_HOST: u32 = 40;
 /// A further log sends no second copy. It only takes longer.
 const LOG: u32 = 2;
 /// For those whose turn it is, if this node does not know them.
@@ -55,6 +57,8 @@ struct Want {
     /// The nearest tier that has offered it, and when the wait began.
     nearest: Tier,
     since: Option<Time>,
+    /// A nearer reader has been seen to fetch it. The wait began again then, since its turn may have come late.
+    is_claimed: bool,
     download: Option<Download>,
     is_renewed: bool,
 }
@@ -75,6 +79,7 @@ pub(crate) struct Outlook {
     pub groups: Vec<Group>,
     pub live: Mask,
     pub slow: Mask,
+    pub on_host: Mask,
     pub logs: Mask,
     /// On a member: the feeders on which it relies. Until all have declined a chunk, it leaves the logs alone.
     pub feeders: Mask,
@@ -139,7 +144,8 @@ impl Want {
         let nearer = group.nearer & outlook.live & !self.failed;
         let (logs, readers) = (nearer & outlook.logs & !self.declined, nearer & !outlook.logs);
         let (quick, slow) = (readers & self.ready & !outlook.slow, readers & self.ready & outlook.slow);
-        let for_holders = LOG * logs.count_ones() + READY * quick.count_ones() + slow.count_ones();
+        let ready = if quick & outlook.on_host != 0 { READY_ON_HOST } else { READY };
+        let for_holders = LOG * logs.count_ones() + ready * quick.count_ones() + slow.count_ones();
         // A download that has begun has had its turn, and a relay's reader has waited already.
         if self.download.is_some() || self.relays > 0 {
             return for_holders;
@@ -248,6 +254,7 @@ impl Wants {
                 outranking: outranking(name, self.own_hash, everyone, peers),
                 nearest: Tier::Far,
                 since: None,
+                is_claimed: false,
                 download: None,
                 is_renewed: false,
             };
@@ -335,7 +342,10 @@ impl Wants {
             let mut groups = outlook.groups.iter().filter(|group| group.members & usable != 0).peekable();
             let Some(&nearest) = groups.peek() else { continue };
             if nearest.tier < want.nearest {
-                (want.nearest, want.since) = (nearest.tier, None);
+                (want.nearest, want.since, want.is_claimed) = (nearest.tier, None, false);
+            }
+            if want.coming & nearest.nearer != 0 && !std::mem::replace(&mut want.is_claimed, true) {
+                want.since = want.since.map(|_| now);
             }
             let waited =
                 want.download.map(|it| it.began).or(want.since).map_or(Duration::ZERO, |it| now - it);

@@ -112,7 +112,23 @@ fn members_read_the_logs_when_both_feeders_bring_nothing() {
 #[test]
 fn nodes_that_seldom_get_a_core_make_up_for_it_in_each_turn() {
     let mut region = Region::new(2, 3, 3);
-    region.turn_ms = 30;
+    region.nodes.iter_mut().for_each(|node| node.turn_ms = 30);
     let took = region.run(&[]);
     assert!(took < Duration::from_secs(5), "{took:?}");
+}
+
+/// Each further copy would cost such a host more of the processor that it lacks.
+#[test]
+fn about_one_copy_enters_a_starved_host() {
+    let copies = [50, 100, 200].map(|turn_ms| {
+        let mut city = Region::new(1, 5, 6);
+        let host = city.nodes[city.nodes.len() - 1].address.ip();
+        city.nodes
+            .iter_mut()
+            .filter(|node| node.address.ip() == host)
+            .for_each(|node| node.turn_ms = turn_ms);
+        city.run(&[]);
+        city.copies(|from, to| to.address.ip() == host && from.address.ip() != host)
+    });
+    assert!(copies.iter().all(|&copies| copies < 1.5), "{copies:?}");
 }

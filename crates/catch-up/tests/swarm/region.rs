@@ -24,6 +24,8 @@ pub struct Node {
     /// `None` for a log.
     pub city: Option<usize>,
     pub is_feeder: bool,
+    /// It gets a core only once in so many milliseconds, on average.
+    pub turn_ms: usize,
     /// When it had everything.
     pub done: Option<Duration>,
     swarm: Swarm,
@@ -47,8 +49,6 @@ pub struct Region {
     /// The bytes of pieces that have arrived, by sender and receiver.
     pub carried: BTreeMap<(usize, usize), usize>,
     trouble: Trouble,
-    /// Each node gets a core only once in so many milliseconds.
-    pub turn_ms: usize,
 }
 
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Region {
                 Settings { address, is_intake, limits, fetching_mbit_s: 850, sending_mbit_s: 500, seed: 0 };
             let held = SpanSet::through(Position(if is_intake { CHUNKS * CHUNK_FRAMES } else { 0 }));
             let (swarm, spool) = (Swarm::new(settings), BTreeMap::new());
-            Node { address, city, is_feeder, done: None, swarm, held, spool, due: Time::ZERO }
+            Node { address, city, is_feeder, turn_ms: 1, done: None, swarm, held, spool, due: Time::ZERO }
         };
         let mut nodes =
             Vec::from_iter((0..LOGS as u8).map(|log| node(([10, 255, log, 1], 1).into(), None, false)));
@@ -82,7 +82,7 @@ impl Region {
                 |port| node(([10, city, host, 1], port).into(), Some(city.into()), host < 2 && port == 0);
             nodes.extend((0..servers_on_a_host).map(server));
         }
-        Self { nodes, carried: BTreeMap::new(), trouble: Box::new(|_, _| Some(Duration::ZERO)), turn_ms: 1 }
+        Self { nodes, carried: BTreeMap::new(), trouble: Box::new(|_, _| Some(Duration::ZERO)) }
     }
 
     pub fn with(self, trouble: impl FnMut(Duration, &mut Packet) -> Option<Duration> + 'static) -> Self {
@@ -127,14 +127,14 @@ impl Region {
             BTreeMap::from_iter(self.nodes.iter().zip(0..).map(|(node, number)| (node.address, number)));
         let (mut random, mut links) = (fastrand::Rng::with_seed(1), BTreeMap::new());
         let mut under_way = BTreeMap::<(usize, Duration), Vec<Packet>>::new();
-        let mut next_views = vec![Duration::ZERO; self.nodes.len()];
+        let mut timers = vec![[Duration::ZERO; 2]; self.nodes.len()];
         for elapsed in (1..30_000).map(|step| STEP * step) {
             let now = Time::ZERO + elapsed;
-            for (number, next_view) in next_views.iter_mut().enumerate() {
-                if elapsed > STEP && !(elapsed.as_millis() as usize + number * 7).is_multiple_of(self.turn_ms)
-                {
+            for (number, [next_turn, next_view]) in timers.iter_mut().enumerate() {
+                if elapsed < *next_turn {
                     continue;
                 }
+                *next_turn = elapsed + STEP * random.usize(1..2 * self.nodes[number].turn_ms) as u32;
                 // Nodes learn that they are behind up to 100 ms apart.
                 let learns = Duration::from_millis(1 + number as u64 * 37 % 100);
                 let view = (elapsed >= *next_view).then(|| self.view(&self.nodes[number]));
