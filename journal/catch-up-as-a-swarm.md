@@ -51,12 +51,12 @@ Peers lie in tiers: the host, the city, the feeders, the region, the logs, and f
 | Wants the chunk, and ranks higher for it by a hash | 1 |
 | Is fetching it | 2 |
 | Is a nearer log | 2 |
-| Has it | 8, or 1 if its last chunk took over 150 ms |
+| Has it | 8, or 40 on the same host, or 1 if it is a slow source |
 
-A head start is 200 ms, and beyond the city the time that a chunk takes too. The wait begins only when the reader has nothing of its own to fetch there. So turns are a way to share work, and an idle reader steals from a slow one.
+A head start is 200 ms, and the time that a chunk takes from that tier. The wait begins only when the reader has nothing of its own to fetch there. So turns are a way to share work, and an idle reader steals from a slow one.
 A download that takes two head starts moves to another holder, with the pieces that have come.
 
-- **No single source.** A place is finite, and nothing that a peer says restarts the wait.
+- **No single source.** A place is finite, and peers can restart the wait only twice for each tier.
 - **One copy for each link.** In good weather only the first in turn has no wait. The rest have the chunk from it before theirs ends.
 - **No circles.** Nobody waits for a peer, only for a time.
 - **Few peers.** A feeder gives each member its host's readers, and those 1, 2, 4, ... places round a ring. Only eight *seeders* read from the feeders, and the feeders' hosts supply nobody else.
@@ -131,6 +131,26 @@ The two builds ran in turn on one machine, whose memory had been touched beforeh
 | 9 | 18.3 s, 132, 858 ms | 13.8 s, 0, 72 ms |
 
 The 19.4 s is not explained, and that run's logs were not kept. Its host withheld 62 core-seconds, against 2 to 15 in the other five.
+
+### On many machines, starved hosts took a copy each
+
+`long-split` on 1,000 real servers and 56 four-core machines took **33.5 s**, one run, and 33 servers missed `fast`. Nothing stalled. Machines that took in 1.5 copies were done in 10 to 13 s, and the ten slowest took in 4 to 7.
+
+Those were 60 to 79% busy with the push alone. There a chunk from the same host took over 150 ms, so every neighbour passed for a slow source, and every head start of 200 ms ran out. Each server then fetched from other hosts,
+which cost the tunnel's processor time and starved the host further. **I had judged slowness against a constant,** and the simulator's machines were never that starved.
+
+Now a source on the same host is slow only beside those elsewhere, a first claim restarts the wait, and head starts grow with the time that the host's peers take to answer.
+In the crate's test one host of six servers gets turns at random, and the rest of its city is sound:
+
+| Mean time between turns | Copies into that host, before | After | Time, before | After |
+|---|---|---|---|---|
+| 50 ms | 2.4 | 1.03 | 3.2 s | 3.6 s |
+| 100 ms | 4.1 | 1.10 | 4.7 s | 6.5 s |
+| 200 ms | 5.1 | 1.21 | 8.7 s | 13.4 s |
+
+That test charges nothing for a copy, so it shows the cost of the change and not its gain. With turns exactly 200 ms apart it did not finish in 30 s: one server's requests always waited as long, which the transport takes for a queue.
+
+Left: a download that moves is exempt from the limit on sources, so starved feeders still had up to 128 unfinished, and the oldest was 10 s old.
 
 ## The roofline
 
