@@ -92,9 +92,10 @@ In six cities of five hosts, 1.01 copies left the logs, 1.01 entered each city a
 | The swarm, while each simulated server had an IP address of its own | | 20.6 s | 0 |
 | The swarm, with one address for each machine | 3.6 s | 13.4 s | 0 |
 | Asks half as often, five sources, and the feeders' hosts spared | 4.2 s | 10.1 s | 0 |
+| With all later changes | 4.1 s | 11.0 s | 0 |
 
 The third row is a real cost. The trees followed address prefixes, and so sent one copy into each subnet. The swarm knows only hosts, so servers that share a link under different addresses each take a copy.
-The last step gave up 0.6 s on idle machines, for the sake of full ones.
+Asking less often gave up 0.6 s on idle machines, for the sake of full ones.
 
 ## Real processes, and what the simulator had not shown
 
