@@ -36,7 +36,7 @@ impl Lab {
     fn start(&self, node: usize) -> Running {
         let mut config = self.files.config();
         (config.address, config.lab) = (self.map.addresses[node], Some(self.config.to_section().unwrap()));
-        Running::start_with(&config, larkspur_emulator::seams(&config).unwrap())
+        Running::start_confirmed_with(&config, larkspur_emulator::seams(&config).unwrap())
     }
 
     fn schedule(&self, fault: &str) {

@@ -106,16 +106,16 @@ pub struct Running {
 
 impl Running {
     pub fn start(config: &Config<impl RoleSettings>) -> Self {
-        Self::start_with(config, Seams::default())
-    }
-
-    pub fn start_with(config: &Config<impl RoleSettings>, seams: Seams) -> Self {
-        Self::launch(config, seams, None)
+        Self::launch(config, Seams::default(), None)
     }
 
     /// It does not ask for the packet key, and so sends nothing by itself.
     pub fn start_confirmed(config: &Config<impl RoleSettings>) -> Self {
-        Self::launch(config, Seams::default(), Some(0))
+        Self::start_confirmed_with(config, Seams::default())
+    }
+
+    pub fn start_confirmed_with(config: &Config<impl RoleSettings>, seams: Seams) -> Self {
+        Self::launch(config, seams, Some(0))
     }
 
     fn launch(config: &Config<impl RoleSettings>, seams: Seams, confirmation_age_ms: Option<u64>) -> Self {
