@@ -55,6 +55,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A header that VCL withholds came on a shield's 304](a-withheld-header-came-on-a-304.md)
 - [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
 - [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
+- [A hold was shown after it had ended](a-hold-was-shown-after-its-end.md)
 - [A host with two final dots took another publisher's site on every agent](a-host-with-two-dots.md)
 - [A hung disk kept a node on the old packet key](a-hung-disk-kept-a-node-on-the-old-key.md)
 - [A hung disk stopped an agent's watch on its cache](a-hung-disk-blinded-the-agent.md)

@@ -113,6 +113,14 @@ impl Fleet {
         city.servers.insert(edge, server);
     }
 
+    /// Any ask can end an unguarded cache's hold, and the next with an `About` may be some way off.
+    pub fn end_hold(&mut self, edge: EdgeId, incarnation: u64) {
+        let server = self.homes.get(&edge).and_then(|home| self.cities.get_mut(home)?.servers.get_mut(&edge));
+        if let Some(server) = server.filter(|server| server.nonce.incarnation == incarnation) {
+            server.claims_unguarded = false;
+        }
+    }
+
     pub fn hear_count(&mut self, now: Time, sound_servers: u32) {
         if sound_servers >= self.others_count.0 || now - self.others_count.1 > ABOUT_INTERVAL {
             self.others_count = (sound_servers, now);

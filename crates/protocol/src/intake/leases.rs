@@ -154,8 +154,8 @@ impl Intake {
     ) -> bool {
         self.granter.hear(now, asker, sent, progress, dated);
         let is_newest = self.granter.has_heard(asker, sent);
-        if is_newest {
-            self.unguarded.hear(now, asker, is_unguarded && sent != Time::NEVER);
+        if is_newest && self.unguarded.hear(now, asker, is_unguarded && sent != Time::NEVER) {
+            self.fleet.end_hold(asker.edge, asker.incarnation);
         }
         is_newest
     }

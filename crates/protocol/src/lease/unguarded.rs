@@ -13,13 +13,12 @@ use super::Asker;
 pub(crate) struct Unguarded(FxHashMap<Asker, Time>);
 
 impl Unguarded {
-    /// Takes a process's newest ask.
-    pub fn hear(&mut self, now: Time, asker: Asker, is_unguarded: bool) {
+    /// Takes a process's newest ask. Returns whether that ends its hold.
+    pub fn hear(&mut self, now: Time, asker: Asker, is_unguarded: bool) -> bool {
         if is_unguarded {
-            self.0.insert(asker, now)
-        } else {
-            self.0.remove(&asker)
-        };
+            self.0.insert(asker, now);
+        }
+        !is_unguarded && self.0.remove(&asker).is_some()
     }
 
     pub fn is_empty(&self) -> bool {

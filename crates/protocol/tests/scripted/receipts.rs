@@ -315,6 +315,24 @@ fn an_unguarded_cache_holds_later_receipts_until_it_is_mended() {
 }
 
 #[test]
+fn nobody_is_named_as_holding_receipts_once_they_go_on() {
+    for unguarded_ms in (0..8).map(|step| step * 60) {
+        let mut net = Net::new(1);
+        let edge = add_unguarded_cache(&mut net);
+        // The lease of the process that it replaced runs out.
+        net.run(secs(10));
+        let purge = net.acknowledged_purge(0);
+        let purge = net.outcome(purge).unwrap().unwrap();
+        net.run(ms(unguarded_ms));
+        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+        net.run_until(ms(600), |net| net[0].intake().unwrap().receipt(net[0].now(), purge, None, 0).done);
+        let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None, 0));
+        assert_eq!((receipt.pending, receipt.unguarded), (0, 0), "after {unguarded_ms} ms");
+        assert!(net.intake_status(0).cities[0].unguarded.is_empty());
+    }
+}
+
+#[test]
 fn it_holds_them_from_its_first_word_and_holds_no_change_to_the_table() {
     let mut net = Net::new(3);
     let edge = add_unguarded_cache(&mut net);
