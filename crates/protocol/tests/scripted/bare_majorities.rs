@@ -1,6 +1,8 @@
 //! A bare majority of intakes goes on after a power cut, while the rest stay away.
 
-use larkspur_protocol::{IntakeState, TableRefusal};
+use std::time::Duration;
+
+use larkspur_protocol::{IntakeConfig, IntakeState, TableRefusal};
 use larkspur_types::{ends_leap, reports_loss};
 
 use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
@@ -72,11 +74,16 @@ fn any_majority_goes_on_within_seven_seconds_drops_no_copy_and_the_rest_may_retu
 
 /// Intake 0 goes on so many times with intake 1, which only the first edge sees. Then it is put back, and goes on with
 /// intake 2, which only the second sees. Returns both edges, and a purge that the first lacks.
-fn forget_epochs(net: &mut Net, times: usize) -> ([NodeId; 2], Ticket) {
+/// `at_restore` is told how old the snapshot is.
+fn forget_epochs(
+    net: &mut Net,
+    times: usize,
+    at_restore: impl FnOnce(&mut Net, Duration),
+) -> ([NodeId; 2], Ticket) {
     let ([first], [second]) = (net.add_city("north"), net.add_city("south"));
     net.crash(2);
     net.isolate(&[second]);
-    let snapshot = net[0].host.disk.clone();
+    let (snapshot, taken) = (net[0].host.disk.clone(), net.now());
     for _ in 0..times {
         net.restart(0);
         await_service(net, &[0, 1], first);
@@ -86,6 +93,7 @@ fn forget_epochs(net: &mut Net, times: usize) -> ([NodeId; 2], Ticket) {
     net.run(ms(100));
     net.heal();
     net.isolate(&[first]);
+    at_restore(net, net.now() - taken);
     restore_unnoticed(net, 0, snapshot);
     net.restart(2);
     await_service(net, &[0, 2], second);
@@ -96,7 +104,7 @@ fn forget_epochs(net: &mut Net, times: usize) -> ([NodeId; 2], Ticket) {
 fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
     for (times, does_third_return) in [(1, false), (3, false), (1, true), (3, true)] {
         let mut net = Net::new(3);
-        let ([first, _], purge) = forget_epochs(&mut net, times);
+        let ([first, _], purge) = forget_epochs(&mut net, times, |_, _| ());
         if does_third_return {
             net.restart(1);
         }
@@ -105,6 +113,23 @@ fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
         assert!(net.has_applied(first, purge));
         assert_eq!(net[first].host.last_resorts(), []);
     }
+}
+
+/// Only the wall clock tells how many epochs the snapshot can have forgotten.
+#[test]
+#[should_panic(expected = "was given out twice")]
+fn known_issue_a_snapshot_whose_clock_goes_back_with_it_uses_a_position_twice() {
+    let set_clock = |net: &mut Net, wall_time| {
+        net[0].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(0) });
+    };
+    let mut net = Net::new(3);
+    set_clock(&mut net, secs(1000));
+    net.restart(0);
+    net.settle();
+    let ([first, _], purge) = forget_epochs(&mut net, 3, |net, age| set_clock(net, secs(1000) - age));
+    net.heal();
+    await_service(&mut net, &[0, 2], first);
+    assert!(net.has_applied(first, purge));
 }
 
 #[test]
