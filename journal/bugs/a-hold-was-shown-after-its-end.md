@@ -6,3 +6,6 @@
 which comes a few times a second. So they named a hold that had ended, and the test took that for the new one, before the agent had seen the new Varnish. The tester's three were not traced, and may be the same.
 
 **Fix.** The ask that ends a hold also clears it from the status. **Test.** `nobody_is_named_as_holding_receipts_once_they_go_on`.
+
+**A second cause.** The tester's check showed one more after that fix, under a bound of 2 s. By the code, a new intake counted the servers that it had yet to hear as pending, even when the publisher's own bound had made the receipt `done`.
+They now count as barred. That change has no test of its own.

@@ -234,7 +234,12 @@ impl Fleet {
                 receipt.lagging.push(name.clone());
             }
         }
-        *(if is_done_for_all { &mut receipt.applied } else { &mut receipt.pending }) += self.unheard(now);
+        let unheard = match (is_done_for_all, done) {
+            (true, _) => &mut receipt.applied,
+            (false, true) => &mut receipt.barred,
+            (false, false) => &mut receipt.pending,
+        };
+        *unheard += self.unheard(now);
         receipt
     }
 
