@@ -187,6 +187,7 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [baseline](baseline.md) | Take c3445d8, the first working version, as the baseline. | |
 | [catch-up-on-many-machines](catch-up-on-many-machines.md) | Runs of the swarm on separate machines, and the questions that needed them. | |
+| [what-the-redesigns-cost](what-the-redesigns-cost.md) | The main job in 0.4.0 and after the redesigns, timed in turn. | |
 | [proof-on-4000-servers](proof-on-4000-servers.md) | What the runs of two ways and the download on 4,000 real servers revealed. | |
 | [four-thousand-processes](four-thousand-processes.md) | Runs on 4,000 real servers, and why they were slower than the simulator. | |
 | [earlier-comparisons](earlier-comparisons.md) | Past runs against 0.1.0, of receipts, and of Varnish and nginx. | **Wholly**, by [performance.md](../docs/performance.md). |

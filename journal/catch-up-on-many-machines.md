@@ -9,3 +9,34 @@ On 32 real cores `crowded-europe` is bound by the processor, with four readers o
    A thousand servers on 56 machines are as crowded as the full fleet, and answer that for a quarter of the cost.
 2. If they hold: do 4,000 on 200 machines keep the brief's 30 s with half to spare, twice, on fresh seeds? Only that size has 1,200 readers on the logs at once, and cities of 150.
 3. Added when the first had failed twice: how does 0.4.0 do on the same 56 machines? Without that, the runs cannot say whether the swarm is a gain at this size.
+
+## The runs
+
+`larkspur bench long-split --servers 1000 --cached-keys 1000000`, in the built-in world, with 272 servers in Europe, on 56 four-core machines whose traffic passes through a tunnel on their own cores. No link-time optimisation, and one run each.
+The last two rows had the same machines. In each run 17 to 25 machines were starved by the harness's rule, the median one was 53 to 54% busy, and the worst lost 25 to 49% of its time to the hypervisor.
+
+| Build | Seed | The last edge | Readers' own times, p50 / p90 | Miss `fast` (on starved machines) | Europe's p95 / p99.9 in the first 10 s, ms | Frankfurt's intake | Taken in by the two slowest machines, MB |
+|---|---|---|---|---|---|---|---|
+| 3c5da12b, the swarm | 201 | 33.5 s | 12.0 / 29.9 s | 33 (19) | 118 / 488 | 5.1 s | 592, 730 |
+| bb19f3c1, with waits that follow a host's load | 202 | 35.0 s | 12.3 / 25.2 s | 61 (39) | 136 / 1,229 | 7.1 s | 420, 462 |
+| 0.4.0 | 202 | 41.0 s | 20.5 / 36.0 s | 307 (120) | 1,133 / 27,750 | 32.4 s | Not logged |
+
+No run broke a safety check, emptied a cache, or cost a connected server its lease. Readers' own times are of every catch-up over 2 s in the logs, which includes some servers that were never cut off.
+
+**The answer to the first question is no,** so the second was not asked. Fresh purges are mostly spared now, and an intake is back in seconds. But the last edge still misses the brief's 30 s, and one run of each cannot say that 35 s beats 41.
+
+## What the tail is now
+
+It is no longer an idle network. The slowest machines are in Frankfurt and London, and in the first run they were 94 to 99% busy until they finished.
+
+- **They take several copies.** One is about 105 MB. The slowest took four to seven in the first run, and machines that were done in 10 to 13 s took one and a half. Every copy costs the tunnel's processor time, which slows the host, whose servers then take each other for slow.
+- **Wrong guess: that longer waits on a busy host would end that.** In the crate's test they brought five copies down to 1.2. On real machines the slowest still took four, and the last edge was no sooner. That test charges nothing for a copy, and its servers all know each other.
+- **A starved feeder keeps too much under way.** In the first run, one of Frankfurt's had up to 95 chunks in flight, the oldest for 9 s. Downloads that move are exempt from the limit on sources.
+- **A city is no faster than its two feeders,** which also carry its push, and so sit on its busiest machines. Members of Frankfurt on other machines waited for them.
+- **Busy hosts still pass for thin links.** The logs have 91 and 116 lines on thin links, against 176 in 0.4.0, though every link has 1 Gbit/s.
+
+## Untried
+
+1. Let any member on an idle host fetch for its city, so that the way in does not lie on the feeders.
+2. Share chunks inside a host through one file, so that a host takes one copy by construction and not by turns.
+3. Make the simulator charge a machine's cores for the tunnel at the measured rate, with uneven machines, until it shows these runs' four copies. It says 11 s today.
