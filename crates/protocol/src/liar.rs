@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use larkspur_credentials::MacKey;
+use larkspur_types::Purge;
 
 use crate::datagram::Network;
 use crate::frame::{Frame, FrameRef, LINK_BYTES, Payload, split_payload};
@@ -82,7 +83,10 @@ impl Liar {
         let (_, trailer) = split_payload(frame.payload.0);
         match self.rng.u8(..3) {
             0 => frame.with(trailer.into()),
-            1 => frame.with([&frame.softened().payload, trailer].concat().into()),
+            1 => {
+                let soft = frame.purges().flat_map(|purge| Purge::new(purge.fingerprint(), true).to_bytes());
+                frame.with(soft.chain(trailer.iter().copied()).collect())
+            }
             _ => Frame { stamp_us: self.rng.u64(..=frame.stamp_us), ..frame }.owned(),
         }
     }

@@ -38,10 +38,10 @@ mod streams;
 mod symptom;
 mod table;
 mod timing;
-mod trailer;
 mod wire;
 mod witness;
 
+use larkspur_frame::trailer;
 use larkspur_types::{position, span};
 
 pub use catch_up::{Brief, ChunkWorker, Note};

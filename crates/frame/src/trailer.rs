@@ -12,10 +12,10 @@
 use std::ops::RangeInclusive;
 
 use larkspur_credentials::{MacKey, digest};
+use larkspur_types::position::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{FRAME_TAG_BYTES, Frame, FrameRef, LINK_BYTES, Payload, split_payload};
-use crate::position::Position;
+use crate::{FRAME_TAG_BYTES, Frame, FrameRef, LINK_BYTES, Payload, split_payload};
 
 /// The start of a frame's SHA-256.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,14 +29,14 @@ pub struct Tip {
 }
 
 impl Tip {
-    pub(crate) fn all_at(position: Position) -> RangeInclusive<Self> {
+    pub fn all_at(position: Position) -> RangeInclusive<Self> {
         Self { position, link: Link::default() }..=Self { position, link: Link([u8::MAX; _]) }
     }
 }
 
 impl FrameRef<'_> {
     /// Adds a trailer to bare purges. `follows` is unknown if the frame before has been discarded.
-    pub(crate) fn sealed(self, follows: Option<Link>, key: &MacKey) -> Frame {
+    pub fn sealed(self, follows: Option<Link>, key: &MacKey) -> Frame {
         let follows = follows.unwrap_or_default();
         self.with([self.payload.0, &self.tag(follows, key), &follows.0].concat().into())
     }
@@ -53,7 +53,8 @@ impl FrameRef<'_> {
     }
 
     /// The link of the frame at the position just before its span.
-    pub(crate) fn follows(self) -> Option<Link> {
+    #[inline]
+    pub fn follows(self) -> Option<Link> {
         split_payload(self.payload.0)
             .1
             .last_chunk()
