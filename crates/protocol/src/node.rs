@@ -363,9 +363,9 @@ impl Node {
                 .and_then(|(overlay, asker)| overlay.advice_for(asker.site())),
         };
         self.send_digest(from, &Body::Answer(Box::new(answer)), network);
-        if let Some(overlay) = overlay.filter(|_| ask.wants_peers) {
-            let peers = overlay.list(now, &mut self.cx.rng);
-            self.cx.outbox.send(from, &Body::Peers(peers), network);
+        if let Some((overlay, asker)) = overlay.zip(ask.profile.as_ref()).filter(|_| ask.wants_peers) {
+            let peers = overlay.peers_for(now, asker, &mut self.cx.rng);
+            self.cx.outbox.send(from, &Body::Overlay(peers), network);
         }
     }
 

@@ -120,9 +120,9 @@ impl Edge {
             Body::LeaseAsks(batch) => courier::pass_up(now, from, batch, city.overlay(), &mut node.cx, host),
             Body::LeaseGrants(batch) => self.handle_grants(now, batch, host),
             Body::LeaseGrant(handout) => self.take_handout(now, from, *handout, host),
-            Body::Peers(peers) => {
+            Body::Overlay(message) => {
                 if let Some(overlay) = city.overlay_mut() {
-                    peers.into_iter().for_each(|peer| overlay.learn(now, peer));
+                    overlay.handle(now, from, message, &mut node.cx, host);
                 }
             }
             Body::Advice(advice) => {

@@ -166,7 +166,7 @@ impl Intake {
             Body::Sightings(sightings) => self.handle_sightings(now, sightings),
             Body::Origins(message) => self.hear_of_origins(now, *message),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
-            Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
+            Body::Overlay(message) => overlay.handle(now, from, message, &mut node.cx, host),
             Body::Links(links) => overlay.handle_links(&links),
             Body::Advice(advice) => overlay.handle_advice(advice),
             Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
@@ -454,6 +454,7 @@ impl Intake {
         self.unguarded.expire(now);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
+            self.overlay.hear_rate(now, load.purges_per_s.iter().fold(0, |all, &it| it.saturating_add(all)));
             self.capacity.review(now, &load, self.fleet.cities_in_touch(now));
         }
         if self.node.keep_house(now, LONG_HISTORY) {

@@ -12,7 +12,7 @@ use super::ask_batch::{AskBatch, PackedAsks};
 use super::city::{CityId, CityView, Join, MemberReport, Placement};
 use super::digest::{Digest, StreamDigest};
 use super::envelope::{Envelope, Undecodable};
-use super::exchange::{Answer, Ask, Nonce, OverlayRole, Profile, Pulse, Rank, Route};
+use super::exchange::{Answer, Ask, Nonce, Pulse};
 use super::frames::Bases;
 use super::lease::{
     About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
@@ -20,6 +20,7 @@ use super::lease::{
 };
 use super::message::{Body, DiskStanding, Message, Pull, Report};
 use super::outbox::Outbox;
+use super::overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
 use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site};
 use super::sightings::{Sighting, Sightings};
@@ -324,7 +325,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("join", Body::Join(Join { city: CityId::of(&city()), dead_head: Some(address(2)) })),
         ("welcome", Body::Welcome(address(2))),
         ("leave", Body::Leave { incarnation: 7 }),
-        ("peers", Body::Peers(vec![address(2), ipv6])),
+        ("peers", Body::Overlay(OverlayMessage::Peers(vec![address(2), ipv6]))),
         ("report", report(true, false)),
         ("report_to_a_rival", report(false, true)),
         ("chunk_ask", Body::CatchUp(catch_up::Message::Ask(Box::new(chunk_ask)))),

@@ -10,6 +10,7 @@ use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce};
 use super::lease::{Consignment, GrantBatch, Handout};
 use super::network::{Blank, FormerTable, Introduction};
+use super::overlay::OverlayMessage;
 use super::parity::Parity;
 use super::plan::{Advice, Links};
 use super::sightings::Sightings;
@@ -45,8 +46,7 @@ pub(crate) enum Body {
     Leave {
         incarnation: u64,
     },
-    /// Heads and intakes that the sender can reach.
-    Peers(Vec<SocketAddr>),
+    Overlay(OverlayMessage),
     LeaseAsk(Box<Consignment>),
     Report(Box<Report>),
     /// A whole message follows, for an intake that the sender cannot reach directly.

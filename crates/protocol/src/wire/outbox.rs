@@ -38,7 +38,6 @@ impl Outbox {
             body,
             Body::Links(_)
                 | Body::Advice(_)
-                | Body::Peers(_)
                 | Body::LeaseAsk(_)
                 | Body::LeaseAsks(_)
                 | Body::LeaseGrants(_)

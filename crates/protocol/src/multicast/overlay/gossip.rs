@@ -9,8 +9,10 @@ use larkspur_types::Time;
 
 use super::{Overlay, Turn};
 use crate::config::Tuning;
+use crate::context::Context;
+use crate::datagram::Network;
 use crate::timing::{ASK_CALMLY, Cadence, TICK, WIDE_RETRY};
-use crate::wire::{Answer, Ask, LinkState, OverlayRole, Profile};
+use crate::wire::{Answer, Ask, LinkState, OverlayMessage, OverlayRole, Profile};
 
 const PEERS_IN_A_LIST: usize = 64;
 
@@ -79,6 +81,22 @@ impl Overlay {
         if let OverlayRole::Intake { index, epoch: epoch @ 1.. } = profile.role {
             self.place_intake(now, index, address, epoch);
         }
+    }
+
+    pub fn handle(
+        &mut self,
+        now: Time,
+        _from: SocketAddr,
+        message: OverlayMessage,
+        _cx: &mut Context,
+        _network: &mut impl Network,
+    ) {
+        let OverlayMessage::Peers(peers) = message;
+        peers.into_iter().for_each(|peer| self.learn(now, peer));
+    }
+
+    pub fn peers_for(&self, now: Time, _asker: &Profile, rng: &mut fastrand::Rng) -> OverlayMessage {
+        OverlayMessage::Peers(self.list(now, rng))
     }
 
     pub fn list(&self, now: Time, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {
