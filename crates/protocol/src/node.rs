@@ -2,6 +2,7 @@
 //!
 //! Only [`Edge`](crate::Edge) and [`Intake`](crate::Intake) see a node. No part does, so none can change another.
 
+mod frames;
 mod network;
 mod roster;
 
@@ -18,7 +19,6 @@ use crate::context::Context;
 use crate::datagram::{Network, TAG_BYTES};
 use crate::disk::Stored;
 use crate::event::Event;
-use crate::frame::FrameRef;
 use crate::host::TableHost;
 use crate::lease::{Lease, PeerClocks};
 use crate::multicast::{Multicast, Overlay};
@@ -28,12 +28,12 @@ use crate::roster::RosterProof;
 use crate::seats::Seats;
 use crate::status::{Counters, NodeStatus, Role};
 pub(crate) use crate::streams::Via;
-use crate::streams::{Arrival, Check, Streams};
+use crate::streams::{Arrival, Streams};
 use crate::table::{Replica, TableContent};
-use crate::timing::{FRAME_FRESH_FOR, HOUSEKEEPING_INTERVAL};
+use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::wire::{
-    Answer, Ask, Body, Digest, Message, Nonce, OverlayRole, Placement, Profile, Pulse, Pushed, Undecodable,
-    proven_tail, pushed_frames,
+    Answer, Ask, Body, Digest, Message, Nonce, OverlayRole, Placement, Profile, Pulse, Undecodable,
+    proven_tail,
 };
 
 pub(crate) struct Node {
@@ -191,36 +191,8 @@ impl Node {
 
     /// Handles the messages that move frames or serve the table to edges, and ignores the rest.
     pub fn handle_transfer(&mut self, now: Time, message: Message, network: &mut impl Network) {
-        let (from, tail) = (message.from, message.tail);
-        if let Some(meter) = &mut self.meter
-            && matches!(message.body, Body::Push { .. } | Body::DirectPush | Body::Parity(_) | Body::Repair)
-        {
-            meter.count_datagram(tail.len());
-        }
+        let from = message.from;
         match message.body {
-            Body::Push { next_ms, .. } => {
-                let first = self.arrivals.len();
-                self.cx.counters.frames_pushed += self.accept_all(now, tail, Via::Push);
-                self.multicast.notice_push(now, &self.arrivals[first..], next_ms, &self.streams);
-            }
-            Body::DirectPush => {
-                self.cx.counters.frames_pushed += self.accept_all(now, tail, Via::Push);
-            }
-            Body::Parity(parity) => {
-                let find = |stream, position| self.streams.get(stream).history.get(position);
-                if let Some(frame) = parity.rebuild(tail, find) {
-                    self.cx.counters.frames_pushed +=
-                        u64::from(self.accept(now, frame.borrowed(), Via::Push));
-                }
-            }
-            Body::Repair => {
-                let first = self.arrivals.len();
-                self.cx.counters.frames_repaired += self.accept_all(now, tail, Via::Repair);
-                self.multicast.notice_repair(now, from, &self.arrivals[first..]);
-            }
-            Body::Pull(pull) => {
-                self.multicast.handle_pull(now, from, &pull, &self.streams, &mut self.cx, network)
-            }
             Body::TableFetch(fetch) => self.table.handle_fetch(now, from, *fetch),
             Body::TableRequest(request) if !request.wants_secrets => {
                 if let Some((parcel, bytes)) = self.table.answer(now, from, *request, None) {
@@ -228,7 +200,7 @@ impl Node {
                     self.cx.outbox.send_with_tail(from, &Body::TableParcel(parcel), &bytes, network);
                 }
             }
-            _ => {}
+            _ => self.handle_frames(now, message, network),
         }
     }
 
@@ -256,62 +228,6 @@ impl Node {
         for frame in chunk.frames().chain(again.into_iter().rev()) {
             self.cx.counters.frames_caught_up += u64::from(self.accept(now, frame, Via::Chunk));
         }
-    }
-
-    /// Takes the frames of a push or a repair. Returns how many were new.
-    fn accept_all(&mut self, now: Time, tail: &[u8], via: Via) -> u64 {
-        let (before, mut unlinked) = (self.arrivals.len(), Vec::new());
-        for pushed in pushed_frames(tail, self.streams.count()) {
-            match pushed {
-                Some(Pushed { frame, is_abridged: false }) => _ = self.accept(now, frame, via),
-                Some(Pushed { frame, .. }) if self.accept_abridged(now, frame, via) => {}
-                Some(Pushed { frame, .. }) => unlinked.push(frame),
-                None => self.cx.counters.malformed_messages += 1,
-            }
-        }
-        // Repeats come newest first.
-        for frame in unlinked.into_iter().rev() {
-            self.accept_abridged(now, frame, via);
-        }
-        (self.arrivals.len() - before) as u64
-    }
-
-    /// Returns false if that needs the frame before, which has not come.
-    fn accept_abridged(&mut self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
-        let stream = self.streams.get(frame.stream);
-        if stream.has_abridged(frame) {
-            self.cx.counters.frames_duplicated += 1;
-            return true;
-        }
-        stream.restore(frame).map(|whole| self.accept(now, whole.borrowed(), via)).is_some()
-    }
-
-    /// Returns whether the frame was new.
-    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
-        // After a heal, peers push on what they have just fetched, and that may be seconds old.
-        let is_prompt = via == Via::Push && self.lease.age(now).is_some_and(|age| age < FRAME_FRESH_FOR);
-        let check = match self.cx.intake_keys() {
-            // It is asked for again.
-            None if !is_prompt && self.streams.get(frame.stream).awaits_clock(now, frame) => return false,
-            None => Check::Links,
-            Some(_) if via == Via::Chunk => Check::Done,
-            // Just after the intake key was replaced, the frames that it has yet to copy have tags under the old one.
-            Some(keys) if !self.lease.is_valid(now) && !frame.is_authentic(keys.shared()) => return false,
-            Some(keys) => Check::Tag(keys.shared()),
-        };
-        let Some(mut arrival) = self.streams.accept(now, frame, via, check) else {
-            self.cx.counters.frames_duplicated += 1;
-            return false;
-        };
-        // So that no wrong clock can stop the push.
-        arrival.is_fresh |= via == Via::Push;
-        self.cx.counters.purges_received += frame.purges().len() as u64;
-        if let Some(meter) = &mut self.meter {
-            meter.count(now, &arrival, &self.streams);
-        }
-        self.multicast.pass_on(now, &arrival);
-        self.arrivals.push(arrival);
-        true
     }
 
     /// An ask that says only what this node holds, for the caller to add to.
