@@ -14,8 +14,8 @@ pub(crate) const MAX_PURGES_PER_S: f64 = 10_000_000.0;
 #[group(id = "lab")]
 pub struct Args {
     /// steady, lossy, burst, burst-CITY, stalls, burst-stalls, starved, flood, overload, thin-hub, thin-fleet, thin-city,
-    /// thin-transit, lossy-transit, jittery-transit, rolling-restart, slow-servers, sparse, regional-loss,
-    /// peak-failure, long-split, holes, tight-bound, changes, chaos, stretch, or the path of a scenario file
+    /// thin-cities, cable-cut, thin-transit, lossy-transit, jittery-transit, rolling-restart, slow-servers, sparse, regional-loss,
+    /// peak-failure, long-split, holes, tight-bound, changes, chaos, stretch, large, or the path of a scenario file
     #[arg(required_unless_present = "workload", conflicts_with = "workload")]
     pub scenario: Option<String>,
     /// A folder with purges.jsonl and faults.jsonl, in place of a scenario
@@ -27,6 +27,9 @@ pub struct Args {
     /// Scales the world to this many servers
     #[arg(long, value_name = "N")]
     pub servers: Option<usize>,
+    /// Grows the world to this many cities. In `large`, it is the number of sites
+    #[arg(long, value_name = "N", conflicts_with = "workload")]
+    pub cities: Option<usize>,
     /// How many intakes, or their cities with commas between them
     #[arg(long, value_name = "N|CITIES", value_delimiter = ',')]
     pub intakes: Vec<String>,

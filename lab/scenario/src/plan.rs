@@ -130,7 +130,8 @@ impl Plan {
         load_us: Micros,
     ) -> Result<Self> {
         let schedule = Schedule::new(&world, faults, args.seed)?;
-        let physics = Physics::new(&world, &schedule, &survey.offered)?.into();
+        let physics =
+            Physics::new(&world, &schedule, &survey.offered, scenario.over_floor_ms.is_some())?.into();
         let sweep_us = match args.settle {
             Some(settle) => schedule.faults_end_us().max(load_us) + ms_to_us(settle * 1e3),
             None => (schedule.healed_us() + CATCH_UP_US).max(load_us + STALE_AFTER_US),

@@ -208,6 +208,8 @@ pub struct NodeCost {
     pub last_resorts: u64,
     /// Of UDP payload, in its busiest second of the load.
     pub peak_sent_mbit_s: f64,
+    /// Of its busiest thread in its busiest second of the load, as a share of a core.
+    pub peak_thread_cpu: f64,
     /// Whether its confirmation ever grew too old, after it had first been confirmed.
     pub lapsed: bool,
     /// From one look at it to the next, a second later. Starting and joining do not count.
@@ -237,4 +239,6 @@ pub struct Traffic {
     pub datagrams: u64,
     /// Of UDP payload, authentication tags included.
     pub bytes: u64,
+    /// What all its nodes sent to other cities, with UDP and IP headers, if the harness can tell.
+    pub wide_area_bytes: Option<u64>,
 }

@@ -38,6 +38,7 @@ pub struct Cpu {
     /// When the work charged so far is done. During a turn, this is the thread's own present.
     pub busy_until_ns: u64,
     pub used_ns: u64,
+    pub turns: u64,
     /// Those of this turn that later datagrams may still join.
     trains: Trains,
 }
@@ -50,6 +51,7 @@ impl Cpu {
             slowdown: 1.0,
             busy_until_ns: 0,
             used_ns: 0,
+            turns: 0,
             trains: Trains::default(),
         }
     }
@@ -66,6 +68,7 @@ impl Cpu {
     #[inline]
     pub fn begin_turn(&mut self, now_ns: u64) {
         self.trains.clear();
+        self.turns += 1;
         self.charge(now_ns, TURN_NS);
     }
 
@@ -98,8 +101,7 @@ mod tests {
 
     #[test]
     fn work_queues_behind_work_but_not_behind_idleness() {
-        let mut cpu =
-            Cpu { slowness: 2.0, slowdown: 1.0, busy_until_ns: 0, used_ns: 0, trains: Trains::default() };
+        let mut cpu = Cpu { slowness: 2.0, ..Cpu::new(&mut fastrand::Rng::with_seed(1)) };
         assert_eq!([100, 110, 500].map(|now_ns| cpu.charge(now_ns, 10)), [120, 140, 520]);
         assert_eq!(cpu.used_ns, 60);
     }

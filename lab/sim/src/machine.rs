@@ -480,8 +480,9 @@ impl Machine {
         &self.platform.nic
     }
 
-    pub fn cpu_used_ns(&self) -> u64 {
-        self.platform.cpu.used_ns
+    /// The protocol thread's turns and nanoseconds of work so far, and the bulk thread's nanoseconds.
+    pub fn work(&self) -> [u64; 3] {
+        [self.platform.cpu.turns, self.platform.cpu.used_ns, self.platform.bulk_cpu.used_ns]
     }
 
     pub fn is_paused(&self) -> bool {

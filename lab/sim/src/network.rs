@@ -53,6 +53,8 @@ pub struct Traffic {
     pub bytes_sent: u64,
     pub datagrams_received: u64,
     pub bytes_received: u64,
+    /// What it put on its city's wide-area link, with UDP and IP headers.
+    pub wide_area_bytes: u64,
     /// Datagrams from or to this machine that met a full queue.
     pub queue_drops: u64,
 }
@@ -64,6 +66,7 @@ impl Traffic {
             bytes_sent: operation(self.bytes_sent, other.bytes_sent),
             datagrams_received: operation(self.datagrams_received, other.datagrams_received),
             bytes_received: operation(self.bytes_received, other.bytes_received),
+            wide_area_bytes: operation(self.wide_area_bytes, other.wide_area_bytes),
             queue_drops: operation(self.queue_drops, other.queue_drops),
         }
     }
@@ -207,6 +210,7 @@ impl CityNetwork {
                 nic.traffic.queue_drops += 1;
                 continue;
             };
+            nic.traffic.wide_area_bytes += if from_another_city { (bytes + HEADER_BYTES) as u64 } else { 0 };
             let Some(transit_ns) =
                 self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random)
             else {

@@ -24,7 +24,7 @@ pub struct Sampler<'plan> {
 #[derive(Default)]
 struct Tracked {
     traffic: Traffic,
-    cpu_ns: u64,
+    work: [u64; 3],
     cost: NodeCost,
     /// How many of its earlier processes are in `cost`.
     exits_counted: usize,
@@ -54,6 +54,7 @@ struct RoleSummary {
     total: Traffic,
     /// Of any one node in any one second.
     most: Traffic,
+    turns: u64,
     cpu_seconds: f64,
     /// Of any one node in any one second, as a share of a core.
     peak_cpu: f64,
@@ -65,7 +66,7 @@ impl<'plan> Sampler<'plan> {
     pub fn new(plan: &'plan Plan, simulation: &Simulation, confirmed_after_ms: Option<u64>) -> Self {
         let track = |machine: &crate::machine::Machine| Tracked {
             traffic: machine.nic().traffic,
-            cpu_ns: machine.cpu_used_ns(),
+            work: machine.work(),
             cost: NodeCost { node: machine.nic().node, ..NodeCost::default() },
             exits_counted: 0,
             role: machine.status(simulation.now_ns).map(|status| status.role),
@@ -86,16 +87,17 @@ impl<'plan> Sampler<'plan> {
         let (seconds, second) = ((now_us - self.taken_us) as f64 / 1e6, (self.taken_us / SECOND) as u32);
         self.taken_us = now_us;
         let mut cities: Vec<_> = (0..plan.world.cities().len())
-            .map(|city| larkspur_scenario::Traffic { city, second, datagrams: 0, bytes: 0 })
+            .map(|city| larkspur_scenario::Traffic { city, second, ..Default::default() })
             .collect();
         for (node, (machine, tracked)) in simulation.machines().zip(&mut self.nodes).enumerate() {
             let traffic =
                 machine.nic().traffic - std::mem::replace(&mut tracked.traffic, machine.nic().traffic);
-            let cpu_ns =
-                machine.cpu_used_ns() - std::mem::replace(&mut tracked.cpu_ns, machine.cpu_used_ns());
+            let before = std::mem::replace(&mut tracked.work, machine.work());
+            let [turns, cpu_ns, bulk_ns] = std::array::from_fn(|kind| tracked.work[kind] - before[kind]);
             self.summary.queue_drops += traffic.queue_drops;
+            let city = &mut cities[plan.world.nodes()[node].city];
+            *city.wide_area_bytes.get_or_insert(0) += traffic.wide_area_bytes;
             if node >= plan.world.intakes().len() {
-                let city = &mut cities[plan.world.nodes()[node].city];
                 city.datagrams += traffic.datagrams_received;
                 city.bytes += traffic.bytes_received;
             }
@@ -115,7 +117,10 @@ impl<'plan> Sampler<'plan> {
             role.largest_state_bytes = role.largest_state_bytes.max(status.state_bytes);
             if now_us <= plan.load_us {
                 tracked.cost.note_sent(traffic.bytes_sent, seconds);
+                let busiest = cpu_ns.max(bulk_ns) as f64 / 1e9 / seconds;
+                tracked.cost.peak_thread_cpu = tracked.cost.peak_thread_cpu.max(busiest);
                 role.node_seconds += seconds;
+                role.turns += turns;
                 role.reader_seconds +=
                     if plan.readers.servers.binary_search(&node).is_ok() { seconds } else { 0.0 };
                 role.cpu_seconds += cpu_ns as f64 / 1e9;
@@ -124,7 +129,7 @@ impl<'plan> Sampler<'plan> {
                 role.most = role.most.max(traffic);
             }
         }
-        self.traffic.extend(cities.into_iter().filter(|city| city.datagrams > 0));
+        self.traffic.extend(cities.into_iter().filter(|city| city.wide_area_bytes.is_some()));
         if now_us == plan.load_us {
             self.summary.counters_under_load = self.counters_since_start(simulation);
         }
@@ -191,6 +196,7 @@ impl Summary {
             let [mean, peak] = summary.cpu_percent();
             let figures = serde_json::json!({
                 "node_seconds": summary.node_seconds, "protocol_cpu_percent": mean, "peak_protocol_cpu_percent": peak,
+                "wake_ups_per_s": summary.turns as f64 / summary.node_seconds,
             });
             (role_name(role), figures)
         };
@@ -205,7 +211,11 @@ impl fmt::Display for Summary {
         }
         writeln!(out, "Under load, a second for each node (mean / most):")?;
         let titles = ["datagrams in", "kB in", "datagrams out", "kB out"].map(|title| format!("{title:>18}"));
-        writeln!(out, "  role      nodes   read{}       CPU, %   drops  state, kB", titles.concat())?;
+        writeln!(
+            out,
+            "  role      nodes   read{}       CPU, %  wake-ups   drops  state, kB",
+            titles.concat()
+        )?;
         for (role, summary) in self.roles() {
             let RoleSummary { node_seconds, reader_seconds, total, most, largest_state_bytes, .. } = summary;
             let (nodes, read) = (node_seconds / self.load_s, reader_seconds / self.load_s);
@@ -224,6 +234,7 @@ impl fmt::Display for Summary {
             }
             let [mean, peak] = summary.cpu_percent();
             write!(out, "{:>13}", format!("{mean:.1} / {peak:.0}"))?;
+            write!(out, "{:>10.0}", summary.turns as f64 / node_seconds)?;
             writeln!(out, "{:>8}{:>11}", total.queue_drops, largest_state_bytes / 1000)?;
         }
         writeln!(out, "{:<30}{:>16}{:>16}", "Counters", "under load", "whole run")?;

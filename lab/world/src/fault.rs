@@ -67,6 +67,9 @@ pub enum LinkFault {
     Delay {
         #[serde(rename = "where")]
         place: String,
+        /// Limits it to what passes between `place` and here.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        to: Option<String>,
         ms: f64,
         #[serde(default)]
         jitter_ms: f64,

@@ -25,17 +25,9 @@ impl World {
         let ids = (1..).map(|number| format!("town{number}")).filter(|id| self.find_city(id).is_err());
         for (parent, id) in served.cycle().zip(ids).take(total.saturating_sub(old.len())) {
             let (lat, lon) = self.site_near(parent, &mut random);
-            let City { name, continent, servers, .. } = &old[parent];
-            let name = format!("{id}, near {name}");
-            cities.push(City {
-                id,
-                name,
-                continent: *continent,
-                lat,
-                lon,
-                servers: servers.div_ceil(2),
-                intake: false,
-            });
+            let near = old[parent].clone();
+            let (name, servers) = (format!("{id}, near {}", near.name), near.servers.div_ceil(2));
+            cities.push(City { id, name, lat, lon, servers, intake: false, ..near });
             parents.push(parent);
         }
         let round_trip_ms = |a: usize, b: usize| {

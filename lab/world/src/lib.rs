@@ -13,6 +13,7 @@ mod placement;
 mod rates;
 mod scale;
 mod select;
+mod sites;
 mod stalls;
 mod world;
 

@@ -3,14 +3,14 @@
 //! A datagram waits in its sender's [`Queue`] and, if it leaves the city, in the city's. Then
 //! [`Links::transit`] loses or delays it, and it waits in the queues at the other end.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use crate::select::Selector;
 use crate::{Fault, FaultKind, LinkFault, Result, World, mix, ms_to_ns};
 
 /// The UDP and IPv4 headers, which take up room on a link.
 pub const HEADER_BYTES: usize = 28;
-/// Of each server, and of each city's wide-area link, each way.
+/// Of each server, and of most cities' wide-area links, each way.
 pub const LINK_MBIT_S: f64 = 1000.0;
 
 /// A queue holds this much sending time, and drops what arrives when it is full.
@@ -70,6 +70,8 @@ pub struct LinkQuality {
 pub struct Links {
     world: Arc<World>,
     city_of: Arc<[u32]>,
+    /// Of each city's own spells of loss.
+    ticks_ns: Arc<[Option<NonZeroU64>]>,
     seed: u64,
     faults: Vec<Scheduled>,
 }
@@ -85,18 +87,32 @@ struct Scheduled {
 
 #[derive(Clone, Copy, Debug)]
 enum Effect {
-    Loss { chance: f64 },
-    Spells { chance: f64, tick_ns: u64 },
-    Partition { one_way: bool },
-    Delay { ns: u64, jitter_ns: u64, everywhere: bool },
-    Bandwidth { mbit_s: f64 },
-    Mtu { bytes: usize },
+    /// Without a tick, datagrams are lost one by one.
+    Loss {
+        chance: f64,
+        tick_ns: Option<NonZeroU64>,
+    },
+    Partition {
+        one_way: bool,
+    },
+    Delay {
+        ns: u64,
+        jitter_ns: u64,
+        is_within: bool,
+    },
+    Bandwidth {
+        mbit_s: f64,
+    },
+    Mtu {
+        bytes: usize,
+    },
 }
 
 impl Links {
     pub fn new(world: &World, seed: u64) -> Self {
         let city_of = world.nodes().iter().map(|node| node.city as u32).collect();
-        Self { world: Arc::new(world.clone()), city_of, seed, faults: Vec::new() }
+        let ticks_ns = world.cities().iter().map(|city| tick_ns(city.burst_ms)).collect();
+        Self { world: Arc::new(world.clone()), city_of, ticks_ns, seed, faults: Vec::new() }
     }
 
     /// Schedules a fault from its `at_ms`. Faults of nodes are not the links' business, and are ignored.
@@ -105,9 +121,7 @@ impl Links {
         let only = |place: &str| self.world.selector(place).map(|selector| vec![(selector, 1)]);
         let (mut selectors, effect) = match kind {
             LinkFault::Loss { place, percent, burst_ms } => {
-                let chance = percent / 100.0;
-                let spells = |ms| Effect::Spells { chance, tick_ns: ms_to_ns(ms / TICKS_PER_SPELL).max(1) };
-                (only(place)?, burst_ms.map_or(Effect::Loss { chance }, spells))
+                (only(place)?, Effect::Loss { chance: percent / 100.0, tick_ns: tick_ns(*burst_ms) })
             }
             LinkFault::Partition { sides, one_way } => {
                 let mut selectors = Vec::new();
@@ -119,12 +133,11 @@ impl Links {
                 }
                 (selectors, Effect::Partition { one_way: *one_way })
             }
-            LinkFault::Delay { place, ms, jitter_ms } => {
-                let everywhere = self.world.selector(place)? == Selector::All;
-                (
-                    only(place)?,
-                    Effect::Delay { ns: ms_to_ns(*ms), jitter_ns: ms_to_ns(*jitter_ms), everywhere },
-                )
+            LinkFault::Delay { place, to, ms, jitter_ms } => {
+                let (near, far) = (self.world.selector(place)?, to.as_deref().unwrap_or("all"));
+                let (ns, jitter_ns) = (ms_to_ns(*ms), ms_to_ns(*jitter_ms));
+                let far = self.world.selector(far)?;
+                (vec![(near, 1), (far, 2)], Effect::Delay { ns, jitter_ns, is_within: near == far })
             }
             LinkFault::Bandwidth { place, mbit_s } => (only(place)?, Effect::Bandwidth { mbit_s: *mbit_s }),
             LinkFault::Mtu { place, bytes } => (only(place)?, Effect::Mtu { bytes: (*bytes).into() }),
@@ -174,8 +187,10 @@ impl Links {
         for fault in self.in_force(now_ns) {
             let touched = fault.sides[from] != 0 || fault.sides[to] != 0;
             let lost = match fault.effect {
-                Effect::Loss { chance } => touched && random.f64() < chance,
-                Effect::Spells { .. } => self.has_spell(fault, from, to, now_ns),
+                Effect::Loss { chance, .. } => {
+                    touched
+                        && self.has_spell(fault, from, to, now_ns).unwrap_or_else(|| random.f64() < chance)
+                }
                 Effect::Mtu { bytes } => touched && packet_bytes > bytes,
                 Effect::Partition { .. } => fault.cuts(from, to),
                 Effect::Delay { ns, jitter_ns, .. } => {
@@ -200,7 +215,7 @@ impl Links {
         for fault in self.in_force(now_ns) {
             let touched = fault.sides[from] != 0 || fault.sides[to] != 0;
             match fault.effect {
-                Effect::Loss { chance } | Effect::Spells { chance, .. } if touched => kept *= 1.0 - chance,
+                Effect::Loss { chance, .. } if touched => kept *= 1.0 - chance,
                 Effect::Mtu { bytes } if touched && packet_bytes > bytes => kept = 0.0,
                 Effect::Partition { .. } if fault.cuts(from, to) => kept = 0.0,
                 Effect::Delay { ns, jitter_ns, .. } if fault.delays(from, to, from_city != to_city) => {
@@ -219,17 +234,20 @@ impl Links {
 
     /// Whether a spell of loss takes everything that one node sends straight to another.
     pub fn is_in_spell(&self, from: usize, to: usize, now_ns: u64) -> bool {
-        self.in_force(now_ns).any(|fault| self.has_spell(fault, from, to, now_ns))
+        self.in_force(now_ns).any(|fault| self.has_spell(fault, from, to, now_ns) == Some(true))
     }
 
+    /// There is no answer if the fault's loss does not come in spells on this path.
     #[inline]
-    fn has_spell(&self, fault: &Scheduled, from: usize, to: usize, now_ns: u64) -> bool {
-        let Effect::Spells { chance, tick_ns } = fault.effect else { return false };
+    fn has_spell(&self, fault: &Scheduled, from: usize, to: usize, now_ns: u64) -> Option<bool> {
+        let Effect::Loss { chance, tick_ns } = fault.effect else { return None };
         let (nodes, from_city, to_city) = (self.city_of.len(), self.city_of(from), self.city_of(to));
+        let of_cities =
+            || self.ticks_ns[from_city].max(self.ticks_ns[to_city]).filter(|_| from_city != to_city);
+        let tick_ns = tick_ns.or_else(of_cities)?.get();
         let (a, b) = if from_city == to_city { (from, to) } else { (nodes + from_city, nodes + to_city) };
-        let pair = (a.min(b) as u64) << 32 | a.max(b) as u64;
-        (fault.sides[from] != 0 || fault.sides[to] != 0)
-            && in_spell(mix(self.seed ^ fault.start_ns ^ tick_ns, pair), now_ns / tick_ns, chance)
+        let link = mix(self.seed ^ fault.start_ns ^ tick_ns, (a.min(b) as u64) << 32 | a.max(b) as u64);
+        Some((fault.sides[from] != 0 || fault.sides[to] != 0) && in_spell(link, now_ns / tick_ns, chance))
     }
 
     /// Whether a client in `city`, such as a publisher, can talk both ways with a node.
@@ -240,7 +258,7 @@ impl Links {
 
     #[inline]
     pub fn wide_area_mbit_s(&self, city: usize, now_ns: u64) -> f64 {
-        self.in_force(now_ns).fold(LINK_MBIT_S, |least, fault| match fault.effect {
+        self.in_force(now_ns).fold(self.world.cities()[city].mbit_s, |least, fault| match fault.effect {
             Effect::Bandwidth { mbit_s } if fault.sides[self.city_of.len() + city] != 0 => least.min(mbit_s),
             _ => least,
         })
@@ -255,8 +273,9 @@ impl Links {
 impl Scheduled {
     #[inline]
     fn delays(&self, from: usize, to: usize, is_wide_area: bool) -> bool {
-        let Effect::Delay { everywhere, .. } = self.effect else { return false };
-        self.sides[from] != self.sides[to] || (everywhere && is_wide_area)
+        let Effect::Delay { is_within, .. } = self.effect else { return false };
+        let (sender, receiver) = (self.sides[from], self.sides[to]);
+        sender != 0 && receiver != 0 && (sender != receiver || is_within && is_wide_area)
     }
 
     fn cuts(&self, from: usize, to: usize) -> bool {
@@ -264,6 +283,10 @@ impl Scheduled {
         let (sender, receiver) = (self.sides[from], self.sides[to]);
         sender != 0 && receiver != 0 && sender != receiver && (!one_way || sender == 1)
     }
+}
+
+fn tick_ns(burst_ms: Option<f64>) -> Option<NonZeroU64> {
+    NonZeroU64::new(ms_to_ns(burst_ms? / TICKS_PER_SPELL).max(1))
 }
 
 /// Gilbert's two-state chain, evaluated without state. At random ticks the link draws its state afresh,

@@ -6,7 +6,7 @@ use std::path::Path;
 use serde::Deserialize;
 
 use crate::world::Map;
-use crate::{City, Continent, Error, Result, World};
+use crate::{City, Continent, Error, LINK_MBIT_S, Result, World};
 
 pub(crate) const MAX_SERVERS: usize = 1_000_000;
 const COLUMNS: &str = "city,continent,lat,lon,servers,intake";
@@ -155,7 +155,8 @@ fn parse_city(header: &csv::StringRecord, cells: &csv::StringRecord) -> Result<C
         other => return Err(Error(format!("intake is 0 or 1, not `{other}`"))),
     };
     let name = row.name.unwrap_or(row.city);
-    Ok(City { id, name, continent, lat: row.lat, lon: row.lon, servers: row.servers as usize, intake })
+    let (lat, lon, servers) = (row.lat, row.lon, row.servers as usize);
+    Ok(City { id, name, continent, lat, lon, servers, intake, mbit_s: LINK_MBIT_S, burst_ms: None })
 }
 
 fn parse_round_trips(text: &str, cities: &[City]) -> Result<Vec<Vec<f64>>> {

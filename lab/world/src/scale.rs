@@ -13,9 +13,7 @@ impl World {
     /// The same world with exactly `servers` servers. It keeps every intake, and every continent as long
     /// as there is a server for each. Cities keep their numbers, even those left with no server.
     pub fn scaled(&self, servers: usize) -> Result<Self> {
-        if !(1..=MAX_SERVERS).contains(&servers) {
-            return Err(Error(format!("--servers is from 1 to {MAX_SERVERS}, not {servers}")));
-        }
+        check_servers(servers)?;
         if servers == self.servers() {
             return Ok(self.clone());
         }
@@ -39,8 +37,15 @@ impl World {
     }
 }
 
+pub(crate) fn check_servers(servers: usize) -> Result<()> {
+    match servers {
+        1..=MAX_SERVERS => Ok(()),
+        _ => Err(Error(format!("--servers is from 1 to {MAX_SERVERS}, not {servers}"))),
+    }
+}
+
 /// Huntington and Hill's method: one each, heaviest first, and then in proportion.
-fn apportion(total: usize, weights: &[usize]) -> Vec<usize> {
+pub(crate) fn apportion(total: usize, weights: &[usize]) -> Vec<usize> {
     let mut shares = vec![0; weights.len()];
     for _ in 0..total {
         let claim = |index: usize| {

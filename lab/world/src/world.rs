@@ -56,6 +56,10 @@ pub struct City {
     /// Zero in a city that scaling has emptied. Workloads and faults may still name it.
     pub servers: usize,
     pub intake: bool,
+    /// Of its wide-area link, each way.
+    pub mbit_s: f64,
+    /// Whatever its wide-area paths lose, they lose in spells of about this length.
+    pub burst_ms: Option<f64>,
 }
 
 impl City {

@@ -87,7 +87,7 @@ pub async fn run(stage: &Arc<Stage>, blueprint: &Blueprint) -> Census {
         let city = blueprint.world.nodes()[watcher.cost.node].city;
         for (second, [datagrams, bytes]) in (0..).zip(watcher.received) {
             let total =
-                traffic.entry((city, second)).or_insert(Traffic { city, second, datagrams: 0, bytes: 0 });
+                traffic.entry((city, second)).or_insert(Traffic { city, second, ..Traffic::default() });
             total.datagrams += datagrams.round() as u64;
             total.bytes += bytes.round() as u64;
         }
@@ -153,6 +153,7 @@ impl Watcher {
         }
         if from_us >= 0 && at_us <= self.load_us && !restarted {
             self.cost.note_sent(used.total("bytes_sent"), used.node_seconds);
+            self.cost.peak_thread_cpu = self.cost.peak_thread_cpu.max(used.peak_protocol_cpu);
             self.roles.0.entry(role_name(node.role).into()).or_default().merge(used);
         }
     }

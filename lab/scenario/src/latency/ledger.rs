@@ -4,7 +4,7 @@ use larkspur_protocol::MAX_FRAME_PURGES;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Micros, PUBLISHERS, Plan, SavedId};
+use crate::{Attempt, Micros, Plan, SavedId};
 
 /// Positions are dense, so frames are kept in pages and only pages are hashed.
 pub(super) const PAGE_FRAMES: usize = 256;
@@ -63,10 +63,17 @@ pub(super) struct Entry {
     pub is_watched: bool,
 }
 
+impl Entry {
+    pub fn purges(&self) -> u64 {
+        self.arrivals.iter().map(|arrival| u64::from(arrival.purges)).sum()
+    }
+}
+
 /// One for a whole run. Its size follows the number of requests, not of purges or servers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     watched: FxHashSet<u64>,
+    usual_publishers: u32,
     places: FxHashMap<u64, usize>,
     /// The page at each place.
     pub(super) pages: Vec<u64>,
@@ -75,7 +82,8 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(plan: &Plan) -> Self {
-        Self { watched: plan.readers.watched.clone(), ..Self::default() }
+        let usual_publishers = plan.scenario.usual_publishers();
+        Self { watched: plan.readers.watched.clone(), usual_publishers, ..Self::default() }
     }
 
     /// Ignores an attempt that was not acknowledged.
@@ -94,7 +102,7 @@ impl Ledger {
             entry.intake = attempt.intake as u8;
             entry.is_watched |= self.watched.contains(&attempt.request);
 
-            let is_heavy = attempt.publisher >= PUBLISHERS;
+            let is_heavy = attempt.publisher >= self.usual_publishers;
             let arrival = Arrival { arrived_us, travel_us, purges: places.len() as u32, is_heavy };
             let cell =
                 |it: &Arrival| (it.arrived_us / MERGE_US, Micros::from(it.travel_us) / MERGE_US, it.is_heavy);

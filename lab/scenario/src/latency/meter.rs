@@ -228,6 +228,11 @@ impl Meter {
                 server.tally.before_fault.add_to(latency_us.map(bin), arrival.purges.into());
             }
         }
+        if reach == Reach::Both {
+            server
+                .tally
+                .add_floor(self.physics.floor_us(intake, server.node, entry.first_us), entry.purges());
+        }
         let own = match reach {
             Reach::Both => &mut server.tally.fair,
             Reach::TailOnly => &mut server.tally.distant,
@@ -266,7 +271,7 @@ fn keep_longer(longest_us: &mut Range<Micros>, span_us: Range<Micros>) {
 
 impl Server {
     fn catch_up(&mut self, entry: &Entry, at_us: Micros, end_us: Micros) {
-        let purges: u64 = entry.arrivals.iter().map(|arrival| u64::from(arrival.purges)).sum();
+        let purges = entry.purges();
         let took_us = self.standing.time_to_catch_up(entry.first_us, at_us.min(end_us));
         self.tally.missed[usize::from(entry.intake)] += purges;
         self.tally.slowest_catch_up_us = self.tally.slowest_catch_up_us.max(took_us);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use larkspur_protocol::MAX_INTAKES;
-use larkspur_world::Continent;
+use larkspur_world::{Continent, Percentiles};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::PAGE_FRAMES;
@@ -33,6 +33,8 @@ impl Zone {
 pub(crate) struct ServerTally {
     /// Purges that could have met both limits of the speed promise.
     pub fair: Histogram,
+    /// How many of those had each floor, under the faults in force.
+    pub floors_us: Vec<(Micros, u64)>,
     /// Those whose fastest path allowed only the limit on p99.9.
     pub distant: Histogram,
     /// Those that could have met neither, although it was connected.
@@ -53,6 +55,19 @@ pub(crate) struct ServerTally {
 }
 
 impl ServerTally {
+    #[inline]
+    pub(super) fn add_floor(&mut self, floor_us: Micros, purges: u64) {
+        match self.floors_us.iter_mut().find(|(known_us, _)| *known_us == floor_us) {
+            Some((_, total)) => *total += purges,
+            None => self.floors_us.push((floor_us, purges)),
+        }
+    }
+
+    /// The least p95 that any system could have given its fair purges.
+    pub fn floor_ms(&self) -> f64 {
+        Percentiles::weighted(self.floors_us.iter().map(|&(us, purges)| (us as f64 / 1e3, purges as f64))).p95
+    }
+
     /// The purges to which some part of the speed promise applies.
     pub fn promised(&self) -> Histogram {
         [&self.fair, &self.distant].into_iter().sum()

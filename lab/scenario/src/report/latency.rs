@@ -59,8 +59,13 @@ pub struct CityLatency {
     pub name: String,
     pub continent: Continent,
     pub servers: usize,
+    pub mbit_s: f64,
+    pub burst_ms: Option<f64>,
     pub latency_ms: Quantiles,
     pub floor_ms: Quantiles,
+    /// The p95 that `fast` judges, on the server where it is farthest over the floor that the faults left.
+    pub judged_p95_ms: Figure,
+    pub over_own_floor_ms: Figure,
 }
 
 /// This share of pairs took no longer than this.
@@ -130,18 +135,28 @@ fn confirmations(record: &Record) -> Histogram {
 
 fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency> {
     let mut latencies = vec![Histogram::default(); plan.world.cities().len()];
+    let mut worst_ms = vec![[f64::NAN; 2]; latencies.len()];
     for (&server, tally) in &record.tally.servers {
-        latencies[plan.world.nodes()[server].city].merge(&tally.measured());
+        let (city, p95) = (plan.world.nodes()[server].city, tally.due_promptly().quantile_ms(0.95));
+        latencies[city].merge(&tally.measured());
+        let ([_, most_over], over) = (worst_ms[city], p95 - tally.floor_ms());
+        if most_over.is_nan() || over > most_over {
+            worst_ms[city] = [p95, over];
+        }
     }
-    let rows = plan.world.cities().iter().zip(&latencies).zip(floors);
+    let rows = plan.world.cities().iter().zip(&latencies).zip(floors.iter().zip(worst_ms));
     let mut cities: Vec<_> = (rows.filter(|((city, _), _)| city.servers > 0))
-        .map(|((city, latency), &floor)| CityLatency {
+        .map(|((city, latency), (&floor, [p95, over]))| CityLatency {
             city: city.id.clone(),
             name: city.name.clone(),
             continent: city.continent,
             servers: city.servers,
+            mbit_s: city.mbit_s,
+            burst_ms: city.burst_ms,
             latency_ms: latency.into(),
             floor_ms: floor,
+            judged_p95_ms: Figure(p95),
+            over_own_floor_ms: Figure(over),
         })
         .collect();
     cities.sort_by(|a, b| b.latency_ms.p95.0.max(0.0).total_cmp(&a.latency_ms.p95.0.max(0.0)));

@@ -77,6 +77,9 @@ pub struct Report {
     pub servers_unconfirmed: usize,
     pub datagrams_per_server_s: Figure,
     pub bytes_per_purge_per_server: Figure,
+    pub wide_area_bytes_per_purge_per_city: Figure,
+    /// Of a core, in any one second of the load.
+    pub busiest_intake_thread_percent: Figure,
     /// The node that sent the most in any one second of the load, and how much.
     pub busiest_sender: Option<String>,
     pub busiest_sender_mbit_s: Figure,
@@ -121,12 +124,13 @@ impl Report {
         let load_s = (plan.load_us as usize).div_ceil(SECOND as usize);
         let under_load = Slice::new(plan, record, 0..load_s, |_| true);
         let edges = record.nodes.iter().filter(|cost| plan.servers().contains(&cost.node));
+        let intakes = record.nodes.iter().filter(|cost| !plan.servers().contains(&cost.node));
         let senders = record.nodes.iter().filter(|cost| cost.peak_sent_mbit_s > 0.0);
         let busiest = senders.max_by(|a, b| a.peak_sent_mbit_s.total_cmp(&b.peak_sent_mbit_s));
         harness.notes.extend(plan.notes.iter().cloned());
         harness.warnings.extend(doubts(plan, record, purges_offered));
         let missing =
-            record.tally.servers.iter().filter(|(_, tally)| misses_fast(tally)).map(|(&node, _)| node);
+            record.tally.servers.iter().filter(|(_, tally)| misses_fast(plan, tally)).map(|(&node, _)| node);
         let missing_on_starved_machines =
             missing.clone().filter(|it| harness.starved_nodes.contains(it)).count();
         let (mut missing_by_city, mut missing_by_lead) = (BTreeMap::new(), BTreeMap::new());
@@ -158,6 +162,10 @@ impl Report {
             datagrams_per_server_s: under_load.datagrams_per_server_s,
             bytes_per_purge_per_server: Figure(
                 under_load.bytes_per_server_s.0 * load_s as f64 / purges_acknowledged as f64,
+            ),
+            wide_area_bytes_per_purge_per_city: phases::wide_area_bytes(plan, record, 0..load_s),
+            busiest_intake_thread_percent: Figure(
+                intakes.map(|cost| cost.peak_thread_cpu * 100.0).fold(f64::NAN, f64::max),
             ),
             busiest_sender: busiest.map(|cost| plan.node_name(cost.node).to_owned()),
             busiest_sender_mbit_s: Figure(busiest.map_or(f64::NAN, |cost| cost.peak_sent_mbit_s)),

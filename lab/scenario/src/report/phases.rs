@@ -52,6 +52,7 @@ pub struct Phase {
     pub region: Slice,
     pub elsewhere: Slice,
     pub continents: BTreeMap<Continent, Slice>,
+    pub wide_area_bytes_per_purge_per_city: Figure,
     /// Latency without the purges of the heavy publishers, if the scenario has any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub other_publishers: Option<Quantiles>,
@@ -62,6 +63,17 @@ impl Phase {
     pub(super) fn slices(&self) -> impl Iterator<Item = &Slice> {
         [&self.region, &self.elsewhere].into_iter().chain(self.continents.values())
     }
+}
+
+/// All that left any city in these seconds, for each city with nodes and each purge that arrived and was acknowledged.
+pub(super) fn wide_area_bytes(plan: &Plan, record: &Record, seconds: Range<usize>) -> Figure {
+    let traffic = record.traffic.iter().filter(|it| seconds.contains(&(it.second as usize)));
+    let bytes: Option<u64> = traffic.map(|it| it.wide_area_bytes).sum();
+    let is_within = |(_, arrived_us): (_, Micros)| seconds.contains(&((arrived_us / SECOND) as usize));
+    let saved = record.attempts.iter().filter(|attempt| attempt.saved().is_some_and(is_within));
+    let purges: u64 = saved.map(|attempt| u64::from(attempt.purges)).sum();
+    let cities = plan.world.cities().iter().filter(|city| city.has_nodes()).count();
+    Figure(bytes.map_or(f64::NAN, |bytes| bytes as f64 / purges as f64 / cities as f64))
 }
 
 pub(super) fn phases(plan: &Plan, record: &Record) -> BTreeMap<String, Phase> {
@@ -76,6 +88,7 @@ pub(super) fn phases(plan: &Plan, record: &Record) -> BTreeMap<String, Phase> {
             all: slice(&|_| true),
             region: slice(&|zone| zone.in_region),
             elsewhere: slice(&|zone| !zone.in_region),
+            wide_area_bytes_per_purge_per_city: wide_area_bytes(plan, record, from_s as usize..to_s as usize),
             other_publishers: (plan.scenario.has_heavy_publishers())
                 .then(|| (&record.tally.other_publishers(from_s as usize..to_s as usize)).into()),
             continents: continents.iter().map(|&it| (it, slice(&|zone| zone.continent == it))).collect(),

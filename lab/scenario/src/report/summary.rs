@@ -134,6 +134,17 @@ impl Report {
                 format!("{} of those that miss it", self.missing_on_starved_machines),
             ));
         }
+        if self.wide_area_bytes_per_purge_per_city.0.is_finite() {
+            let phases = self.phases_in_order().into_iter();
+            let phases =
+                phases.map(|(name, it)| format!(", {name} {}", it.wide_area_bytes_per_purge_per_city));
+            let (bytes, phases) = (self.wide_area_bytes_per_purge_per_city, String::from_iter(phases));
+            facts.push(("between cities", format!("{bytes} bytes for each purge and city{phases}")));
+        }
+        facts.push((
+            "intakes' busiest thread",
+            format!("{:.0}% of a core", self.busiest_intake_thread_percent),
+        ));
         facts.push((
             "changes of role",
             format!("{} in all, {} at most at one server", self.role_changes, self.most_role_changes),

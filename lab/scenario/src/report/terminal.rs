@@ -4,10 +4,13 @@ use std::fmt::{Display, Error, Formatter, Result};
 
 use serde::Serialize;
 
+use super::latency::CityLatency;
 use super::summary::{count, outcome};
 use super::{Figure, Quantiles, Report};
 
 const MAX_LIST_LINES: usize = 20;
+/// Beside those in which a server misses the speed promise.
+const WORST_SITES: usize = 3;
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
@@ -19,7 +22,8 @@ impl Display for Report {
         write_list(out, "Changes", &self.changes)?;
         self.write_latency(out)?;
         writeln!(out)?;
-        self.facts().into_iter().try_for_each(|(name, fact)| writeln!(out, "{name:<22}{fact}"))?;
+        self.facts().into_iter().try_for_each(|(name, fact)| writeln!(out, "{name:<25}{fact}"))?;
+        self.write_sites(out)?;
         self.write_phases(out)?;
         self.write_checks(out)?;
         self.write_goals(out)?;
@@ -55,6 +59,33 @@ impl Report {
             let floor = floor.map_or_else(String::new, |floor| format!("        {}", cells(floor)));
             writeln!(out, "{name:<width$}{}{floor}", cells(measured))
         })
+    }
+
+    fn write_sites(&self, out: &mut Formatter<'_>) -> Result {
+        let missing = |city: &String| self.missing_by_city.get(city).copied().unwrap_or(0);
+        let mut sites =
+            Vec::from_iter(self.latency.cities.iter().filter(|it| !it.over_own_floor_ms.0.is_nan()));
+        sites.sort_by(|a, b| b.over_own_floor_ms.0.total_cmp(&a.over_own_floor_ms.0));
+        let Some(median) = sites.get(sites.len() / 2).map(|site| site.over_own_floor_ms) else {
+            return Ok(());
+        };
+        sites.sort_by_key(|site| missing(&site.city) == 0);
+        writeln!(
+            out,
+            "\n{:<34}  servers   miss   Mbit/s   spells, ms   p95, ms   over own floor",
+            "Worst sites"
+        )?;
+        for site in sites.iter().take(MAX_LIST_LINES.min(self.missing_by_city.len() + WORST_SITES)) {
+            let CityLatency { name, servers, mbit_s, judged_p95_ms, over_own_floor_ms, .. } = site;
+            let (missing, spells) = (missing(&site.city), Figure(site.burst_ms.unwrap_or(f64::NAN)));
+            write!(out, "{name:<34}{servers:9}{missing:7}{mbit_s:9}{spells:13.0}")?;
+            writeln!(out, "{judged_p95_ms:10}{over_own_floor_ms:17}")?;
+        }
+        let (all, with_misses) = (sites.len(), self.missing_by_city.len());
+        writeln!(
+            out,
+            "Servers miss at {with_misses} of {all} sites. The median site is {median} ms over its floor."
+        )
     }
 
     fn write_phases(&self, out: &mut Formatter<'_>) -> Result {

@@ -4,6 +4,7 @@ mod chaos;
 mod chaos_episodes;
 mod chaos_faults;
 mod chaos_table;
+mod incidents;
 mod places;
 mod reduce;
 #[cfg(test)]
@@ -44,6 +45,8 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "thin-fleet",
     "thin-transit",
     "thin-city",
+    "thin-cities",
+    "cable-cut",
     "lossy-transit",
     "jittery-transit",
     "slow-servers",
@@ -56,7 +59,8 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "tight-bound",
     "changes",
     "chaos",
-    "stretch"
+    "stretch",
+    "large"
 ];
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -73,6 +77,11 @@ pub struct Scenario {
     intakes: Vec<String>,
     /// A world with fewer cities is grown to this many.
     cities: Option<usize>,
+    /// The servers are spread over very uneven sites, which are drawn from the seed.
+    #[serde(default)]
+    uneven: bool,
+    /// A server's p95 may be this much over its own floor, if that is later than the promise.
+    pub(crate) over_floor_ms: Option<f64>,
     /// Where `@burst` is, if the world has that city.
     pub(crate) burst_city: Option<String>,
     /// Where `@region` is, if that continent can be cut off.
@@ -87,7 +96,7 @@ pub struct Scenario {
     /// In the simulator, intakes on empty disks do not know that their network is new, as deployed ones do not.
     #[serde(default)]
     pub(crate) may_be_restored: bool,
-    /// The table starts with at least this many publishers.
+    /// The table starts with at least this many publishers. In an uneven world they scale with the servers.
     #[serde(default)]
     publishers: u32,
     /// Of `p0`, `p1` and so on, at the start.
@@ -97,6 +106,8 @@ pub struct Scenario {
     changes: Vec<Wish>,
     #[serde(skip_serializing)]
     chaos: Option<chaos::Chaos>,
+    #[serde(default, skip_serializing)]
+    incidents: incidents::Incidents,
     #[serde(default, rename = "load")]
     loads: Vec<Load>,
     #[serde(default, rename = "fault")]
@@ -214,21 +225,38 @@ impl Scenario {
             let has_one_limit = goal.at_most.is_some() != goal.at_least.is_some();
             ensure!(has_one_limit, "the goal `{}` takes either `at_most` or `at_least`", goal.what);
         }
+        check_range("`over_floor_ms`", self.over_floor_ms, 0.0, 1000.0)?;
+        self.incidents.check()?;
         self.chaos.as_ref().map_or(Ok(()), chaos::Chaos::check)?;
         Ok(self)
     }
 
     /// The world to run on. Chaos draws it, and the load and faults with it.
     pub(crate) fn prepare(&mut self, args: &Args) -> Result<World> {
-        match self.chaos.take() {
-            Some(chaos) => chaos.draw(self, args),
-            None => {
-                let world = World::open(args.world.as_deref(), None)?.grown(self.cities.unwrap_or(0))?;
-                let servers = args.servers.or(self.servers).unwrap_or(world.servers());
-                let intakes = if args.intakes.is_empty() { &self.intakes } else { &args.intakes };
-                place_intakes(world.scaled(servers)?, intakes)
-            }
+        let world = match self.chaos.take() {
+            Some(chaos) => chaos.draw(self, args)?,
+            None => self.world(args)?,
+        };
+        if let Some(nominal) = self.servers.filter(|_| self.uneven) {
+            self.publishers =
+                (self.publishers as usize * world.servers().min(nominal) / nominal.max(1)) as u32;
+            self.servers = Some(world.servers());
         }
+        let (incidents, load_s) = (std::mem::take(&mut self.incidents), args.seconds.unwrap_or(self.seconds));
+        self.faults.extend(incidents.draw(&world, self.seconds, load_s, args.seed));
+        Ok(world)
+    }
+
+    fn world(&self, args: &Args) -> Result<World> {
+        let (world, cities) = (World::open(args.world.as_deref(), None)?, args.cities.or(self.cities));
+        let servers = args.servers.or(self.servers);
+        let world = if self.uneven {
+            world.uneven(servers.unwrap_or(world.servers()), cities, args.seed)?
+        } else {
+            let world = world.grown(cities.unwrap_or(0))?;
+            world.scaled(servers.unwrap_or(world.servers()))?
+        };
+        place_intakes(world, if args.intakes.is_empty() { &self.intakes } else { &args.intakes })
     }
 
     /// Carries out `--stalls`, `--cores` and `--group`.
@@ -248,6 +276,11 @@ impl Scenario {
                 fault.insert("group".to_owned(), group.into());
             }
         }
+    }
+
+    /// How many the load is drawn from. Heavy publishers are numbered after them.
+    pub(crate) fn usual_publishers(&self) -> u32 {
+        self.publishers.max(PUBLISHERS)
     }
 
     pub(crate) fn has_heavy_publishers(&self) -> bool {
@@ -274,6 +307,7 @@ impl Scenario {
                     sources.len(),
                     city,
                     load,
+                    self.usual_publishers(),
                     load.purges_per_s * scale * share,
                     stretch_us(from_ms)..to_us,
                     args.seed,
@@ -317,7 +351,8 @@ impl Scenario {
         // A roster is a version of the table, and never the first.
         let changes_intakes =
             self.faults.iter().any(|it| it.get("fault").and_then(|it| it.as_str()) == Some("remove"));
-        Table::new(self.publishers.max(changes_intakes.into()), self.staleness_bounds_s.clone(), wishes)
+        let size = if self.uneven { 0 } else { self.publishers };
+        Table::new(size.max(changes_intakes.into()), self.staleness_bounds_s.clone(), wishes)
     }
 
     pub(crate) fn stretch_phases(&mut self, load_us: Micros) {

@@ -7,7 +7,7 @@ use std::sync::{Mutex, PoisonError};
 use anyhow::Result;
 use larkspur_protocol::MAX_INTAKES;
 use larkspur_types::Purge;
-use larkspur_world::{FaultKind, LinkFault, NodeFault, PROMISE_MS, World};
+use larkspur_world::{FaultKind, LINK_MBIT_S, LinkFault, NodeFault, PROMISE_MS, World};
 use rustc_hash::FxHashMap;
 
 use super::connectivity;
@@ -46,8 +46,10 @@ pub(crate) struct Physics {
     /// For each intake and node: the fastest path between them when nothing is wrong.
     least_us: Vec<Vec<Micros>>,
     paths: Paths,
-    /// For each intake and group of nodes: what the paths allow as they stand.
-    floors: Vec<Vec<Timeline<Reach>>>,
+    /// For each intake and group of nodes: the fastest path as the faults stand.
+    floors_us: Vec<Vec<Timeline<Micros>>>,
+    /// A purge with a longer path is left out of p95. None is if that limit follows each server's own floor.
+    prompt_us: Micros,
     /// By intake and time of arrival, for each group: what a flood achieves.
     floods: Mutex<FxHashMap<(usize, Micros), Vec<Reach>>>,
 }
@@ -70,7 +72,7 @@ fn holds_up(fault: &ScheduledFault, at_us: Micros) -> bool {
 }
 
 impl Physics {
-    pub fn new(world: &World, schedule: &Schedule, offered: &Offered) -> Result<Self> {
+    pub fn new(world: &World, schedule: &Schedule, offered: &Offered, follows_floors: bool) -> Result<Self> {
         let Schedule { faults, links, .. } = schedule;
         let standing_under = |faults: &[ScheduledFault], counts: fn(&ScheduledFault) -> bool| {
             let faults = Vec::from_iter(faults.iter().filter(|it| counts(it)).cloned());
@@ -85,7 +87,10 @@ impl Physics {
         // Whether a cap is too thin follows the load.
         let is_cap =
             |it: &&ScheduledFault| matches!(it.fault.kind, FaultKind::Link(LinkFault::Bandwidth { .. }));
-        let is_capped = |&at_us: &Micros| faults.iter().filter(is_cap).any(|cap| cap.overlaps(at_us, at_us));
+        let has_thin_city = world.cities().iter().any(|city| city.mbit_s < LINK_MBIT_S);
+        let is_capped = |&at_us: &Micros| {
+            has_thin_city || faults.iter().filter(is_cap).any(|cap| cap.overlaps(at_us, at_us))
+        };
         changes_us.extend((0..=offered.len() as Micros).map(|second| second * SECOND).filter(is_capped));
 
         let mut paths = Paths::new(Groups::new(world, faults)?);
@@ -128,7 +133,7 @@ impl Physics {
             let mut timelines = vec![Timeline::default(); paths.groups.members.len()];
             for (span_us, floors_ms) in paths.floors_ms(intake) {
                 for (timeline, floor_ms) in timelines.iter_mut().zip(floors_ms) {
-                    timeline.extend(span_us.clone(), Reach::of_floor(floor_ms));
+                    timeline.extend(span_us.clone(), ms_to_us(floor_ms));
                 }
             }
             timelines
@@ -143,7 +148,8 @@ impl Physics {
             presence: standing_under(&unpaused, |_| true)?,
             freezes: schedule.excused_freezes.clone(),
             least_us: world.intakes().iter().map(least_us).collect(),
-            floors: intakes.map(floors).collect(),
+            floors_us: intakes.map(floors).collect(),
+            prompt_us: if follows_floors { TAIL_PROMISE_US } else { PROMISE_US },
             paths,
             floods: Mutex::default(),
         })
@@ -176,6 +182,12 @@ impl Physics {
             _ => 0,
         };
         held_us + self.freezes[server].within(arrived_us + held_us + least_us..applied_us)
+    }
+
+    /// The fastest path that the faults left when a purge arrived.
+    #[inline]
+    pub fn floor_us(&self, intake: usize, server: usize, arrived_us: Micros) -> Micros {
+        self.floors_us[intake][self.paths.groups.of[server]].worst(arrived_us.max(0), arrived_us.max(0))
     }
 
     /// A limit does not bind if the paths were too slow when the purge arrived, or if faults that began
@@ -212,10 +224,10 @@ impl Physics {
         {
             return Reach::Neither;
         }
-        let reach = self.floors[intake][group].worst(at_us, at_us);
+        let reach = self.reach_of(self.floor_us(intake, server, at_us));
         // Floods are costly to work out, and a purge that met its limits has shown that it could.
         let was_prompt = match reach {
-            Reach::Both => applied_us <= arrived_us + PROMISE_US,
+            Reach::Both => applied_us <= arrived_us + self.prompt_us,
             Reach::TailOnly => applied_us <= arrived_us + TAIL_PROMISE_US,
             Reach::Neither => true,
         };
@@ -223,19 +235,19 @@ impl Physics {
             return reach;
         }
         let mut floods = self.floods.lock().unwrap_or_else(PoisonError::into_inner);
-        let flood = || self.paths.flood_ms(intake, span_us).into_iter().map(Reach::of_floor).collect();
+        let flood = || {
+            self.paths.flood_ms(intake, span_us).into_iter().map(|ms| self.reach_of(ms_to_us(ms))).collect()
+        };
         reach.max(floods.entry((intake, at_us)).or_insert_with(flood)[group])
     }
-}
 
-impl Reach {
-    fn of_floor(floor_ms: f64) -> Self {
-        if floor_ms <= PROMISE_MS {
-            Self::Both
-        } else if floor_ms <= (TAIL_PROMISE_US / MILLISECOND) as f64 {
-            Self::TailOnly
+    fn reach_of(&self, floor_us: Micros) -> Reach {
+        if floor_us <= self.prompt_us {
+            Reach::Both
+        } else if floor_us <= TAIL_PROMISE_US {
+            Reach::TailOnly
         } else {
-            Self::Neither
+            Reach::Neither
         }
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use fastrand::Rng;
 use larkspur_world::mix;
 
-use super::{PUBLISHERS, Request};
+use super::Request;
 use crate::Micros;
 use crate::scenario::Load;
 
@@ -20,6 +20,7 @@ const SEQUENCE_BITS: u32 = 40;
 pub(crate) struct Source {
     pub city: usize,
     load: Load,
+    usual_publishers: u32,
     mean_gap_us: f64,
     random: Rng,
     next_id: u64,
@@ -33,6 +34,7 @@ impl Source {
         number: usize,
         city: usize,
         load: &Load,
+        usual_publishers: u32,
         purges_per_s: f64,
         during_us: Range<Micros>,
         seed: u64,
@@ -40,6 +42,7 @@ impl Source {
         let mut source = Self {
             city,
             load: load.clone(),
+            usual_publishers,
             mean_gap_us: 1e6 * f64::from(load.batch) / purges_per_s,
             random: Rng::with_seed(mix(seed, number as u64)),
             next_id: (number as u64) << SEQUENCE_BITS,
@@ -60,8 +63,8 @@ impl Source {
     fn take(&mut self) -> Request {
         let (id, random) = (self.next_id, &mut self.random);
         let publisher = match self.load.publishers {
-            Some(heavy) => PUBLISHERS + random.u32(..heavy),
-            None => zipf(random, PUBLISHERS),
+            Some(heavy) => self.usual_publishers + random.u32(..heavy),
+            None => zipf(random, self.usual_publishers),
         };
         let (by_tag, soft) = (random.f64() < TAG_SHARE, random.f64() < SOFT_SHARE);
         let keys = (0..random.u32(1..2 * self.load.batch))
@@ -106,6 +109,7 @@ pub(super) fn merge(mut sources: Vec<Source>, until_us: Micros) -> impl Iterator
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::PUBLISHERS;
 
     #[test]
     fn ranks_fall_off_as_zipf_says() {

@@ -12,7 +12,8 @@ use larkspur_world::World;
 
 use crate::Micros;
 
-/// Generated load uses the publishers `p0` to `p11999`. Heavy publishers, with a load of their own, come next.
+/// Generated load uses the publishers `p0` to `p11999`, unless the table has more. Heavy publishers, with a load of
+/// their own, come next.
 pub const PUBLISHERS: u32 = 12_000;
 
 #[derive(Clone, Debug, PartialEq)]
