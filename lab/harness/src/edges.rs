@@ -10,7 +10,7 @@ pub struct EdgeArgs {
     /// Makes each edge but a shield this real cache with its agent. Build its module first, with modules/build
     #[arg(long, value_name = "CACHE")]
     pub cache: Option<CacheChoice>,
-    /// Makes the edges of these cities or continents shields, through which all others fetch. Shields are built-in edges
+    /// Makes these edges, or those of these cities or continents, shields, through which all others fetch. Shields are built-in edges
     #[arg(long, value_name = "CITIES", value_delimiter = ',')]
     pub shield: Vec<String>,
 }
@@ -35,7 +35,9 @@ impl Edges {
         let is_edge = |node: &usize| world.nodes()[*node].role == Role::Edge;
         let mut chosen = Vec::new();
         for place in &args.shield {
-            let edges: Vec<_> = world.select(place)?.into_iter().filter(is_edge).collect();
+            let named = world.nodes().iter().position(|node| node.name == *place);
+            let nodes = named.map_or_else(|| world.select(place), |node| Ok(vec![node]))?;
+            let edges: Vec<_> = nodes.into_iter().filter(is_edge).collect();
             ensure!(
                 !edges.is_empty(),
                 "{place} has no edge to be a shield: choose another, or raise --servers"

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use larkspur_harness::{BenchArgs, EdgeArgs, Target, UpArgs};
+use larkspur_harness::{BenchArgs, EdgeArgs, OutageArgs, Target, UpArgs};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +22,8 @@ pub enum Command {
     },
     /// Run a scenario on real processes, on this machine or on many, and check every promise
     Bench(Box<BenchArgs>),
+    /// Measure what an origin of limited capacity and its readers see when the caches stop giving hits
+    Outage(OutageArgs),
 }
 
 impl Command {
@@ -30,6 +32,7 @@ impl Command {
         match self {
             Self::Demo(edges) => larkspur_harness::demo(edges).await?,
             Self::Bench(args) => return larkspur_harness::bench(*args).await,
+            Self::Outage(args) => larkspur_harness::outage(args).await?,
             Self::Up(args) => larkspur_harness::up(args).await?,
             Self::Fault { dir, strike, json } => {
                 println!("{}", larkspur_harness::fault(&dir, &json, strike).await?)
