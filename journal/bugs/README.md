@@ -125,6 +125,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A shield's 304 had another reader's cookie](a-shields-304-had-anothers-cookie.md)
 - [A shield's `vcl_deliver` hid `Vary` from its children](a-shields-vcl-deliver-hid-vary.md)
 - [A shield's copy passed for the reader's own fetch](a-shields-copy-passed-for-a-fetch.md)
+- [An error for two readers cost an unconfirmed Varnish its copy](an-error-hid-a-copy.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
 - [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)

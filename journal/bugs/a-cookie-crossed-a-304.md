@@ -17,7 +17,7 @@ one goes to its own reader, and renews nothing.
 | Let the config judge a 304's cookie | VCL that returns early on `beresp.was_304` stored it for every hit |
 
 **Other headers.** A config may treat a token in any header in the same way, and no rule can tell which are personal. So a read that only the module has revalidated is also shown to
-the config as a hit, which it would have been. VCL that goes by `vcl_miss` instead still takes it for a fetch. [A shield's copy](a-shields-copy-passed-for-a-fetch.md) is treated alike.
+the config as a hit, which it would have been. [A shield's copy](a-shields-copy-passed-for-a-fetch.md) is treated alike.
 
 **Cost.** An operator's own `X-Cache` says `HIT` for such a read. A page that the origin always sends with a cookie is fetched whole where it would have been revalidated, even if the config removes the cookie.
 

@@ -7,8 +7,6 @@
 #include "cache/cache_filter.h"
 #include "vrt_obj.h"
 
-#define H_VARNISH NAME("\012X-Varnish:")
-
 struct fetch {
     /* Together they tell it from every other fetch. */
     const struct busyobj *bo;
@@ -137,15 +135,17 @@ static size_t first_size_of(struct busyobj *bo) {
     return value && sscanf(value, "%6x", &size) == 1 ? size : 0;
 }
 
-static void limit_validators(struct busyobj *bo, const larkspur_gate *gate, struct fetch *state) {
+static void limit_validators(struct busyobj *bo, const struct config *config, struct fetch *state) {
     larkspur_text stamp = stamp_of(bo->wrk, bo->stale_oc);
-    larkspur_finding finding = larkspur_check(gate, &state->request, stamp);
+    larkspur_finding finding = larkspur_check(config->gate, &state->request, stamp);
     ssize_t length;
     const char *head = ObjGetAttr(bo->wrk, bo->stale_oc, OA_HEADERS, &length);
     /* vcl_backend_response runs on its own output at each 304, so whatever it appends piles up. */
     ssize_t growth = length - stamp.length - first_size_of(bo);
     larkspur_validators usable = larkspur_validators_to_send(finding, (larkspur_text){head, length}, growth);
     state->is_in_doubt = finding.verdict == LARKSPUR_UNCONFIRMED;
+    if ((state->is_in_doubt || finding.verdict == LARKSPUR_SOFT_PURGED) && larkspur_vcl_remembers_misses(config->reading))
+        usable = LARKSPUR_NO_VALIDATOR;
     state->refuses_304 |= usable == LARKSPUR_NO_VALIDATOR;
     if (usable != LARKSPUR_ANY_VALIDATOR)
         withhold(bo, H_If_Modified_Since);
@@ -172,7 +172,7 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
     withhold(bo, H_FRONT);
     withhold(bo, H_FORCED);
     if (bo->stale_oc)
-        limit_validators(bo, config_of(priv)->gate, state);
+        limit_validators(bo, config_of(priv), state);
 }
 
 static bool write_demand(VRT_CTX, struct fetch *state) {
@@ -218,7 +218,7 @@ static bool is_for_shield(VRT_CTX, const struct config *config, const struct fet
                      !bo->req && !bo->bereq_body;
     /* With no Host, the shield's backend would supply its own. */
     return state->fetch && !state->shield && can_retry && VRT_r_bereq_backend(ctx) == origin && header(bereq, H_Host) &&
-           !larkspur_vcl_goes_by_reader(config->reading);
+           !larkspur_vcl_goes_by_reader(config->reading) && !larkspur_vcl_remembers_misses(config->reading);
 }
 
 VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield, VCL_BACKEND origin) {

@@ -22,6 +22,7 @@
 #define H_EDGE NAME("\016Larkspur-Edge:")
 #define H_DEMAND NAME("\020Larkspur-Demand:")
 #define H_LABEL NAME("\017Larkspur-Label:")
+#define H_VARNISH NAME("\012X-Varnish:")
 #define H_SENDER NAME("\020Larkspur-Sender:")
 /*
  * A fetch shares nothing but headers with its request. These have the URLs of the lookup, and the hosts that may stand

@@ -21,6 +21,8 @@ struct reader {
     struct objcore *refused;
     /* If not, even a hit may begin a fetch. */
     bool has_fresh_object;
+    /* The request before vcl_miss could change it. NULL until then. */
+    struct http *as_looked_up;
     /* On the object that was served or is being replaced. */
     larkspur_finding finding;
     /* The true req->t_req while that is put forward, and otherwise 0. */
@@ -130,6 +132,10 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
     /* This one would keep the page out of the cache, long after the reason for it was purged. */
     if (object->flags & OC_F_HFP)
         return is_allowed || !finding.is_confirmed ? VCF_DEFAULT : discard(object);
+    /* An error has no validator. The fetch must get the copy that it hides. */
+    if (!is_allowed && finding.verdict == LARKSPUR_UNCONFIRMED &&
+        larkspur_is_passing_failure(HTTP_GetStatusPack(reader->req->wrk, object)))
+        return VCF_CONTINUE;
     /* A forced miss leaves the old object behind the new, and the old may lack the key that was purged. */
     bool is_replaced = reader->refused && !(reader->finding.began && reader->finding.began < finding.began);
     if (finding.is_newer || (is_allowed && !is_replaced)) {
@@ -231,6 +237,15 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     hash_capabilities(ctx);
 }
 
+static struct http *copy_of(const struct http *request) {
+    unsigned size = HTTP_estimate(request->nhd);
+    if (size > room_in(request->ws) / 2)
+        return NULL;
+    struct http *copy = HTTP_create(WS_Alloc(request->ws, size), request->nhd, size);
+    HTTP_Dup(copy, request);
+    return copy;
+}
+
 VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
     struct reader *reader = reader_of(ctx, VCL_MET_MISS | VCL_MET_HIT, "prepare_fetch");
     if (!reader)
@@ -241,7 +256,8 @@ VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
     unset_handover(request);
     if (!reader->gate)
         return true;
-    bool fits = hand_over(reader, request);
+    reader->as_looked_up = copy_of(request);
+    bool fits = reader->as_looked_up && hand_over(reader, request);
     if (!fits)
         VSLb(ctx->vsl, SLT_Error, "larkspur: no room to cache this request: raise http_max_hdr or workspace_client");
     return fits;
@@ -300,23 +316,47 @@ static void add_status(VRT_CTX, const struct reader *reader) {
     add_header(ctx->http_resp, H_CACHE_STATUS, text(status));
 }
 
-/*
- * VCL may give a header only to the reader who fetched it. So a read whose headers are from another's fetch counts as a
- * hit: one that a shield's copy has answered, and one that only the module has revalidated.
- */
-static void show_reuse_as_hit(struct reader *reader) {
-    struct req *req = reader->req;
-    if (req->is_hit || !reader->gate || req->objcore->flags & OC_F_PRIVATE)
-        return;
-    bool is_in_doubt = reader->finding.verdict == LARKSPUR_SOFT_PURGED || reader->finding.verdict == LARKSPUR_UNCONFIRMED;
-    larkspur_finding fetched = larkspur_check(reader->gate, &reader->request, stamp_of(req->wrk, req->objcore));
-    if (!fetched.is_shared && !(is_in_doubt && fetched.is_second_hand))
-        return;
-    req->is_hit = 1;
-    __atomic_add_fetch(&req->objcore->hits, 1, __ATOMIC_RELAXED);
+/* Whether a miss has headers from another reader's fetch: a shield's copy answered it, or only the module revalidated. */
+static bool is_reuse(const larkspur_gate *gate, const struct reader *reader) {
+    const struct req *req = reader->req;
+    if (req->is_hit || req->objcore->flags & OC_F_PRIVATE)
+        return false;
+    /* A rollback forgets the gate, and what the lookup found. */
+    bool is_in_doubt = !reader->gate || reader->finding.verdict == LARKSPUR_SOFT_PURGED ||
+                       reader->finding.verdict == LARKSPUR_UNCONFIRMED;
+    larkspur_finding fetched = larkspur_check(gate, &reader->request, stamp_of(req->wrk, req->objcore));
+    return fetched.is_shared || (is_in_doubt && fetched.is_second_hand);
 }
 
-VCL_VOID vmod_deliver(VRT_CTX) {
+/* VCL may give a header only to the reader who fetched it, so nothing that it can see may tell this read from a hit. */
+static void turn_into_hit(VRT_CTX, struct reader *reader) {
+    struct req *req = reader->req;
+    req->is_hit = 1;
+    req->is_hitmiss = 0;
+    __atomic_add_fetch(&req->objcore->hits, 1, __ATOMIC_RELAXED);
+    /* A hit names the transaction that fetched as well. With an origin's line in front, VCL cannot read this one. */
+    if (http_CountHdr(req->resp, H_VARNISH) == 1) {
+        const char *transaction = header(req->resp, H_VARNISH);
+        http_Unset(req->resp, H_VARNISH);
+        http_PrintfHeader(req->resp, "X-Varnish: %s %s", transaction, transaction);
+    }
+
+    HTTP_Dup(req->http, reader->as_looked_up ? reader->as_looked_up : req->http0);
+    reader->has_fresh_object = true;
+    /* The reply is in the workspace already, and a rollback in vcl_hit must not free it. */
+    req->ws_req = WS_Snapshot(req->ws);
+    VCL_hit_method(req->vcl, req->wrk, req, NULL, NULL);
+    if (VRT_handled(ctx) != VCL_RET_DELIVER && VRT_handled(ctx) != VCL_RET_PASS)
+        return;
+    bool passes = VRT_handled(ctx) == VCL_RET_PASS;
+    /* Only this takes a return back, so that vcl_deliver goes on. */
+    VCL_Req2Ctx(&(struct vrt_ctx){.magic = VRT_CTX_MAGIC}, req);
+    /* vcl_deliver cannot pass. After a restart the read is a true hit, and vcl_hit can. */
+    if (passes)
+        VRT_handling(ctx, VCL_RET_RESTART);
+}
+
+VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
     struct reader *reader = reader_of(ctx, VCL_MET_DELIVER, "deliver");
     if (!reader)
         return;
@@ -329,9 +369,10 @@ VCL_VOID vmod_deliver(VRT_CTX) {
     /* A Larkspur cache in front must keep no reply that lacks its tags, or that a copy may have had a part in. */
     if (hide_lines(ctx->http_resp) || !(req->objcore->flags & OC_F_PRIVATE) || is_assembled || req->restarts)
         http_SetHeader(ctx->http_resp, "Larkspur-Tags: hidden");
-    limit_conditions(req, is_assembled);
     add_status(ctx, reader);
-    show_reuse_as_hit(reader);
+    if (is_reuse(config_of(priv)->gate, reader))
+        turn_into_hit(ctx, reader);
+    limit_conditions(req, is_assembled);
     char name[LARKSPUR_NAME_BYTES];
     size_t length = reader->gate ? larkspur_name(reader->gate, name, sizeof name) : 0;
     if (length)

@@ -11,7 +11,6 @@ from http.server import BaseHTTPRequestHandler
 from typing import ClassVar
 
 import sites
-from known_issue import known_issue
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, OriginServer, Page, eventually, free_port, port_of, send
 from sites import Site
@@ -189,6 +188,18 @@ class Varnish(Children):
         "adds_tag": 'sub vcl_backend_response { set beresp.http.xkey = "added"; }',
         "marks_misses": """sub vcl_miss { set req.http.Missed = "1"; }
             sub vcl_deliver { if (!req.http.Missed) { unset resp.http.Token; } }""",
+        "marks_hits": """sub vcl_hit { set req.http.Hit = "1"; }
+            sub vcl_deliver { if (req.http.Hit) { unset resp.http.Token; } }""",
+        "marks_in_module": """import cookie; sub vcl_miss { cookie.set("missed", "1"); }
+            sub vcl_deliver { if (!cookie.isset("missed")) { unset resp.http.Token; } }""",
+        "marks_after_rollback": """import std; sub vcl_miss { std.rollback(req); set req.http.Missed = "1"; }
+            sub vcl_deliver { if (!req.http.Missed) { unset resp.http.Token; } }""",
+        "counts_transactions": 'sub vcl_deliver { if (resp.http.X-Varnish ~ " ") { unset resp.http.Token; } }',
+        "guards_hits": """import std; sub vcl_hit {
+                if (req.http.User-Agent == "rolls") { std.rollback(req); }
+                if (req.http.User-Agent == "barred") { return (synth(403)); }
+                if (req.http.User-Agent == "passes") { return (pass); }
+            }""",
         "no_grace": "sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }",
         "four_seconds": "sub vcl_backend_response { set beresp.ttl = 4s; set beresp.grace = 0s; set beresp.keep = 1h; }",
         "stale": """sub vcl_backend_response {
@@ -221,19 +232,46 @@ class Varnish(Children):
         self.cluster.purge(urls=["p0.example/canonical"])
         self.assertEqual(child.get(self.path).body, b"2")
 
-    @known_issue("another reader's token")
     def test_vcl_that_goes_by_vcl_miss_keeps_a_token_from_a_shields_copy(self) -> None:
         self.page.headers = {"Token": "alice"}
         tokens = [self.child("marks_misses").get(self.path).headers["Token"] for _ in range(2)]
         self.assertEqual(tokens, ["alice", None], "another reader's token")
 
-    @known_issue("another reader's token")
     def test_vcl_that_goes_by_vcl_miss_keeps_a_token_from_a_revalidation(self) -> None:
         child, self.page.headers = self.child("marks_misses", free_port()), {"Token": "alice"}
         child.get(self.path)
         self.page.headers = {}
         self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
         self.assertIsNone(child.get(self.path).headers["Token"], "another reader's token")
+
+    def test_no_other_sign_of_a_miss_gives_away_a_stored_token(self) -> None:
+        for sign in "marks_hits", "marks_in_module", "marks_after_rollback", "counts_transactions":
+            with self.subTest(sign):
+                path = f"{self.path}/{sign}"
+                page = PAGES[path]
+                page.headers = {"Token": "alice"}
+                alone = self.child(sign, free_port())
+                replies = [each.get(path) for each in (self.child(sign), self.child(sign), alone)]
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                page.headers = {}
+                replies.append(alone.get(path))
+                self.assertEqual({each.status for each in replies}, {200})
+                # A mark in a module cannot be undone, so there each child asks the origin.
+                is_shared = sign != "marks_in_module"
+                tokens = ["alice", None if is_shared else "alice", "alice", None]
+                self.assertEqual([each.headers["Token"] for each in replies], tokens)
+                self.assertEqual(len(page.requests), 4 - is_shared)
+
+    def test_vcl_hit_judges_a_read_that_a_shields_copy_answers(self) -> None:
+        self.child("guards_hits").get(self.path)
+        for agent, status, requests in (
+            ("plain", 200, 1),
+            ("rolls", 200, 1),
+            ("barred", 403, 1),
+            ("passes", 200, 2),
+        ):
+            reply = self.child("guards_hits").get(self.path, **{"User-Agent": agent})
+            self.assertEqual((reply.status, len(self.page.requests)), (status, requests), agent)
 
     def test_a_shields_copy_comes_whole_only_if_its_headers_have_changed(self) -> None:
         first, second, got = self.child(), self.child("shows_304"), []

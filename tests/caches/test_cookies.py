@@ -110,9 +110,7 @@ class Varnish(Cookies):
         vcl = """sub vcl_backend_response {
             if (bereq.http.Newcomer) { set beresp.http.Set-Cookie = bereq.http.Newcomer; }
             return (deliver);
-        }
-        sub vcl_miss { set req.http.Missed = "1"; }
-        sub vcl_deliver { if (!req.http.Missed) { unset resp.http.Set-Cookie; } }"""
+        }"""
         site = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
         PAGES["/from-vcl"] = Page()
         site.warm("/from-vcl")

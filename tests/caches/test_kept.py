@@ -50,7 +50,6 @@ class Varnish(Unconfirmed):
         self.ride_out_errors(readers=1)
         self.assert_kept()
 
-    @known_issue("a body was fetched again")
     def test_an_origin_that_fails_two_readers_at_once_costs_no_body(self) -> None:
         self.ride_out_errors(readers=2)
         self.assert_kept()

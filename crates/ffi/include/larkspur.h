@@ -236,6 +236,8 @@ larkspur_vcl *larkspur_vcl_read(const char *const *sources, size_t count);
 bool larkspur_vcl_goes_by(const larkspur_vcl *vcl, larkspur_text name);
 /* If so, ask no shield. */
 bool larkspur_vcl_goes_by_reader(const larkspur_vcl *vcl);
+/* If so, a miss cannot be turned into a hit, and must get no stored headers. */
+bool larkspur_vcl_remembers_misses(const larkspur_vcl *vcl);
 void larkspur_vcl_free(larkspur_vcl *vcl);
 
 /* Has the shield share its copy only among requests with the same texts. Give it the cache key, before the demand. */

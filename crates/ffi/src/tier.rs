@@ -25,6 +25,11 @@ pub extern "C" fn larkspur_vcl_goes_by_reader(vcl: &Reading) -> bool {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_vcl_remembers_misses(vcl: &Reading) -> bool {
+    vcl.remembers_misses
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_vcl_free(_: Option<Box<Reading>>) {}
 
 #[unsafe(no_mangle)]

@@ -19,6 +19,8 @@ pub struct Reading {
     headers: HashSet<Vec<u8>>,
     /// It reads something of the request that no header shows.
     pub goes_by_reader: bool,
+    /// `vcl_miss` may leave a mark for `vcl_deliver` in another module, where nothing can undo it.
+    pub remembers_misses: bool,
 }
 
 impl Reading {
@@ -26,16 +28,15 @@ impl Reading {
     pub fn of(sources: &[&[u8]]) -> Self {
         let files = Vec::from_iter(sources.iter().map(|source| tokens(source)));
         let subroutines = subroutines(&files);
-        let [response, fetch] =
-            ["vcl_backend_response", "vcl_backend_fetch"].map(|name| reached(&subroutines, name));
-        // A module that both call may have kept something of the request.
-        let filled: HashSet<_> = fetch.iter().copied().filter_map(module_in).collect();
-        let recalls = response.iter().copied().filter_map(module_in).any(|module| filled.contains(module));
+        let [response, fetch, miss, deliver] =
+            ["vcl_backend_response", "vcl_backend_fetch", "vcl_miss", "vcl_deliver"]
+                .map(|name| reached(&subroutines, name));
         let is_of_connection = |token: &[u8]| OF_CONNECTION.iter().any(|start| token.starts_with(start));
         let headers = read_in(&response).filter_map(|token| token.strip_prefix(b"bereq.http."));
         Self {
             headers: headers.map(|name| name.strip_prefix(b"\"").unwrap_or(name).to_vec()).collect(),
-            goes_by_reader: recalls || read_in(&response).any(is_of_connection),
+            goes_by_reader: share_a_module(&fetch, &response) || read_in(&response).any(is_of_connection),
+            remembers_misses: share_a_module(&miss, &deliver),
         }
     }
 
@@ -48,6 +49,12 @@ impl Reading {
 fn read_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
     let before = [&b""[..]].into_iter().chain(code.iter().copied());
     before.zip(code).filter(|(before, _)| !matches!(*before, b"set" | b"unset")).map(|it| *it.1)
+}
+
+/// A module that both call may carry something from one to the other.
+fn share_a_module(earlier: &[&[u8]], later: &[&[u8]]) -> bool {
+    let filled: HashSet<_> = earlier.iter().copied().filter_map(module_in).collect();
+    later.iter().copied().filter_map(module_in).any(|module| filled.contains(module))
 }
 
 /// The module or object of a call that may keep or recall something. A director only picks a backend.

@@ -1,0 +1,10 @@
+# An error for two readers cost an unconfirmed Varnish its copy
+
+**Found** by a model tester of caches. With the agent away and the origin answering 503, a page that two readers asked for at once was fetched whole afterwards.
+
+**Cause.** Varnish stores its own error for a second if readers are waiting. The next lookup refused that as the newest object, and gave it to the fetch as the one to revalidate. It has no validator.
+
+**Fix.** While the gate is unconfirmed, a lookup passes over an error that it may not serve, so the fetch gets the copy behind it.
+Storing no error would have queued the waiting readers one behind another, at an origin that is already failing.
+
+**Test.** `test_an_origin_that_fails_two_readers_at_once_costs_no_body`.
