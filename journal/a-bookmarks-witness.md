@@ -16,3 +16,5 @@ skipped that network's purges. Forty more purges before the agent's return repro
 - Two networks' first frames were alike, and the test failed again when the witness was one. A stream's clock now starts at a random point.
 - Leases were first held back until there was a finding. A witness that died with its intake would then keep an edge unconfirmed, so that went. If a peer is past the witness
   and the granting intake is not, old copies can be served until the next frame or grant.
+
+[Branches](branches.md) replaced this trial with a check of every stream at every grant, which closes both gaps.

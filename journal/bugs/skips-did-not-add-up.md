@@ -11,7 +11,6 @@ A clock that shows a time before the last vote now counts as an hour, and not as
 
 **What remains.** The rate still has to fall somewhere, since there are 16 million epochs. It now does after a day, so the rule holds while the forgotten outages sum to less than that.
 An outage of a day costs a hundredth of the epochs, where it cost a 1,600th.
-And a wall clock that goes back with the disk still hides the forgotten epochs. The random names of eras prevented that, so it is a known issue: `a_snapshot_whose_clock_goes_back_with_it_…`.
-One lead is a random name for each skipped epoch in the frames' links, so that an edge sees the rival and reads both.
+And a wall clock that goes back with the disk still hides the forgotten epochs. [Branches](../branches.md) have since made that safe.
 
 **Tests.** `an_edge_from_forgotten_epochs_gets_the_later_purges` waits 100 ms again. `one_skip_passes_all_that_were_made_within_its_age` has the sums.

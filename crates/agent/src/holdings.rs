@@ -59,7 +59,10 @@ pub trait Holder: Send + Sync {
     fn follow(&self, now: Time, edge: &Edge, shown: &mut Editions) {
         let frame = |Tip { position, link }| Run { position: position.0, link: link.0, length: 0 };
         self.update(&mut |holdings| {
-            let Some(streams) = edge.held() else { return holdings.unsettle() };
+            let Some(streams) = edge.held() else {
+                *shown = Editions::default();
+                return holdings.unsettle();
+            };
             for (stream, held) in streams {
                 if shown[usize::from(stream)].replace(held.edition()) == Some(held.edition()) {
                     continue;

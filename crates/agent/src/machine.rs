@@ -67,11 +67,7 @@ impl Machine for EdgeMachine {
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
         self.watch_for_freeze(now, outbox);
-        let network = self.core.network();
         self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
-        if self.core.network() != network {
-            self.shown = Editions::default();
-        }
     }
 
     fn handle_command(&mut self, now: Time, done: Done, outbox: &mut Outbox) {
@@ -142,6 +138,7 @@ impl EdgeHost for Host<'_> {
     fn enter_network(&mut self, network: NetworkId, has_left: bool) {
         self.0.holder.update(&mut |holdings| holdings.enter(network.0));
         if has_left {
+            self.0.holder.update(&mut Holdings::forget);
             self.0.installer.start_over();
         }
     }

@@ -78,6 +78,7 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<Slot> {
             Record::Voted(ms) => checkpoint.voted_at = Some(Duration::from_millis(ms)),
             Record::Mileages(mileages) => checkpoint.mileages = Some(*mileages),
             Record::Roster(roster) => checkpoint.roster = Some(roster.into()),
+            Record::Branches(branches) => checkpoint.branches = Some(branches),
             _ => break,
         }
     }
@@ -93,7 +94,7 @@ pub struct CheckpointFile {
 impl CheckpointFile {
     pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
         let mut encoder = Encoder::new(SALT, (self.next_block * BLOCK_BYTES) as u64);
-        let Checkpoint { network, mileages, voted_at, roster, .. } = checkpoint.clone();
+        let Checkpoint { network, mileages, voted_at, roster, branches, .. } = checkpoint.clone();
         encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
         encoder.push(&Record::Network(network));
         encoder.push(&Record::Mileages(Box::new(mileages.unwrap_or_default())));
@@ -101,6 +102,7 @@ impl CheckpointFile {
         if let Some(at) = voted_at {
             encoder.push(&Record::Voted(at.as_millis() as u64));
         }
+        branches.into_iter().for_each(|it| _ = encoder.push(&Record::Branches(it)));
         // This also wipes the slot of release 0.2.0, which must not stand in for newer ones that are lost.
         encoder.bytes.resize(SLOT_BYTES, 0);
         encoder.write_to(&*self.file)?;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Frame, FrameRef, Marks, Mileages, NetworkMarks, Positions, Roster};
+use larkspur_protocol::{Fence, Frame, FrameRef, Marks, Mileages, NetworkMarks, Positions, Roster};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -45,6 +45,8 @@ pub enum Record<'a> {
     Roster(Box<Roster>),
     /// Only in the checkpoint file: when the disk last voted, in milliseconds since 1970.
     Voted(u64),
+    /// Follows each state and each checkpoint, once some intake has skipped epochs.
+    Branches(Box<Branches>),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.
@@ -82,9 +84,35 @@ pub struct Checkpoint {
     #[serde(skip)]
     pub voted_at: Option<Duration>,
     #[serde(skip)]
+    pub branches: Option<Box<Branches>>,
+    #[serde(skip)]
     pub mileages: Option<Mileages>,
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
+}
+
+/// The fences with their branches, for which a state has no place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branches {
+    fences: Vec<Fence>,
+    owes_sweep: bool,
+}
+
+impl Branches {
+    pub fn of(marks: &Marks) -> Option<Box<Self>> {
+        let has_any = marks.fences.iter().any(|fence| fence.branch.since > 0);
+        has_any.then(|| Box::new(Self { fences: marks.fences.to_vec(), owes_sweep: marks.owes_sweep }))
+    }
+
+    /// A checkpoint can be a commit behind the segments, so it lowers nothing.
+    pub fn restore(&self, marks: &mut Marks) {
+        for (fence, &saved) in marks.fences.iter_mut().zip(&self.fences) {
+            if (saved.epoch, saved.branch.since) > (fence.epoch, fence.branch.since) {
+                *fence = saved;
+            }
+        }
+        marks.owes_sweep |= self.owes_sweep;
+    }
 }
 
 /// Records on their way to one place in a segment.

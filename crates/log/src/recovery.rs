@@ -158,6 +158,7 @@ impl Recovered {
         self.stored.once_held = checkpoint.once_held.clone();
         self.stored.marks.discarded.raise_to(&checkpoint.discarded);
         self.stored.marks.mileages = checkpoint.mileages.unwrap_or_default();
+        checkpoint.branches.iter().for_each(|it| it.restore(&mut self.stored.marks));
         self.raise_own_epoch(checkpoint.epoch, options);
         self.stored.marks.voted_at = checkpoint.voted_at;
         // The checkpoint's record of the network is lost if damage has spared only the one before it.
@@ -194,7 +195,7 @@ impl Recovered {
     fn raise_own_epoch(&mut self, epoch: u32, options: &Options) {
         let fence = &mut self.stored.marks.fences[usize::from(options.index)];
         if fence.epoch < epoch {
-            *fence = Fence { epoch, claimant: None };
+            *fence = Fence { epoch, claimant: None, ..*fence };
         }
     }
 
@@ -241,6 +242,10 @@ impl Recovered {
                         *known = Some(roster.into());
                     }
                 }
+                Record::Branches(branches) => {
+                    self.stored.marks.owes_sweep = false;
+                    branches.restore(&mut self.stored.marks);
+                }
                 Record::Network(network) => self.stored.marks.network = network,
             }
         }
@@ -258,6 +263,10 @@ impl Recovered {
         let marks =
             Marks { network: self.stored.marks.network, roster: self.stored.marks.roster.take(), ..marks };
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
+        self.stored.marks.owes_sweep = earlier.owes_sweep;
+        for (fence, earlier) in self.stored.marks.fences.iter_mut().zip(&earlier.fences) {
+            fence.branch = earlier.branch;
+        }
         match self.next_marks_written_ms.take() {
             Some(written_ms) => self.marks_written_ms = Some(written_ms),
             None if self.marks_written_ms.is_some() => self.stored.marks.clocks = earlier.clocks,

@@ -10,7 +10,7 @@ use larkspur_types::Time;
 use crate::checkpoint::{self, CheckpointFile};
 use crate::index::Extent;
 use crate::reader::Shared;
-use crate::record::{self, Checkpoint, Encoder, Record, State};
+use crate::record::{self, Branches, Checkpoint, Encoder, Record, State};
 use crate::recovery::{self, Recovered};
 use crate::retention::{self, Expiry};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
@@ -367,6 +367,9 @@ impl Log {
             if self.state.marks.network.id.is_named() {
                 encoder.push(&Record::Network(self.state.marks.network));
             }
+            if let Some(branches) = Branches::of(&self.state.marks) {
+                encoder.push(&Record::Branches(branches));
+            }
         }
         let place = |frame: Frame| {
             let extent = encoder.push(&Record::Frame(frame.borrowed())).into();
@@ -397,6 +400,7 @@ impl Log {
             once_held,
             discarded,
             retired: None,
+            branches: Branches::of(&self.state.marks),
             network: self.state.marks.network,
             voted_at: self.state.marks.voted_at,
             mileages: Some(self.state.marks.mileages),

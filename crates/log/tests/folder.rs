@@ -110,7 +110,7 @@ fn format_1_still_opens() {
     assert_eq!(log.damage(), Damage::default());
 
     let mut marks = Marks::empty(INTAKES);
-    marks.fences[0] = Fence { epoch: 2, claimant: Some(77) };
+    marks.fences[0] = Fence { epoch: 2, claimant: Some(77), ..Fence::default() };
     marks.clocks[0] = ClockReading { epoch: 2, micros: 123_456 };
     marks.discarded[2] = Position(40);
     assert_eq!(stored.marks, marks);

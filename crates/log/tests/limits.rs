@@ -129,7 +129,7 @@ fn opening_changes_neither_the_intakes_own_claim_nor_an_intact_unfinished_commit
     let disk = MemoryDisk::default();
     let (mut log, _) = open(&disk, options());
     let mut marks = marks(1);
-    marks.fences[1] = Fence { epoch: 4, claimant: Some(77) };
+    marks.fences[1] = Fence { epoch: 4, claimant: Some(77), ..Fence::default() };
     log.commit(at(0), &Batch { frames: Vec::new(), marks: Some(marks.clone()) }).unwrap();
     log.append(at(0), &batch(0, 1..=3)).unwrap();
     let name = segment_names(&disk).remove(0);

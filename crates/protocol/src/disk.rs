@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use crate::fence::Fence;
 use crate::frame::Frame;
 use crate::home::Homes;
 use crate::network_id::{InNetwork, NetworkId};
@@ -12,14 +13,6 @@ use crate::position::{PerIntake, Position, Positions, widen};
 use crate::replication::Mileages;
 use crate::roster::Roster;
 use crate::span::{Span, SpanSet};
-
-/// The newest epoch that an intake is known to have claimed. It doubles as that intake's crash count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fence {
-    pub epoch: u32,
-    /// The process that claimed it, or `None` if several did.
-    pub claimant: Option<u64>,
-}
 
 /// About what a stream's clock once showed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +51,7 @@ impl From<NetworkMarks> for StoredNetworkMarks {
 /// The small state that is saved whole. The latest copy replaces earlier ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
+    #[serde(with = "crate::fence::without_branches")]
     pub fences: PerIntake<Fence>,
     /// Lets a restarted intake's stream go on from where its clock would be.
     pub clocks: PerIntake<ClockReading>,
@@ -66,9 +60,12 @@ pub struct Marks {
     /// Format 1 of the log has no place for these here, so each has a record of its own.
     #[serde(skip)]
     pub network: NetworkMarks,
-    /// When this disk last voted, by the wall clock since 1970. It bounds how much an old copy can have forgotten.
+    /// When this disk last voted, by the wall clock since 1970. It tells how much an old copy is likely to have forgotten.
     #[serde(skip)]
     pub voted_at: Option<Duration>,
+    /// The log may hold frames of another branch than its fences name, so the intake sweeps before it votes again.
+    #[serde(skip)]
+    pub owes_sweep: bool,
     #[serde(skip)]
     pub mileages: Mileages,
     /// Absent until the intake has recovered under its config's, or has been shown another.
@@ -88,6 +85,7 @@ impl Marks {
             discarded: Positions::zero(intakes),
             network: NetworkMarks::default(),
             voted_at: None,
+            owes_sweep: false,
             mileages: Mileages::default(),
             roster: None,
             is_cut_off: false,

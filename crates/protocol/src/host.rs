@@ -58,7 +58,7 @@ pub enum Skip {
     PastRetention,
     /// The last resort: catching up has got nowhere for a long time.
     TooSlow,
-    /// The last resort: the network has never come as far as the bookmark that this process was given.
+    /// The last resort: what this process or its bookmark holds is of a history that the intakes have forgotten.
     UnknownBookmark,
     /// The last resort: the intakes have begun again on empty disks.
     NewNetwork,

@@ -17,6 +17,7 @@ mod datagram;
 mod disk;
 mod edge;
 mod event;
+mod fence;
 mod fleet;
 mod frame;
 mod home;
@@ -39,7 +40,6 @@ mod symptom;
 mod table;
 mod timing;
 mod wire;
-mod witness;
 
 use larkspur_frame::trailer;
 use larkspur_types::{position, span};
@@ -47,9 +47,10 @@ use larkspur_types::{position, span};
 pub use catch_up::{Brief, ChunkWorker, Note};
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use datagram::{BULK_MARKS, MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_bulk, is_patient};
-pub use disk::{Batch, ClockReading, Fence, Marks, NetworkMarks, Read, Stored};
+pub use disk::{Batch, ClockReading, Marks, NetworkMarks, Read, Stored};
 pub use edge::Edge;
 pub use event::{Event, EventCursor, Events, HeadCause, RouteCause};
+pub use fence::{Branch, Fence};
 pub use frame::{
     CHUNK_FRAMES, Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PayloadPool, PurgeId,
 };

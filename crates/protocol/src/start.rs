@@ -5,16 +5,15 @@
 //! A peer may lie, so it must name the frames by their links, which show later whether they existed.
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
-//! hear that the network has come as far as its landmark. [`crate::witness`] then tells whether it has the same past.
+//! hear that the network has come as far as its landmark. The landmark's links then tell whether it has the same past.
 
 use larkspur_types::Time;
 
 use crate::network_id::NetworkId;
-use crate::position::{MAX_INTAKES, Position, Positions};
+use crate::position::{MAX_INTAKES, PerIntake, Position, Positions};
 use crate::streams::Streams;
 use crate::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
-use crate::trailer::Tip;
-use crate::witness::{Trial, Witness};
+use crate::trailer::{Link, Tip};
 
 /// How far a cache has applied every purge.
 #[derive(Clone, Debug)]
@@ -23,25 +22,47 @@ pub struct Bookmark {
     pub positions: Positions,
     /// The part of that which the intakes have had time to share. Later frames may have died with a cut-off intake.
     pub landmark: Positions,
-    /// Names a frame of the landmark.
-    pub witness: Option<Witness>,
+    /// They name the frames of the landmark.
+    pub witnesses: PerIntake<Option<Witness>>,
 }
 
+/// As much of a link as a bookmark has room for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witness(pub(crate) u64);
+
+impl Witness {
+    pub(crate) const BITS: u32 = 40;
+
+    pub(crate) fn of(link: Link) -> Self {
+        Self(u64::from_le_bytes(*link.0.first_chunk().expect("a link is longer")) % (1 << Self::BITS))
+    }
+}
+
+/// The first word of a bookmark that has a witness for each stream. Releases up to 0.4.0 kept an era there.
+const HAS_WITNESSES: u64 = u64::MAX;
+/// A witness shares its word with the distance from the landmark to the bookmark.
+const DISTANCE_BITS: u32 = u64::BITS - Witness::BITS;
+
 impl Bookmark {
-    pub(crate) fn trial(&self) -> Option<Trial> {
-        Trial::new(self.witness?, &self.landmark, &self.positions)
+    /// How far the cache has applied a stream, if its landmark is borne out. Only a later epoch can then be of a fork.
+    pub(crate) fn applied(&self, stream: usize) -> Position {
+        let (landmark, position) = (self.landmark[stream], self.positions[stream]);
+        if position.0.wrapping_sub(landmark.0) < 1 << DISTANCE_BITS { position } else { landmark }
     }
 
     /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
     pub fn words(&self) -> impl Iterator<Item = u64> {
+        let packed = |stream: usize| {
+            let distance = self.applied(stream).0 - self.landmark[stream].0;
+            self.witnesses.get(stream).copied().flatten().map_or(0, |it| it.0 << DISTANCE_BITS | distance)
+        };
         // No word moves when an intake is added.
-        let all_streams =
-            |positions: &Positions| std::array::from_fn::<_, MAX_INTAKES, _>(|stream| positions[stream]);
-        let positions = all_streams(&self.positions).into_iter().chain(all_streams(&self.landmark));
-        let witness = self.witness.map_or(0, |witness| witness.0);
-        let positions = positions.map(|position| position.0);
-        // The first word is spare. Releases up to 0.4.0 kept an era there, whose skipped frames no log has.
-        [0].into_iter().chain(positions).chain([witness, self.network.0])
+        let landmark = (0..MAX_INTAKES).map(|stream| self.landmark[stream].0);
+        [HAS_WITNESSES]
+            .into_iter()
+            .chain((0..MAX_INTAKES).map(packed))
+            .chain(landmark)
+            .chain([0, self.network.0])
     }
 
     pub fn from_words(words: &[u64]) -> Option<Self> {
@@ -50,13 +71,23 @@ impl Bookmark {
             Some((words, &[network])) => (words, NetworkId(network)),
             _ => (words, NetworkId::default()),
         };
-        let (_, rest) = words.split_first().filter(|(_, rest)| rest.len() / 2 <= MAX_INTAKES)?;
-        // Release 0.2.0 wrote no witness.
-        let (rest, witness) = rest.split_at(rest.len() / 2 * 2);
-        let witness = witness.iter().find(|&&word| word != 0).copied().map(Witness);
-        let halves = <[_; 2]>::from(rest.split_at(rest.len() / 2));
-        let [positions, landmark] = halves.map(|half| half.iter().copied().map(Position).collect());
-        Some(Self { network, positions, landmark, witness })
+        let (&form, rest) = words.split_first().filter(|(_, rest)| rest.len() / 2 <= MAX_INTAKES)?;
+        let (rest, sole) = rest.split_at(rest.len() / 2 * 2);
+        let (firsts, landmark) = rest.split_at(rest.len() / 2);
+        let unpack = |(stream, (&word, &landmark)): (u64, (&u64, &u64))| {
+            let (position, witness) = if form == HAS_WITNESSES {
+                (landmark.saturating_add(word % (1 << DISTANCE_BITS)), word >> DISTANCE_BITS)
+            } else {
+                // Releases 0.3.0 and 0.4.0 wrote one witness, above its stream's number.
+                let sole = sole.iter().find(|&it| it % 256 == stream);
+                (word, sole.map_or(0, |it| (it >> 8) % (1 << Witness::BITS)))
+            };
+            (Position(position), (witness != 0).then_some(Witness(witness)))
+        };
+        let (positions, witnesses): (PerIntake<_>, _) =
+            (0..).zip(firsts.iter().zip(landmark)).map(unpack).unzip();
+        let landmark = landmark.iter().copied().map(Position).collect();
+        Some(Self { network, positions: positions.into_iter().collect(), landmark, witnesses })
     }
 }
 
@@ -64,12 +95,13 @@ impl Bookmark {
 #[derive(Clone)]
 pub(crate) struct Held {
     pub positions: Positions,
-    pub witness: Option<Witness>,
+    pub witnesses: PerIntake<Option<Witness>>,
 }
 
 impl Held {
     pub fn of(streams: &Streams) -> Self {
-        Self { positions: streams.prefixes(), witness: Witness::of(streams) }
+        let witnesses = streams.iter().map(|(_, stream)| Some(Witness::of(stream.proof.end()?.link)));
+        Self { positions: streams.prefixes(), witnesses: witnesses.collect() }
     }
 }
 
@@ -83,7 +115,8 @@ pub(crate) struct Landmark {
 
 impl Landmark {
     pub fn of(bookmark: Option<&Bookmark>) -> Self {
-        let passed = bookmark.map(|it| Held { positions: it.landmark.clone(), witness: it.witness });
+        let passed =
+            bookmark.map(|it| Held { positions: it.landmark.clone(), witnesses: it.witnesses.clone() });
         Self { passed, next: None, was_confirmed: bookmark.is_some() }
     }
 
@@ -121,7 +154,7 @@ pub(crate) enum Start {
 
 /// What becomes of a bookmark.
 pub(crate) enum Resumption {
-    From(Positions),
+    From(Box<Bookmark>),
     /// The cache must be emptied. The edge goes on as a new one.
     Refused,
 }
@@ -159,8 +192,7 @@ impl Start {
         }
         heard.raise_to(held);
         if heard.covers(&bookmark.landmark) {
-            heard.lower_to(&bookmark.positions);
-            let resumption = Resumption::From(heard.clone());
+            let resumption = Resumption::From(bookmark.clone());
             *self = Self::Settled;
             Some(resumption)
         } else if is_goal && now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {

@@ -189,14 +189,19 @@ impl Holdings {
     /// Forgets all that it held in any other network.
     pub fn enter(&self, network: u64) {
         if self.network.load(SeqCst) != network {
-            self.unsettle();
-            for held in &self.sources {
-                set(&held.proven, 0);
-                held.expected.write(empty());
-                held.detached.write(empty());
-                held.chain.0.as_flattened().iter().for_each(|word| set(word, 0));
-            }
+            self.forget();
             self.network.store(network, SeqCst);
+        }
+    }
+
+    /// No position that it has held counts any longer.
+    pub fn forget(&self) {
+        self.unsettle();
+        for held in &self.sources {
+            set(&held.proven, 0);
+            held.expected.write(empty());
+            held.detached.write(empty());
+            held.chain.0.as_flattened().iter().for_each(|word| set(word, 0));
         }
     }
 

@@ -33,8 +33,12 @@ pub enum Rule {
     Sweeps,
     /// Its intake votes only once a majority has synced that.
     SweepSavedFirst,
-    /// Such an epoch lies above any that the missing intakes could know of.
-    SkipsEpochs,
+    /// A skip begins a branch with a name of its own. No clock helps it to pass the epochs that its disk has forgotten.
+    Branches,
+    /// An intake takes a frame by its tag only if it is of the branch that its fence names.
+    BranchInTags,
+    /// A process that learns of another past than its own sweeps before it votes again.
+    ForksSweep,
     /// An index whose home is in doubt counts in no bare majority.
     MovedIntakes,
     /// A starting process doubts each home on which a peer differs.

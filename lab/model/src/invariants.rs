@@ -7,7 +7,7 @@ use crate::{Bounds, State};
 pub const NEVER_LOST: &str = "an acknowledged frame is on a disk that is in use";
 pub const IN_EVERY_MAJORITY: &str =
     "every majority that could work together holds each acknowledged frame, or a later sweep";
-pub const POSITIONS_UNIQUE: &str = "no position is used for two frames";
+pub const POSITIONS_UNIQUE: &str = "no position of a branch is used for two frames";
 pub const NEVER_SKIPPED: &str = "no opening covers an acknowledged frame, unless a sweep came after that";
 pub const CONFIRMATIONS_TRUE: &str = "a confirmation covers all that was acknowledged before it was asked";
 pub const RECOVERS: &str = "a frame is acknowledged and every restart is recovered from";
@@ -40,10 +40,16 @@ pub fn relies_on_a_sweep(_: &Bounds, state: &State) -> bool {
 }
 
 fn covered(state: &State) -> Frames {
-    let is_covered = |frame: Frame| {
-        state.stream.iter().any(|(_, other)| other.is_opening() && other.covers(frame.seat, frame.position))
+    let is_covered = |bit: Frames, frame: Frame| {
+        // An earlier opening is of another branch, and no intake takes it in the frame's place.
+        let mut later = state.stream.among(!(bit - 1));
+        later.any(|(_, other)| other.is_opening() && other.covers(frame.seat, frame.position))
     };
-    state.stream.iter().filter(|&(_, frame)| is_covered(frame)).fold(0, |frames, (bit, _)| frames | bit)
+    state
+        .stream
+        .iter()
+        .filter(|&(bit, frame)| is_covered(bit, frame))
+        .fold(0, |frames, (bit, _)| frames | bit)
 }
 
 /// The frames on its disk that an edge must have before that intake confirms it.
@@ -73,7 +79,9 @@ fn in_every_majority(bounds: &Bounds, state: &State) -> bool {
         };
         let lacking = state.processes().filter(lacks);
         let count = lacking.clone().count();
-        let is_accepted_by = |one: &Process, other: &Process| other.disk.fences[one.seat].epoch <= one.epoch;
+        let is_accepted_by = |one: &Process, other: &Process| {
+            other.disk.fences[one.seat].epoch <= one.epoch && one.has_same_past(&other.disk.fences)
+        };
         (0u32..1 << count).filter(|members| members.count_ones() as usize == bounds.majority()).all(
             |members| {
                 let group = lacking.clone().enumerate().filter(|(index, _)| members >> index & 1 == 1);
@@ -87,7 +95,8 @@ fn positions_unique(_: &Bounds, state: &State) -> bool {
     let frames = state.stream.iter();
     frames.clone().all(|(bit, frame)| {
         frames.clone().all(|(other_bit, other)| {
-            bit == other_bit || (frame.seat, frame.position) != (other.seat, other.position)
+            bit == other_bit
+                || (frame.seat, frame.branch, frame.position) != (other.seat, other.branch, other.position)
         })
     })
 }

@@ -45,11 +45,7 @@ impl<'a> Lockstep<'a> {
     }
 
     fn fences(&self, fences: &[process::Fence]) -> PerIntake<Fence> {
-        let widen = |fence: &process::Fence| Fence {
-            epoch: fence.epoch.into(),
-            claimant: fence.claimant.map(u64::from),
-        };
-        fences[..self.bounds.seats].iter().map(widen).collect()
+        fences[..self.bounds.seats].iter().map(|fence| fence.widened()).collect()
     }
 
     fn synced(&self, process: &Process, state: &State) -> Positions {
@@ -65,6 +61,7 @@ impl<'a> Lockstep<'a> {
             (fences, process.disk.homes),
             (synced, Default::default()),
         );
+        quorum.owes_sweep = process.disk.owes_sweep;
         quorum.set_outdated(!process.disk.is_sound);
         process.proof().into_iter().for_each(|was_verified| quorum.prove(was_verified));
         quorum.claim_next_epoch();

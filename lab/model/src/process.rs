@@ -3,6 +3,8 @@
 //! A moment is represented by the frames that had been acknowledged by then. That set only grows, so
 //! it orders moments, and it is all that a confirmation has to cover.
 
+use larkspur_protocol::Branch;
+
 use crate::bounds::{Bounds, MAX_SEATS, Rule};
 use crate::stream::{Frames, Position, Prefixes, Stream, covers, opening_of};
 use crate::wire::DiskStanding;
@@ -14,6 +16,22 @@ type Moment = Frames;
 pub struct Fence {
     pub epoch: u8,
     pub claimant: Option<u8>,
+    pub branch: Branch,
+}
+
+impl Fence {
+    pub fn widened(self) -> crate::Fence {
+        crate::Fence { epoch: self.epoch.into(), claimant: self.claimant.map(u64::from), branch: self.branch }
+    }
+
+    fn merged(self, other: Self) -> Self {
+        let crate::Fence { epoch, claimant, branch } = self.widened().merged(other.widened());
+        Self { epoch: epoch as u8, claimant: claimant.map(|it| it as u8), branch }
+    }
+
+    fn continues(self, earlier: Self) -> bool {
+        self.widened().continues(earlier.widened())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -23,6 +41,7 @@ pub struct Contents {
     pub homes: Homes,
     /// An intake has recovered on it. A rollback keeps that, so it is never found out.
     pub is_sound: bool,
+    pub owes_sweep: bool,
 }
 
 /// What an epoch was opened on.
@@ -141,14 +160,33 @@ impl Process {
     }
 
     fn own_claim(&self) -> Fence {
-        Fence { epoch: self.epoch, claimant: Some(self.incarnation) }
+        Fence { epoch: self.epoch, claimant: Some(self.incarnation), ..self.memory.fences[self.seat] }
     }
 
     pub fn claim(&mut self) {
         self.claim_epoch(self.memory.fences[self.seat].epoch + 1, false);
     }
 
-    pub fn claim_epoch(&mut self, epoch: u8, is_skip: bool) {
+    /// It goes no further than any claim, as if its clock had gone back with its disk.
+    pub fn skip(&mut self, bounds: &Bounds) {
+        self.claim_epoch(self.epoch + 1, true);
+        if bounds.has(Rule::Branches) {
+            let branch = &mut self.memory.fences[self.seat].branch;
+            *branch = branch.skip(self.epoch.into(), self.incarnation.into());
+        }
+    }
+
+    /// Whether it and a process with these fences would go on voting once they had heard each other.
+    pub fn has_same_past(&self, fences: &[Fence]) -> bool {
+        let mut pairs = self.memory.fences.iter().zip(fences);
+        pairs.all(|(&own, &theirs)| [own, theirs].into_iter().all(|it| own.merged(theirs).continues(it)))
+    }
+
+    pub fn has_heard(&self, fences: &[Fence]) -> bool {
+        self.memory.fences.iter().zip(fences).all(|(&own, &theirs)| own.merged(theirs) == own)
+    }
+
+    fn claim_epoch(&mut self, epoch: u8, is_skip: bool) {
         (self.phase, self.epoch, self.sealed, self.has_skipped) = (Phase::Recovering, epoch, 0, is_skip);
         self.memory.fences[self.seat] = self.own_claim();
         self.forget_answers();
@@ -244,7 +282,8 @@ impl Process {
         let fence = self.memory.fences[report.seat];
         let holds_seat = report.epoch == fence.epoch
             && (report.recovered || fence.claimant == Some(report.nonce.incarnation));
-        if !holds_seat && (bounds.has(Rule::CrashVectors) || report.epoch >= fence.epoch) {
+        let has_same_past = self.memory.fences.iter().zip(report.fences).all(|(own, it)| own.continues(it));
+        if !has_same_past || !holds_seat && (bounds.has(Rule::CrashVectors) || report.epoch >= fence.epoch) {
             return;
         }
         let is_fenced_for_me = match self.phase {
@@ -300,13 +339,16 @@ impl Process {
     }
 
     fn merge_fences(&mut self, report: &Report, bounds: &Bounds) {
+        let mut has_other_past = false;
         for (seat, theirs) in report.fences.into_iter().enumerate() {
             let mine = &mut self.memory.fences[seat];
             if !bounds.has(Rule::RelayedFences) && seat != report.seat && seat != self.seat {
                 continue;
             }
-            if theirs.epoch > mine.epoch {
-                *mine = theirs;
+            let merged = mine.merged(theirs);
+            has_other_past |= !merged.continues(*mine) && bounds.has(Rule::ForksSweep);
+            if merged.epoch > mine.epoch {
+                *mine = merged;
                 if bounds.has(Rule::CrashVectors) {
                     self.peers[seat] = Peer::default();
                 }
@@ -324,7 +366,8 @@ impl Process {
             Phase::Recovered => own.epoch > self.epoch && bounds.has(Rule::Fencing),
             Phase::Outbid => false,
         };
-        if is_outbid {
+        self.memory.owes_sweep |= has_other_past;
+        if is_outbid || has_other_past && self.phase != Phase::Outbid {
             self.be_outbid(bounds);
         }
     }
@@ -373,6 +416,7 @@ impl Process {
             let is_saved = self.synced(stream, bounds)[self.seat] >= opening_of(self.epoch)
                 && holders.count() + 1 >= bounds.majority();
             self.is_sweeping = !is_saved && bounds.has(Rule::SweepSavedFirst);
+            self.memory.owes_sweep &= self.is_sweeping;
         }
         let may_verify = !self.is_verified && self.is_voting() && self.are_marks_synced(bounds);
         let basis =
@@ -390,7 +434,7 @@ impl Process {
             .basis(bounds)
             .filter(|it| self.has_skipped || !matches!(it, Basis::Recovered | Basis::Bare))?;
         let sweeps = basis == Basis::Bare || basis == Basis::Recovered && !self.memory.is_sound;
-        self.is_sweeping = sweeps && bounds.has(Rule::Sweeps);
+        self.is_sweeping = self.memory.owes_sweep || sweeps && bounds.has(Rule::Sweeps);
         self.is_verified =
             matches!(basis, Basis::Everyone | Basis::Verified) || basis == Basis::Proven && self.is_verified;
         (self.phase, self.is_proven, self.has_skipped, self.memory.is_sound) =

@@ -3,9 +3,9 @@
 use arrayvec::ArrayVec;
 use stateright::{Model, Property};
 
-use crate::bounds::{Bounds, Disk, MAX_DELAYED, MAX_MACHINES, MAX_SEATS, Rule};
+use crate::bounds::{Bounds, Disk, MAX_DELAYED, MAX_MACHINES, Rule};
 use crate::invariants;
-use crate::process::{Basis, Contents, Phase, Process, Report};
+use crate::process::{Basis, Contents, Fence, Phase, Process, Report};
 use crate::stream::{Frame, Frames, Stream, opening_of};
 
 /// Machines are numbered by seat, and replacements follow.
@@ -77,8 +77,6 @@ pub struct State {
     pub(crate) acknowledged: Frames,
     pub(crate) restarts: u8,
     skips: u8,
-    /// For each seat, the highest epoch ever claimed. The length of a skip is assumed to pass it.
-    claimed: [u8; MAX_SEATS],
     /// Whether something has happened that bare majorities are assumed to be spared.
     is_beyond_assumptions: bool,
     delayed: [Option<Report>; MAX_DELAYED],
@@ -104,7 +102,6 @@ impl State {
             acknowledged: 0,
             restarts: 0,
             skips: 0,
-            claimed: [0; _],
             is_beyond_assumptions: false,
             delayed: [None; _],
         }
@@ -133,10 +130,6 @@ impl State {
                 basis == Basis::Everyone && self.machines[actor].has_seen_too_many_bad_disks(bounds);
             self.take_seat(actor, matches!(basis, Basis::Everyone | Basis::Verified));
         }
-        if bounds.skips > 0 {
-            let Process { seat, epoch, .. } = self.machines[actor].process;
-            self.claimed[seat] = self.claimed[seat].max(epoch);
-        }
 
         let process = &self.machines[actor].process;
         let saved = process.saved(&self.stream, bounds);
@@ -154,7 +147,8 @@ impl State {
             Action::Seal { machine } => {
                 let sealed = self.stream.among(self.machines[machine].process.sealed);
                 let after = sealed.map(|(_, frame)| frame.position).max().expect("the opening came first");
-                self.seal(machine, Frame { seat: 0, after, position: after + 1, sweeps: 0 });
+                let branch = self.machines[machine].process.memory.fences[0].branch.name;
+                self.seal(machine, Frame { seat: 0, branch, after, position: after + 1, sweeps: 0 });
                 machine
             }
             Action::Receive { machine, frame } => {
@@ -190,9 +184,7 @@ impl State {
                 machine
             }
             Action::Skip { machine } => {
-                let process = &mut self.machines[machine].process;
-                let passed = if bounds.has(Rule::SkipsEpochs) { self.claimed[process.seat] } else { 0 };
-                process.claim_epoch(process.epoch.max(passed) + 1, true);
+                self.machines[machine].process.skip(bounds);
                 self.skips += 1;
                 machine
             }
@@ -206,6 +198,18 @@ impl State {
             }
             Action::Restart { machine, disk } => self.restart(machine, disk, bounds),
         }
+    }
+
+    /// Whether the frame is no duplicate, and passes by its tag or can come in a chunk from a peer that it has heard.
+    fn would_take(&self, process: &Process, bit: Frames, frame: Frame, bounds: &Bounds) -> bool {
+        let is_held = |at| self.stream.among(process.memory.frames).any(|(_, it)| it.covers(frame.seat, at));
+        let Fence { epoch, branch, .. } = process.memory.fences[frame.seat];
+        let name = if frame.position < opening_of(branch.since as u8) { branch.parent } else { branch.name };
+        // No skip leaves the first epoch.
+        let has_tag = frame.position < opening_of(epoch.max(1) + 1) && frame.branch == name;
+        let is_source = |peer: &Process| peer.disk.frames & bit != 0 && process.has_heard(&peer.disk.fences);
+        !(frame.after + 1..=frame.position).rev().all(is_held)
+            && (has_tag || !bounds.has(Rule::BranchInTags) || self.processes().any(is_source))
     }
 
     fn report(&self, from: usize, to: usize, bounds: &Bounds) -> Report {
@@ -240,7 +244,8 @@ impl State {
             let sealed = self.stream.iter().fold(0, |frames, (bit, _)| frames | bit);
             let (position, held) = (opening_of(epoch), self.stream.prefixes(memory.frames)[seat]);
             let sweeps = if is_sweeping { sealed } else { 0 };
-            self.seal(actor, Frame { seat, after: held.min(position - 1), position, sweeps });
+            let branch = memory.fences[seat].branch.name;
+            self.seal(actor, Frame { seat, branch, after: held.min(position - 1), position, sweeps });
         }
     }
 
@@ -308,6 +313,8 @@ impl Model for Bounds {
                 actions.push(Action::Seal { machine });
             }
             let lacking = state.stream.among(!process.memory.frames);
+            let lacking = lacking
+                .filter(|&(bit, frame)| self.skips == 0 || state.would_take(process, bit, frame, self));
             actions.extend(lacking.map(|(frame, _)| Action::Receive { machine, frame }));
             if process.disk != process.memory {
                 actions.push(Action::Sync { machine });

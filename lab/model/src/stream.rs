@@ -23,6 +23,8 @@ pub fn covers(own: Prefixes, theirs: Prefixes) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Frame {
     pub seat: usize,
+    /// The name of its branch.
+    pub branch: u32,
     pub after: Position,
     pub position: Position,
     /// If it is a sweep, the frames that were sealed before it.

@@ -192,15 +192,35 @@ fn a_confirmation_before_the_sweep_is_saved_misses_a_frame() {
 }
 
 /// Seat 2 misses two restarts of seat 0, which then forgets them.
+/// Seat 0 goes back to its first backup, and goes on with one peer, which saves its sweep and one frame.
+fn go_on_beside(peer: usize, sweep: u16) -> Vec<Action> {
+    let take_sweep = vec![Action::Receive { machine: peer, frame: sweep }];
+    let recovery = [restart(0, Disk::RolledBack), skip(0), talk(0, &[peer], true), take_sweep];
+    [recovery.concat(), talk(0, &[peer], true), save(0, sweep << 1, &[peer])].concat()
+}
+
+/// Seats 1 and 2 have each saved another frame in the same place.
+fn fork() -> Vec<Action> {
+    [go_on_beside(1, SECOND_FRAME), go_on_beside(2, FOURTH_FRAME)].concat()
+}
+
 #[test]
-fn without_a_skip_a_forgotten_epoch_is_opened_again() {
-    let restart_beside_one = [restart(0, Disk::Proven), talk(0, &[1], true)].concat();
-    let actions = [
-        restart_beside_one.clone(),
-        restart_beside_one,
-        [restart(0, Disk::RolledBack), skip(0), talk(0, &[2], true)].concat(),
-    ];
-    assert_breaks(POSITIONS_UNIQUE, Rule::SkipsEpochs, Bounds::with_skips(3), actions.concat());
+fn without_branches_a_forgotten_epoch_is_opened_again() {
+    assert_breaks(POSITIONS_UNIQUE, Rule::Branches, Bounds::with_skips(3), fork());
+}
+
+#[test]
+fn without_a_sweep_after_a_fork_an_intake_confirms_with_the_wrong_frame() {
+    let actions = [fork(), converse(&[1, 2])].concat();
+    assert_breaks(CONFIRMATIONS_TRUE, Rule::ForksSweep, Bounds::with_skips(3), actions);
+}
+
+#[test]
+fn without_the_branch_in_its_tag_a_forgotten_frame_is_voted_for() {
+    let mut actions = [fork(), converse(&[0, 2])].concat();
+    let last_seal = actions.iter().rposition(|it| matches!(it, Action::Seal { .. })).unwrap();
+    actions.insert(last_seal, Action::Receive { machine: 2, frame: THIRD_FRAME });
+    assert_breaks(CONFIRMATIONS_TRUE, Rule::BranchInTags, Bounds::with_skips(3), actions);
 }
 
 /// Seat 1's successor acknowledges with seat 0, while the old machine goes on with seat 2.

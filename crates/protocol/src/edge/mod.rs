@@ -31,7 +31,6 @@ use crate::status::{Counters, NodeStatus};
 use crate::table::{Parcel, TableContent, TablePiece};
 use crate::timing::{LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
 use crate::wire::{Answer, Ask, Body, Digest, Message};
-use crate::witness::Trial;
 use past::Past;
 use remarks::Remarks;
 
@@ -47,7 +46,8 @@ pub struct Edge {
     started: Option<Time>,
     start: Start,
     landmark: Landmark,
-    trial: Option<Trial>,
+    /// How far the cache has applied each stream under an earlier process.
+    inherited: Positions,
     past: Past,
     pool: Option<std::sync::Arc<dyn crate::PayloadPool>>,
     next_tick: Time,
@@ -65,8 +65,9 @@ impl Edge {
     /// For a cache that has kept its copies, with the [`Self::bookmark`] of an earlier process.
     pub fn resume(config: Config, now: Time, bookmark: Option<Bookmark>) -> Self {
         let mut node = Node::new(config, None, now);
-        let trial = bookmark.as_ref().and_then(Bookmark::trial);
-        node.catch_up.reserved = trial.as_ref().map(Trial::reach).unwrap_or_default();
+        let applied = |it: &Bookmark| (0..it.landmark.len()).map(|stream| it.applied(stream)).collect();
+        let inherited: Positions = bookmark.as_ref().map(applied).unwrap_or_default();
+        node.catch_up.reserved = inherited.clone();
         Self {
             city: Membership::new(now, &node.cx),
             schedule: Schedule::new(now),
@@ -79,7 +80,7 @@ impl Edge {
                 ..Past::default()
             },
             landmark: Landmark::of(bookmark.as_ref()),
-            trial,
+            inherited,
             pool: None,
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
@@ -246,7 +247,9 @@ impl Edge {
     }
 
     fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if let Some(as_of) = self.node.adopt_confirmation() {
+        if self.node.streams.is_of_one_history()
+            && let Some(as_of) = self.node.adopt_confirmation()
+        {
             (self.start, self.past.latest) = (Start::Settled, self.network());
             self.landmark.confirm(now, as_of, &self.node.streams);
             host.confirm(as_of);
@@ -277,6 +280,7 @@ impl Edge {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
+        self.leave_fork(now, host);
         self.settle_start(now);
         if self.started.is_some() {
             self.review_backlog(now, host);

@@ -1,15 +1,15 @@
 //! Where an edge stands in the streams: where it starts or resumes, and when it gives up on a gap.
 
-use larkspur_types::Time;
+use larkspur_types::{Purge, Time};
 
 use super::Edge;
 use crate::event::Event;
+use crate::frame::{Frame, Payload};
 use crate::host::{EdgeHost, Skip};
 use crate::position::{Position, Positions};
-use crate::start::{Bookmark, Held, Landmark, Resumption, Start};
-use crate::streams::Holding;
+use crate::start::{Bookmark, Held, Resumption, Start};
+use crate::streams::{Dates, Holding, Stream};
 use crate::wire::{Digest, OverlayRole, Profile, StreamDigest, Vouch};
-use crate::witness::Finding;
 
 impl Edge {
     pub(super) fn review_bookmark(
@@ -20,11 +20,8 @@ impl Edge {
         host: &mut impl EdgeHost,
     ) {
         match self.start.review_bookmark(now, self.node.network(), held, is_goal) {
-            Some(Resumption::From(mut bookmark)) => {
-                if let Some(trial) = &self.trial {
-                    trial.hold_back(&mut bookmark);
-                }
-                self.node.streams.skip_to(&bookmark);
+            Some(Resumption::From(bookmark)) => {
+                self.node.streams.resume(&bookmark.landmark, &bookmark.witnesses);
                 self.started = Some(now);
             }
             Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),
@@ -39,27 +36,37 @@ impl Edge {
         }
         for arrival in self.node.take_arrivals() {
             let frame = arrival.frame.borrowed();
-            if self.trial.as_mut().is_none_or(|trial| trial.hear_frame(frame)) {
+            if frame.position > self.inherited[usize::from(frame.stream)] {
                 host.apply(frame, arrival.dates);
             }
         }
-        self.drop_refuted_bookmark(now, host);
+        self.sweep_if_owed(now, host);
     }
 
-    pub(super) fn try_bookmark(&mut self, now: Time, vouch: &Vouch, host: &mut impl EdgeHost) {
-        if let Some(trial) = &mut self.trial {
-            trial.hear_vouch(vouch);
+    pub(super) fn try_bookmark(&mut self, now: Time, _: &Vouch, host: &mut impl EdgeHost) {
+        self.sweep_if_owed(now, host);
+    }
+
+    fn sweep_if_owed(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if self.node.streams.take_sweep() {
+            let payload = Payload(&Purge::CHECK_ALL.to_bytes());
+            let sweep = Frame { stream: 0, position: Position(0), skipped: 0, stamp_us: 0, payload };
+            host.apply(sweep, Dates { drop_by: now, heard_by: now });
         }
-        self.drop_refuted_bookmark(now, host);
     }
 
-    /// Whatever the edge has skipped so far was sealed before this.
-    fn drop_refuted_bookmark(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if self.trial.as_ref().is_some_and(|trial| trial.finding == Finding::Refuted) {
+    /// It goes on as a new process, since intakes have noted its old positions as progress.
+    pub(super) fn leave_fork(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if self.node.streams.has_forked() && !self.node.table.is_installing() {
+            let (mut config, network) = (self.node.cx.config().clone(), self.network());
+            config.incarnation = self.node.cx.rng.u64(..);
+            self.past.table = self.table_claim();
+            host.withdraw_confirmation();
+            self.void_origin_lease(now, host);
             self.take_last_resort(now, Skip::UnknownBookmark, host);
-            if self.start.is_resuming() {
-                self.start = Start::Unheard { since: now };
-            }
+            self.begin_again(now, config, true);
+            self.node.set_network(network);
+            host.enter_network(network, true);
         }
     }
 
@@ -95,7 +102,7 @@ impl Edge {
 
     fn start_afresh(&mut self, now: Time, next: Start, host: &mut impl EdgeHost) {
         host.invalidate_all(Skip::FreshStart);
-        (self.landmark, self.trial) = (Landmark::default(), None);
+        (self.landmark, self.inherited) = Default::default();
         if self.start.move_to(now, next) {
             self.count_late_start(now);
         }
@@ -138,7 +145,7 @@ impl Edge {
 
     pub(super) fn take_last_resort(&mut self, now: Time, cause: Skip, host: &mut impl EdgeHost) {
         host.invalidate_all(cause);
-        self.trial = None;
+        self.inherited = Positions::default();
         self.landmark.forget();
         self.node.cx.counters.last_resorts += 1;
         self.node.cx.events.emit(now, Event::LastResort { cause });
@@ -156,9 +163,12 @@ impl Edge {
     }
 
     fn knows_holdings(&self) -> bool {
-        let is_behind_cache =
-            self.trial.as_ref().is_some_and(|trial| trial.is_behind_cache(&self.node.streams));
-        self.started.is_some() && !is_behind_cache
+        let has_read_again = |(index, stream): (u8, &Stream)| {
+            stream.proof.proven().prefix() >= self.inherited[usize::from(index)]
+        };
+        // The last of them may have died with their intake.
+        let was_confirmed = self.node.lease.dated() > Time::ZERO;
+        self.started.is_some() && (was_confirmed || self.node.streams.iter().all(has_read_again))
     }
 
     /// What the chunk worker may apply shows here before the brief that allows it is taken.
@@ -171,9 +181,9 @@ impl Edge {
         let is_known = matches!(self.start, Start::Settled);
         is_known.then(|| {
             let positions = self.node.streams.prefixes();
-            let Held { positions: landmark, witness } =
+            let Held { positions: landmark, witnesses } =
                 self.landmark.passed.clone().unwrap_or_else(|| Held::of(&self.node.streams));
-            Bookmark { network: self.network(), positions, landmark, witness }
+            Bookmark { network: self.network(), positions, landmark, witnesses }
         })
     }
 }

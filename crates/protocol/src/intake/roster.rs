@@ -78,6 +78,7 @@ impl Intake {
     }
 
     pub(super) fn follow_roster(&mut self, now: Time, network: &mut impl Network) {
+        self.replication.show_fences(&mut self.node.streams);
         let Some(moved) = self.node.follow_roster(now) else { return };
         self.overlay.follow_roster(now, self.node.cx.config(), &moved);
         self.replication.follow_roster(self.node.cx.config());

@@ -84,7 +84,7 @@ impl Node {
             None => Check::Links,
             Some(_) if via == Via::Chunk => Check::Done,
             // Just after the intake key was replaced, the frames that it has yet to copy have tags under the old one.
-            Some(keys) if !self.lease.is_valid(now) && !frame.is_authentic(keys.shared()) => return false,
+            Some(keys) if !self.lease.is_valid(now) => Check::OldTag(keys.shared()),
             Some(keys) => Check::Tag(keys.shared()),
         };
         let Some(mut arrival) = self.streams.accept(now, frame, via, check) else {

@@ -60,7 +60,9 @@ impl Framer {
         let mut framer = Self {
             stream,
             opening,
-            key: cx.intake_keys().expect("an intake has the intake key").shared().clone(),
+            key: own
+                .tag_key(epoch, cx.intake_keys().expect("an intake has the intake key").shared())
+                .into_owned(),
             links: VecDeque::new(),
             clock_start: (start_us, now),
             next: opening,

@@ -86,8 +86,6 @@ pub(crate) struct Replication {
     voted_at: Option<Duration>,
     /// As last handed to the host.
     vote_record: Option<VoteRecord>,
-    /// Its next epoch must open with a sweep, whatever it recovers on.
-    owes_sweep: bool,
     /// The epoch that it last claimed by a skip, and the one before.
     skip: (u32, u32),
     orphans: Orphans,
@@ -130,6 +128,7 @@ impl Replication {
         let mut quorum =
             Quorum::new(own.index, config.roster.voters(), config.incarnation, marks, (synced, table));
         quorum.set_outdated(mileages.is_outdated(own.index));
+        quorum.owes_sweep = stored.marks.owes_sweep;
         if own.trust_disks {
             quorum.trust_disks();
         }
@@ -149,7 +148,6 @@ impl Replication {
             // This start's claim pays for half a second of the next skip, even if the process never votes.
             voted_at: stored.marks.voted_at.map(|at| at + Duration::from_millis(500)),
             vote_record: None,
-            owes_sweep: false,
             skip: (0, 0),
             orphans: Orphans::default(),
             writer: Writer::new(stored, now),
@@ -364,15 +362,11 @@ impl Replication {
         let may_open = phase == Phase::Recovering
             && self.guard.allows_opening(now, &self.quorum)
             && self.patience.allows_opening(now, &self.quorum);
-        let mut recovery = may_open.then(|| self.quorum.try_recover()).flatten();
-        if let Some(recovery) = &mut recovery {
-            if std::mem::take(&mut self.owes_sweep) {
-                *recovery = Recovery::Sweeping;
-            }
+        let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
+        if let Some(recovery) = recovery {
             let (own, epoch) = (streams.get(self.index), self.quorum.epoch());
             self.mileages.count_write(self.index, epoch);
-            self.framer =
-                Some(Framer::open(now, self.index, own, epoch, *recovery == Recovery::Sweeping, cx));
+            self.framer = Some(Framer::open(now, self.index, own, epoch, recovery == Recovery::Sweeping, cx));
         }
         if self.quorum.review_standing() {
             let passed = self.quorum.synced_version() / VERSIONS_IN_A_LEAP;
@@ -431,6 +425,7 @@ impl Replication {
             discarded: given_up.clone(),
             network: NetworkMarks { id: self.network, leaps: self.leaps, homes: self.quorum.homes() },
             voted_at: self.voted_at,
+            owes_sweep: self.quorum.owes_sweep,
             mileages: self.mileages,
             roster: self.roster.clone(),
             is_cut_off: !(self.has_majority && self.is_recovered()),
@@ -512,11 +507,19 @@ impl Replication {
         if !self.is_unlisted && !self.is_outside() {
             self.claimer.tick(now, &mut self.quorum, rng);
         }
+        self.show_fences(streams);
         self.count_votes(now);
         if let Some(framer) = &self.framer {
             streams.set_own_clock(now, self.index, framer.clock(now));
             streams.keep_unsaved(self.index, framer.saved());
         }
+    }
+
+    /// Tells the streams which frames to take. Its own takes any epoch, since a forgotten one must be heard of.
+    pub fn show_fences(&self, streams: &mut Streams) {
+        let mut fences = self.quorum.fences().clone();
+        fences[usize::from(self.index)].epoch = Position::LAST_EPOCH;
+        streams.set_fences(&fences);
     }
 
     /// Has catch-up read what the log lacks, and gives up what no log has.

@@ -38,11 +38,12 @@ impl Patience {
         let waits = basis.is_some() && !is_needless && !lacks_table;
         self.waits_since = waits.then(|| self.waits_since.unwrap_or(now));
         // A peer that has just been cut off still counts as in touch, so each must answer after the wait.
-        let basis = self.waits_since.and_then(|since| basis_since(since + MISSING_INTAKES_WAIT));
-        if basis == Some(Basis::Recovered) {
+        let has_run_out =
+            self.waits_since.and_then(|since| basis_since(since + MISSING_INTAKES_WAIT)).is_some();
+        if has_run_out && basis == Some(Basis::Recovered) {
             self.recovered_awaited_until = now + MISSING_INTAKES_WAIT;
         }
-        basis.is_some()
+        has_run_out
     }
 
     /// The first answers to a claim always make a bare majority, and opening on those would cost a needless sweep.
@@ -55,6 +56,7 @@ impl Patience {
 ///
 /// An index uses fewer than two epochs a second. Restarts do, and so does each skip together with its start's own claim.
 /// So whatever a disk has forgotten adds up to less than one skip over the whole time.
+/// A wrong clock can make it too few, which costs a [fork](crate::fence) and no wrong answer.
 /// The count grows slowly after the first day, since there are only 16 million epochs.
 pub(super) fn epochs_to_skip(age: Option<Duration>) -> u32 {
     let age = age.unwrap_or(HOUR).clamp(MISSING_INTAKES_WAIT, GREATEST_AGE);

@@ -43,7 +43,7 @@ impl Replication {
         if self.is_recovered() && self.mileages.is_outdated(self.index) {
             // Its own machine has been put back to a snapshot, and may have used positions again since.
             self.quorum.give_way(self.quorum.epoch());
-            self.owes_sweep = true;
+            self.quorum.owes_sweep = true;
         }
         self.quorum.set_outdated(self.mileages.is_outdated(self.index));
         if !is_newest && !self.quorum.holds_index(report) {

@@ -15,6 +15,7 @@ use std::ops::RangeBounds;
 use larkspur_types::Time;
 
 use super::runs::Run;
+use super::stream::lineage::Junction;
 use crate::frame::{CHUNK_FRAMES, FrameRef};
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
@@ -51,6 +52,10 @@ pub(crate) struct Proof {
     /// When each frame first came that has no entry of its own any more. It may be a true one that was cleared with its
     /// neighbours, or lies above a hole that its intake never lived to write off, and then comes again.
     strays: BTreeMap<Tip, Time>,
+    /// Those that have yet to be checked.
+    junctions: Vec<Junction>,
+    /// The last position that has been counted as proven without its frame.
+    skipped: Position,
     false_frames: u64,
     wary_until: Time,
     /// Rises whenever what is proven, doubted or claimed may have changed.
@@ -61,6 +66,7 @@ struct Doubted {
     after: Position,
     follows: Option<Link>,
     came: Time,
+    is_sweep: bool,
 }
 
 /// What becomes of a frame that an edge is offered.
@@ -197,6 +203,14 @@ impl Proof {
         std::mem::take(&mut self.forgotten)
     }
 
+    pub(super) fn take_junctions(&mut self) -> Vec<Junction> {
+        std::mem::take(&mut self.junctions)
+    }
+
+    pub(super) fn skipped(&self) -> Position {
+        self.skipped
+    }
+
     /// Takes a frame that is known to be true.
     pub(super) fn add_proven(&mut self, after: Position, tip: Tip) {
         self.edition += 1;
@@ -208,6 +222,14 @@ impl Proof {
     }
 
     pub(super) fn skip(&mut self, through: Position) {
+        self.skipped = self.skipped.max(through);
+        if let Some((&position, &link)) = self.wanted.range(..=through).next_back()
+            && !self.proven.contains(Span::at(through))
+        {
+            let is_covered = self.proven.contains(Span { after: position, through: through.next() });
+            self.junctions.push(Junction { tip: Tip { position, link }, own: None, is_covered });
+            self.ends.extend((position == through && !is_covered).then_some((position, link)));
+        }
         self.proven.insert(Span { after: Position(0), through });
         self.tidy();
     }
@@ -216,7 +238,8 @@ impl Proof {
     /// all up to it had been sealed when the peer spoke.
     pub(super) fn presume(&mut self, now: Time, tip: Tip) {
         if tip.position > self.proven.prefix() && self.wanted.range(..=tip.position).next().is_none() {
-            self.doubted.insert(tip, Doubted { after: Position(0), follows: None, came: now });
+            self.doubted
+                .insert(tip, Doubted { after: Position(0), follows: None, came: now, is_sweep: false });
             self.edition += 1;
         }
     }
@@ -234,13 +257,18 @@ impl Proof {
         is_fresh: bool,
         is_in_chunk: bool,
     ) -> Reception {
-        let doubted = Doubted { after: frame.span().after, follows: frame.follows(), came: now };
+        let doubted = Doubted {
+            after: frame.span().after,
+            follows: frame.follows(),
+            came: now,
+            is_sweep: frame.is_sweep(),
+        };
         self.doubt(doubted, tip, !is_fresh && frame.skipped == 0, is_in_chunk)
     }
 
     pub(super) fn receive_run(&mut self, now: Time, Run { after, follows, tip, .. }: Run) -> Reception {
         debug_assert!(tip.position <= self.vouched, "a later vouch could name a frame inside the run");
-        self.doubt(Doubted { after, follows, came: now }, tip, true, true)
+        self.doubt(Doubted { after, follows, came: now, is_sweep: false }, tip, true, true)
     }
 
     fn doubt(&mut self, mut doubted: Doubted, tip: Tip, may_join_run: bool, is_in_chunk: bool) -> Reception {
@@ -288,10 +316,13 @@ impl Proof {
 
     /// Takes an intake's word that this frame is true, and that it knows of no later one.
     pub(super) fn hear_vouch(&mut self, now: Time, tip: Tip) {
+        self.vouched = self.vouched.max(tip.position);
+        if self.proven.contains(Span::at(tip.position)) {
+            self.junctions.push(Junction { tip, own: self.link_at_end(tip.position), is_covered: false });
+        }
         if tip.position == self.proven.prefix() {
             self.ends.insert(tip.position, tip.link);
         }
-        self.vouched = self.vouched.max(tip.position);
         self.prove(now, tip);
         // A false frame far ahead would otherwise leave a gap for good.
         let is_stray = |span: Span, came| span.through > tip.position && now - came > LONG_HISTORY;
@@ -305,14 +336,22 @@ impl Proof {
     /// Follows the links back from a true frame, until it meets one that is proven or has yet to come.
     fn prove(&mut self, now: Time, mut tip: Tip) {
         while !self.proven.contains(Span::at(tip.position)) {
+            if let own @ Some(_) = self.wanted.get(&tip.position).copied().filter(|&it| it != tip.link) {
+                self.junctions.push(Junction { tip, own, is_covered: false });
+            }
             let found = self.doubted.remove(&tip);
             let rivals = self.forget(Tip::all_at(tip.position), |_, _| true);
             self.notice_lies(now, rivals);
-            let Some(Doubted { after, follows, .. }) = found else {
+            let Some(Doubted { after, follows, is_sweep, .. }) = found else {
                 self.want(now, tip);
                 break;
             };
             self.wanted.extract_if(after.next()..=tip.position, |_, _| true).count();
+            if let Some(link) = follows.filter(|_| self.proven.contains(Span::at(after))) {
+                // A sweep stands in for whatever the edge has missed before it.
+                let own = self.link_at_end(after).or(is_sweep.then_some(link));
+                self.junctions.push(Junction { tip: Tip { position: after, link }, own, is_covered: true });
+            }
             self.add_proven(after, tip);
             match follows {
                 Some(link) => tip = Tip { position: after, link },

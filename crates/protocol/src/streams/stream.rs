@@ -1,5 +1,8 @@
 //! One stream, as one node knows it.
 
+pub(super) mod lineage;
+
+use std::borrow::Cow;
 use std::time::Duration;
 
 use larkspur_credentials::MacKey;
@@ -11,12 +14,14 @@ use super::history::History;
 use super::proof::{Proof, Reception};
 use super::runs::{Dater, Run};
 use crate::disk::Stored;
+use crate::fence::Fence;
 use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, LINK_BYTES, Payload, PayloadPool};
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
 use crate::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR};
 use crate::trailer::Tip;
 use crate::wire::StreamVouch;
+use lineage::Lineage;
 
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
 const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
@@ -30,6 +35,9 @@ pub(crate) struct Stream {
     pub proof: Proof,
     pub history: History,
     pub clock: StreamClock,
+    lineage: Lineage,
+    /// An intake takes no frame by its tag beyond this, or of another branch.
+    fence: Fence,
     mentions: Mentions,
     last_vouched: Time,
     /// The proven end as of an earlier confirmation, and of one before that.
@@ -67,6 +75,8 @@ pub(crate) enum Check<'a> {
     Links,
     /// An intake looks at the tag.
     Tag(&'a MacKey),
+    /// The same, but a wrong tag need be no lie, since it may be under an earlier intake key.
+    OldTag(&'a MacKey),
     /// An intake has made it, or has it under another's MAC.
     Done,
 }
@@ -82,12 +92,23 @@ impl Stream {
             proof: Proof::of_log(held.clone(), ends),
             history,
             clock: StreamClock::restored(now, stored.marks.clocks[usize::from(index)], stored.marks_age),
+            lineage: Lineage::default(),
+            fence: stored.marks.fences[usize::from(index)],
             mentions: Mentions::default(),
             last_vouched: now,
             noted_end: None,
             shared_end: None,
             told_start: None,
             kept_above: Position(u64::MAX),
+        }
+    }
+
+    /// The key of an epoch's tags, if that epoch is of the present branch or the one before.
+    pub fn tag_key<'a>(&self, epoch: u32, shared: &'a MacKey) -> Cow<'a, MacKey> {
+        let branch = self.fence.branch;
+        match if epoch < branch.since { branch.parent } else { branch.name } {
+            0 => Cow::Borrowed(shared),
+            name => Cow::Owned(MacKey::new(&shared.derive("branch", &name))),
         }
     }
 
@@ -156,16 +177,18 @@ impl Stream {
         if !overtook.is_empty() && self.held.above().len() >= MAX_HOLES {
             return None;
         }
-        let tip = frame.tip();
+        let (tip, epoch) = (frame.tip(), frame.position.epoch());
         let came = self.proof.first_came(tip).unwrap_or(now);
         let dates = self.mentions.date(now, frame, age.unwrap_or_default(), came);
         let reception = match check {
             Check::Links => self.proof.receive(now, frame, tip, is_fresh, via == Via::Chunk),
-            Check::Tag(key) if !frame.is_authentic(key) => {
-                self.proof.notice_lies(now, 1);
+            Check::Tag(_) | Check::OldTag(_) if epoch > self.fence.epoch => Reception::Refused,
+            Check::Tag(key) | Check::OldTag(key) if !frame.is_authentic(&self.tag_key(epoch, key)) => {
+                let is_lie = matches!(check, Check::Tag(_)) && epoch >= self.fence.branch.since;
+                self.proof.notice_lies(now, is_lie.into());
                 Reception::Refused
             }
-            Check::Tag(_) | Check::Done => {
+            Check::Tag(_) | Check::OldTag(_) | Check::Done => {
                 self.proof.add_proven(span.after, tip);
                 Reception::New
             }
@@ -173,7 +196,7 @@ impl Stream {
         if reception != Reception::Refused {
             self.held.insert(span);
         }
-        self.drop_forgotten();
+        self.follow_proof();
         if reception == Reception::Refused {
             return None;
         }
@@ -200,11 +223,12 @@ impl Stream {
             self.held.insert(run.span());
             self.history.raise_floor(run.tip.position);
         }
-        self.drop_forgotten();
+        self.follow_proof();
         is_taken
     }
 
-    fn drop_forgotten(&mut self) {
+    fn follow_proof(&mut self) {
+        self.check_junctions();
         let forgotten = self.proof.take_forgotten();
         if forgotten.iter().any(|&(_, span)| !self.proof.proven().contains(span)) {
             self.held = self.proof.held();
@@ -219,7 +243,7 @@ impl Stream {
         self.held.insert(Span { after: Position(0), through });
         self.history.raise_floor(through);
         self.proof.skip(through);
-        self.drop_forgotten();
+        self.follow_proof();
     }
 
     /// The same, but only until the links show whether there was such a frame.
@@ -250,8 +274,9 @@ impl Stream {
         self.last_vouched = now;
         if let Some(link) = vouch.link {
             self.proof.hear_vouch(now, Tip { position: vouch.position, link });
-            self.drop_forgotten();
+            self.follow_proof();
         }
+        self.weigh_doubt(now, vouch.position);
         self.mentions.forget_through(self.proof.proven().prefix());
     }
 

@@ -175,9 +175,12 @@ fn report(recovered: bool, is_held: bool) -> Body {
         homes: [Home::default(), Home::IN_DOUBT].into_iter().collect(),
         holder: is_held.then(|| ([10, 0, 0, 9], 7000).into()),
         lacks_frames: false,
-        fences: [Fence { epoch: 3, claimant: None }, Fence { epoch: 4, claimant: Some(5) }]
-            .into_iter()
-            .collect(),
+        fences: [
+            Fence { epoch: 3, claimant: None, branch: crate::Branch { since: 2, name: 6, parent: 7 } },
+            Fence { epoch: 4, claimant: Some(5), ..Fence::default() },
+        ]
+        .into_iter()
+        .collect(),
         synced: positions(10),
         discarded: positions(20),
         table: Registers { promised: BALLOT, committed: REVISION, accepted },

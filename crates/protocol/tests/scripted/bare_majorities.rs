@@ -115,10 +115,8 @@ fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
     }
 }
 
-/// Only the wall clock tells how many epochs the snapshot can have forgotten.
-#[test]
-#[should_panic(expected = "was given out twice")]
-fn known_issue_a_snapshot_whose_clock_goes_back_with_it_uses_a_position_twice() {
+/// The same, and the snapshot's wall clock goes back with it. After one time it opens the very same epoch again.
+fn fork(times: usize) -> (Net, [NodeId; 2], Ticket) {
     let set_clock = |net: &mut Net, wall_time| {
         net[0].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(0) });
     };
@@ -126,10 +124,46 @@ fn known_issue_a_snapshot_whose_clock_goes_back_with_it_uses_a_position_twice() 
     set_clock(&mut net, secs(1000));
     net.restart(0);
     net.settle();
-    let ([first, _], purge) = forget_epochs(&mut net, 3, |net, age| set_clock(net, secs(1000) - age));
-    net.heal();
-    await_service(&mut net, &[0, 2], first);
-    assert!(net.has_applied(first, purge));
+    let (edges, purge) = forget_epochs(&mut net, times, |net, age| {
+        set_clock(net, secs(1000) - age);
+        net.forget_purge_ids();
+    });
+    (net, edges, purge)
+}
+
+/// The network's checker fails it as soon as any edge is confirmed without a purge.
+#[test]
+fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
+    for times in [1, 3] {
+        for case in 0..16 {
+            let [does_third_return, is_resumed, has_overtaken, has_moved_on] =
+                [1, 2, 4, 8].map(|bit| case & bit != 0);
+            println!("{times} times, case {case}");
+            let (mut net, edges @ [first, second], purge) = fork(times);
+            if has_overtaken {
+                net.run_with_purges(ms(300), 0, ms(10));
+            }
+            for _ in 0..if has_moved_on { 20 } else { 0 } {
+                net.restart_process(0);
+                net.run(ms(300));
+            }
+            if is_resumed {
+                net.resume(first, net[first].edge().unwrap().bookmark());
+            }
+            if does_third_return {
+                net.restart_process(1);
+            }
+            net.heal();
+            net.run_with_purges(secs(12), 2, ms(500));
+            let later = net.acknowledged_purge(0);
+            net.run(secs(1));
+            for edge in edges {
+                assert!(net.is_serving(edge) && !net.lacks(edge, purge) && net.has_applied(edge, later));
+            }
+            // The third can bring back more of the very same epoch, which shows every edge that it has missed purges.
+            assert!(net[second].host.last_resorts().is_empty() || does_third_return);
+        }
+    }
 }
 
 #[test]

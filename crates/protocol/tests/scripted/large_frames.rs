@@ -28,7 +28,7 @@ fn whole_chunks_of_them_reach_a_new_disk_and_an_edge_that_missed_them_empties_it
     }
     (0..3).for_each(|intake| net.crash(intake));
     for intake in 0..2 {
-        for frame in &mut net[intake].host.disk.frames {
+        for frame in net[intake].host.disk.frames.iter_mut().filter(|it| it.purges().len() > 0) {
             let is_full = frame.purges().len() == MAX_FRAME_PURGES;
             let purges = frame.purges().cycle().take(if is_full {
                 MAX_STORED_FRAME_PURGES

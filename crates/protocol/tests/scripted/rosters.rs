@@ -497,7 +497,8 @@ fn snapshots_of_former_voters_serve_only_a_new_edge_and_only_until_the_heal() {
     net.run_until(secs(3), |net| (1..3).all(|old| net.state(old) == IntakeState::Unlisted));
     net.run_while(secs(10), |net| net.is_serving(north));
     assert!(net.is_serving(edge) && net.has_applied(edge, purge) && net.has_applied(north, theirs));
-    assert_eq!([north, edge].map(|edge| net[edge].host.last_resorts()), [[], []]);
+    // No present intake takes their branch, so the edge that has counted on it begins again.
+    assert_eq!([north, edge].map(|edge| net[edge].host.last_resorts().len()), [0, 1]);
 }
 
 #[test]

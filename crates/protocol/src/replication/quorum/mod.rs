@@ -106,7 +106,7 @@ pub(crate) struct Quorum {
     is_proven: bool,
     /// It is proven or recovered, and holds every change to the table that its index has voted for.
     is_verified: bool,
-    /// Its claim passes over any epoch that only the missing intakes could know of.
+    /// Its claim begins a branch, since the missing intakes may know of epochs that it does not.
     has_skipped: bool,
     /// The operator has given up the missing intakes. The word is spent once it is verified.
     trusts_disks: bool,
@@ -114,6 +114,8 @@ pub(crate) struct Quorum {
     trusted: [Option<Fence>; MAX_INTAKES],
     /// Its opening has a sweep that is not yet on a majority. Until then a confirmation could rest on it and lack the sweep.
     is_sweeping: bool,
+    /// Its next epoch opens with a sweep, whatever it recovers on. It is stored with the fences.
+    pub owes_sweep: bool,
     synced: Positions,
     synced_table: Registers,
     peers: Vec<Peer>,
@@ -146,6 +148,7 @@ impl Quorum {
             trusts_disks: false,
             trusted: [None; _],
             is_sweeping: false,
+            owes_sweep: false,
             synced,
             synced_table,
         }
@@ -268,7 +271,7 @@ impl Quorum {
     }
 
     fn claim(&self) -> Fence {
-        Fence { epoch: self.epoch, claimant: Some(self.incarnation) }
+        Fence { epoch: self.epoch, claimant: Some(self.incarnation), ..self.fences[self.own] }
     }
 
     pub fn claim_next_epoch(&mut self) {
@@ -279,11 +282,13 @@ impl Quorum {
     }
 
     /// Stops waiting for the missing intakes. They and the edges may know of epochs that every disk here has forgotten,
-    /// and would take new frames in those for duplicates. So `skipped` must be more than can have been forgotten.
+    /// so it begins a branch. Any `skipped` is safe, but one that passes those epochs spares them a fork.
     pub fn skip_epochs(&mut self, skipped: u32) {
         if self.phase == Phase::Recovering {
             self.has_skipped = true;
             self.claim_epoch(self.epoch.saturating_add(skipped).min(Position::LAST_EPOCH));
+            let branch = &mut self.fences[self.own].branch;
+            *branch = branch.skip(self.epoch, self.incarnation);
         }
     }
 
@@ -342,7 +347,8 @@ impl Quorum {
     /// Some other process has used `epoch` in this index, though no intake has it on record.
     pub fn give_way(&mut self, epoch: u32) {
         if matches!(self.phase, Phase::Recovering | Phase::Recovered) {
-            self.fences[self.own] = Fence { epoch: epoch.max(self.epoch), claimant: None };
+            self.fences[self.own] =
+                Fence { epoch: epoch.max(self.epoch), claimant: None, ..self.fences[self.own] };
             self.supersede();
         }
     }
@@ -356,7 +362,9 @@ impl Quorum {
         self.merge_fences(&report.fences);
         let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
         let index = usize::from(report.index);
-        if index == self.own || !self.holds_index(report) {
+        let has_same_past =
+            self.fences.iter().zip(&report.fences).all(|(own, &theirs)| own.continues(theirs));
+        if index == self.own || !self.holds_index(report) || !has_same_past {
             return false;
         }
         let is_fenced_for_me = match self.phase {
@@ -417,20 +425,22 @@ impl Quorum {
 
     fn merge_fences(&mut self, theirs: &[Fence]) {
         let own = self.fences[self.own];
-        for ((mine, theirs), peer) in self.fences.iter_mut().zip(theirs).zip(&mut self.peers) {
-            if theirs.epoch > mine.epoch {
-                (*mine, *peer) = (*theirs, Peer::default());
-            } else if theirs.epoch == mine.epoch && theirs.claimant != mine.claimant {
-                // Neither claimant gets the epoch, so no order of merging can let each win a majority.
-                mine.claimant = None;
+        let mut has_other_past = false;
+        for ((mine, &theirs), peer) in self.fences.iter_mut().zip(theirs).zip(&mut self.peers) {
+            let merged = mine.merged(theirs);
+            has_other_past |= !merged.continues(*mine);
+            if std::mem::replace(mine, merged).epoch < merged.epoch {
+                *peer = Peer::default();
             }
         }
+        self.owes_sweep |= has_other_past;
         let is_superseded = match self.phase {
-            Phase::Recovering => self.fences[self.own] != self.claim(),
+            Phase::DiskFailed => false,
+            Phase::Recovered if has_other_past => true,
+            Phase::Recovering => self.fences[self.own] != self.claim() || has_other_past,
             Phase::Recovered => self.fences[self.own].epoch > self.epoch,
             // No claim leaves this machine before it is on this disk, so one that is news was made on another.
             Phase::Superseded => self.fences[self.own] != own,
-            Phase::DiskFailed => false,
         };
         if is_superseded {
             self.supersede();
@@ -479,7 +489,8 @@ impl Quorum {
         }
         let basis = self.basis(self.met()).filter(|basis| basis.knows_every_epoch() || self.has_skipped)?;
         // An old disk's own frames are the likeliest to be on missing intakes alone, and its opening covers them.
-        self.is_sweeping = basis == Basis::Bare || basis == Basis::Recovered && self.is_outdated;
+        self.is_sweeping =
+            self.owes_sweep || basis == Basis::Bare || basis == Basis::Recovered && self.is_outdated;
         self.is_verified = basis == Basis::Verified || basis == Basis::Proven && self.is_verified;
         (self.phase, self.is_proven, self.is_outdated) = (Phase::Recovered, false, false);
         self.homes[self.own] = Home::default();
@@ -497,6 +508,7 @@ impl Quorum {
             let latest = self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0));
             let holders = latest.filter(|report| self.is_vote(report) && has_sweep(&report.synced));
             self.is_sweeping = !(has_sweep(&self.synced) && self.makes_majority(holders.map(|it| it.index)));
+            self.owes_sweep &= self.is_sweeping;
         }
         let may_verify = !self.is_verified && self.is_voting() && self.are_marks_synced();
         let is_shown = may_verify && self.basis(self.met()) == Some(Basis::Verified);

@@ -1,0 +1,105 @@
+//! Whether what an edge holds of a stream is of the history that the intakes have now.
+//!
+//! An intake on an old disk can use positions again, so having come as far as a grant demands proves nothing. Links
+//! do. The links from each vouch lead back to a position that the edge already holds, the *junction*, and the edge takes
+//! a lease only while it has the same frame there.
+
+use larkspur_types::Time;
+
+use super::Stream;
+use crate::fence::Fence;
+use crate::position::Position;
+use crate::span::Span;
+use crate::start::Witness;
+use crate::streams::Streams;
+use crate::timing::BOOKMARK_DOUBTED_FOR;
+use crate::trailer::{Link, Tip};
+
+/// A true frame whose position the edge holds already.
+pub(crate) struct Junction {
+    pub tip: Tip,
+    /// Of the frame that the edge has proven there, if that ends a span.
+    pub own: Option<Link>,
+    /// Whether the edge has taken a later frame that names it, and so covers all that the edge held beyond it.
+    pub is_covered: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Lineage {
+    /// Where an earlier process's bookmark was resumed.
+    witness: Option<(Position, Witness)>,
+    /// The last junction could not be checked. An intake that is only behind soon names one that can.
+    is_in_doubt: bool,
+    /// Since when every vouch has left it so.
+    in_doubt_since: Option<Time>,
+    has_forked: bool,
+    /// It has read on past a junction that it could not check.
+    needs_sweep: bool,
+}
+
+impl Stream {
+    pub(super) fn check_junctions(&mut self) {
+        for Junction { tip, own, is_covered } in self.proof.take_junctions() {
+            let lineage = &mut self.lineage;
+            let witness = lineage.witness.filter(|&(position, _)| position == tip.position).map(|it| it.1);
+            match own.map(Witness::of).or(witness) {
+                Some(own) if own != Witness::of(tip.link) => lineage.has_forked = true,
+                // The history may have a liar's frame, so it can only bear the junction out.
+                None if self.history.link(tip.position) != Some(tip.link)
+                    && tip.position != self.proof.skipped() =>
+                {
+                    lineage.is_in_doubt = !is_covered;
+                    lineage.needs_sweep |= is_covered;
+                }
+                _ => lineage.is_in_doubt = false,
+            }
+        }
+    }
+
+    /// Call it once a vouch for `position` has been heard.
+    pub(super) fn weigh_doubt(&mut self, now: Time, position: Position) {
+        let lineage = &mut self.lineage;
+        // Logs that have discarded the frame can name no link, and are too old to have begun again.
+        lineage.is_in_doubt &= position != self.proof.proven().prefix();
+        let stays = lineage.is_in_doubt && self.proof.proven().contains(Span::at(position));
+        lineage.in_doubt_since = stays.then(|| lineage.in_doubt_since.unwrap_or(now));
+        lineage.has_forked |= lineage.in_doubt_since.is_some_and(|since| now - since > BOOKMARK_DOUBTED_FOR);
+    }
+
+    fn resume(&mut self, position: Position, witness: Option<Witness>) {
+        self.lineage.witness = witness.map(|witness| (position, witness));
+        let pushed = self.history.link(position).filter(|_| self.proof.proven().contains(Span::at(position)));
+        self.lineage.has_forked |= pushed.zip(witness).is_some_and(|(link, it)| Witness::of(link) != it);
+        self.skip(position);
+    }
+}
+
+impl Streams {
+    /// For an intake, which goes by branches in place of links.
+    pub fn set_fences(&mut self, fences: &[Fence]) {
+        self.streams.iter_mut().zip(fences).for_each(|(stream, &fence)| stream.fence = fence);
+    }
+
+    /// Counts as proven what an earlier process had proven, whose last frames these `witnesses` name.
+    pub fn resume(&mut self, positions: &[Position], witnesses: &[Option<Witness>]) {
+        for ((stream, &position), &witness) in self.streams.iter_mut().zip(positions).zip(witnesses) {
+            stream.resume(position, witness);
+        }
+    }
+
+    /// Whether an edge's positions are known to mean what the intakes mean by them.
+    pub fn is_of_one_history(&self) -> bool {
+        let mut lineages = self.streams.iter().map(|stream| &stream.lineage);
+        !lineages.any(|it| it.is_in_doubt || it.has_forked || it.needs_sweep)
+    }
+
+    /// Whether they are known not to. The edge has then taken true frames for duplicates.
+    pub fn has_forked(&self) -> bool {
+        self.streams.iter().any(|stream| stream.lineage.has_forked)
+    }
+
+    /// Whether the edge must check each copy once. Most likely it only held frames that died with their intake.
+    pub fn take_sweep(&mut self) -> bool {
+        self.streams.iter_mut().fold(false, |any, it| any | std::mem::take(&mut it.lineage.needs_sweep))
+    }
+}

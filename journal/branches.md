@@ -1,0 +1,36 @@
+# Branches: a position used twice is found out
+
+**The problem.** An intake that goes on with a bare majority [skips epochs by its wall clock](coming-back-without-a-wipe.md). A snapshot that brings its clock along skips too few, and opens an epoch at or below a forgotten one.
+Whoever holds the forgotten frames takes the new ones for duplicates. The expected-failure test showed only the ID that was given out twice. Reading the code showed three wrong answers behind it:
+an edge is confirmed without a purge, a returning intake confirms without it, and an intake takes a forgotten frame from an edge and votes for it in the new one's place.
+
+No rule can prevent the reuse. The same snapshot, restored twice, gets the same input, so its second epoch cannot always be the higher. It can only be different.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Skip by the peers' clocks too | Still a clock, and whole sites are restored together |
+| Random epochs, or a random first sequence number | 24 bits are too few, and a lower epoch is as bad as an equal one |
+| A name in every frame and grant | That is an era, and costs bytes on every link for ever |
+| One hash of all names in each grant, and a check of each copy when it changes | Each intake that returns would cost a check of every copy |
+| **Names between intakes, and links at edges** | Chosen. Frames and grants are unchanged. A report grows by 3 bytes for each intake, or about 12 for one that has skipped |
+
+[The rules](../docs/recovery.md#forks) are in the manual. The skip by the clock stays, but only to make forks rare, since a fork empties the caches that it has misled.
+
+Edges needed no name. They already follow the links back from each vouch, but stopped at the first position that they held, without comparing the frame there. That comparison also replaces
+[the trial of a bookmark](a-bookmarks-witness.md), which tested one stream and let a lease through meanwhile. A bookmark now has 40 bits of link for each stream, in the words that held its positions.
+
+## Wrong guesses
+
+- **That naming the epoch at intakes is enough.** Edges pass forgotten frames to intakes, and their tags were true. The name is now in the tag's key.
+- **That only the intake on the lower branch need sweep.** Others copy from its log in chunks, which need no tags. So overlapping branches both end, and all who held either sweep.
+- **That an edge which cannot check a link should empty its cache.** A landmark can die with its intake, with no fork at all. Such an edge checks each copy once.
+
+## Checking
+
+The model no longer assumes that a skip passes anything: each is of one epoch. It breaks without the branch, without the branch in the tag, and without the sweep.
+Edges are not in that model. `a_snapshot_whose_clock_goes_back_with_it_…` runs 32 cases on the real protocol: the same epoch or a lower one, the third intake back or not, the edge running or resumed, and the new history shorter, longer or 20 epochs on.
+
+**What remains.** A shield meets a child's demand by its proven positions. One that holds forgotten frames, and hears its child before any intake, can hand over a purged copy. This was found by reading, and has no test.
+If the third intake returns with more of the very same epoch, edges on the new branch empty their caches too.
