@@ -225,8 +225,12 @@ bool ngx_larkspur_accept_reply(ngx_http_request_t *r, reader_t *reader) {
     if (larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
         fetch->held_s = ceil(larkspur_fetch_held_s(fetch->call));
         ngx_larkspur_give_headers(r, fetch);
-        if (!larkspur_fetch_may_be_anothers(fetch->call, is_withheld(r, reader)))
+        if (!larkspur_fetch_may_be_anothers(fetch->call, is_withheld(r, reader))) {
+            /* proxy_next_upstream would go round a shield that is sparing the origin. */
+            if (first_line(&u->headers_in.headers, "Larkspur-Overload"))
+                u->peer.tries = 1;
             return true;
+        }
     } else {
         ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no label that fits",
                       u->headers_in.status_n);

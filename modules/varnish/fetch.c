@@ -250,6 +250,9 @@ static bool takes_reply(VRT_CTX, struct fetch *state) {
     struct busyobj *bo = ctx->bo;
     if (!larkspur_fetch_label(state->fetch, text(header(bo->beresp, H_LABEL))))
         return false;
+    /* A retry would go round a shield that is sparing the origin. */
+    if (header(bo->beresp, H_OVERLOAD))
+        bo->retries = cache_param->max_retries;
     state->vary = header(bo->beresp, H_Vary);
     double held_s = larkspur_fetch_held_s(state->fetch);
     /* No hook follows VCL's verdict on a 304. A copy's has the headers of the old object, whose ttl so stands for that. */

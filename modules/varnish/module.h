@@ -22,6 +22,7 @@
 #define H_EDGE NAME("\016Larkspur-Edge:")
 #define H_DEMAND NAME("\020Larkspur-Demand:")
 #define H_LABEL NAME("\017Larkspur-Label:")
+#define H_OVERLOAD NAME("\022Larkspur-Overload:")
 #define H_VARNISH NAME("\012X-Varnish:")
 #define H_SENDER NAME("\020Larkspur-Sender:")
 /*

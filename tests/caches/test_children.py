@@ -159,6 +159,19 @@ class Children(unittest.TestCase):
             time.sleep(2.1)
             self.assertEqual({child.get(self.path).body for _ in range(3)}, {b"2"})
 
+    def test_no_retry_goes_round_a_shield_that_spares_the_origin(self) -> None:
+        child, self.page.status = self.child("insists"), 503
+
+        def is_spared() -> bool:
+            self.page.requests.clear()
+            self.assertEqual(child.get(self.path).status, 503)
+            return not self.page.requests
+
+        self.assertFalse(is_spared())
+        self.assertGreater(len(self.page.requests), 1, "the origin's own 503 is tried again")
+        self.page.headers = {"Retry-After": "20"}
+        eventually("the origin is left alone", is_spared)
+
     def test_a_body_that_breaks_off_is_not_kept(self) -> None:
         child, self.page.headers = self.child(), {"Transfer-Encoding": "chunked"}
         self.page.text, self.page.unfinished_until = "4\r\nhalf\r\n", (end := threading.Event())
@@ -206,6 +219,7 @@ class Varnish(Children):
                 if (beresp.status >= 500) { return (abandon); }
                 set beresp.grace = 1h;
             }""",
+        "insists": "sub vcl_backend_response { if (beresp.status == 503) { return (retry); } }",
         "retries": """sub vcl_backend_response {
                 if (beresp.status == 503 && bereq.retries == 0) { set bereq.backend = other; return (retry); }
                 set beresp.http.Backend = bereq.backend;
@@ -318,6 +332,7 @@ class Nginx(Children):
         "withholds": "proxy_no_cache $upstream_http_mine;",
         "withholds_by_agent": "proxy_no_cache $alices;",
         "stale": "proxy_cache_use_stale error http_503;",
+        "insists": "proxy_next_upstream http_503;",
         "sliced": "slice 4; proxy_cache_key $host$uri$slice_range; proxy_set_header Range $slice_range;",
         "own_token": "proxy_hide_header Token; add_header Token $own_token;",
         "no_grace": "proxy_cache_revalidate on;",
@@ -328,9 +343,9 @@ class Nginx(Children):
         map $http_user_agent $is_alice { alice 1; } map $upstream_http_mine $alices { 1 $is_alice; }"""
 
     def site(self, url: str, lines: str = "", http: str = "") -> contextlib.AbstractContextManager[Site]:
-        upstream = (
-            f"upstream shielded {{ server 127.0.0.1:{self.cluster.origin_port}; larkspur_shield {url}; }}"
-        )
+        origin = f"server 127.0.0.1:{self.cluster.origin_port} max_fails=0;"
+        spare = origin if "proxy_next_upstream" in lines else ""
+        upstream = f"upstream shielded {{ {origin} {spare} larkspur_shield {url}; }}"
         server = f"location / {{ proxy_pass http://shielded; proxy_set_header Host $host; {lines} }}"
         return sites.nginx(sites.beside(self.cluster), server, f"{self.MAPS} {upstream} {http}")
 

@@ -1,17 +1,19 @@
 //! Gets a whole reply for a fetch: from a shield or the origin, and by a held copy's validator where that will do.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use http::header::{IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Usable;
-use larkspur_gate::{Doubt, Fetch, Verdict};
+use larkspur_gate::{Doubt, Verdict};
 use larkspur_tier::Terms;
 
 use crate::Proxy;
 use crate::body::Body;
 use crate::cache::Object;
+use crate::flight::Flight;
 use crate::origin::{Failure, Reply};
 use crate::read::Read;
 use crate::rules::vary::Variant;
@@ -23,7 +25,7 @@ use crate::shields::PassedOver;
 pub struct Asker<'a> {
     pub proxy: &'a Proxy,
     pub read: &'a Read,
-    pub fetch: &'a Fetch,
+    pub flight: &'a Flight,
 }
 
 /// A whole reply. After a 304 it is the held copy with its headers brought up to date.
@@ -143,8 +145,12 @@ impl Asker<'_> {
     }
 
     async fn ask_origin(self, headers: HeaderMap) -> Result<Reply, Failure> {
-        self.proxy.metrics.fetches.inc();
-        self.proxy.origins.send(self.read, Method::GET, headers, Body::EMPTY).await
+        let Self { proxy, read, flight } = self;
+        let request = async {
+            proxy.metrics.fetches.inc();
+            proxy.origins.send(read, Method::GET, headers, Body::EMPTY).await
+        };
+        proxy.throttles.send(read, flight, || proxy.begin_fetch(read, proxy.clock.now()), pin!(request)).await
     }
 
     async fn ask_shield_or_origin(self, headers: HeaderMap) -> Result<Reply, Failure> {
@@ -164,9 +170,9 @@ impl Asker<'_> {
 
     /// With the outcome comes whether the shield is the page's usual one.
     async fn ask_shield(self, headers: HeaderMap) -> Result<(Result<Reply, Failure>, bool), PassedOver> {
-        let Self { proxy, read, fetch } = self;
+        let Self { proxy, read, flight } = self;
         let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
-        let demand = proxy.keys.read().tier.demand(&proxy.holdings, fetch.began(), || self.terms());
+        let demand = proxy.keys.read().tier.demand(&proxy.holdings, flight.fetch().began(), || self.terms());
         if !demand.can_be_met() {
             return Err(PassedOver::Refused);
         }
@@ -182,7 +188,7 @@ impl Asker<'_> {
 
     /// This edge sends the very URL that it was asked for, and its key holds nothing that the headers do not show.
     fn terms(self) -> Terms {
-        let Self { proxy, read, fetch } = self;
+        let Self { proxy, read, flight } = self;
         // A copy that is in doubt only because this edge is unconfirmed is one that a shield can vouch for.
         let is_outdated = |held: &Arc<Object>| {
             held.stamp.check(proxy.clock.now()) != Verdict::Revalidate(Doubt::Unconfirmed)
@@ -191,7 +197,7 @@ impl Asker<'_> {
         let last_had = last_had.max(proxy.shields.detours.last(read.page()));
         Terms {
             owners: vec![read.publisher.everything()],
-            max_age: last_had.map(|time| fetch.began() - time),
+            max_age: last_had.map(|time| flight.fetch().began() - time),
             ..Terms::default()
         }
     }

@@ -30,9 +30,16 @@ pub struct Child {
     reads_trailers: bool,
 }
 
-/// Marks a reply as the origin's to this very request. It turns true if tags or caching headers follow the body.
-#[derive(Clone)]
+/// Marks a reply as the origin's to this very request, or as standing in for that. It turns true if tags or caching headers follow the body.
+#[derive(Clone, Default)]
 pub struct Own(pub Arc<AtomicBool>);
+
+/// Keeps a child from going round this refusal. It takes it as the origin's, and the header stops its config's retries.
+pub fn sparing_origin(mut refusal: Response) -> Response {
+    refusal.extensions_mut().insert(Own::default());
+    refusal.headers_mut().insert("larkspur-overload", HeaderValue::from_static("1"));
+    refusal
+}
 
 impl Child {
     /// It leaves the request's headers as the origin is to get them.

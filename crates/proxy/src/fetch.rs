@@ -75,7 +75,8 @@ impl Job {
             for_child.map(|it| (it.not_modified.take(), Own(Arc::clone(&it.reply.has_late_headers))));
         let (outcome, mut own, arriving) = match answer {
             Err(failure) => {
-                self.proxy.metrics.fetch_failures.inc();
+                let counts = &self.proxy.metrics;
+                if failure == Failure::HeldBack { &counts.held_back } else { &counts.fetch_failures }.inc();
                 (self.failed(failure), None, None)
             }
             Ok(None) => (Outcome::Void, None, None),
@@ -96,10 +97,10 @@ impl Job {
         let Self { proxy, read, flight, listed, is_confirmed, .. } = self;
         match listed {
             // While it stays listed, readers gather for the next fetch.
-            Some(key) if outcome.is_failure() || !is_confirmed && outcome.serves_others() => {
+            Some(key) if !is_confirmed && outcome.serves_others() => {
                 let (proxy, flight) = (Arc::clone(&proxy), Arc::clone(&flight));
                 tokio::spawn(async move {
-                    sleep(flight.fetch.gather_for(proxy.clock.now())).await;
+                    sleep(flight.fetch().gather_for(proxy.clock.now())).await;
                     proxy.flights.remove(&key, &flight);
                 });
             }
@@ -114,7 +115,7 @@ impl Job {
     }
 
     fn asker(&self) -> Asker<'_> {
-        Asker { proxy: &self.proxy, read: &self.read, fetch: &self.flight.fetch }
+        Asker { proxy: &self.proxy, read: &self.read, flight: &self.flight }
     }
 
     fn failed(&self, failure: Failure) -> Outcome {
@@ -169,7 +170,7 @@ impl Job {
         let Self { proxy, read, .. } = self;
         let (renewed, renewed_body) = renewed.unzip();
         let renewed = renewed.as_ref();
-        let mut stamp = self.flight.fetch.finish(tags, renewed.map(|held| &held.stamp));
+        let mut stamp = self.flight.fetch().finish(tags, renewed.map(|held| &held.stamp));
         let own_trust = conditional::trust(reply.status, &reply.headers);
         let trust = match (renewed, &reply.shields_copy) {
             (Some(held), _) => held.trust,
@@ -239,7 +240,7 @@ impl Job {
             self.drop_superseded();
         }
         if is_marked || renewed.is_some() {
-            let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch.finish(tags(), renewed));
+            let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch().finish(tags(), renewed));
             if renewed.is_some() && !stamp.may_store() {
                 return (Outcome::Void, None);
             }
@@ -271,7 +272,7 @@ impl Job {
     /// The origin has answered, so the copy from before this fetch is out of date even if none replaces it.
     fn drop_superseded(&self) {
         let Self { proxy, read, flight, .. } = self;
-        if let Some(held) = proxy.held(read).filter(|held| held.stamp.began() <= flight.fetch.began()) {
+        if let Some(held) = proxy.held(read).filter(|held| held.stamp.began() <= flight.fetch().began()) {
             proxy.store.remove(&read.key, &held);
         }
     }

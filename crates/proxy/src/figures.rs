@@ -51,6 +51,11 @@ impl Proxy {
             ),
             figure("origin_requests", "Requests to origins", Count(counts.fetches.get())),
             figure("origin_failures", "Requests that origins failed", Count(counts.fetch_failures.get())),
+            figure(
+                "origin_held_back",
+                "Requests not sent, to spare an origin",
+                Count(counts.held_back.get()),
+            ),
             figure("shield_requests", "Requests to shields", Count(counts.shield_requests.get())),
             figure(
                 "shield_passed_over",

@@ -1,17 +1,17 @@
 //! Fetches in progress, where other readers can find them.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use http::{HeaderValue, StatusCode};
-use larkspur_gate::{Fetch, FetchState};
+use larkspur_gate::{Fetch, FetchState, Reader, Step};
+use larkspur_types::Time;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
 use crate::cache::{Fill, Key, Object};
 use crate::origin::Failure;
-use crate::rules::freshness;
 use crate::rules::vary::Variant;
 
 pub type FlightKey = (Key, Variant);
@@ -35,10 +35,20 @@ impl Flights {
 
 /// A fetch as its readers see it.
 pub struct Flight {
-    pub fetch: Fetch,
+    progress: Mutex<(Stage, Arc<Fetch>)>,
     /// Set when the reply's headers have been judged.
     pub outcome: SetOnce<Outcome>,
+    /// Each reader holds a clone while it waits.
+    pub readers: Arc<()>,
     is_joined: AtomicBool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Begun,
+    /// Its fetch will begin anew, after every reader who joins meanwhile has come. So unconfirmed ones may join too.
+    Held,
+    AtOrigin,
 }
 
 pub enum Outcome {
@@ -68,15 +78,6 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    pub fn is_failure(&self) -> bool {
-        match self {
-            Self::Shared { origin_status, .. } => freshness::is_failure(*origin_status),
-            Self::Unshared { .. } | Self::Void => false,
-            Self::Declined { .. } => true,
-            Self::Failed { failure, .. } => *failure != Failure::Overloaded,
-        }
-    }
-
     pub fn serves_others(&self) -> bool {
         matches!(self, Self::Shared { object, .. } if !object.freshness.is_single_use())
     }
@@ -84,7 +85,43 @@ impl Outcome {
 
 impl Flight {
     pub fn new(fetch: Fetch) -> Arc<Self> {
-        Arc::new(Self { fetch, outcome: SetOnce::new(), is_joined: AtomicBool::new(false) })
+        Arc::new(Self {
+            progress: Mutex::new((Stage::Begun, Arc::new(fetch))),
+            outcome: SetOnce::new(),
+            readers: Arc::default(),
+            is_joined: AtomicBool::new(false),
+        })
+    }
+
+    pub fn fetch(&self) -> Arc<Fetch> {
+        Arc::clone(&self.progress.lock().1)
+    }
+
+    /// It must wait for a turn. Returns what counts its readers.
+    pub fn hold(&self) -> Weak<()> {
+        self.progress.lock().0 = Stage::Held;
+        Arc::downgrade(&self.readers)
+    }
+
+    pub fn leave_for_origin(&self, begin: impl FnOnce() -> Fetch) {
+        let (stage, fetch) = &mut *self.progress.lock();
+        if std::mem::replace(stage, Stage::AtOrigin) == Stage::Held {
+            *fetch = Arc::new(begin());
+        }
+    }
+
+    pub fn is_at_origin(&self) -> bool {
+        self.progress.lock().0 == Stage::AtOrigin
+    }
+
+    /// What a reader does who finds this flight listed.
+    pub fn step_for(&self, reader: &mut Reader, now: Time) -> Step {
+        let (stage, fetch) = &*self.progress.lock();
+        if *stage == Stage::Held && reader.clone().next_step(now, None) == Step::Lead {
+            return Step::Join;
+        }
+        let state = if self.outcome.initialized() { FetchState::Answered } else { FetchState::InFlight };
+        reader.next_step(now, Some((fetch, state)))
     }
 
     pub fn join(self: &Arc<Self>) -> Arc<Self> {
@@ -94,13 +131,5 @@ impl Flight {
 
     pub fn is_joined(&self) -> bool {
         self.is_joined.load(Ordering::Relaxed)
-    }
-
-    pub fn state(&self) -> FetchState {
-        match self.outcome.get() {
-            None => FetchState::InFlight,
-            Some(outcome) if outcome.is_failure() => FetchState::Failed,
-            Some(_) => FetchState::Answered,
-        }
     }
 }

@@ -28,6 +28,7 @@ mod settings;
 mod shares;
 mod shields;
 mod state;
+mod throttles;
 mod waiting;
 
 pub use daemon::run;

@@ -24,6 +24,7 @@ pub struct Metrics {
     pub refused: Counter,
     pub fetches: Counter,
     pub fetch_failures: Counter,
+    pub held_back: Counter,
     pub shield_requests: Counter,
     pub passed_over: [Counter; PASSED_OVER_NAMES.len()],
     forwarded: [Counter; Reason::ALL.len()],

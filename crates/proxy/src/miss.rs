@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::Proxy;
 use crate::cache::{Object, Resource};
+use crate::children::sparing_origin;
 use crate::fetch::Job;
 use crate::flight::{Flight, FlightKey, Outcome};
 use crate::origin::Failure;
@@ -33,6 +34,7 @@ struct Miss {
     proxy: Arc<Proxy>,
     read: Arc<Read>,
     reader: Reader,
+    came: Time,
     /// Set when the reader first has to wait.
     reason: Option<Reason>,
     /// Taken before it waits for a fetch, or for a body that is still arriving.
@@ -44,8 +46,10 @@ struct Miss {
 }
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
-    let reader = proxy.gate.reader(proxy.clock.now());
-    let mut miss = Miss { proxy, read, reader, reason: None, place: None, variant: None, saw_failure: false };
+    let came = proxy.clock.now();
+    let reader = proxy.gate.reader(came);
+    let mut miss =
+        Miss { proxy, read, reader, came, reason: None, place: None, variant: None, saw_failure: false };
     loop {
         let response = match miss.next_step() {
             Step::Answer(response) => Some(response),
@@ -53,11 +57,8 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
                 sleep(time).await;
                 None
             }
-            Step::Join(flight) => miss.take_shared(flight.outcome.wait().await),
-            Step::Lead(flight, own) => {
-                let own = own.await.ok();
-                miss.take_own(flight.outcome.wait().await, own)
-            }
+            Step::Join(flight) => miss.follow(&flight, None).await,
+            Step::Lead(flight, own) => miss.follow(&flight, Some(own)).await,
         };
         if let Some(response) = response {
             return response;
@@ -66,6 +67,28 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
 }
 
 impl Miss {
+    /// `None` means to start over, here and in what it calls.
+    async fn follow(
+        &mut self,
+        flight: &Flight,
+        own: Option<oneshot::Receiver<Response>>,
+    ) -> Option<Response> {
+        let _counted = Arc::clone(&flight.readers);
+        // Another edge may well have a hit for this reader.
+        let is_impatient = self.reason == Some(Reason::Unconfirmed);
+        let outcome = tokio::select! {
+            biased;
+            outcome = flight.outcome.wait() => outcome,
+            () = self.proxy.throttles.silence(&self.read, flight, self.came, is_impatient) => {
+                return Some(self.fail(Failure::Silent));
+            }
+        };
+        match own {
+            Some(own) => self.take_own(outcome, own.await.ok()),
+            None => self.take_shared(outcome),
+        }
+    }
+
     fn next_step(&mut self) -> Step {
         let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
         // A fetch stores its copy before it leaves this table, so a look under the lock finds one or the other.
@@ -110,8 +133,10 @@ impl Miss {
         let as_sent = held.is_none() && resource.is_unshared(&read.headers, now);
         let step = if as_sent || held.is_some_and(|held| held.freshness.is_single_use()) {
             gate::Step::FetchAlone
+        } else if let Some(flight) = flights.get(&key) {
+            flight.step_for(&mut self.reader, now)
         } else {
-            self.reader.next_step(now, flights.get(&key).map(|flight| (&flight.fetch, flight.state())))
+            self.reader.next_step(now, None)
         };
         match step {
             gate::Step::Join => Step::Join(flights[&key].join()),
@@ -135,8 +160,7 @@ impl Miss {
         listed: Option<FlightKey>,
         as_sent: bool,
     ) -> (Arc<Flight>, oneshot::Receiver<Response>) {
-        let flight =
-            Flight::new(self.proxy.gate.begin_fetch(now, self.read.publisher.implicit(&self.read.url)));
+        let flight = Flight::new(self.proxy.begin_fetch(&self.read, now));
         let (leader, own) = oneshot::channel();
         let job = Job {
             proxy: Arc::clone(&self.proxy),
@@ -144,7 +168,7 @@ impl Miss {
             flight: Arc::clone(&flight),
             listed,
             as_sent,
-            is_confirmed: self.reader.is_confirmed_for(&flight.fetch),
+            is_confirmed: self.reader.is_confirmed_for(&flight.fetch()),
         };
         tokio::spawn(job.run(leader));
         (flight, own)
@@ -208,7 +232,6 @@ impl Miss {
         Forward::new(self.reason.unwrap_or(Reason::UriMiss), origin_status)
     }
 
-    /// `None` means to start over, here and in `take_shared`.
     fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
         match *outcome {
             Outcome::Failed { failure, .. } => Some(self.fail(failure)),
@@ -233,7 +256,8 @@ impl Miss {
         match *outcome {
             Outcome::Failed { failure, had_credentials } => {
                 // A page for one account may fail where another's does not.
-                let may_differ = had_credentials || credentials::are_in(&self.read.headers);
+                let may_differ = failure != Failure::HeldBack
+                    && (had_credentials || credentials::are_in(&self.read.headers));
                 if !may_differ || std::mem::replace(&mut self.saw_failure, true) {
                     return Some(self.fail(failure));
                 }
@@ -258,7 +282,7 @@ impl Miss {
                 if let Some(value) = retry_after {
                     response.headers_mut().insert(RETRY_AFTER, value.clone());
                 }
-                return Some(self.collapsed(response, Some(origin_status)));
+                return Some(self.collapsed(sparing_origin(response), Some(origin_status)));
             }
             Outcome::Void => {}
             // Guests may still share a fetch of their own.
@@ -283,7 +307,14 @@ impl Miss {
 
     fn fail(&mut self, failure: Failure) -> Response {
         let forward = self.forward(None);
-        self.fallback().unwrap_or_else(|| forward.label(Refusal::of(failure, forward.reason).response()))
+        let refusal = Refusal::of(failure, forward.reason).response();
+        self.fallback().unwrap_or_else(|| match failure {
+            Failure::Overloaded | Failure::HeldBack | Failure::Silent => {
+                self.describe(forward, sparing_origin(refusal))
+            }
+            // The trouble may lie between this edge and the origin, so a child tries for itself.
+            Failure::Unreachable | Failure::BadReply | Failure::Timeout => forward.label(refusal),
+        })
     }
 }
 

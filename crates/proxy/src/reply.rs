@@ -99,10 +99,14 @@ impl Refusal {
             (Failure::Overloaded, _) => {
                 Self(StatusCode::SERVICE_UNAVAILABLE, "this edge has too many origin requests in progress")
             }
+            (Failure::HeldBack, _) => {
+                Self(StatusCode::SERVICE_UNAVAILABLE, "the origin can take no more requests now")
+            }
             (_, Reason::Unconfirmed) => Self(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "this edge cannot confirm that it holds every purge, and the origin did not answer",
             ),
+            (Failure::Silent, _) => Self(StatusCode::SERVICE_UNAVAILABLE, "the origin has stopped answering"),
             (Failure::Timeout, _) => Self(StatusCode::GATEWAY_TIMEOUT, "the origin did not reply in time"),
             (Failure::Unreachable, _) => Self(StatusCode::BAD_GATEWAY, "the origin cannot be reached"),
             (Failure::BadReply, _) => Self(StatusCode::BAD_GATEWAY, "the origin gave no valid reply"),

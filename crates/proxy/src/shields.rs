@@ -97,7 +97,9 @@ impl Shield {
         };
         let mut reply = match outcome {
             Ok(reply) => reply,
-            Err(Failure::Overloaded) => return Ok(Err(Failure::Overloaded)),
+            Err(failure @ (Failure::Overloaded | Failure::HeldBack | Failure::Silent)) => {
+                return Ok(Err(failure));
+            }
             Err(Failure::Timeout) => {
                 self.doubt();
                 return Ok(Err(Failure::Timeout));

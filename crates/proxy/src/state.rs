@@ -6,7 +6,7 @@ use anyhow::Result;
 use http::HeaderValue;
 use ipnet::IpNet;
 use larkspur_agent::{Guard, OriginLease};
-use larkspur_gate::Gate;
+use larkspur_gate::{Fetch, Gate};
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, FreezeWatch};
 use larkspur_service::http::Capacity;
@@ -22,6 +22,7 @@ use crate::origin::Origins;
 use crate::read::Read;
 use crate::shares::Shares;
 use crate::shields::Shields;
+use crate::throttles::Throttles;
 use crate::waiting::Waiting;
 
 /// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
@@ -36,6 +37,7 @@ pub struct Proxy {
     pub(crate) waiting: Waiting,
     pub(crate) flights: Flights,
     pub(crate) origins: Arc<Origins>,
+    pub(crate) throttles: Throttles,
     pub(crate) shields: Shields,
     pub(crate) keys: Arc<parking_lot::RwLock<larkspur_service::CacheKeys>>,
     pub(crate) holdings: Arc<Holdings>,
@@ -66,6 +68,7 @@ impl Proxy {
             freezes: FreezeWatch::new(clock.clone()),
             flights: Flights::default(),
             shields: Shields::new(&settings.shields, &origins),
+            throttles: Throttles::new(clock.clone()),
             keys,
             origins,
             holdings,
@@ -85,6 +88,10 @@ impl Proxy {
             origin_lease,
             fingerprinter,
         }))
+    }
+
+    pub(crate) fn begin_fetch(&self, read: &Read, now: Time) -> Fetch {
+        self.gate.begin_fetch(now, read.publisher.implicit(&read.url))
     }
 
     /// The copy that a read would be given, were it fresh. Looking does not count as reading it.

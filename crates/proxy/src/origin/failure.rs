@@ -4,5 +4,10 @@ pub enum Failure {
     Unreachable,
     BadReply,
     Timeout,
+    /// The edge has no room for another request.
     Overloaded,
+    /// The throttle gave the request no turn.
+    HeldBack,
+    /// The reader has given up. Its request goes on, for the cache.
+    Silent,
 }

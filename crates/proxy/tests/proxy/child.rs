@@ -21,7 +21,7 @@ async fn shielded_with(settings: Settings) -> (Rig, TcpListener) {
     (child_of(shield.local_addr().unwrap(), settings).await, shield)
 }
 
-async fn child_of(shield: std::net::SocketAddr, settings: Settings) -> Rig {
+pub async fn child_of(shield: std::net::SocketAddr, settings: Settings) -> Rig {
     Rig::with(Settings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
 }
 

@@ -2,6 +2,7 @@
 
 mod bodies;
 mod caching;
+mod capacity;
 mod child;
 mod connections;
 mod credentials;

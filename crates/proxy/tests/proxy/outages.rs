@@ -9,7 +9,7 @@ use tokio::task::JoinHandle;
 use crate::rig::{FRESH, Got, Rig, tag};
 
 /// Gives every request the same reply until the readers are done.
-async fn answer_all(rig: &Rig, readers: Vec<JoinHandle<Got>>, status: u16, headers: &str) -> Vec<Got> {
+pub async fn answer_all(rig: &Rig, readers: Vec<JoinHandle<Got>>, status: u16, headers: &str) -> Vec<Got> {
     let mut readers = try_join_all(readers);
     loop {
         tokio::select! {
@@ -42,8 +42,8 @@ async fn readers_go_on_sharing_and_see_nothing_of_the_leaders_reply() {
         for round in 1..=2 {
             let readers = (0..30).map(|_| rig.get("/")).collect();
             rig.until_forwarded(1 + 30 * round).await;
-            let got = answer_all(&rig, readers, status, &format!("{headers}\nRetry-After: 7")).await;
-            assert!(got.iter().all(|got| got.status == status && got.header("retry-after") == "7"));
+            let got = answer_all(&rig, readers, status, &format!("{headers}\nRetry-After: 0")).await;
+            assert!(got.iter().all(|got| got.status == status && got.header("retry-after") == "0"));
             let saw_reply =
                 |got: &&Got| got.body == "for the leader" || got.headers.contains_key("set-cookie");
             assert_eq!(got.iter().filter(saw_reply).count(), 2);
@@ -85,7 +85,7 @@ async fn a_reader_who_came_unconfirmed_gets_a_later_fetch_even_if_a_confirmation
 /// A busy machine only makes the time longer, so this cannot fail by chance.
 #[tokio::test]
 async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
-    for (is_confirmed, status) in [(false, 304), (false, 503), (true, 503)] {
+    for (is_confirmed, status) in [(false, 304), (false, 500), (true, 500)] {
         let rig = Rig::unconfirmed(Settings::default()).await;
         rig.miss("/", FRESH, "page").await;
         if is_confirmed {
@@ -97,5 +97,19 @@ async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
             assert!(rig.read("", "/", status, "").await.1.is_some());
         }
         assert!(began.elapsed().as_millis() >= 200, "{status}");
+    }
+}
+
+#[tokio::test]
+async fn a_page_that_is_always_refused_is_soon_asked_for_only_a_few_times_a_second() {
+    for rig in [Rig::new().await, Rig::unconfirmed(Settings::default()).await] {
+        let (began, mut asked_in_third_second) = (Instant::now(), 0);
+        while began.elapsed().as_secs() < 3 {
+            let is_asked = rig.read("", "/", 503, "").await.1.is_some();
+            asked_in_third_second += usize::from(is_asked && began.elapsed().as_secs() == 2);
+            tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        }
+        assert!(asked_in_third_second <= 10, "{asked_in_third_second}");
+        rig.miss("/other", FRESH, "page").await;
     }
 }

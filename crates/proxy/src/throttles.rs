@@ -1,0 +1,153 @@
+//! Runs a throttle for each publisher's origin. Two publishers share none, even if they share an origin.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use http::StatusCode;
+use http::header::{DATE, RETRY_AFTER};
+use http::uri::Authority;
+use larkspur_gate::Fetch;
+use larkspur_runtime::Clock;
+use larkspur_throttle::{Feedback, LEAST_PATIENCE, POLL_INTERVAL, Throttle, Traits, Turn};
+use larkspur_types::{Fingerprint, Time};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::flight::Flight;
+use crate::origin::{Failure, Reply};
+use crate::read::Read;
+use crate::rules::{fields, freshness};
+
+/// What was learned of an origin may be forgotten once it has not been asked for this long.
+const IDLE_TIME: Duration = Duration::from_secs(3600);
+const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Waiter {
+    /// Each reader who waits for the request holds a strong reference.
+    readers: Weak<()>,
+    turn: oneshot::Sender<Turn>,
+}
+
+type Shared = Arc<Mutex<Throttle<Waiter>>>;
+type OriginKey = (Fingerprint, Option<Authority>);
+
+pub struct Throttles {
+    /// Each with the time when it was last used.
+    by_origin: Mutex<HashMap<OriginKey, (Shared, Time)>>,
+    sweep_at: AtomicUsize,
+    hasher: RandomState,
+    clock: Clock,
+}
+
+impl Throttles {
+    pub fn new(clock: Clock) -> Self {
+        Self { by_origin: Mutex::default(), sweep_at: AtomicUsize::new(0), hasher: RandomState::new(), clock }
+    }
+
+    /// Starts `request` when it has a turn, if it gets one. If it had to wait, `begin` dates the flight anew.
+    pub async fn send(
+        &self,
+        read: &Read,
+        flight: &Flight,
+        begin: impl FnOnce() -> Fetch,
+        request: impl Future<Output = Result<Reply, Failure>>,
+    ) -> Result<Reply, Failure> {
+        let throttle = self.of(read);
+        let turn = match self.ask(&throttle, self.traits(read), flight) {
+            Ok(turn) => turn,
+            Err(later) => later.await.map_err(|_| Failure::HeldBack)?,
+        };
+        flight.leave_for_origin(begin);
+        let outcome = request.await;
+        if let Some(feedback) = feedback(&outcome) {
+            throttle.lock().settle(self.clock.now(), turn, feedback);
+        }
+        outcome
+    }
+
+    /// Ends when a reader who came at `since` should stop waiting for the flight. See [`Throttle::is_hopeless`].
+    pub async fn silence(&self, read: &Read, flight: &Flight, since: Time, is_impatient: bool) {
+        sleep(since + LEAST_PATIENCE - self.clock.now()).await;
+        let throttle = self.of(read);
+        while !flight.is_at_origin() || !throttle.lock().is_hopeless(self.clock.now(), since, is_impatient) {
+            sleep(SILENCE_POLL_INTERVAL).await;
+        }
+    }
+
+    fn ask(&self, shared: &Shared, traits: Traits, flight: &Flight) -> Result<Turn, oneshot::Receiver<Turn>> {
+        let mut throttle = shared.lock();
+        let now = self.clock.now();
+        throttle.try_send(now, traits).ok_or_else(|| {
+            if !throttle.has_waiting() {
+                tokio::spawn(give_turns(Arc::clone(shared), self.clock.clone()));
+            }
+            let (turn, later) = oneshot::channel();
+            throttle.enqueue(now, traits, Waiter { readers: flight.hold(), turn });
+            later
+        })
+    }
+
+    fn of(&self, read: &Read) -> Shared {
+        let (mut all, now) = (self.by_origin.lock(), self.clock.now());
+        if all.len() > self.sweep_at.load(Ordering::Relaxed) {
+            all.retain(|_, (_, used)| now - *used < IDLE_TIME);
+            self.sweep_at.store(2 * all.len(), Ordering::Relaxed);
+        }
+        let (throttle, used) =
+            all.entry((read.publisher.everything(), read.origin_uri.authority().cloned())).or_default();
+        *used = now;
+        Arc::clone(throttle)
+    }
+
+    fn traits(&self, read: &Read) -> Traits {
+        Traits {
+            page: self.hasher.hash_one(read.page()),
+            section: self
+                .hasher
+                .hash_one((read.url.host().as_str(), read.origin_uri.path().split('/').nth(1))),
+            reader: self.hasher.hash_one(read.headers.get(&fields::X_FORWARDED_FOR)),
+        }
+    }
+}
+
+/// One runs for each throttle, exactly while that has requests waiting.
+async fn give_turns(shared: Shared, clock: Clock) {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let mut throttle = shared.lock();
+        for (waiter, turn) in throttle.poll(clock.now(), |waiter| waiter.readers.strong_count()) {
+            turn.map(|turn| waiter.turn.send(turn));
+        }
+        if !throttle.has_waiting() {
+            return;
+        }
+    }
+}
+
+/// `None` if the request never left this edge.
+fn feedback(outcome: &Result<Reply, Failure>) -> Option<Feedback> {
+    Some(match outcome {
+        Err(Failure::Overloaded | Failure::HeldBack | Failure::Silent) => return None,
+        Err(Failure::Unreachable) => Feedback::Broken,
+        Err(Failure::Timeout) => Feedback::TimedOut,
+        Err(Failure::BadReply) => Feedback::Failed { retry_after: Duration::ZERO },
+        Ok(reply) if reply.status == StatusCode::TOO_MANY_REQUESTS => {
+            Feedback::Limited { retry_after: retry_after(reply) }
+        }
+        Ok(reply) if matches!(reply.status.as_u16(), 408 | 502..=504) => {
+            Feedback::Failed { retry_after: retry_after(reply) }
+        }
+        Ok(reply) if freshness::is_failure(reply.status) => Feedback::Broken,
+        Ok(_) => Feedback::Served,
+    })
+}
+
+fn retry_after(Reply { headers, .. }: &Reply) -> Duration {
+    let seconds = headers.get(RETRY_AFTER).and_then(|value| fields::number(value.as_bytes()));
+    let until_date = || fields::date(headers, RETRY_AFTER)?.duration_since(fields::date(headers, DATE)?).ok();
+    seconds.map(Duration::from_secs).or_else(until_date).unwrap_or_default()
+}
