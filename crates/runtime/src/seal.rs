@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, Tag, UnboundKey};
-use aws_lc_rs::constant_time;
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::{constant_time, hmac};
 use larkspur_protocol::TAG_BYTES;
 
 /// Begins the datagrams by which nodes get the packet key. They may lack a tag, and carry proofs of their own.
@@ -40,32 +40,44 @@ impl Keyring {
     }
 }
 
-/// Authenticates datagrams with the tag of AES-GCM-SIV, which takes less than half the time of HMAC-SHA256. That mode
-/// stays sound when a nonce is repeated (RFC 8452), and replays are harmless, so all datagrams have the same one.
+/// Authenticates datagrams by a hash and then a cipher, as AES-GCM-SIV does (RFC 8452), but with both keys derived once.
+///
+/// GMAC under a fixed nonce is a universal hash, which is sound while nobody sees its value. That value is the nonce
+/// of a second GMAC, of nothing and under another key, which is one block of AES. So the tag is pseudorandom, and
+/// needs no nonce of its own. Replays are harmless.
 #[derive(Clone)]
-struct PacketKey(Arc<LessSafeKey>);
+struct PacketKey(Arc<[LessSafeKey; 2]>);
 
 impl PacketKey {
     fn new(secret: &[u8; 32]) -> Self {
-        Self(
-            LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, secret).expect("the key has 256 bits")).into(),
-        )
+        let derive = |purpose: &str| {
+            let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), purpose.as_bytes());
+            LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.as_ref()).expect("the key has 256 bits"))
+        };
+        Self(["packet hash", "packet cipher"].map(derive).into())
     }
 
-    fn tag(&self, message: &[u8]) -> Tag {
-        let nonce = Nonce::assume_unique_for_key([0; _]);
-        self.0.seal_in_place_separate_tag(nonce, Aad::from(message), &mut []).expect("a datagram is short")
+    fn tag(&self, message: &[u8]) -> [u8; TAG_BYTES] {
+        let [hash, cipher] = &*self.0;
+        gmac(cipher, gmac(hash, [0; _], message), &[])
     }
 
     fn seal(&self, message: &[u8], datagram: &mut Vec<u8>) {
         datagram.extend_from_slice(message);
-        datagram.extend_from_slice(self.tag(message).as_ref());
+        datagram.extend_from_slice(&self.tag(message));
     }
 
     fn open<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
         let (message, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        constant_time::verify_slices_are_equal(self.tag(message).as_ref(), tag).ok().map(|()| message)
+        constant_time::verify_slices_are_equal(&self.tag(message), tag).ok().map(|()| message)
     }
+}
+
+/// The first `N` bytes.
+fn gmac<const N: usize>(key: &LessSafeKey, nonce: [u8; NONCE_LEN], message: &[u8]) -> [u8; N] {
+    let tag =
+        key.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(message), &mut []);
+    *tag.expect("a datagram is short").as_ref().first_chunk().expect("a GMAC has 16 bytes")
 }
 
 #[cfg(test)]
