@@ -10,7 +10,7 @@ use larkspur_types::span::Span;
 
 use crate::chunk::{Chunk, ChunkName};
 use crate::spans::StreamSets;
-use crate::timing::{FAILURE_COUNTS_FOR, SPREADS_WITHIN, UNREADABLE_FOR};
+use crate::timing::{FAILURE_COUNTS_FOR, SPOOL_HANGS_AFTER, SPREADS_WITHIN, UNREADABLE_FOR, VIEW_INTERVAL};
 use crate::view::View;
 
 /// Most chunks are passed on before so many more have come.
@@ -61,6 +61,8 @@ pub(crate) struct Shelf {
     /// When the node last failed to supply each.
     unreadable: BTreeMap<ChunkName, Time>,
     has_spool: bool,
+    /// For how many reviews the spool has owed a read and ended none. They are counted, since the node may be paused.
+    spool_silence: u32,
     spool_end: u64,
     pub spool_jobs: VecDeque<SpoolJob>,
     /// What to ask the node for.
@@ -78,6 +80,12 @@ impl Shelf {
 
     pub fn review(&mut self, now: Time, view: &View) {
         self.unreadable.retain(|_, failed| now - *failed < UNREADABLE_FOR);
+        self.spool_silence += u32::from(self.reading.iter().any(|(_, offset)| offset.is_some()));
+        if VIEW_INTERVAL * self.spool_silence > SPOOL_HANGS_AFTER {
+            // Neighbours would wait for each read, and turn elsewhere only when it failed.
+            self.entries.retain(|_, entry| entry.in_memory.is_some());
+            self.reading.retain(|(_, offset)| offset.is_none());
+        }
         self.offered = view.offered().collect();
         self.unreadable.keys().for_each(|name| self.offered.get_mut(name.stream).remove(name.span()));
         for (last, entry) in &self.entries {
@@ -186,6 +194,7 @@ impl Shelf {
     }
 
     pub fn handle_spool_read(&mut self, now: Time, offset: u64, bytes: Bytes) {
+        self.spool_silence = 0;
         let Some((last, _)) = self.reading.extract_if(.., |(_, at)| *at == Some(offset)).next() else {
             return;
         };
@@ -223,5 +232,31 @@ impl Shelf {
         if std::mem::take(&mut self.spool_end) > 0 {
             self.spool_jobs.push_back(SpoolJob::Clear);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chunk::CHUNK_FRAMES;
+
+    #[test]
+    fn a_spool_that_hangs_is_not_offered_until_it_answers_again() {
+        let (mut shelf, view, now) = (Shelf::new(true), View::default(), Time::ZERO);
+        let blob = Blob::new(vec![7; MEMORY_BYTES].into());
+        let name = |number| ChunkName { stream: 0, position: Position(number * CHUNK_FRAMES) };
+        // Each chunk pushes the one before it out of memory.
+        let keep = |shelf: &mut Shelf, number| {
+            shelf.keep(now, &Chunk { stream: 0, span: name(number).whole(), blob: blob.clone() }, true);
+            (0..30).for_each(|_| shelf.review(now, &view));
+            Vec::from_iter((1..=number).filter(|&it| shelf.offered.get(0).contains(name(it).span())))
+        };
+        keep(&mut shelf, 1);
+        assert_eq!(keep(&mut shelf, 2), [1, 2]);
+        assert!(matches!(shelf.find(name(1), &view), Stock::Coming));
+        assert_eq!([3, 4].map(|number| keep(&mut shelf, number)), [[3], [4]]);
+        assert!(matches!(shelf.find(name(1), &view), Stock::Missing));
+        shelf.handle_spool_read(now, 0, blob.bytes.clone());
+        assert_eq!(keep(&mut shelf, 5), [4, 5]);
     }
 }

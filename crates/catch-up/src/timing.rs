@@ -39,6 +39,8 @@ pub(crate) const LONGEST_ROUND_TRIP: Duration = ms(500);
 pub const CHUNKS_KEPT_FOR: Duration = ms(5000);
 /// A chunk that leaves memory younger than this goes to the spool, since not all neighbours have seen it yet.
 pub(crate) const SPREADS_WITHIN: Duration = ms(400);
+/// A spool that has ended no read for this long is done without, until it does.
+pub(crate) const SPOOL_HANGS_AFTER: Duration = ms(1000);
 
 const _: () = assert!(3 * RARE_ASK_INTERVAL.as_millis() < ASK_STANDS_FOR.as_millis());
 const _: () = assert!(2 * FAILURE_COUNTS_FOR.as_millis() < UNREADABLE_FOR.as_millis());
