@@ -59,8 +59,7 @@ struct Want {
     since: Option<Time>,
     /// A nearer reader has been seen to fetch it. The wait began again then, since its turn may have come late.
     is_claimed: bool,
-    download: Option<Download>,
-    is_renewed: bool,
+    is_fetching: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -116,12 +115,12 @@ pub struct Account {
 
 pub(crate) struct Wants {
     own_hash: u64,
-    /// By the first name of each chunk.
-    all: BTreeMap<ChunkName, Want>,
+    /// In order, and one for each chunk. Those that have come since the last renewal leave a hole.
+    all: Vec<(ChunkName, Option<Want>)>,
+    count: usize,
     /// The whole chunks of all of them, and of those that are not only relayed.
     pub asked: StreamSets,
     pub own: StreamSets,
-    /// Those that are being fetched, each with a copy of its download.
     fetching: Vec<(ChunkName, Download)>,
     /// The best last.
     choices: Vec<Choice>,
@@ -147,7 +146,7 @@ impl Want {
         let ready = if quick & outlook.on_host != 0 { READY_ON_HOST } else { READY };
         let for_holders = LOG * logs.count_ones() + ready * quick.count_ones() + slow.count_ones();
         // A download that has begun has had its turn, and a relay's reader has waited already.
-        if self.download.is_some() || self.relays > 0 {
+        if self.is_fetching || self.relays > 0 {
             return for_holders;
         }
         let wanting = readers & !(self.ready | self.coming | self.declined);
@@ -173,7 +172,8 @@ impl Wants {
     pub fn new(own_hash: u64) -> Self {
         Self {
             own_hash,
-            all: BTreeMap::new(),
+            all: Vec::new(),
+            count: 0,
             asked: StreamSets::default(),
             own: StreamSets::default(),
             fetching: Vec::new(),
@@ -189,7 +189,7 @@ impl Wants {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
+        self.count == 0
     }
 
     pub fn bytes(&self) -> usize {
@@ -203,15 +203,15 @@ impl Wants {
 
     /// Whether it wants more than a moment's work.
     pub fn is_long(&self) -> bool {
-        self.all.len() > PLENTY
+        self.count > PLENTY
     }
 
     pub fn names(&self) -> impl Iterator<Item = ChunkName> {
-        self.all.values().map(|want| want.name)
+        each(&self.all).map(|want| want.name)
     }
 
     pub fn is_fetching(&self, name: ChunkName) -> bool {
-        self.all.get(&name.first()).is_some_and(|want| want.name == name && want.download.is_some())
+        self.fetching.iter().any(|&(other, _)| other == name)
     }
 
     pub fn downloads(&self) -> impl Iterator<Item = (ChunkName, Download)> {
@@ -230,8 +230,8 @@ impl Wants {
     pub fn account(&self, now: Time) -> Account {
         let slowest = self.downloads().map(|(_, download)| download).min_by_key(|download| download.began);
         Account {
-            wanted: self.all.len() as u32,
-            offered: self.all.values().filter(|want| want.ready != 0).count() as u32,
+            wanted: self.count as u32,
+            offered: each(&self.all).filter(|want| want.ready != 0).count() as u32,
             fetching: self.fetching.len() as u32,
             slowest: slowest.map(|download| download.source),
             slowest_ms: slowest.map_or(0, |download| (now - download.began).as_millis() as u32),
@@ -241,49 +241,58 @@ impl Wants {
 
     /// `wanted` are all the names that are wanted now, each with how many have relayed it. A chunk's first name counts.
     pub fn renew(&mut self, wanted: impl Iterator<Item = (ChunkName, u8)>, peers: &Peers) {
-        let (everyone, was_empty) = (peers.mask(|_| true), self.all.is_empty());
-        for (name, relays) in wanted {
-            let new = || Want {
-                name,
-                relays,
-                ready: 0,
-                coming: 0,
-                declined: 0,
-                failed: 0,
-                failed_at: Time::ZERO,
-                outranking: outranking(name, self.own_hash, everyone, peers),
-                nearest: Tier::Far,
-                since: None,
-                is_claimed: false,
-                download: None,
-                is_renewed: false,
-            };
-            let want = self.all.entry(name.first()).or_insert_with(new);
-            if !std::mem::replace(&mut want.is_renewed, true) {
-                // Repair may fill a chunk's first hole again and again. Its sources most likely have the next one too.
-                want.name = if want.download.is_some() { want.name } else { name };
-                want.relays = relays;
-            }
-        }
-        self.all.retain(|_, want| std::mem::take(&mut want.is_renewed));
-        self.fetching.retain(|(name, _)| self.all.contains_key(&name.first()));
-        let whole = |want: &Want| (want.name.stream, want.name.whole());
-        self.asked = self.all.values().map(whole).collect();
-        self.own = self.all.values().filter(|want| want.relays == 0).map(whole).collect();
-        if was_empty && !self.all.is_empty() {
+        let (everyone, mut wanted) = (peers.mask(|_| true), Vec::from_iter(wanted));
+        wanted.sort_by_key(|(name, _)| name.first());
+        wanted.dedup_by_key(|(name, _)| name.first());
+        if self.count == 0 && !wanted.is_empty() {
             self.account = Account::default();
         }
+        let mut former = std::mem::take(&mut self.all).into_iter().peekable();
+        self.all = Vec::from_iter(wanted.into_iter().map(|(name, relays)| {
+            let first = name.first();
+            while former.next_if(|(it, _)| *it < first).is_some() {}
+            let want = match former.next_if(|(it, _)| *it == first).and_then(|(_, want)| want) {
+                // Repair may fill a chunk's first hole again and again. Its sources most likely have the next one too.
+                Some(want) => Want { name: if want.is_fetching { want.name } else { name }, relays, ..want },
+                None => Want {
+                    name,
+                    relays,
+                    ready: 0,
+                    coming: 0,
+                    declined: 0,
+                    failed: 0,
+                    failed_at: Time::ZERO,
+                    outranking: outranking(name, self.own_hash, everyone, peers),
+                    nearest: Tier::Far,
+                    since: None,
+                    is_claimed: false,
+                    is_fetching: false,
+                },
+            };
+            (first, Some(want))
+        }));
+        self.count = self.all.len();
+        self.fetching.retain(|(name, _)| self.all.binary_search_by_key(&name.first(), |it| it.0).is_ok());
+        let whole = |want: &Want| (want.name.stream, want.name.whole());
+        self.asked = each(&self.all).map(whole).collect();
+        self.own = each(&self.all).filter(|want| want.relays == 0).map(whole).collect();
+    }
+
+    fn index(&self, name: ChunkName) -> Option<usize> {
+        self.all.binary_search_by_key(&name.first(), |&(first, _)| first).ok()
     }
 
     /// These slots have been freed, or have other peers.
     pub fn forget(&mut self, changed: Mask, peers: &Peers) {
         let newcomers = changed & peers.mask(|_| true);
-        for want in self.all.values_mut() {
-            let Want { ready, coming, declined, failed, outranking: ranks, download, .. } = want;
-            for mask in [ready, coming, declined, failed, ranks]
-                .into_iter()
-                .chain(download.as_mut().map(|it| &mut it.mask))
-            {
+        for want in each_mut(&mut self.all) {
+            for mask in [
+                &mut want.ready,
+                &mut want.coming,
+                &mut want.declined,
+                &mut want.failed,
+                &mut want.outranking,
+            ] {
                 *mask &= !changed;
             }
             want.outranking |= outranking(want.name, self.own_hash, newcomers, peers);
@@ -297,7 +306,7 @@ impl Wants {
         let [mut is_ready, mut is_coming, mut is_declined] =
             [&offer.ready, &offer.coming, &offer.declined].map(PackedSpans::tester);
         let set = |mask: &mut Mask, is_set: bool| *mask = *mask & !(1 << slot) | Mask::from(is_set) << slot;
-        for want in self.all.values_mut() {
+        for want in each_mut(&mut self.all) {
             set(&mut want.ready, is_ready(want.name));
             set(&mut want.coming, is_coming(want.name));
             set(&mut want.declined, is_declined(want.name));
@@ -306,7 +315,7 @@ impl Wants {
 
     /// Another intake's report stands for an offer, which saves a round trip.
     pub fn hear_report(&mut self, slot: usize, reach: &Positions) {
-        for want in self.all.values_mut().filter(|it| it.name.position <= reach[it.name.stream.into()]) {
+        for want in each_mut(&mut self.all).filter(|it| it.name.position <= reach[it.name.stream.into()]) {
             want.ready |= 1 << slot & !want.declined;
         }
     }
@@ -317,7 +326,7 @@ impl Wants {
             return;
         }
         let mut is_wanted = wanted.tester();
-        for want in self.all.values_mut().filter(|want| want.declined & 1 << slot != 0) {
+        for want in each_mut(&mut self.all).filter(|want| want.declined & 1 << slot != 0) {
             want.declined &= !(Mask::from(is_wanted(want.name)) << slot);
         }
     }
@@ -327,7 +336,7 @@ impl Wants {
         let (mut choices, mut held_back, in_use) = (Vec::new(), Vec::new(), self.in_use());
         let is_long = self.is_long();
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
-        for (index, want) in self.all.values_mut().enumerate() {
+        for (index, want) in each_mut(&mut self.all).enumerate() {
             if want.failed != 0 && now - want.failed_at > FAILURE_COUNTS_FOR {
                 want.failed = 0;
             }
@@ -347,8 +356,9 @@ impl Wants {
             if want.coming & nearest.nearer != 0 && !std::mem::replace(&mut want.is_claimed, true) {
                 want.since = want.since.map(|_| now);
             }
-            let waited =
-                want.download.map(|it| it.began).or(want.since).map_or(Duration::ZERO, |it| now - it);
+            let find = || self.fetching.iter().find(|(name, _)| *name == want.name);
+            let download = want.is_fetching.then(find).flatten().map(|&(_, download)| download);
+            let waited = download.map(|it| it.began).or(want.since).map_or(Duration::ZERO, |it| now - it);
             // Moving is for a download that takes several times as long as its tier's usually do. The last few have
             // the links to themselves, so there is no excuse for them.
             let is_patient = |it: Download| {
@@ -358,7 +368,7 @@ impl Wants {
                     < if is_long { 2 * group.head_start } else { group.least_head_start }
                         * (1 << it.moves.min(8))
             };
-            if want.download.is_some_and(is_patient) {
+            if download.is_some_and(is_patient) {
                 continue;
             }
             let (mut sources, mut least_place) = (0, u32::MAX);
@@ -367,18 +377,28 @@ impl Wants {
                 least_place = least_place.min(place);
                 sources |= if waited >= nearest.head_start * place { group.members & usable } else { 0 };
             }
-            sources &= !want.download.map_or(0, |it| it.mask);
+            sources &= !download.map_or(0, |it| it.mask);
             if sources != 0 {
                 want.since.get_or_insert(now);
-                let shuffled = (index / SHUFFLED_CHUNKS, mix(rank(want.name, self.own_hash)));
-                let order = (want.download.is_some(), least_place > 0, usable.count_ones(), shuffled);
+                let [high, low] = (mix(rank(want.name, self.own_hash)) as u16).to_be_bytes();
+                let (holders, stretch) = (usable.count_ones() as u8, (index / SHUFFLED_CHUNKS) as u8);
+                let order = u64::from_be_bytes([
+                    0,
+                    0,
+                    want.is_fetching.into(),
+                    (least_place > 0).into(),
+                    holders,
+                    stretch,
+                    high,
+                    low,
+                ]);
                 choices.push((
                     order,
                     Choice {
                         name: want.name,
                         sources,
                         is_out_of_turn: least_place > 0,
-                        is_move: want.download.is_some(),
+                        is_move: want.is_fetching,
                     },
                 ));
             } else if want.since.is_none() {
@@ -416,19 +436,20 @@ impl Wants {
         while let Some(place) = self.choices.iter().rposition(|choice| sources(choice) != 0) {
             let choice = self.choices.remove(place);
             let (Choice { name, is_out_of_turn, .. }, sources) = (choice, sources(&choice));
-            let Some(want) = self.all.get_mut(&name.first()) else { continue };
+            let Some(want) = self.index(name).and_then(|index| self.all[index].1.as_mut()) else { continue };
             let nearness =
                 |&slot: &usize| (peers.get(slot).tier, rank(name, peers.get(slot).hash ^ self.own_hash));
             let Some(slot) = slots(sources & want.ready & !want.failed).min_by_key(nearness) else {
                 continue;
             };
-            let (peer, moves) = (peers.get(slot), want.download.map_or(0, |it| it.moves + 1));
-            want.download =
-                Some(Download { source: peer.address, tier: peer.tier, began: now, mask: 1 << slot, moves });
-            self.fetching.retain(|&(other, _)| other != want.name);
-            self.fetching.extend(want.download.map(|download| (want.name, download)));
+            let former = self.fetching.extract_if(.., |(other, _)| *other == want.name).next();
+            let (peer, moves) = (peers.get(slot), former.map_or(0, |(_, it)| it.moves + 1));
+            let download =
+                Download { source: peer.address, tier: peer.tier, began: now, mask: 1 << slot, moves };
+            self.fetching.push((want.name, download));
+            want.is_fetching = true;
             self.account.moved += u32::from(moves > 0);
-            self.account.out_of_turn += u32::from(is_out_of_turn && moves == 0);
+            self.account.out_of_turn += u32::from((is_out_of_turn || peer.tier > want.nearest) && moves == 0);
             return Some((want.name, slot));
         }
         (self.offering, self.has_moves) = (self.offering & !open, false);
@@ -436,9 +457,12 @@ impl Wants {
     }
 
     fn end_download(&mut self, name: ChunkName) -> Option<(&mut Want, Download)> {
-        self.fetching.retain(|(other, _)| other.first() != name.first());
-        let want = self.all.get_mut(&name.first())?;
-        want.download.take().map(|download| (want, download))
+        let (_, download) =
+            self.fetching.extract_if(.., |(other, _)| other.first() == name.first()).next()?;
+        let index = self.index(name)?;
+        let want = self.all[index].1.as_mut()?;
+        want.is_fetching = false;
+        Some((want, download))
     }
 
     /// The source lacks the chunk after all, or has sent nonsense.
@@ -454,7 +478,7 @@ impl Wants {
     pub fn give_up(&mut self, name: ChunkName) -> Mask {
         self.account.failed += 1;
         let source = self.end_download(name).map_or(0, |(_, download)| download.mask);
-        for want in self.all.values_mut() {
+        for want in each_mut(&mut self.all) {
             (want.ready, want.coming) = (want.ready & !source, want.coming & !source);
         }
         source
@@ -463,7 +487,8 @@ impl Wants {
     /// If the chunk leaves some of its positions lacking, the next renewal wants those.
     pub fn fulfil(&mut self, name: ChunkName, chunk: &Chunk) -> Option<Download> {
         let (_, download) = self.end_download(name)?;
-        self.all.remove(&name.first());
+        let index = self.index(name)?;
+        (self.all[index].1, self.count) = (None, self.count - 1);
         self.asked.get_mut(name.stream).remove(name.whole());
         self.own.get_mut(name.stream).remove(name.whole());
         let column = match download.tier {
@@ -482,12 +507,20 @@ impl Wants {
     /// lacking, since no log may have those before it.
     pub fn for_relay(&self, outlook: &Outlook) -> BTreeMap<u8, StreamSets> {
         let mut asks = BTreeMap::<_, StreamSets>::new();
-        for Want { name, relays, .. } in self.all.values().filter(|want| want.needs_relay(outlook)) {
+        for Want { name, relays, .. } in each(&self.all).filter(|want| want.needs_relay(outlook)) {
             let span = Span { after: name.position.previous(), ..name.whole() };
             asks.entry(*relays).or_default().get_mut(name.stream).insert(span);
         }
         asks
     }
+}
+
+fn each(all: &[(ChunkName, Option<Want>)]) -> impl Iterator<Item = &Want> {
+    all.iter().filter_map(|(_, want)| want.as_ref())
+}
+
+fn each_mut(all: &mut [(ChunkName, Option<Want>)]) -> impl Iterator<Item = &mut Want> {
+    all.iter_mut().filter_map(|(_, want)| want.as_mut())
 }
 
 fn outranking(name: ChunkName, own_hash: u64, among: Mask, peers: &Peers) -> Mask {
