@@ -1,10 +1,11 @@
 //! One node's part in the swarm, as a reader and as a source.
 
 use std::net::SocketAddr;
+use std::ops::ControlFlow::Break;
 
 use bytes::Bytes;
 use larkspur_transport::{
-    Blob, Downloads, Limits, PIECES_IN_A_FETCH, Piece, Received, SOURCE_SILENT_AFTER, Uploads,
+    Blob, Downloads, Fetch, Limits, PIECES_IN_A_FETCH, Piece, Received, SOURCE_SILENT_AFTER, Uploads,
 };
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Positions};
@@ -40,6 +41,10 @@ pub struct Settings {
 pub trait Outlet {
     /// The bytes follow the message in its datagram.
     fn send(&mut self, to: SocketAddr, message: Message, bytes: &[u8]);
+}
+
+fn fetch_through(outlet: &mut impl Outlet) -> impl FnMut(SocketAddr, &Fetch<ChunkName>) {
+    |to, fetch| outlet.send(to, Message::Fetch(Box::new(fetch.clone())), &[])
 }
 
 /// After any input, call [`Self::poll`], and then take its reads and the spool's jobs.
@@ -363,21 +368,33 @@ impl Swarm {
     }
 
     /// Asks, fetches and sends what is due. Returns when to call again.
-    pub fn poll(&mut self, now: Time, outlet: &mut impl Outlet) -> Time {
+    ///
+    /// `flush` makes all that has been sent leave, and reads the clock. A thread that loses its core between reading
+    /// the clock and sending makes the path look congested, so little is done between two calls.
+    pub fn poll<O: Outlet>(&mut self, now: Time, outlet: &mut O, flush: impl Fn(&mut O) -> Time) -> Time {
         if self.last_used.is_none() {
             return Time::NEVER;
         }
-        let sending_due = self.uploads.poll(
-            now,
-            |&name| self.shelf.find(name, &self.view),
-            |to, _, piece, bytes| outlet.send(to, Message::Piece(piece), bytes),
-        );
-        let reading_due = self.read(now, outlet);
-        sending_due.min(reading_due)
+        let reading_due = self.read(now, outlet, &flush);
+        loop {
+            let step = self.uploads.answer_next(
+                flush(outlet),
+                |&name| self.shelf.find(name, &self.view),
+                |to, _, piece, bytes| outlet.send(to, Message::Piece(piece), bytes),
+            );
+            if let Break(sending_due) = step {
+                return sending_due.min(reading_due);
+            }
+        }
     }
 
-    fn read(&mut self, now: Time, outlet: &mut impl Outlet) -> Time {
+    fn read<O: Outlet>(&mut self, now: Time, outlet: &mut O, flush: impl Fn(&mut O) -> Time) -> Time {
         let Some(mut reading) = self.reading.take() else { return Time::NEVER };
+        self.downloads.review(now, fetch_through(outlet));
+        while let Some(name) = self.downloads.take_given_up() {
+            slots(self.wants.give_up(name)).for_each(|slot| self.peers.note_silence(now, slot));
+            reading.has_news = true;
+        }
         let is_round = now >= reading.next_asks;
         if is_round || reading.has_news && now >= reading.last_plan + PLAN_INTERVAL {
             let outlook = self.outlook(now, &mut reading);
@@ -391,13 +408,8 @@ impl Swarm {
             }
         }
         let downloads_due = loop {
-            let due = self.downloads.poll(now, |to, fetch| {
-                outlet.send(to, Message::Fetch(Box::new(fetch.clone())), &[]);
-            });
-            while let Some(name) = self.downloads.take_given_up() {
-                slots(self.wants.give_up(name)).for_each(|slot| self.peers.note_silence(now, slot));
-                reading.has_news = true;
-            }
+            let now = flush(outlet);
+            let due = self.downloads.ask(now, fetch_through(outlet));
             if !self.begin_downloads(now) {
                 break due;
             }

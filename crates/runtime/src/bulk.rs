@@ -18,8 +18,13 @@ use crate::rest::LONGEST_SLEEP;
 use crate::seal::Keyring;
 use crate::socket::Lane;
 
-/// Beside a thread that never sleeps it still gets a tenth of a core, which is enough to catch up within the promise.
-const NICENESS: i32 = 10;
+/// Beside a thread that never sleeps it gets a third of a core. Catch-up is promised on a full machine too.
+const NICENESS: i32 = 3;
+/// Longer than the usual time slice. From Linux 6.12 on, a thread with a shorter one may take the core as it wakes.
+const SLICE_NS: u64 = 8_000_000;
+
+/// A turn empties the socket, since what stayed there would be taken for lost. Only a flood has more batches.
+const BATCHES_IN_A_TURN: usize = 128;
 
 /// What runs on the thread. No method may block.
 pub trait BulkMachine: Send + 'static {
@@ -48,12 +53,17 @@ struct Desk {
 }
 
 /// Makes the calling thread give way to the node's others.
-pub fn lower_priority() {
-    // Linux keeps this for each thread, and lets any process raise its own.
-    _ = rustix::process::nice(NICENESS);
+fn lower_priority() {
+    // SAFETY: all zeroes is valid for these numbers.
+    let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
+    attributes.size = size_of_val(&attributes) as u32;
     // A batch thread never takes a core from another when it wakes. One of the idle class would be starved.
-    // SAFETY: the kernel only reads the parameters, for which all zeroes is valid.
-    _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+    attributes.sched_policy = libc::SCHED_BATCH as u32;
+    // Linux keeps this for each thread, and lets any process raise its own.
+    attributes.sched_nice = rustix::process::nice(NICENESS).unwrap_or(NICENESS);
+    attributes.sched_runtime = SLICE_NS;
+    // SAFETY: the kernel only reads the attributes.
+    _ = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) };
 }
 
 impl BulkThread {
@@ -112,13 +122,18 @@ impl BulkThread {
                     machine.handle_message(clock.at(came), &message, outbox);
                 }
             };
-            outbox.receive(Lane::Bulk, &mut inbox, &mut deliver);
+            for _ in 0..BATCHES_IN_A_TURN {
+                outbox.receive(Lane::Bulk, &mut inbox, &mut deliver);
+                if inbox.count < RECEIVE_BATCH {
+                    break;
+                }
+            }
             outbox.receive_delayed(&mut deliver);
             let deadline = machine.poll(&mut outbox);
             outbox.wire.flush();
             if inbox.count < RECEIVE_BATCH {
-                // Waking costs more than a train does, and the transport loses no speed at one turn for each burst.
-                std::thread::sleep(began + BULK_BURST - boot_time());
+                // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
+                std::thread::sleep(began + 2 * BULK_BURST - boot_time());
                 self.wait(&outbox.wire, clock, deadline);
             }
         }

@@ -18,7 +18,7 @@ mod thread;
 mod trains;
 
 pub use batch::{Batch, RECEIVE_BATCH};
-pub use bulk::{BulkMachine, BulkThread, lower_priority};
+pub use bulk::{BulkMachine, BulkThread};
 pub use driver::{Driver, Machine};
 pub use larkspur_clock::{Clock, ClockSource, FreezeWatch, boot_time, process_cpu_ns, thread_cpu_ns};
 pub use mailbox::Protocol;

@@ -73,6 +73,11 @@ impl Outbox {
         self.wire.send_sealed(&[to]);
     }
 
+    /// Sends what has gathered, without waiting for the end of the turn.
+    pub fn flush(&mut self) {
+        self.wire.flush();
+    }
+
     pub(crate) fn traffic(&self) -> Traffic {
         Traffic { paths: self.paths.counters(), ..self.wire.traffic }
     }

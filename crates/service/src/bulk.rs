@@ -99,7 +99,11 @@ impl BulkMachine for Work {
                 .apply(frame, dates);
         });
         let now = clock.now();
-        let due = worker.poll(now, outbox).min(now + self.calls.send_due(outbox));
+        let flush = |outbox: &mut Outbox| {
+            outbox.flush();
+            clock.now()
+        };
+        let due = worker.poll(now, outbox, flush).min(now + self.calls.send_due(outbox));
         while let Some((job, host)) = worker.take_spool_job().zip(host.as_mut()) {
             host.use_spool(job);
         }

@@ -31,6 +31,8 @@ const FIRST_PIECES: f32 = 12.0;
 /// A second of a burst of purges, with room for copies.
 const HURRIED_PIECES: f32 = 768.0;
 const HURRIED_QUEUE: Duration = Duration::from_millis(100);
+/// So many may wait for a core, at one end or the other.
+const MOST_WAITING: f32 = 512.0;
 /// Fewer show nothing of the link's capacity.
 const SHORTEST_TRAIN: usize = 2;
 /// Enough to notice that a queue has drained.
@@ -59,7 +61,8 @@ pub(crate) struct Sample {
     /// Of the path alone.
     pub round_trip: Duration,
     pub waited_at_source: Duration,
-    /// How many sources the reader is using.
+    pub was_in_line: bool,
+    /// This source, and the others that the reader is using behind a queue.
     pub sources: usize,
 }
 
@@ -100,7 +103,7 @@ impl Controller {
             most_rate,
             capacity: Capacity::default(),
             least_round_trip: round_trip,
-            recent_delay: LeastDelay { least: [Duration::MAX; 2], ..LeastDelay::new(now, 2 * BULK_BURST) },
+            recent_delay: LeastDelay { least: [Duration::MAX; 2], ..LeastDelay::new(now, 5 * BULK_BURST) },
             least_delay: LeastDelay::new(now, QUEUE_STANDS_AFTER),
             least_wait: LeastDelay::new(now, QUEUE_STANDS_AFTER / 8),
             last_queueing: Duration::ZERO,
@@ -131,7 +134,9 @@ impl Controller {
 
     /// Several requests are under way at once, so that the answer to one shows the loss of another.
     pub fn longest_request(&self) -> usize {
-        let burst = self.rate * 2.0 * BULK_BURST.as_secs_f32();
+        // A train costs both ends little more than one piece does. So a slow flow on a fast link has few, long ones.
+        let rate = self.capacity().filter(|_| !self.is_lossy()).unwrap_or(0.0).max(2.0 * self.rate);
+        let burst = rate * BULK_BURST.as_secs_f32();
         ((self.window / 3.0).min(burst) as usize).clamp(SHORTEST_TRAIN, PIECES_IN_A_FETCH)
     }
 
@@ -164,6 +169,11 @@ impl Controller {
     /// Whether the last answer met next to no queue.
     pub fn is_clear(&self) -> bool {
         self.last_queueing < QUEUE_SHARE
+    }
+
+    /// Whether it may have met any, so that this source needs a part of the reader's share.
+    pub fn is_queued(&self) -> bool {
+        self.recent_delay.get() > QUEUE_SHARE / 4
     }
 
     pub fn is_lossy(&self) -> bool {
@@ -203,9 +213,9 @@ impl Controller {
     }
 
     pub fn measure(&mut self, now: Time, sample: Sample) {
-        let Sample { load, pieces, round_trip, waited_at_source, sources } = sample;
+        let Sample { load, pieces, round_trip, waited_at_source, was_in_line, sources } = sample;
         // A line that stands at a slow source is a queue too, in which lost pieces and urgent blobs would wait.
-        let line = self.least_wait.add(now, waited_at_source).saturating_sub(USUAL_WAIT);
+        let line = self.least_wait.add(now, waited_at_source * was_in_line.into()).saturating_sub(USUAL_WAIT);
         let queueing = self.queueing(now, round_trip) + line;
         // The window also covers the time for which each end waits for a core. The pace does not.
         let on_path = self.least_round_trip + BULK_BURST + queueing;
@@ -224,11 +234,14 @@ impl Controller {
         let spare = pieces_in(in_all).map_or(MOST_GAIN, |all| all / load);
         let gain = (1.0 + (clear_for / ROUND_TRIPS_TO_DOUBLING).powi(3)).min(spare.sqrt().max(LEAST_GAIN));
         let most = match () {
-            // One long wait may be a stall or the start of a line.
-            () if waited_at_source > USUAL_WAIT => load * LEAST_GAIN + share,
+            () if was_in_line && waited_at_source > USUAL_WAIT => load * LEAST_GAIN + share,
             () if self.capacity.is_settled() => load * MOST_GAIN + share,
             () => load * MOST_GAIN,
         };
+        // Where the processor is the limit, more pieces on order would only lengthen the turns for which they wait.
+        let most = most
+            .min(load * on_path.div_duration_f32(in_all) * MOST_GAIN + MOST_WAITING)
+            .max(load / MOST_GAIN);
         // The aim rests on the window that caused this answer, so several answers from one queue cut only once.
         let aim = ((load - queued) * kept * gain + share).clamp(load / MOST_GAIN, most);
         let pieces = pieces + std::mem::take(&mut self.unsampled);
@@ -252,8 +265,10 @@ impl Controller {
         let standing = self.least_delay.add(now, delay);
         // On a very thin link a few pieces make so long a queue.
         let is_thin = |rate: f32| rate * LONGEST_STANDING_QUEUE.as_secs_f32() < FIRST_PIECES;
-        let is_detour =
-            standing > LONGEST_STANDING_QUEUE && !self.capacity.pieces_per_s().is_some_and(is_thin);
+        // Readers that have taken a queue for the path go on to overfill it, and learn better from the loss.
+        let is_detour = standing > LONGEST_STANDING_QUEUE
+            && !self.is_lossy()
+            && !self.capacity.pieces_per_s().is_some_and(is_thin);
         let detour = if is_detour { standing.min(LONGEST_DETOUR) } else { Duration::ZERO };
         // Jitter strikes both ways.
         delay.saturating_sub(detour + 2 * self.jitter)
@@ -299,6 +314,10 @@ impl LeastDelay {
             (self.least, self.began) = ([Duration::MAX, self.least[0]], now);
         }
         self.least[0] = self.least[0].min(delay);
+        self.get()
+    }
+
+    fn get(&self) -> Duration {
         self.least[0].min(self.least[1])
     }
 }

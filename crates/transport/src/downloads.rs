@@ -17,8 +17,8 @@ const MOST_OPEN_BYTES: usize = 16 << 20;
 pub struct Downloads<Name> {
     limits: Limits,
     flows: BTreeMap<SocketAddr, Flow<Name>>,
-    /// How many of them were in use at the last poll, and at least one.
-    sources: usize,
+    /// How many of them were in use behind a queue, at the last poll.
+    queued_sources: usize,
     /// The operator's limit for all sources together.
     most_pieces_per_s: f32,
     limit: TokenBucket,
@@ -38,7 +38,7 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         Self {
             limits,
             flows: BTreeMap::new(),
-            sources: 1,
+            queued_sources: 0,
             most_pieces_per_s,
             limit: TokenBucket::new(most_pieces_per_s as u64, 2 * BULK_BURST),
             is_at_limit: false,
@@ -128,7 +128,9 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
 
     /// Returns the transfer that this piece ends, with its blob unless the source lacks that.
     pub fn handle_piece(&mut self, piece: Received<Piece>) -> Option<(Name, Option<Blob>)> {
-        self.flows.get_mut(&piece.from)?.handle_piece(piece.came, &piece.header, piece.bytes, self.sources)
+        let flow = self.flows.get_mut(&piece.from)?;
+        let sources = (self.queued_sources + usize::from(!flow.controller.is_queued())).max(1);
+        flow.handle_piece(piece.came, &piece.header, piece.bytes, sources)
     }
 
     /// A transfer whose source has fallen silent.
@@ -138,6 +140,12 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
 
     /// Sends the requests that are due, and returns when to call again.
     pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
+        self.review(now, &mut send);
+        self.ask(now, send)
+    }
+
+    /// The first half of [`Self::poll`]: finds what is lost. All pieces that came before `now` must have been handled.
+    pub fn review(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) {
         self.flows.retain(|&source, flow| {
             if !flow.review(now, &mut |fetch| send(source, fetch)) {
                 for transfer in flow.take(|_| true) {
@@ -147,7 +155,12 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
             }
             flow.is_in_use() || now - flow.last_active < FLOWS_KEPT_FOR
         });
-        self.sources = self.flows.values().filter(|flow| flow.is_in_use()).count().max(1);
+        self.queued_sources =
+            self.flows.values().filter(|it| it.is_in_use() && it.controller.is_queued()).count();
+    }
+
+    /// The second half. Any time between `now` and a request's leaving will look like a queue.
+    pub fn ask(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
         let burst = ((self.most_pieces_per_s * 2.0 * BULK_BURST.as_secs_f32()) as usize).max(1);
         while self.limit.is_ready(now)
             && let Some((source, flow)) = next_turn(now, &mut self.flows, self.last_asked)

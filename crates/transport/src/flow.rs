@@ -61,6 +61,8 @@ pub(crate) struct Flow<Name> {
     pub controller: Controller,
     /// Smoothed, and with the wait at the source.
     round_trip: Duration,
+    /// How far single ones have lately exceeded it. On a busy host that is several times its length.
+    excess: Duration,
     /// When a piece last came, or the present wait began.
     pub last_active: Time,
     last_piece: Time,
@@ -79,6 +81,7 @@ impl<Name: Clone> Flow<Name> {
             on_order: 0,
             limits,
             round_trip: controller.least_round_trip().min(LONGEST_ROUND_TRIP_ALLOWANCE),
+            excess: Duration::ZERO,
             controller,
             last_active: now,
             last_piece: Time::NEVER,
@@ -171,10 +174,13 @@ impl<Name: Clone> Flow<Name> {
         // Later pieces have queued behind the first, so only that shows the path's queue.
         let answer = request.answer.get_or_insert_with(|| {
             let in_all = came - request.asked;
+            let excess = in_all.min(SOURCE_SILENT_AFTER).saturating_sub(self.round_trip);
+            self.excess = excess.max(self.excess * 15 / 16);
             self.round_trip = (self.round_trip * 3 + in_all.min(SOURCE_SILENT_AFTER)) / 4;
             let (load, pieces) = (request.load, request.indexes.len());
-            let round_trip = in_all - waited_at_source;
-            self.controller.measure(came, Sample { load, pieces, round_trip, waited_at_source, sources });
+            let (round_trip, was_in_line) = (in_all - waited_at_source, piece.waited_us % 2 == 1);
+            self.controller
+                .measure(came, Sample { load, pieces, round_trip, waited_at_source, was_in_line, sources });
             Answer { sent: sent.count() * request.copies, come: 0, came: came..came }
         });
         (answer.come, answer.came.end) = (answer.come + 1, answer.came.end.max(came));
@@ -198,7 +204,7 @@ impl<Name: Clone> Flow<Name> {
     }
 
     fn next_probe(&self) -> Time {
-        let wait = patience(self.round_trip, self.probes);
+        let wait = patience(self.round_trip, self.probes) + self.excess;
         if self.answered < self.requests.len() { self.last_active + wait } else { Time::NEVER }
     }
 

@@ -118,7 +118,8 @@ pub struct Piece {
     pub label: Option<Label>,
     #[serde(with = "postcard::fixint::le")]
     pub index: u32,
-    /// How long the request was at the source, which is no part of the path's delay.
+    /// How long the request was at the source, which is no part of the path's delay. It is odd if the source's rate
+    /// held the request up, and even if that waited only for a core or a disk.
     #[serde(with = "postcard::fixint::le")]
     pub waited_us: u32,
 }

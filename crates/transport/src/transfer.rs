@@ -71,15 +71,16 @@ impl<Name> Transfer<Name> {
     /// Lost pieces come first. Also returns how often they have been asked for, if the blob waits only for such.
     pub fn take_request(&mut self, most: usize) -> (Indexes, u8) {
         let most = most.min(PIECES_IN_A_FETCH);
-        if self.lost.is_empty() {
-            let fresh = Indexes::from_iter((self.unasked..self.pieces).take(most));
-            self.unasked += fresh.len() as u32;
-            return (fresh, 0);
-        }
         let mut indexes = Indexes::from_iter(self.lost.drain(..most.min(self.lost.len())));
         indexes.retain(|index| self.lacks(*index));
         let tries = if self.lost.is_empty() { std::mem::take(&mut self.tries) } else { self.tries };
-        (indexes, if self.unasked < self.pieces { 0 } else { tries })
+        if self.unasked >= self.pieces {
+            return (indexes, tries);
+        }
+        let fresh = (self.unasked..self.pieces).take(most - indexes.len());
+        self.unasked += fresh.len() as u32;
+        indexes.extend(fresh);
+        (indexes, 0)
     }
 
     /// No more of the answer to this request will come.

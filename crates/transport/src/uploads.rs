@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::ControlFlow::{self, Break, Continue};
 
 use larkspur_types::{Time, TokenBucket};
 
@@ -30,6 +31,8 @@ pub struct Uploads<Name> {
     latest: VecDeque<(SocketAddr, Ticket)>,
     most_bytes_per_s: u64,
     pace: TokenBucket,
+    /// When the pace last left requests waiting.
+    last_held_up: Time,
 }
 
 impl<Name> Uploads<Name> {
@@ -43,6 +46,7 @@ impl<Name> Uploads<Name> {
             latest: VecDeque::new(),
             most_bytes_per_s,
             pace,
+            last_held_up: Time::ZERO,
         }
     }
 
@@ -72,10 +76,24 @@ impl<Name> Uploads<Name> {
         mut find: impl FnMut(&Name) -> Stock,
         mut send: impl FnMut(SocketAddr, &Name, Piece, &[u8]),
     ) -> Time {
-        let mut blocked = 0;
-        while blocked < self.readers.len() {
+        loop {
+            if let Break(due) = self.answer_next(now, &mut find, &mut send) {
+                return due;
+            }
+        }
+    }
+
+    /// One step of [`Self::poll`], for a thread that may lose its core and so reads the clock before each answer.
+    pub fn answer_next(
+        &mut self,
+        now: Time,
+        mut find: impl FnMut(&Name) -> Stock,
+        mut send: impl FnMut(SocketAddr, &Name, Piece, &[u8]),
+    ) -> ControlFlow<Time> {
+        for _ in 0..self.readers.len() {
             if !self.pace.is_ready(now) {
-                return self.pace.ready_at() + BULK_BURST / 2;
+                self.last_held_up = now;
+                return Break(self.pace.ready_at() + BULK_BURST / 2);
             }
             let Some((reader, mut requests)) = self.readers.pop_front() else { break };
             let (came, fetch) = &requests[0];
@@ -88,12 +106,14 @@ impl<Name> Uploads<Name> {
                 requests.pop_front();
                 self.waiting -= 1;
             }
-            blocked = if is_done { 0 } else { blocked + 1 };
             if !requests.is_empty() {
                 self.readers.push_back((reader, requests));
             }
+            if is_done {
+                return Continue(());
+            }
         }
-        Time::NEVER
+        Break(Time::NEVER)
     }
 
     /// Returns false if the request must wait.
@@ -105,7 +125,7 @@ impl<Name> Uploads<Name> {
         stock: Stock,
         mut send: impl FnMut(Piece, &[u8]),
     ) -> bool {
-        let waited_us = (now - came).as_micros() as u32;
+        let waited_us = (now - came).as_micros() as u32 & !1 | u32::from(came < self.last_held_up);
         let piece = Piece { ticket: fetch.ticket, label: None, index: 0, waited_us };
         let copies = fetch.copies.clamp(1, MOST_COPIES);
         match stock {

@@ -61,7 +61,8 @@ impl BulkThread {
         }
         self.worker.deliver(host.now(), |frame, dates| process.apply_late(frame, dates, host));
         let now = host.clock.read(host.cpu.busy_until_ns);
-        let due = self.worker.poll(now, &mut Outlet { process, host });
+        let read_clock = |it: &mut Outlet| it.host.clock.read(it.host.cpu.busy_until_ns);
+        let due = self.worker.poll(now, &mut Outlet { process, host }, read_clock);
         while let Some(job) = self.worker.take_spool_job() {
             self.use_spool(job, disk, host);
         }

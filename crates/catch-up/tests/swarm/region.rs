@@ -211,7 +211,7 @@ impl Region {
 
 impl Node {
     fn turn(&mut self, now: Time, blob: &Blob, sent: &mut Sent) {
-        self.due = self.swarm.poll(now, sent);
+        self.due = self.swarm.poll(now, sent, |_| now);
         while let Some(name) = self.swarm.take_read() {
             self.swarm.handle_read(now, name, Some(&chunk(name, blob.clone())));
             self.due = now;

@@ -175,14 +175,14 @@ impl ChunkWorker {
         }
     }
 
-    /// Asks and sends what is due. Returns when to call again.
-    pub fn poll(&mut self, now: Time, network: &mut impl Network) -> Time {
+    /// Asks and sends what is due. Returns when to call again. `flush` is as in [`Swarm::poll`].
+    pub fn poll<N: Network>(&mut self, now: Time, network: &mut N, flush: impl Fn(&mut N) -> Time) -> Time {
         if let Some(round) = self.next_round.take() {
             self.begin_round(now, round, network);
         }
         let mut sender =
             Sender { outbox: &mut self.outbox, network, piece_bytes: &mut self.tally.bytes_sent };
-        let due = self.swarm.poll(now, &mut sender);
+        let due = self.swarm.poll(now, &mut sender, |sender| flush(sender.network));
         while let Some(name) = self.swarm.take_read() {
             self.note(FromWorker::Read(name));
         }

@@ -200,7 +200,7 @@ impl Machine {
             return;
         }
         self.worker.deliver(now, |frame, dates| self.host.apply(frame, dates));
-        self.worker_due = self.worker.poll(now, &mut self.host);
+        self.worker_due = self.worker.poll(now, &mut self.host, |_| now);
         assert!(self.worker_due >= now, "a deadline in the past would make the driver spin");
         while let Some(job) = self.worker.take_spool_job() {
             self.host.use_spool(job);
