@@ -2,6 +2,7 @@
 //!
 //! Each has a public part, which is all that an edge needs, and a secret part for intakes. A part is a byte for the
 //! format, and then [items](crate::items) in Postcard up to its end. Both list the same publishers in the same order.
+//! A large public part is wrapped in Zstandard, behind a byte of its own.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -15,6 +16,9 @@ use crate::snapshot::Snapshot;
 use crate::{Change, Publisher, Publishers, TokenHash, legacy};
 
 const FORMAT: u8 = 2;
+const COMPRESSED: u8 = 0x80;
+/// A smaller part travels in a few datagrams anyway.
+const COMPRESSED_FROM_BYTES: usize = 16 << 10;
 const UNREADABLE: &str = "the publishers are damaged, or use something of a later release: upgrade this node";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,6 +30,22 @@ pub struct Encoded {
 
 fn part(items: impl Iterator<Item = impl Serialize>) -> Vec<u8> {
     items.fold(vec![FORMAT], |part, item| append(part, &item))
+}
+
+/// Every new edge fetches the public part, and every node keeps it to pass on.
+fn compressed(part: Vec<u8>) -> Vec<u8> {
+    if part.len() < COMPRESSED_FROM_BYTES {
+        return part;
+    }
+    let frame = zstd::bulk::compress(&part, zstd::DEFAULT_COMPRESSION_LEVEL).expect("memory takes any frame");
+    [&[COMPRESSED], &frame[..]].concat()
+}
+
+fn decompressed(part: &[u8]) -> Result<Cow<'_, [u8]>> {
+    match part {
+        [COMPRESSED, frame @ ..] => Ok(zstd::decode_all(frame).context(UNREADABLE)?.into()),
+        _ => Ok(part.into()),
+    }
 }
 
 fn items<'a, T: Deserialize<'a>>(part: &'a [u8]) -> Result<impl Iterator<Item = Result<T>>> {
@@ -54,7 +74,7 @@ impl Change {
             .chain(self.is_approval.then_some(Secret::Approval))
             .chain(self.rerouted.iter().map(|id| Secret::Rerouted(id)));
         let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
-        Encoded { public: part(updates.chain(edges)), secret: part(secrets) }
+        Encoded { public: compressed(part(updates.chain(edges))), secret: part(secrets) }
     }
 }
 
@@ -92,7 +112,8 @@ impl Publishers {
     pub fn snapshot(&self) -> Encoded {
         let (entries, provenance) = (self.entries(), &self.provenance);
         let publishers = entries.iter().map(|entry| public_of(&entry.publisher, Some(self.dates(entry))));
-        let public = part(publishers.chain(self.revoked_edges.names().into_iter().map(Public::RevokedEdge)));
+        let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
+        let public = compressed(part(publishers.chain(edges)));
         if self.is_public {
             return Encoded { public, secret: Vec::new() };
         }
@@ -121,9 +142,10 @@ impl Publishers {
 
 /// A change reads as a snapshot that has only its content.
 fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
+    let public = decompressed(public)?;
     let (mut snapshot, mut origins) = (Snapshot::default(), Origins::default());
     let Snapshot { content, dates, provenance, rerouted } = &mut snapshot;
-    for item in items(public)? {
+    for item in items(&public)? {
         match item? {
             Public::Publisher { id, hosts, origin, fields } => {
                 let mut publisher = Publisher::sharing(id, hosts.into_owned(), origins.get(origin));

@@ -11,6 +11,7 @@ use url::Url;
 
 use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher};
+use crate::items::RECENT_ORIGINS;
 use crate::revoked_edges::check_revoked_name;
 use crate::{Operation, Publisher, Publishers, Revision, TokenHash};
 
@@ -217,6 +218,9 @@ impl Parser {
     }
 
     fn publisher(&mut self, mut publisher: Publisher) -> Result<()> {
+        if self.origins.len() == RECENT_ORIGINS {
+            self.origins.clear();
+        }
         match self.origins.get(&publisher.origin) {
             Some(shared) => publisher.origin = Arc::clone(shared),
             None => _ = self.origins.insert(Arc::clone(&publisher.origin)),

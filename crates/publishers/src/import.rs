@@ -48,6 +48,8 @@ impl Publishers {
                 Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(token));
             }
         }
+        updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
+        let change = Change::new(request, updates);
         let mut former_publishers = wanted.former_publishers.sorted();
         former_publishers.retain(|new| {
             self.former_publishers.get(&new.id).is_none_or(|old| old.reused_at_ms < new.reused_at_ms)
@@ -61,7 +63,8 @@ impl Publishers {
             revoked_edges: wanted.revoked_edges.without(&self.revoked_edges),
             former_publishers: former_publishers.into_iter().cloned().collect(),
             former_hosts: former_hosts.into_iter().cloned().collect(),
-            ..self.plan_updates(request, updates, wanted.revoked_tokens())?
+            revoked: self.revocations(&change, wanted, wanted.revoked_tokens()),
+            ..change
         })
     }
 

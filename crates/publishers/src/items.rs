@@ -21,6 +21,9 @@ use crate::{Publisher, TokenHash};
 const VERSION_BYTES: usize = 11;
 /// What a host takes once it is given up, beyond its name and its owner's ID.
 const FORMER_HOST_BYTES: usize = 15;
+/// An origin that many publishers share comes again within this many others. Looking among all would cost more
+/// than it saves.
+pub const RECENT_ORIGINS: usize = 4096;
 /// No name under `.invalid` ever resolves.
 const UNREADABLE_ORIGIN: &str = "http://unreadable.invalid/";
 
@@ -100,7 +103,7 @@ pub fn secret_of(publisher: &Publisher) -> Secret<'_> {
 
 /// One publisher's share of [`crate::Publishers::digest`], and the most that it takes in a snapshot, now or once removed.
 pub fn measure(publisher: &Publisher) -> (u64, usize) {
-    let bytes = append(Vec::new(), &(public_of(publisher, None), secret_of(publisher)));
+    let bytes = append(Vec::with_capacity(256), &(public_of(publisher, None), secret_of(publisher)));
     let for_hosts = publisher.hosts.len() * (FORMER_HOST_BYTES + publisher.id.len());
     (checksum_of(&bytes), bytes.len() + for_hosts + 3 * VERSION_BYTES)
 }
@@ -113,6 +116,9 @@ impl<'a> Origins<'a> {
     /// Earlier releases could save an origin that cannot be read back. That must cost its publisher alone.
     pub fn get(&mut self, text: &'a str) -> Arc<Url> {
         let parse = || text.parse().or_else(|_| UNREADABLE_ORIGIN.parse()).expect("the stand-in is a URL");
+        if self.0.len() == RECENT_ORIGINS {
+            self.0.clear();
+        }
         Arc::clone(self.0.entry(text).or_insert_with(|| Arc::new(parse())))
     }
 }

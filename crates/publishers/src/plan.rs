@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 
 use crate::table::unknown;
-use crate::{Change, Operation, Publisher, Publishers, RevokedEdges, TokenHash, Update};
+use crate::{Change, Operation, Publisher, Publishers, RevokedEdges, TokenHash};
 
 impl Publishers {
     /// Checks operations against this version. They take effect together or not at all.
@@ -36,29 +36,28 @@ impl Publishers {
             publisher.as_mut().map(Publisher::normalise).transpose()?;
             Ok((id, publisher.map(Arc::new)))
         });
-        let change = self.plan_updates(request, updates.collect::<Result<_>>()?, draft.revoked)?;
+        let mut change = Change::new(request, updates.collect::<Result<_>>()?);
+        change.updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
+        change.revoked = self.revocations(&change, &self.updated(self.version + 1, &change)?, draft.revoked);
         let change = Change { revoked_edges: draft.revoked_edges.without(&self.revoked_edges), ..change };
         Ok(if draft.is_approval { self.provenance.approving(change) } else { change })
     }
 
-    /// `updates` are normalised, and name each publisher once. A token that is taken from a publisher is revoked too.
-    /// Those of a publisher that is removed are only stopped, since a line can go missing by accident.
-    pub(crate) fn plan_updates(
+    /// What a change revokes, beyond `revoked`, if it leads to the tokens of `next`: each token that it takes from a
+    /// publisher. Those of a publisher that is removed are only stopped, since a line can go missing by accident.
+    pub(crate) fn revocations(
         &self,
-        request: u64,
-        mut updates: Vec<Update>,
+        change: &Change,
+        next: &Self,
         mut revoked: Vec<TokenHash>,
-    ) -> Result<Change> {
-        updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
-        let change = Change::new(request, updates);
-        let next = self.updated(self.version + 1, &change)?;
+    ) -> Vec<TokenHash> {
         for (id, _) in change.updates.iter().filter(|(_, new)| new.is_some()) {
             revoked.extend(self.by_id(id).map_or_else(|| self.stopped_tokens(id), |old| &old.tokens));
         }
         revoked.retain(|token| next.by_token_hash(token).is_none() && !self.is_revoked(token));
         revoked.sort_unstable();
         revoked.dedup();
-        Ok(Change { revoked, ..change })
+        revoked
     }
 }
 

@@ -46,6 +46,18 @@ fn a_node_refuses_whatever_a_later_release_has_added() {
     }
 }
 
+#[test]
+fn a_large_public_part_is_compressed_and_one_that_is_cut_short_is_refused() {
+    let table = Publishers::new((0..2000).map(|number| publisher(&format!("p{number}")))).unwrap();
+    let whole = table.snapshot();
+    assert!(whole.public.len() < 20 * table.len(), "{} bytes", whole.public.len());
+    let read = Publishers::from_snapshot(1, &whole.public, &whole.secret).unwrap();
+    assert!(read.digest() == table.digest() && read.iter().eq(table.iter()));
+    for length in [1, 2, whole.public.len() / 2, whole.public.len() - 1] {
+        assert!(Publishers::from_snapshot(1, &whole.public[..length], &[]).is_err(), "{length} bytes");
+    }
+}
+
 /// It has 400 hosts of `platform`, to which each of the later versions added one.
 #[test]
 fn a_snapshot_of_0_3_0_opens_and_shrinks() {

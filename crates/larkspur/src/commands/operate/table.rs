@@ -7,13 +7,10 @@ pub fn print<const N: usize>(
     let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
-    for row in &rows {
-        let cells: Vec<_> = row
-            .iter()
-            .zip(widths)
-            .map(|(cell, width)| format!("{cell:width$}", width = width.min(60)))
-            .collect();
-        println!("{}", cells.join("  ").trim_end());
-    }
+    let line = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:0$}", width.min(60)));
+        format!("{}\n", Vec::from_iter(cells).join("  ").trim_end())
+    };
+    print!("{}", String::from_iter(rows.iter().map(line)));
     crate::output::ensure_written()
 }
