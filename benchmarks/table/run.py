@@ -14,7 +14,9 @@ from pathlib import Path
 from typing import Any
 
 INTAKES = ["london", "paris", "oslo"]
-SYLLABLES = [first + vowel + last for first in "bcdfghklmnprstvw" for vowel in "aeiou" for last in ["", *"lnrst"]]
+SYLLABLES = [
+    first + vowel + last for first in "bcdfghklmnprstvw" for vowel in "aeiou" for last in ["", *"lnrst"]
+]
 
 
 def publisher(number: int, draw: random.Random) -> dict[str, Any]:
@@ -90,7 +92,9 @@ def measure(network: Network, publishers: int, seed: int) -> None:
     timed("push", network.command, "publisher", "push", "--force", "--file=large.jsonl", *remote)
     remote.append("--file=none.jsonl")
     for number in range(3):
-        timed("change", network.command, "publisher", "set", last["id"], f"--host=new{number}.example", *remote)
+        timed(
+            "change", network.command, "publisher", "set", last["id"], f"--host=new{number}.example", *remote
+        )
     timed("revocation", network.command, "token", "revoke", last["tokens"][0][:12], *remote)
     timed("new edge", network.start, "edge-london-2")
     network.stop("intake-oslo")

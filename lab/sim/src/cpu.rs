@@ -25,6 +25,9 @@ pub const HASH_BYTES_PER_NS: u64 = 2;
 /// Looking for a purge in a gate whose keys are too many for the processor's caches.
 pub const FULL_GATE_NS: u64 = 15;
 
+/// Putting a compressed table in force, on a thread of its own.
+pub const TABLE_BYTE_NS: u64 = 100;
+
 /// What costs are multiplied by on most machines, and on the few that are old or share their cores.
 const USUAL_SLOWNESS: std::ops::Range<f64> = 0.7..1.3;
 const LAGGARD_SLOWNESS: std::ops::Range<f64> = 1.3..2.5;

@@ -18,6 +18,7 @@ use crate::event::{EventKind, EventQueue, EventSource, Input};
 use crate::network::{CityNetwork, FIRST_PORT, Nic};
 use crate::operators::TableEdit;
 use crate::payloads::Payloads;
+use crate::shards::Place;
 use crate::shared::{Shared, Timebase};
 
 pub struct Environment<'run> {
@@ -25,7 +26,7 @@ pub struct Environment<'run> {
     pub timebase: Timebase,
     pub now_ns: u64,
     pub events: EventQueue,
-    pub network: CityNetwork,
+    pub network: CityNetwork<'run>,
     pub cores: Cores,
     pub random: fastrand::Rng,
     pub payloads: std::sync::Arc<Payloads>,
@@ -71,15 +72,17 @@ impl<'run> Environment<'run> {
     pub fn new(shared: &'run Shared, nodes: &[usize]) -> Self {
         let plan = shared.plan;
         let city = plan.world.nodes()[nodes[0]].city;
-        let seed = mix(plan.seed, city as u64);
+        let Place { shard, gateway, .. } = shared.places[nodes[0]];
+        let number = gateway.map_or(city, |_| plan.world.cities().len() + shard);
+        let seed = mix(plan.seed, number as u64);
         Self {
             shared,
             timebase: Timebase::UNDECIDED,
             now_ns: 0,
-            events: EventQueue::new(EventSource::city(city)),
+            events: EventQueue::new(EventSource::shard(number)),
             network: CityNetwork::new(
-                city,
-                plan.world.nodes().len(),
+                nodes[0],
+                &shared.places,
                 plan.schedule.links.during(0..0),
                 mix(seed, 1),
             ),

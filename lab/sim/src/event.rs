@@ -10,6 +10,7 @@ use larkspur_scenario::{Micros, Owner};
 use larkspur_types::Purge;
 use larkspur_world::NodeFault;
 
+use crate::network::Passage;
 use crate::operators::TableEdit;
 
 pub struct Event {
@@ -24,14 +25,14 @@ pub struct Event {
 pub struct EventSource(u32);
 
 impl EventSource {
-    /// Enough for the most cities that a world can have, and a few more sources.
-    const BITS: u32 = 10;
+    /// Enough for the most shards that a world can have, and a few more sources.
+    const BITS: u32 = 14;
     pub const PUBLISHERS: Self = Self((1 << Self::BITS) - 1);
     pub const SCHEDULE: Self = Self((1 << Self::BITS) - 2);
     pub const READERS: Self = Self((1 << Self::BITS) - 3);
 
-    pub fn city(city: usize) -> Self {
-        Self(city as u32)
+    pub fn shard(number: usize) -> Self {
+        Self(number as u32)
     }
 
     #[inline]
@@ -48,6 +49,8 @@ pub enum EventKind {
         sender: u32,
         message: Arc<[u8]>,
     },
+    /// For the network of the shard that keeps a city's wide-area queues, and not for a machine.
+    Passage(Box<Passage>),
     Timer,
     BulkTimer,
     Boot,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,6 @@ use larkspur_protocol::{
     Batch, Config, Intake, IntakeConfig, IntakeHost, IntakeState, Network, Positions, PurgeId, Read, Refusal,
     RosterChange, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
-use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Table, TokenTry};
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
@@ -21,7 +21,7 @@ use crate::environment::{Host, Notice};
 use crate::event::{Input, Submission};
 use crate::network::address;
 use crate::operators::TableEdit;
-use crate::table;
+use crate::table::{self, SharedTable};
 
 const ROOM_CHECK_NS: u64 = 200_000_000;
 /// How long a request waits for the intake's table of tokens to be confirmed again.
@@ -48,7 +48,7 @@ struct Daemon {
     waits_for_room: Option<Batch>,
     /// Only under [`Bug::AcknowledgeBeforeSync`]: the batch that was reported as synced and is not.
     unsynced: Option<Batch>,
-    table: Publishers,
+    table: Arc<SharedTable>,
     tokens_until: Time,
     /// The last sign of a freeze, which voids the confirmations from before it.
     void_through: Time,
@@ -96,7 +96,7 @@ impl IntakeProcess {
                 appended: None,
                 waits_for_room: None,
                 unsynced: None,
-                table: Publishers::default(),
+                table: host.env.shared.tables.empty.clone(),
                 tokens_until: Time::ZERO,
                 void_through: Time::ZERO,
                 wall_offset_ns: None,
@@ -267,6 +267,10 @@ impl IntakeProcess {
 }
 
 fn offer(core: &mut Intake, edit: TableEdit, host: &mut DiskHost) {
+    // So large a change comes as a file, and no file is offered.
+    if edit == TableEdit::Prepare && table::is_handed_to_edges(&host.host.env.shared.plan.table) {
+        return;
+    }
     let (table, request) = (&host.daemon.table, edit.request());
     let operations = table::operations(&host.host.env.shared.plan.table, edit);
     if let Some(offer) =

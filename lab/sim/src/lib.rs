@@ -28,6 +28,7 @@ mod receipts;
 mod round;
 mod run;
 mod sampler;
+mod shards;
 mod shared;
 mod simulation;
 mod sweep;

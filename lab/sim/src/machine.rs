@@ -120,6 +120,7 @@ impl Machine {
                 self.deliver(input, env)
             }
             EventKind::Arrival { .. }
+            | EventKind::Passage(_)
             | EventKind::Timer
             | EventKind::BulkTimer
             | EventKind::Completion { .. } => {}
@@ -320,7 +321,7 @@ impl Machine {
                 let is_read = shared.plan.readers.servers.binary_search(&node).is_ok();
                 let new = || Kept { cache: is_read.then(|| Cache::new(env.now_ns)), bookmark: None };
                 let kept = self.kept.take().unwrap_or_else(new);
-                Some(Process::edge(config, now, kept, self.is_agent, env.payloads.clone()))
+                Some(Process::edge(config, now, kept, self.is_agent, &self.platform.host(env)))
             }
             Role::Intake => {
                 let host = &mut self.platform.host(env);

@@ -11,14 +11,13 @@ use rustc_hash::FxHashMap;
 use crate::cores::Share;
 use crate::cpu::Cpu;
 use crate::event::{Event, EventKind, EventQueue};
+use crate::shards::{HOP_NS, LEAST_DELAY_NS, Place};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// A machine that replaces another has the next port, which to the protocol is a new address.
 pub const FIRST_PORT: u16 = 7000;
 const PORTS_OF_A_SERVER: u16 = 1000;
 const SERVERS_ON_AN_ADDRESS: usize = 50;
-/// Cities nearer than this are treated as this far apart, or they could not run apart at all.
-pub const LEAST_DELAY_NS: u64 = 100_000;
 /// A shorter wait at the receiver is not worth an event. The sender has charged for the sending time.
 const NEGLIGIBLE_WAIT_NS: u64 = 25_000;
 /// What a datagram on a shared link costs its machine's cores, as through a tunnel in user space.
@@ -53,9 +52,7 @@ pub struct Traffic {
     pub bytes_sent: u64,
     pub datagrams_received: u64,
     pub bytes_received: u64,
-    /// What it put on its city's wide-area link, with UDP and IP headers.
-    pub wide_area_bytes: u64,
-    /// Datagrams from or to this machine that met a full queue.
+    /// Datagrams from or to this machine that met a full queue of its own.
     pub queue_drops: u64,
 }
 
@@ -66,7 +63,6 @@ impl Traffic {
             bytes_sent: operation(self.bytes_sent, other.bytes_sent),
             datagrams_received: operation(self.datagrams_received, other.datagrams_received),
             bytes_received: operation(self.bytes_received, other.bytes_received),
-            wide_area_bytes: operation(self.wide_area_bytes, other.wide_area_bytes),
             queue_drops: operation(self.queue_drops, other.queue_drops),
         }
     }
@@ -139,10 +135,27 @@ impl SharedLinks {
     }
 }
 
-/// One city's part of the network.
-pub struct CityNetwork {
-    city: usize,
-    nodes: usize,
+/// A datagram that has left its machine.
+pub struct Passage {
+    sender: u32,
+    node: usize,
+    port: u16,
+    message: Arc<[u8]>,
+    /// When it was through its machine's queues.
+    sent_ns: u64,
+    /// There is none if it will be lost.
+    transit_ns: Option<u64>,
+}
+
+/// One shard's part of the network.
+pub struct CityNetwork<'run> {
+    pub city: usize,
+    pub place: Place,
+    places: &'run [Place],
+    /// What it has put on its city's wide-area link, with UDP and IP headers.
+    pub wide_area_bytes: u64,
+    /// Datagrams that met that link's queues full.
+    pub queue_drops: u64,
     pub links: Links,
     /// The true time that is zero to `links`.
     pub faults_start_ns: u64,
@@ -151,17 +164,21 @@ pub struct CityNetwork {
     inward: Queue,
     shared_outward: SharedLinks,
     shared_inward: SharedLinks,
-    /// Datagrams for other cities, handed over whenever this one stops.
+    /// Datagrams for other shards, handed over whenever this one stops.
     pub departures: Vec<Event>,
 }
 
-impl CityNetwork {
-    pub fn new(city: usize, nodes: usize, links: Links, seed: u64) -> Self {
+impl<'run> CityNetwork<'run> {
+    /// For the shard that has `node`.
+    pub fn new(node: usize, places: &'run [Place], links: Links, seed: u64) -> Self {
         let (outward, inward, shared_outward, shared_inward, departures) = Default::default();
         let random = fastrand::Rng::with_seed(seed);
         Self {
-            city,
-            nodes,
+            city: links.city_of(node),
+            place: places[node],
+            places,
+            wide_area_bytes: 0,
+            queue_drops: 0,
             links,
             faults_start_ns: 0,
             random,
@@ -193,56 +210,92 @@ impl CityNetwork {
             let ready_ns = cpu.send(now_ns, address, bytes);
             nic.traffic.datagrams_sent += 1;
             nic.traffic.bytes_sent += bytes as u64;
-            let Some((node, port)) = resolve(address).filter(|&(node, _)| node < self.nodes) else {
+            let Some((node, port)) = resolve(address).filter(|&(node, _)| node < self.places.len()) else {
                 continue;
             };
-            let from_another_city = self.links.city_of(node) != self.city;
-            let mut sent_ns = nic.outward.admit(ready_ns, bytes, LINK_MBIT_S);
-            let neighbour = (!from_another_city).then_some(node);
-            sent_ns = sent_ns
+            let neighbour = (self.links.city_of(node) == self.city).then_some(node);
+            let sent_ns = (nic.outward.admit(ready_ns, bytes, LINK_MBIT_S))
                 .and_then(|ns| Some(ns.max(self.shared_outward.admit(now_ns, nic, neighbour, bytes)?)));
-            if from_another_city {
-                // The city's queue is entered now, because it must see the times of all its machines in order.
-                let mbit_s = self.links.wide_area_mbit_s(self.city, fault_time_ns);
-                sent_ns = sent_ns.and_then(|ns| Some(ns.max(self.outward.admit(now_ns, bytes, mbit_s)?)));
-            }
             let Some(sent_ns) = sent_ns else {
                 nic.traffic.queue_drops += 1;
                 continue;
             };
-            nic.traffic.wide_area_bytes += if from_another_city { (bytes + HEADER_BYTES) as u64 } else { 0 };
-            let Some(transit_ns) =
-                self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random)
-            else {
-                continue;
-            };
-            let kind = EventKind::Arrival { port, sender: nic.node as u32, message: message.clone() };
-            if from_another_city {
-                self.departures.push(events.source.event(
-                    sent_ns + transit_ns.max(LEAST_DELAY_NS),
-                    node,
-                    kind,
-                ));
-            } else {
-                events.schedule(sent_ns + transit_ns, node, kind);
+            let transit_ns =
+                self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random);
+            let (sender, message) = (nic.node as u32, message.clone());
+            let passage = Passage { sender, node, port, message, sent_ns, transit_ns };
+            match (neighbour, transit_ns, self.place.gateway) {
+                (Some(_), Some(transit_ns), _) => self.arrive(sent_ns + transit_ns, passage, events),
+                (Some(_), None, _) => {}
+                (None, _, Some(gateway)) => self.hop(now_ns + HOP_NS, gateway, passage, events),
+                (None, _, None) => self.leave_city(now_ns, 0, passage, events),
             }
+        }
+    }
+
+    /// Takes a datagram from or for another part of the city through the city's queues.
+    pub fn pass(&mut self, now_ns: u64, passage: Passage, events: &mut EventQueue) {
+        if self.links.city_of(passage.node) != self.city {
+            self.leave_city(now_ns, HOP_NS, passage, events);
+        } else if let Some(entered_ns) = self.enter_city(now_ns, passage.message.len() + TAG_BYTES) {
+            self.arrive(entered_ns + HOP_NS, passage, events);
+        }
+    }
+
+    /// The city's queue is entered now, because it must see the times of all its machines in order.
+    #[inline]
+    fn leave_city(&mut self, now_ns: u64, late_ns: u64, passage: Passage, events: &mut EventQueue) {
+        let bytes = passage.message.len() + TAG_BYTES;
+        let mbit_s = self.links.wide_area_mbit_s(self.city, self.fault_time_ns(now_ns));
+        let Some(left_ns) = self.outward.admit(now_ns, bytes, mbit_s) else {
+            self.queue_drops += 1;
+            return;
+        };
+        self.wide_area_bytes += (bytes + HEADER_BYTES) as u64;
+        let Some(transit_ns) = passage.transit_ns else { return };
+        let at_ns = passage.sent_ns.max(left_ns - late_ns) + transit_ns.max(LEAST_DELAY_NS);
+        match self.places[passage.node].gateway {
+            Some(gateway) => self.hop(at_ns - HOP_NS, gateway, passage, events),
+            None => self.arrive(at_ns, passage, events),
+        }
+    }
+
+    #[inline]
+    fn enter_city(&mut self, now_ns: u64, bytes: usize) -> Option<u64> {
+        let mbit_s = self.links.wide_area_mbit_s(self.city, self.fault_time_ns(now_ns));
+        let entered_ns = self.inward.admit(now_ns, bytes, mbit_s);
+        self.queue_drops += u64::from(entered_ns.is_none());
+        entered_ns
+    }
+
+    fn hop(&mut self, at_ns: u64, gateway: u32, passage: Passage, events: &mut EventQueue) {
+        self.departures.push(events.source.event(
+            at_ns,
+            gateway as usize,
+            EventKind::Passage(passage.into()),
+        ));
+    }
+
+    #[inline]
+    fn arrive(&mut self, at_ns: u64, passage: Passage, events: &mut EventQueue) {
+        let Passage { sender, node, port, message, .. } = passage;
+        let event = events.source.event(at_ns, node, EventKind::Arrival { port, sender, message });
+        if self.places[node].shard == self.place.shard {
+            events.add(event)
+        } else {
+            self.departures.push(event)
         }
     }
 
     /// When a message that arrives now is through the receiving queues, unless one is full.
     pub fn receive(&mut self, now_ns: u64, nic: &mut Nic, sender: usize, message: &[u8]) -> Option<u64> {
-        let (bytes, fault_time_ns) = (message.len() + TAG_BYTES, self.fault_time_ns(now_ns));
-        let from_another_city = self.links.city_of(sender) != self.city;
-        let in_city_ns = if from_another_city {
-            self.inward.admit(now_ns, bytes, self.links.wide_area_mbit_s(self.city, fault_time_ns))
-        } else {
-            Some(now_ns)
-        };
-        let neighbour = (!from_another_city).then_some(sender);
-        let in_machine_ns =
-            in_city_ns.and_then(|ns| Some(ns.max(self.shared_inward.admit(now_ns, nic, neighbour, bytes)?)));
-        let received_ns =
-            in_machine_ns.and_then(|ns| Some(ns.max(nic.inward.admit(now_ns, bytes, nic.inward_mbit_s)?)));
+        let bytes = message.len() + TAG_BYTES;
+        let neighbour = (self.links.city_of(sender) == self.city).then_some(sender);
+        let is_in_city = neighbour.is_some() || self.place.gateway.is_some();
+        let in_city_ns = if is_in_city { now_ns } else { self.enter_city(now_ns, bytes)? };
+        let received_ns = (self.shared_inward.admit(now_ns, nic, neighbour, bytes)).and_then(|ns| {
+            Some(ns.max(in_city_ns).max(nic.inward.admit(now_ns, bytes, nic.inward_mbit_s)?))
+        });
         nic.traffic.queue_drops += u64::from(received_ns.is_none());
         received_ns.map(|ns| if ns - now_ns < NEGLIGIBLE_WAIT_NS { now_ns } else { ns })
     }

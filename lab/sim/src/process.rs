@@ -7,7 +7,6 @@ use larkspur_protocol::{
     Bookmark, Brief, Config, Dates, Edge, EdgeHost, Events, FrameRef, Liar, Network, NodeStatus, Skip,
     TableHost, TableUpdate,
 };
-use larkspur_publishers::Publishers;
 use larkspur_scenario::Micros;
 use larkspur_types::Time;
 
@@ -19,8 +18,7 @@ use crate::environment::Host;
 use crate::event::Input;
 use crate::intake::IntakeProcess;
 use crate::keys;
-use crate::payloads::Payloads;
-use crate::table;
+use crate::table::{self, SharedTable};
 
 pub enum Process {
     Edge(Box<EdgeProcess>),
@@ -30,7 +28,9 @@ pub enum Process {
 pub struct EdgeProcess {
     core: Edge,
     server: Server,
-    table: Publishers,
+    table: Arc<SharedTable>,
+    /// Whether it has yet to be handed the first table.
+    awaits_table: bool,
     /// As the process last saw it.
     wall_offset_ns: Option<i64>,
 }
@@ -59,9 +59,10 @@ impl Process {
         now: Time,
         Kept { mut cache, bookmark }: Kept,
         is_agent: bool,
-        payloads: Arc<Payloads>,
+        host: &Host,
     ) -> Self {
-        let mut core = Edge::resume(config, now, bookmark.clone()).sharing_payloads(payloads);
+        let mut core =
+            Edge::resume(config, now, bookmark.clone()).sharing_payloads(host.env.payloads.clone());
         if !is_agent {
             core.use_origins();
             cache.iter_mut().for_each(|cache| cache.origins_until = Some(Time::ZERO));
@@ -69,7 +70,8 @@ impl Process {
         Self::Edge(Box::new(EdgeProcess {
             core,
             server: Server { cache, bookmark, skipped_us: None, liar: None },
-            table: Publishers::default(),
+            table: host.env.shared.tables.empty.clone(),
+            awaits_table: host.process_number == 0 && host.env.shared.tables.first.get().is_some(),
             wall_offset_ns: None,
         }))
     }
@@ -172,6 +174,13 @@ impl Process {
 }
 
 impl EdgeProcess {
+    fn share_first_table(&mut self, host: &mut Host) {
+        self.awaits_table = false;
+        if let Some(entries) = host.env.shared.tables.first.get() {
+            self.core.share_table(entries, &mut CacheHost { host, server: &mut self.server });
+        }
+    }
+
     /// Before a read or a message.
     #[inline]
     fn watch_for_freeze(&mut self, now: Time, host: &mut Host) {
@@ -183,6 +192,9 @@ impl EdgeProcess {
     #[inline]
     fn poll(&mut self, now: Time, host: &mut Host) -> Time {
         self.watch_for_freeze(now, host);
+        if self.awaits_table && self.core.network().is_named() {
+            self.share_first_table(host);
+        }
         let due = self.core.poll(now, &mut CacheHost { host, server: &mut self.server });
         // As in an agent's gate, the last bookmark stays while the edge has no newer one.
         if let Some(bookmark) = self.server.cache.as_ref().and_then(|_| self.core.bookmark()) {
@@ -213,6 +225,10 @@ impl EdgeProcess {
                     snapshot,
                     &mut CacheHost { host, server: &mut self.server },
                 );
+                if table::is_handed_to_edges(&host.env.shared.plan.table) {
+                    host.env.shared.tables.first.get_or_init(|| update.entries);
+                    self.share_first_table(host);
+                }
             }
             _ => unreachable!("an edge has no log or publishers, and only one with a cache has readers"),
         }

@@ -133,6 +133,11 @@ impl<'run> Publishers<'run> {
         urls.chain(tags).map(|fingerprint| Some(Purge::new(fingerprint?, request.soft))).collect()
     }
 
+    /// No attempt that is still open reached its intake before this.
+    pub fn oldest_open_us(&self) -> Micros {
+        self.open_attempts.iter().flatten().map(|open| open.arrived_us).min().unwrap_or(Micros::MAX)
+    }
+
     fn time_out(&mut self, now_us: Micros) {
         let is_over = |slot: &mut Option<OpenAttempt>| {
             slot.as_ref().is_none_or(|it| it.sent_us + ATTEMPT_TIMEOUT_US <= now_us)

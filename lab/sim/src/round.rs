@@ -10,31 +10,27 @@ use rayon::ScopeFifo;
 
 use crate::city::City;
 use crate::event::Event;
-use crate::network::LEAST_DELAY_NS;
+use crate::shards::Shards;
 use crate::shared::Shared;
 
 /// For each shard, the others that are near enough to matter within a round, and how near.
 pub struct Neighbours {
     delays_ns: Vec<Vec<(usize, u64)>>,
-    /// The hindmost city can always run this far, so no city need be woken for less.
-    stride_ns: u64,
+    /// The hindmost shard can always run as far as its nearest neighbour is, so none need be woken for less.
+    strides_ns: Vec<u64>,
 }
 
 impl Neighbours {
-    pub fn new(world: &World, shards: &[Vec<usize>], round_ns: u64) -> Self {
-        let city = |shard: usize| world.nodes()[shards[shard][0]].city;
-        // Taking the shorter direction makes this symmetric, so a city's neighbours are those that wait for it.
-        let delay_ns = |a, b| {
-            let ms = world.one_way_ms(city(a), city(b)).min(world.one_way_ms(city(b), city(a)));
-            ((ms * 1e6) as u64).max(LEAST_DELAY_NS)
-        };
+    pub fn new(world: &World, shards: &Shards, round_ns: u64) -> Self {
+        let all = 0..shards.nodes.len();
         let near = |shard| {
-            let others = (0..shards.len()).filter(move |&other| other != shard);
-            others.map(|other| (other, delay_ns(other, shard))).filter(|&(_, ns)| ns < round_ns).collect()
+            let others = all.clone().filter(|&other| other != shard);
+            let delays = others.filter_map(|other| Some((other, shards.delay_ns(world, [shard, other])?)));
+            delays.filter(|&(_, ns)| ns < round_ns).collect()
         };
-        let delays_ns: Vec<Vec<_>> = (0..shards.len()).map(near).collect();
-        let stride_ns = delays_ns.iter().flatten().map(|&(_, ns)| ns).fold(round_ns, u64::min);
-        Self { delays_ns, stride_ns }
+        let delays_ns: Vec<Vec<_>> = all.clone().map(near).collect();
+        let stride_ns = |near: &Vec<(usize, u64)>| near.iter().map(|&(_, ns)| ns).fold(round_ns, u64::min);
+        Self { strides_ns: delays_ns.iter().map(stride_ns).collect(), delays_ns }
     }
 }
 
@@ -52,6 +48,8 @@ struct Slot<'a, 'run> {
     /// Absent while it runs, and once it has finished.
     city: Option<&'a mut City<'run>>,
     reached_ns: u64,
+    /// The neighbour that last held it up, and how far that one must come.
+    waits_for: (usize, u64),
     inbox: &'a mut Vec<Event>,
 }
 
@@ -63,7 +61,12 @@ impl<'a, 'run, Finish: Fn(&mut City) + Sync> Round<'a, 'run, Finish> {
         span_ns: std::ops::Range<u64>,
         finish: Finish,
     ) -> Self {
-        let slots = cities.map(|(city, inbox)| Slot { city: Some(city), reached_ns: span_ns.start, inbox });
+        let slots = cities.map(|(city, inbox)| Slot {
+            city: Some(city),
+            reached_ns: span_ns.start,
+            waits_for: (0, 0),
+            inbox,
+        });
         Self { shared, neighbours, end_ns: span_ns.end, finish, slots: Mutex::new(slots.collect()) }
     }
 
@@ -93,7 +96,7 @@ impl<'a, 'run, Finish: Fn(&mut City) + Sync> Round<'a, 'run, Finish> {
         let horizon_ns = {
             let slots = &mut *self.slots.lock();
             std::mem::swap(slots[shard].inbox, &mut city.inbox);
-            self.horizon_ns(slots, shard)
+            self.horizon_ns(slots, shard).0
         };
         city.run_until(horizon_ns);
         if horizon_ns == self.end_ns {
@@ -115,16 +118,22 @@ impl<'a, 'run, Finish: Fn(&mut City) + Sync> Round<'a, 'run, Finish> {
         let slots = &mut *self.slots.lock();
         let take = |shard: usize| {
             slots[shard].city.as_ref()?;
-            let wanted_ns = self.end_ns.min(slots[shard].reached_ns + self.neighbours.stride_ns);
-            let is_ready = self.horizon_ns(slots, shard) >= wanted_ns;
-            Some((shard, slots[shard].city.take_if(|_| is_ready)?))
+            let (hindmost, needed_ns) = slots[shard].waits_for;
+            if slots[hindmost].reached_ns < needed_ns {
+                return None;
+            }
+            let wanted_ns = self.end_ns.min(slots[shard].reached_ns + self.neighbours.strides_ns[shard]);
+            let (horizon_ns, hindmost) = self.horizon_ns(slots, shard);
+            slots[shard].waits_for =
+                (hindmost, slots[hindmost].reached_ns + wanted_ns.saturating_sub(horizon_ns));
+            Some((shard, slots[shard].city.take_if(|_| horizon_ns >= wanted_ns)?))
         };
         shards.filter_map(take).collect()
     }
 
-    fn horizon_ns(&self, slots: &[Slot], shard: usize) -> u64 {
-        let arrivals_ns =
-            self.neighbours.delays_ns[shard].iter().map(|&(near, ns)| slots[near].reached_ns + ns);
-        arrivals_ns.fold(self.end_ns, u64::min)
+    /// With the neighbour that sets it.
+    fn horizon_ns(&self, slots: &[Slot], shard: usize) -> (u64, usize) {
+        let near = self.neighbours.delays_ns[shard].iter();
+        near.map(|&(near, ns)| (slots[near].reached_ns + ns, near)).fold((self.end_ns, shard), Ord::min)
     }
 }

@@ -1,13 +1,14 @@
 //! One run from start to end: warm up, load, settle.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use larkspur_protocol::IntakeState;
 use larkspur_scenario::{Harness, MILLISECOND, Micros, Plan, Progress, Record, Report, SECOND, Verdict};
 use rayon::ThreadPoolBuilder;
 
 use crate::sampler::Sampler;
+use crate::shards::Shards;
 use crate::shared::Shared;
-use crate::simulation::{self, Simulation};
+use crate::simulation::Simulation;
 use crate::watch::Watch;
 use crate::{Bug, Summary};
 
@@ -68,8 +69,8 @@ pub fn run(plan: &Plan, options: &Options) -> Result<Outcome> {
 }
 
 fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcome> {
-    let shards = simulation::shards(&plan.world);
-    let shared = Shared::new(plan, &shards, options.bug)?;
+    let shards = Shards::new(plan);
+    let shared = Shared::new(plan, shards.places.clone(), options.bug)?;
     let mut run = Run {
         simulation: Simulation::new(&shared, &shards, is_parallel)?,
         watch: Watch::new(plan, &options.watch)?,
@@ -111,7 +112,13 @@ struct Run<'run> {
 impl Run<'_> {
     /// Returns when every node was confirmed, and had the table.
     fn warm_up(&mut self) -> Result<Option<u64>> {
-        while self.simulation.now_ns < nanos(LONGEST_WARM_UP_US) {
+        while self.simulation.awaits_first_table() {
+            ensure!(self.simulation.now_ns < nanos(LONGEST_WARM_UP_US), "the first table reached no edge");
+            self.step(u64::MAX, true)?;
+        }
+        let booted_ns = self.simulation.now_ns;
+        self.simulation.boot_the_rest();
+        while self.simulation.now_ns < booted_ns + nanos(LONGEST_WARM_UP_US) {
             self.step(u64::MAX, true)?;
             let now_ns = self.simulation.now_ns;
             let mut statuses =
@@ -119,7 +126,7 @@ impl Run<'_> {
             if self.simulation.has_table()
                 && statuses.all(|status| status.is_some_and(|status| status.confirmation_age_ms.is_some()))
             {
-                return Ok(Some(now_ns / nanos(MILLISECOND)));
+                return Ok(Some((now_ns - booted_ns) / nanos(MILLISECOND)));
             }
         }
         Ok(None)

@@ -16,6 +16,7 @@ pub struct Sampler<'plan> {
     plan: &'plan Plan,
     taken_us: Micros,
     nodes: Vec<Tracked>,
+    links: Vec<[u64; 2]>,
     traffic: Vec<larkspur_scenario::Traffic>,
     counters_at_start: Counters,
     summary: Summary,
@@ -75,6 +76,7 @@ impl<'plan> Sampler<'plan> {
             plan,
             taken_us: 0,
             nodes: simulation.machines().map(track).collect(),
+            links: simulation.wide_area_links().map(|(_, totals)| totals).collect(),
             traffic: Vec::new(),
             counters_at_start: counters(simulation),
             summary: Summary { confirmed_after_ms, load_s: plan.load_us as f64 / 1e6, ..Summary::default() },
@@ -89,15 +91,19 @@ impl<'plan> Sampler<'plan> {
         let mut cities: Vec<_> = (0..plan.world.cities().len())
             .map(|city| larkspur_scenario::Traffic { city, second, ..Default::default() })
             .collect();
+        for ((city, totals), before) in simulation.wide_area_links().zip(&mut self.links) {
+            let [bytes, drops] = std::mem::replace(before, totals);
+            cities[city].wide_area_bytes = Some(totals[0] - bytes);
+            self.summary.queue_drops += totals[1] - drops;
+        }
         for (node, (machine, tracked)) in simulation.machines().zip(&mut self.nodes).enumerate() {
             let traffic =
                 machine.nic().traffic - std::mem::replace(&mut tracked.traffic, machine.nic().traffic);
             let before = std::mem::replace(&mut tracked.work, machine.work());
             let [turns, cpu_ns, bulk_ns] = std::array::from_fn(|kind| tracked.work[kind] - before[kind]);
             self.summary.queue_drops += traffic.queue_drops;
-            let city = &mut cities[plan.world.nodes()[node].city];
-            *city.wide_area_bytes.get_or_insert(0) += traffic.wide_area_bytes;
             if node >= plan.world.intakes().len() {
+                let city = &mut cities[plan.world.nodes()[node].city];
                 city.datagrams += traffic.datagrams_received;
                 city.bytes += traffic.bytes_received;
             }

@@ -10,6 +10,8 @@ use larkspur_types::Fingerprint;
 
 use crate::Bug;
 use crate::audit::AcknowledgedFrames;
+use crate::shards::Place;
+use crate::table::Tables;
 
 pub struct Shared<'plan> {
     pub plan: &'plan Plan,
@@ -22,15 +24,9 @@ pub struct Shared<'plan> {
     /// For each host, under the same two owners.
     pub publisher_keys: Vec<[PublisherKeys; 2]>,
     pub fingerprinter: Fingerprinter,
+    pub tables: Tables,
     /// Written only between rounds.
     pub acknowledged: RwLock<AcknowledgedFrames>,
-}
-
-/// Where a node's machine is kept: its city's shard, and its index there.
-#[derive(Clone, Copy, Default)]
-pub struct Place {
-    pub shard: usize,
-    pub machine: usize,
 }
 
 pub struct ObjectKeys {
@@ -40,12 +36,7 @@ pub struct ObjectKeys {
 }
 
 impl<'plan> Shared<'plan> {
-    /// `shards` lists the nodes of each.
-    pub fn new(plan: &'plan Plan, shards: &[Vec<usize>], bug: Option<Bug>) -> Result<Self> {
-        let mut places = vec![Place::default(); plan.world.nodes().len()];
-        for (shard, nodes) in shards.iter().enumerate() {
-            nodes.iter().enumerate().for_each(|(machine, &node)| places[node] = Place { shard, machine });
-        }
+    pub fn new(plan: &'plan Plan, places: Vec<Place>, bug: Option<Bug>) -> Result<Self> {
         let fingerprinter = Fingerprinter::new(std::array::from_fn(|byte| plan.seed.to_le_bytes()[byte % 8]));
         let publisher_keys: Vec<_> = (0..plan.publishers.max(1))
             .map(|site| [false, true].map(|is_heir| fingerprinter.publisher(&Owner { site, is_heir }.id())))
@@ -69,6 +60,7 @@ impl<'plan> Shared<'plan> {
             object_keys,
             publisher_keys,
             fingerprinter,
+            tables: Tables::default(),
             acknowledged: AcknowledgedFrames::new(plan.world.intakes().len()).into(),
         })
     }

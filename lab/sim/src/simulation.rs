@@ -1,10 +1,8 @@
 //! Moves all the cities through time in rounds. Between rounds, the publishers act.
 
-use std::cmp::Reverse;
-
 use anyhow::Result;
 use larkspur_scenario::{MILLISECOND, Micros, Record, Verdict};
-use larkspur_world::{NodeFault, ROLLBACK_MS, World, ms_to_ns};
+use larkspur_world::{NodeFault, ROLLBACK_MS, ms_to_ns};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::city::City;
@@ -13,6 +11,7 @@ use crate::event::{Event, EventKind, EventSource};
 use crate::machine::Machine;
 use crate::publishers::Publishers;
 use crate::round::{Neighbours, Round};
+use crate::shards::Shards;
 use crate::shared::{Shared, Timebase};
 
 /// Publishers hear from the intakes only between rounds, which makes retries and receipts up to this late.
@@ -35,31 +34,38 @@ pub struct Simulation<'run> {
     publisher_events: EventSource,
 }
 
-/// The nodes of each city that has any. The busiest come first, so that no thread starts one last.
-pub fn shards(world: &World) -> Vec<Vec<usize>> {
-    let mut shards = vec![Vec::new(); world.cities().len()];
-    world.nodes().iter().enumerate().for_each(|(node, details)| shards[details.city].push(node));
-    shards.retain(|nodes| !nodes.is_empty());
-    shards.sort_by_key(|nodes| Reverse((nodes[0] < world.intakes().len(), nodes.len())));
-    shards
-}
-
 impl<'run> Simulation<'run> {
-    pub fn new(shared: &'run Shared, shards: &[Vec<usize>], is_parallel: bool) -> Result<Self> {
+    pub fn new(shared: &'run Shared, shards: &Shards, is_parallel: bool) -> Result<Self> {
         let world = &shared.plan.world;
         let round_ns = if world.servers() < MANY_SERVERS { ROUND_NS } else { LONG_ROUND_NS };
         Ok(Self {
             shared,
-            cities: shards.iter().map(|nodes| City::new(Environment::new(shared, nodes), nodes)).collect(),
+            cities: shards
+                .nodes
+                .iter()
+                .map(|nodes| City::new(Environment::new(shared, nodes), nodes))
+                .collect(),
             publishers: Publishers::new(shared)?,
             neighbours: Neighbours::new(world, shards, round_ns),
             round_ns,
             is_parallel,
             timebase: Timebase::UNDECIDED,
             now_ns: 0,
-            inboxes: shards.iter().map(|_| Vec::new()).collect(),
+            inboxes: shards.nodes.iter().map(|_| Vec::new()).collect(),
             publisher_events: EventSource::PUBLISHERS,
         })
+    }
+
+    pub fn awaits_first_table(&self) -> bool {
+        self.shared.tables.first.get().is_none() && self.cities.iter().any(|city| !city.unbooted.is_empty())
+    }
+
+    pub fn boot_the_rest(&mut self) {
+        for City { unbooted, env, .. } in &mut self.cities {
+            for (after_ns, node) in unbooted.drain(..) {
+                env.events.schedule(self.now_ns + after_ns, node, EventKind::Boot);
+            }
+        }
     }
 
     /// Fixes the start of the load, and with it the time of every read and fault.
@@ -113,10 +119,11 @@ impl<'run> Simulation<'run> {
             self.inboxes[shared.places[intake].shard].push(self.publisher_events.event(at_ns, intake, kind));
         })?;
 
-        let (ledger, known_until_us) = (&self.publishers.ledger, timebase.harness_us(start_ns) - MILLISECOND);
+        let ledger = &self.publishers.ledger;
+        let settled_us = self.publishers.oldest_open_us().min(timebase.harness_us(start_ns)) - MILLISECOND;
         let settle = |city: &mut City| {
             if end_ns == step_end_ns {
-                city.env.meter.settle(ledger, known_until_us);
+                city.env.meter.settle_through(ledger, settled_us);
             }
         };
         let cities = self.cities.iter_mut().zip(&mut self.inboxes);
@@ -171,6 +178,13 @@ impl<'run> Simulation<'run> {
     /// In the order of the nodes.
     pub fn machines(&self) -> impl Iterator<Item = &Machine> {
         (0..self.shared.places.len()).map(|node| self.machine(node))
+    }
+
+    /// Each city with nodes, and what it has so far sent on its wide-area link and lost to that link's queues.
+    pub fn wide_area_links(&self) -> impl Iterator<Item = (usize, [u64; 2])> {
+        let networks =
+            self.cities.iter().map(|city| &city.env.network).filter(|it| it.place.gateway.is_none());
+        networks.map(|network| (network.city, [network.wide_area_bytes, network.queue_drops]))
     }
 
     pub fn audit(&self) -> Verdict {

@@ -1,6 +1,9 @@
 use larkspur_types::Time;
 
+use super::Edge;
+use crate::host::TableHost;
 use crate::network_id::NetworkId;
+use crate::table::TableEntry;
 use crate::wire::FormerTable;
 
 /// What an edge knows of the networks that it has been in.
@@ -14,4 +17,12 @@ pub(super) struct Past {
     pub next_telling: Time,
     /// The host still has another network's table, under which it may be fetching from other origins.
     pub has_foreign_table: bool,
+}
+
+impl Edge {
+    /// Takes the first update that another edge of this network and process was given, and shares its memory.
+    pub fn share_table(&mut self, entries: &[TableEntry], host: &mut impl TableHost) {
+        self.node.table.share(entries);
+        self.node.spread_table(host);
+    }
 }

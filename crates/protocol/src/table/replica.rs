@@ -165,6 +165,16 @@ impl Replica {
         true
     }
 
+    /// Takes a snapshot and changes whose signatures have been checked, unless it holds newer ones.
+    pub fn share(&mut self, entries: &[TableEntry]) {
+        let mut history = History::default();
+        history.extend(entries.to_vec());
+        if history.newest() >= self.history.newest() {
+            self.history = history;
+            self.fetcher.reached(self.history.newest().version);
+        }
+    }
+
     fn snapshot_revision(&self) -> Revision {
         self.history.snapshot().map(|snapshot| snapshot.revision).unwrap_or_default()
     }

@@ -137,8 +137,12 @@ impl Meter {
 
     /// Counts what can be counted, given a ledger with every acknowledgement received before `known_until_us`.
     pub fn settle(&mut self, ledger: &Ledger, known_until_us: Micros) {
+        self.settle_through(ledger, known_until_us.saturating_sub(SETTLED_US));
+    }
+
+    /// The same, given that every attempt that reached an intake by `settled_us` has ended, and the ledger has seen it.
+    pub fn settle_through(&mut self, ledger: &Ledger, settled_us: Micros) {
         self.last_us.resize(ledger.entries.len(), Micros::MIN);
-        let settled_us = known_until_us.saturating_sub(SETTLED_US);
         while let Some(application) = self.waiting.pop_front_if(|application| application.at_us <= settled_us)
         {
             if let Some(index) = ledger.find(application.frame) {

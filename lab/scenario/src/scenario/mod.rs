@@ -351,8 +351,7 @@ impl Scenario {
         // A roster is a version of the table, and never the first.
         let changes_intakes =
             self.faults.iter().any(|it| it.get("fault").and_then(|it| it.as_str()) == Some("remove"));
-        let size = if self.uneven { 0 } else { self.publishers };
-        Table::new(size.max(changes_intakes.into()), self.staleness_bounds_s.clone(), wishes)
+        Table::new(self.publishers.max(changes_intakes.into()), self.staleness_bounds_s.clone(), wishes)
     }
 
     pub(crate) fn stretch_phases(&mut self, load_us: Micros) {
