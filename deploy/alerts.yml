@@ -62,6 +62,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "A publisher's own bound is being missed in {{ $labels.city }}, so its reads go to the origin"
+      - alert: LarkspurGateShort
+        expr: max by (city) (larkspur_city_gate_short_servers) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A gate in {{ $labels.city }} is short of memory, so old copies are fetched again; raise `ledger_mib`"
       - alert: LarkspurHeavyLoss
         expr: max by (city) (larkspur_city_heavy_loss) == 1
         for: 1m

@@ -5,7 +5,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from known_issue import known_issue
 from rig import PAGES, eventually
 from test_restarts import Site
 
@@ -66,7 +65,6 @@ class Nginx(Unconfirmed):
         self.reboot()
         self.assert_kept()
 
-    @known_issue("a body was fetched again")
     def test_a_reboot_keeps_a_body_that_was_checked_since_the_checkpoint(self) -> None:
         self.assertEqual(self.stale(self.paths), [])
         self.reboot()

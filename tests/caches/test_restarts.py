@@ -99,7 +99,7 @@ class Site(unittest.TestCase):
             f'[intake]\none_disk_trial = true\nlisten = "127.0.0.1:{self.api}"\nretention_s = {self.retention_s}',
             "agent.toml": f'{network}secrets = "agent.secrets.toml"\n'
             f'address = "127.0.0.1:7410"\nadmin = "127.0.0.1:{self.admin}"\n'
-            '[agent]\ngate = "run/gate"\nindex_mib = 1\ncheckpoint = "checkpoint"',
+            '[agent]\ngate = "run/gate"\nindex_mib = 1\nledger_mib = 4\ncheckpoint = "checkpoint"',
             "nginx.conf": NGINX.format(**fields),
             "site.vcl": VCL.format(**fields),
         }.items():
@@ -403,7 +403,7 @@ class AgentRestarts(Site):
         self.pages("counted", 50)
         lines = self.metrics()
         self.assertIn(f"larkspur_gate_keys {self.details()['gate_keys']}", lines)
-        self.assertIn("larkspur_gate_evictions_total 0", lines)
+        self.assertIn("larkspur_gate_shortfalls_total 0", lines)
         self.assertGreater(self.details()["gate_keys"], 100)
 
 
@@ -431,6 +431,22 @@ class Nginx(AgentRestarts):
         eventually("the freeze is seen", lambda: b"cache_down" in readiness().body)
         os.killpg(self.processes["cache"].pid, signal.SIGCONT)
         eventually("the server is ready again", lambda: readiness().status == 200)
+
+    def test_a_gate_that_runs_short_says_so_and_stays_in_service(self) -> None:
+        old, readiness = self.pages("old", 100), lambda: send(self.admin, "GET", "/readyz", {})
+        for batch in range(900):
+            self.purge(f"{batch}-{number}" for number in range(1000))
+        self.assertEqual(self.hits(old), len(old))
+        self.assertNotIn(b"gate_short", readiness().body)
+        crowd = [f"/{self.id()}/crowd/{number}" for number in range(400)]
+        for page, path in enumerate(crowd):
+            PAGES[path].headers["Surrogate-Key"] = " ".join(f"{page}.{number}" for number in range(100))
+        self.read(crowd)
+        self.assertEqual(self.hits(crowd), len(crowd))
+        self.assertLess(self.hits(old), len(old))
+        eventually("the agent says so", lambda: b"gate_short" in readiness().body)
+        self.assertEqual(readiness().status, 200)
+        eventually("so does the intake", lambda: b"gate_short" in send(7401, "GET", "/readyz", {}).body)
 
     def test_a_reboot_or_a_power_cut_keeps_every_unpurged_copy(self) -> None:
         kept = self.pages("kept", 1000)
@@ -464,7 +480,7 @@ class Nginx(AgentRestarts):
             if not checkpoint:
                 self.checkpoint.unlink()
             self.boot()
-            # These take the very slots that the purged copies name.
+            # These bring the keys of the purged copies back into the index.
             for path in new:
                 PAGES[f"{path}/twin"].headers["Surrogate-Key"] = path
             self.read([f"{path}/twin" for path in new])

@@ -11,16 +11,21 @@ use larkspur_service::inquiry::{Holding, Page};
 use larkspur_service::{
     Admin, CacheKeys, CancellationToken, Config, Installer, KeysInForce, LivePublishers, Node, RoleSettings,
 };
+use larkspur_shm::Layout;
 use larkspur_tier::{Holdings, Source};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 
 use crate::cache_keys::{cache_keys, follow_keys};
+use crate::checkpoints::Keeper;
 use crate::holdings::Holder;
 use crate::inquiries::{self, Look};
+use crate::kept_gate::KeptGate;
 use crate::late::LateEffects;
 use crate::machine::{Done, EdgeMachine, Effects};
 use crate::origin_lease::OriginLease;
+use crate::quota::default_quota;
+use crate::shared::digest;
 use crate::sink::Sink;
 use crate::spool::Spool;
 use crate::vitals::{Bounds, Vitals};
@@ -55,6 +60,8 @@ pub struct Guard {
 pub struct Agent {
     node: Node,
     gate: Gate,
+    /// With its checkpoint's path.
+    kept: Option<(Arc<KeptGate>, PathBuf)>,
     holdings: Arc<Holdings>,
     keys: Arc<RwLock<CacheKeys>>,
     origin_lease: OriginLease,
@@ -69,15 +76,26 @@ impl Agent {
         let keys = Arc::new(RwLock::new(cache_keys(&node.keys)));
         let current = Arc::clone(&keys);
         follow_keys(node.keys.clone(), move |new| *current.write() = new);
+        let gate = Gate::new();
+        gate.tables().set_quota(default_quota());
         Ok(Self {
             origin_lease: OriginLease::default(),
             node,
             keys,
-            gate: Gate::new(),
+            gate,
+            kept: None,
             holdings: Arc::default(),
             spool_folder: config.spool.clone(),
             look: None,
         })
+    }
+
+    /// Rebuilds the gate from this checkpoint and saves it there, so that stamps outlive the process as bytes. Call it
+    /// before the gate is used. The node's clock must be the machine's.
+    pub fn keep_gate(&mut self, checkpoint: PathBuf) {
+        let network = digest(&self.guard().fingerprinter, &[]);
+        let layout = Layout { quota: default_quota(), network, former_network: network };
+        self.kept = Some((Arc::new(KeptGate::restore(self.gate.clone(), &checkpoint, layout)), checkpoint));
     }
 
     pub fn guard(&self) -> Guard {
@@ -115,8 +133,12 @@ impl Agent {
     /// Joins the network for a cache that asks the origins in the table. Returns when that may take its first readers.
     pub async fn run(mut self, admin: Admin) -> Result<Running> {
         let lease = self.origin_lease.clone();
+        let (gate, keeper): (Arc<dyn Sink>, _) = match self.kept.take() {
+            Some((kept, checkpoint)) => (kept.clone(), Some(kept.keep(&checkpoint)?)),
+            None => (Arc::new(self.gate.clone()), None),
+        };
         let running =
-            self.join(Arc::new(self.gate.clone()), self.holdings.clone(), Some(lease.clone()), admin)?;
+            Running { keeper, ..self.join(gate, self.holdings.clone(), Some(lease.clone()), admin)? };
         tokio::spawn(give_up_when_revoked(self.node_keys(), lease.clone()));
         let first_lease = async {
             while !lease.is_valid(self.node.clock.now()) {
@@ -172,7 +194,7 @@ impl Agent {
             admin,
         )?;
         inquiries::answer(&self.node, self.look.take());
-        Ok(Running { protocol })
+        Ok(Running { protocol, keeper: None })
     }
 
     fn start_installer(
@@ -218,6 +240,7 @@ async fn give_up_when_revoked(mut keys: tokio::sync::watch::Receiver<KeysInForce
 
 pub struct Running {
     protocol: Protocol<EdgeMachine>,
+    keeper: Option<Keeper>,
 }
 
 impl Running {
@@ -238,5 +261,6 @@ impl Running {
     pub async fn leave(self) {
         self.hand_over().await;
         self.protocol.stop().await;
+        self.keeper.into_iter().for_each(Keeper::finish);
     }
 }

@@ -1,18 +1,16 @@
 //! The thread that saves the gate, within a budget of disk writes and of CPU.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use larkspur_runtime::{boot_time, thread_cpu_ns};
+use larkspur_shm::{Checkpoints, Commit};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
-use crate::shared::Shared;
-
-/// A power cut costs the copies of this long. nginx does not sync its own files, so it can lose more.
+/// After a power cut, the purges of this long are read again.
 const INTERVAL: Duration = Duration::from_secs(5);
 const BYTES_PER_S: f64 = (1 << 20) as f64;
 /// Unused writes are saved up for this long, so that filling a cache or rewriting the file delays no checkpoint.
@@ -34,14 +32,18 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub fn start(gate: &Arc<Shared>, path: &Path, saving: Arc<Mutex<Saving>>) -> std::io::Result<Self> {
-        let (gate, path, (stop, stopped)) = (Arc::clone(gate), path.to_owned(), mpsc::channel());
-        let mut checkpoints = gate.writer.lock().checkpoints(path.clone());
+    /// The first is saved at once, since copies of a new epoch outlive a power cut only once a checkpoint names it.
+    pub fn start(
+        mut checkpoints: Checkpoints,
+        begin: impl Fn() -> Commit + Send + 'static,
+        saving: Arc<Mutex<Saving>>,
+    ) -> std::io::Result<Self> {
+        let (stop, stopped) = mpsc::channel();
         let run = move || {
-            let (mut budget, mut pause, mut is_last) = (Budget::new(boot_time()), INTERVAL, false);
+            let (mut budget, mut pause, mut is_last) = (Budget::new(boot_time()), Duration::ZERO, false);
             while !is_last {
                 is_last = stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout);
-                let (commit, cpu_ns) = (gate.writer.lock().commit(), thread_cpu_ns());
+                let (commit, cpu_ns) = (begin(), thread_cpu_ns());
                 let outcome = checkpoints.save(commit);
                 let (mut saving, now) = (saving.lock(), boot_time());
                 match outcome {
@@ -52,9 +54,9 @@ impl Keeper {
                     }
                     Err(error) => {
                         // A full disk would otherwise be filled again every few seconds.
-                        pause = (2 * pause).min(CREDIT);
-                        let error = format!("cannot write {}: {error}", path.display());
-                        tracing::warn!(error, "a reboot would cost the copies since the last checkpoint");
+                        pause = (2 * pause).clamp(INTERVAL, CREDIT);
+                        let error = format!("cannot write {}: {error}", checkpoints.path().display());
+                        tracing::warn!(error, "a reboot may cost copies until a checkpoint is saved");
                         saving.error = Some(error);
                     }
                 }

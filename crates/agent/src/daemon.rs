@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use larkspur_gate::Quota;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
 use larkspur_service::{Config, RoleSettings};
-use larkspur_shm::{Inheritance, Layout, Writer};
+use larkspur_shm::{Inheritance, Layout, Purger, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
@@ -17,10 +18,12 @@ use crate::cache_state::CacheState;
 use crate::cache_watch::CacheWatch;
 use crate::checkpoints::Keeper;
 use crate::figures::Figures;
+use crate::quota::default_quota;
 use crate::shared::{Shared, digest};
 
 /// A cache that is being stopped along with its agent listens for a moment after it has left the gate.
 const CACHE_STOPS_WITHIN: Duration = Duration::from_secs(5);
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[agent]` section of a config file.
@@ -29,8 +32,12 @@ const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Settings {
     /// The file that the cache's module maps.
     pub gate: PathBuf,
-    /// For the keys that copies carry, at 32 bytes each. It also makes room for 2,000 hosts a MiB.
-    pub index_mib: usize,
+    /// The most that the index of keys may grow to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub index_mib: Option<usize>,
+    /// The most that the ledger of purges may grow to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ledger_mib: Option<usize>,
     /// Where the gate is saved for after a reboot. Empty for nowhere.
     pub checkpoint: PathBuf,
 }
@@ -45,7 +52,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             gate: "/run/larkspur/gate".into(),
-            index_mib: 128,
+            index_mib: None,
+            ledger_mib: None,
             checkpoint: "/var/lib/larkspur/checkpoint".into(),
         }
     }
@@ -59,7 +67,13 @@ impl RoleSettings for Settings {
     }
 
     fn resolve(&mut self, folder: &Path) -> Result<()> {
-        ensure!((1..=65_536).contains(&self.index_mib), "`index_mib` must be from 1 to 65536");
+        // A smaller ledger would hold fewer purges than the ring, which is slow to search.
+        for (name, mib, least) in [("index_mib", self.index_mib, 1), ("ledger_mib", self.ledger_mib, 4)] {
+            ensure!(
+                mib.is_none_or(|mib| (least..=65_536).contains(&mib)),
+                "`{name}` must be from {least} to 65536"
+            );
+        }
         self.gate = folder.join(&self.gate);
         self.checkpoint = self.checkpoint().map(|path| folder.join(path)).unwrap_or_default();
         ensure!(self.checkpoint != self.gate, "`checkpoint` and `gate` must be different files");
@@ -100,8 +114,12 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     agent.explain_with(move |page| crate::outline::look(&seen.writer.lock(), &guard, page));
     let figures = Figures::new(Arc::clone(&gate));
     agent.registry().register_collector(Box::new(figures.clone()));
-    let mut keeper =
-        config.role.checkpoint().map(|path| Keeper::start(&gate, path, figures.saving())).transpose()?;
+    start_upkeep(gate.writer.lock().purger())?;
+    let keep = |path: &Path| {
+        let (checkpoints, saved) = (gate.writer.lock().checkpoints(path.into()), Arc::clone(&gate));
+        Keeper::start(checkpoints, move || saved.writer.lock().commit(), figures.saving())
+    };
+    let mut keeper = config.role.checkpoint().map(keep).transpose()?;
     let running = agent.join(gate.clone(), gate.clone(), None, figures.admin())?;
     let ends = gate.overflow.run_until_cancelled(deletion(&config.role.gate));
     let is_deleted = agent.shutdown().run_until_cancelled(ends).await.flatten().is_some();
@@ -134,6 +152,14 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     Ok(ending)
 }
 
+fn start_upkeep(purger: Purger) -> std::io::Result<()> {
+    let run = move || loop {
+        std::thread::sleep(UPKEEP_INTERVAL);
+        purger.keep_up();
+    };
+    std::thread::Builder::new().name("gate-upkeep".into()).spawn(run).map(drop)
+}
+
 /// Without its folder no new gate could be made, so the agent serves the caches that have the old one until that is back.
 async fn deletion(gate: &Path) {
     while gate.try_exists().unwrap_or(true) || !larkspur_service::files::folder_of(gate).exists() {
@@ -154,11 +180,15 @@ async fn lasting_fault(gate: &Shared) -> Option<String> {
 }
 
 fn open_gate(config: &Config<Settings>, fingerprinter: &Fingerprinter) -> Result<Writer> {
-    let Settings { gate: path, index_mib, .. } = &config.role;
+    let Settings { gate: path, index_mib, ledger_mib, .. } = &config.role;
+    let usual = default_quota();
     // The bookmark's witness shows whether its positions are this network's. Release 0.2.0 went by the intakes' cities.
     let cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.as_str()).collect();
     let layout = Layout {
-        index_bytes: index_mib << 20,
+        quota: Quota {
+            index_bytes: index_mib.map_or(usual.index_bytes, |mib| mib << 20),
+            ledger_bytes: ledger_mib.map_or(usual.ledger_bytes, |mib| mib << 20),
+        },
         network: digest(fingerprinter, &[]),
         former_network: digest(fingerprinter, &cities),
     };

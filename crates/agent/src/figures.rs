@@ -41,9 +41,9 @@ impl Figures {
                 CacheState::Down => Some(Symptom::CacheDown.meaning().into()),
             };
             serde_json::json!({
-                "gate_slots": usage.slots,
-                "gate_keys": usage.keys,
-                "gate_evictions": usage.evictions,
+                "gate_bytes": usage.tables.bytes,
+                "gate_keys": usage.tables.indexed_keys,
+                "gate_shortfalls": usage.tables.shortfalls,
                 "unowned_fetches": usage.unowned_fetches,
                 "cache_fault": cache_fault,
                 "gate_serving": usage.is_confirmed,
@@ -61,12 +61,12 @@ impl Collector for Figures {
         let mut put = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
         };
-        put("gate_slots", "Keys that the index has room for", &ConstGauge::new(usage.slots as u64))?;
-        put("gate_keys", "Keys in the index", &ConstGauge::new(usage.keys))?;
+        put("gate_bytes", "Memory of the index and the ledger", &ConstGauge::new(usage.tables.bytes as u64))?;
+        put("gate_keys", "Keys in the index", &ConstGauge::new(usage.tables.indexed_keys as u64))?;
         put(
-            "gate_evictions",
-            "Keys that left a full index, with their copies",
-            &ConstCounter::new(usage.evictions),
+            "gate_shortfalls",
+            "Checks of a copy that is older than all that the ledger has room for",
+            &ConstCounter::new(usage.tables.shortfalls),
         )?;
         put(
             "unowned_fetches",

@@ -16,8 +16,7 @@ pub fn look(gate: &Writer, guard: &Guard, page @ Page { authority, target, .. }:
         return Holding::Unguarded;
     }
     Holding::Gate {
-        // A copy is dead once any of its keys has left the index.
-        was_fetched: keys.implicit(&url).all(|key| gate.is_indexed(key)),
+        was_fetched: keys.implicit(&url).all(|key| gate.may_be_carried(key)),
         is_confirmed: gate.usage().is_confirmed,
         purged_ms_ago: keys
             .implicit(&url)

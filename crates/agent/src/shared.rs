@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use larkspur_gate::Occupancy;
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
 use larkspur_publishers::{Publisher, Publishers};
@@ -121,6 +122,10 @@ impl Sink for Shared {
 
     fn withdraw_confirmation(&self) {
         self.writer.lock().withdraw_confirmation();
+    }
+
+    fn occupancy(&self) -> Occupancy {
+        self.purger.occupancy()
     }
 
     fn cache_symptom(&self) -> Option<Symptom> {

@@ -1,6 +1,6 @@
 //! Where an agent writes what it learns.
 
-use larkspur_gate::Gate;
+use larkspur_gate::{Gate, Occupancy};
 use larkspur_keys::Fingerprinter;
 use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
 use larkspur_publishers::Publishers;
@@ -16,6 +16,8 @@ pub trait Sink: Send + Sync {
     fn confirm(&self, as_of: Time);
 
     fn withdraw_confirmation(&self);
+
+    fn occupancy(&self) -> Occupancy;
 
     /// Where the last agent stopped, if the copies have outlived it.
     fn bookmark(&self) -> Option<Bookmark> {
@@ -48,6 +50,10 @@ impl Sink for Gate {
 
     fn withdraw_confirmation(&self) {
         Gate::withdraw_confirmation(self);
+    }
+
+    fn occupancy(&self) -> Occupancy {
+        self.tables().occupancy()
     }
 
     fn prepare(&self, fingerprinter: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time) {

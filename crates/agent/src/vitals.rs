@@ -14,6 +14,8 @@ use crate::sink::Sink;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A bound is missed in spells between confirmations, which must not look like recoveries.
 const MISS_SHOWN_FOR: Duration = Duration::from_secs(15);
+/// Old copies are read seldom.
+const SHORTFALL_SHOWN_FOR: Duration = Duration::from_secs(300);
 
 /// The publishers' own bounds. The installer's thread keeps them current.
 #[derive(Default)]
@@ -41,6 +43,8 @@ pub struct Vitals {
     pub bounds: Arc<Mutex<Bounds>>,
     next_check: Time,
     shows_miss_until: Time,
+    shortfalls: u64,
+    shows_shortfall_until: Time,
 }
 
 impl Vitals {
@@ -58,6 +62,11 @@ impl Vitals {
             self.shows_miss_until = now + MISS_SHOWN_FOR;
         }
         let missed = (now < self.shows_miss_until).then_some(Symptom::BoundMissed);
-        edge.set_symptoms(gate.cache_symptom().into_iter().chain(missed));
+        let shortfalls = gate.occupancy().shortfalls;
+        if std::mem::replace(&mut self.shortfalls, shortfalls) < shortfalls {
+            self.shows_shortfall_until = now + SHORTFALL_SHOWN_FOR;
+        }
+        let short = (now < self.shows_shortfall_until).then_some(Symptom::GateShort);
+        edge.set_symptoms(gate.cache_symptom().into_iter().chain(missed).chain(short));
     }
 }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use larkspur_types::{Fingerprint, Purge, Time};
 use parking_lot::{Mutex, RwLock};
 
+use crate::arena::Heap;
 use crate::bounds::Bounds;
-use crate::index::{BATCH, Batch, Index, Mark};
-use crate::recent::Recent;
+use crate::recent::{Recent, overtaking};
 use crate::rule::Purged;
+use crate::slot::Tenancy;
+use crate::tables::{Quota, Tables, in_batches};
 
 /// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
 const KEYS_PER_LOCK: usize = 64;
@@ -18,31 +20,26 @@ const KEYS_PER_LOCK: usize = 64;
 ///
 /// Hits take no lock. Applying a frame waits for the start and end of a fetch and the drop of a copy, but hardly
 /// for another frame, which a thread of low priority may be applying.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Gate(Arc<Shared>);
 
-#[derive(Default)]
 struct Shared {
     standing: Standing,
     next_fetch: AtomicU64,
     /// No fetch in flight began before this. It changes only under the state's lock. Older purges need not take that,
     /// so a thread of low priority that applies them is not stopped while it holds it.
     fetches_since: AtomicU64,
-    index: RwLock<Index>,
-    bounds: Mutex<Bounds>,
+    /// No purge so far is of this time or later.
+    purged_before: AtomicU64,
+    bounds: RwLock<Bounds>,
     state: Mutex<State>,
 }
 
 /// Every hit reads this, so it has a cache line that purges and fetches do not write.
-#[derive(Default)]
 #[repr(align(64))]
 struct Standing {
     confirmed_until: AtomicU64,
-    first_valid_fetch: AtomicU64,
-    /// See [`crate::rule::judge`].
-    late_until: AtomicU64,
-    /// Stands for the key of [`Purge::CHECK_ALL`], which every copy and fetch carries.
-    everything: Purged,
+    tables: Arc<Tables>,
 }
 
 #[derive(Default)]
@@ -84,6 +81,22 @@ pub struct Usage {
     pub recent_bytes: usize,
 }
 
+impl Default for Gate {
+    fn default() -> Self {
+        let tables = Tables::new(Arc::new(Heap::default())).expect("the heap has room");
+        tables.set_quota(Quota::default());
+        tables.lineage().begin_epoch();
+        Self(Arc::new(Shared {
+            standing: Standing { confirmed_until: 0.into(), tables: Arc::new(tables) },
+            next_fetch: 1.into(),
+            fetches_since: 0.into(),
+            purged_before: 0.into(),
+            bounds: RwLock::default(),
+            state: Mutex::default(),
+        }))
+    }
+}
+
 impl Gate {
     pub fn new() -> Self {
         Self::default()
@@ -98,44 +111,35 @@ impl Gate {
     /// The same for purges that were probably issued by `drop_by`, and surely by `heard_by`. A copy from between the two
     /// keeps its body, and is checked.
     pub fn apply_late(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
-        if drop_by < heard_by {
-            self.0.standing.late_until.fetch_max(heard_by.as_nanos(), Ordering::SeqCst);
+        let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.tables().lineage().purge_time(date));
+        if self.latest_purge() <= drop_by.max(heard_by) {
+            self.0
+                .purged_before
+                .fetch_max(drop_by.max(heard_by).as_nanos().saturating_add(1), Ordering::SeqCst);
         }
-        let (mut purges, mut batch) = (purges.into_iter(), Batch::new());
-        loop {
-            batch.extend(purges.by_ref().take(BATCH));
-            if batch.is_empty() {
-                return;
-            }
-            if batch.iter().fold(false, |found, &purge| found | (purge == Purge::CHECK_ALL)) {
-                self.0.standing.everything.record_late(Purge::CHECK_ALL, drop_by, heard_by);
-            }
+        in_batches(purges, |batch| {
             // A fetch that ends indexes its keys and then looks at these. This does the reverse, so one sees the other.
             if self.0.fetches_since.load(Ordering::SeqCst) <= drop_by.max(heard_by).as_nanos() {
                 let mut state = self.lock();
-                state.remember(&batch, drop_by, heard_by);
+                state.remember(batch, drop_by, heard_by);
                 self.0
                     .fetches_since
                     .store(state.oldest_fetch().unwrap_or(Time::NEVER).as_nanos(), Ordering::SeqCst);
             }
-            // Readers go ahead of a waiting writer, which may be waiting for a reader that is not running.
-            self.0.index.read_recursive().record(&batch, drop_by, heard_by);
-            batch.clear();
-        }
+            self.tables().record(batch, drop_by, heard_by);
+        });
     }
 
     /// Kills every copy and every fetch in flight. Call it before skipping any purges.
     pub fn invalidate_all(&self) {
-        self.0.standing.first_valid_fetch.fetch_max(self.next_fetch(), Ordering::SeqCst);
+        self.tables().lineage().begin_epoch();
     }
 
     /// Says that every purge acknowledged before `as_of` has been applied.
     pub fn confirm(&self, as_of: Time) {
         let until = crate::rule::confirmed_until(as_of);
         self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
-        for mark in self.0.bounds.lock().confirm(as_of) {
-            self.0.index.write().release(mark);
-        }
+        self.0.bounds.write().confirm(as_of);
     }
 
     /// For when another process takes over the feeding of this gate.
@@ -149,7 +153,7 @@ impl Gate {
     /// The least bound holds until a confirmation from after `now`. A receipt may have counted an
     /// earlier confirmation as lapsed, under a lower bound that this cache never heard of.
     pub fn set_bound(&self, key: Fingerprint, bound: Duration, now: Time) {
-        self.0.bounds.lock().set(key, bound, now, || self.0.index.write().acquire(key));
+        self.0.bounds.write().set(key, bound, now);
     }
 
     /// Under everyone's bound.
@@ -160,11 +164,21 @@ impl Gate {
     /// What is left of the latest confirmation, under everyone's bound.
     #[inline]
     pub(crate) fn confirmed_for(&self, now: Time) -> Duration {
-        Time::from_nanos(self.0.standing.confirmed_until.load(Ordering::Acquire)) - now
+        self.confirmed_until() - now
+    }
+
+    #[inline]
+    pub(crate) fn confirmed_until(&self) -> Time {
+        Time::from_nanos(self.0.standing.confirmed_until.load(Ordering::Acquire))
+    }
+
+    /// How much sooner a confirmation lapses for a copy with these keys.
+    pub(crate) fn shortening(&self, keys: &[Fingerprint]) -> Duration {
+        self.0.bounds.read().shortening(keys)
     }
 
     pub fn usage(&self) -> Usage {
-        let indexed_keys = self.0.index.read().keys();
+        let indexed_keys = self.tables().occupancy().indexed_keys;
         let state = self.lock();
         Usage { indexed_keys, fetches_in_flight: state.in_flight.len(), recent_bytes: state.recent.bytes() }
     }
@@ -188,36 +202,42 @@ impl Gate {
     }
 
     #[inline]
-    pub(crate) fn late_until(&self) -> Time {
-        Time::from_nanos(self.0.standing.late_until.load(Ordering::Acquire))
+    pub fn tables(&self) -> &Arc<Tables> {
+        &self.0.standing.tables
     }
 
-    #[inline]
-    pub(crate) fn everything(&self) -> &Purged {
-        &self.0.standing.everything
+    /// Just after the date of the latest purge so far.
+    pub(crate) fn latest_purge(&self) -> Time {
+        Time::from_nanos(self.0.purged_before.load(Ordering::SeqCst))
     }
 
-    pub(crate) fn is_invalidated(&self, fetch_number: u64) -> bool {
-        fetch_number < self.0.standing.first_valid_fetch.load(Ordering::SeqCst)
-    }
-
-    /// Indexes the keys, and returns their marks in order of key.
-    pub(crate) fn acquire(&self, mut keys: Vec<Fingerprint>) -> Box<[Arc<Mark>]> {
+    /// Indexes the keys, and returns them in order. The recent purges include all from `remembered_from` on.
+    pub(crate) fn acquire(&self, mut keys: Vec<Fingerprint>, remembered_from: Time) -> Box<[Fingerprint]> {
         keys.sort_unstable();
         keys.dedup();
-        let mut marks = Vec::with_capacity(keys.len());
+        let later = |key| {
+            let state = self.lock();
+            let pages = state
+                .oldest_fetch()
+                .filter(|&it| it <= remembered_from)
+                .and(state.recent.since(remembered_from))?;
+            drop(state);
+            let purges = overtaking(&pages, remembered_from, &[key]).into_iter();
+            Some(purges.map(|(purge, date)| Purged::by(purge, date)).fold(Purged::default(), Purged::and))
+        };
         for keys in keys.chunks(KEYS_PER_LOCK) {
-            let mut index = self.0.index.write();
-            marks.extend(keys.iter().map(|&key| index.acquire(key)));
+            let editor = self.tables().edit();
+            for &key in keys {
+                editor.admit(key, Tenancy::Held, |rounded| rounded.refined(remembered_from, || later(key)));
+            }
         }
-        marks.into()
+        keys.into()
     }
 
-    pub(crate) fn release(&self, marks: Box<[Arc<Mark>]>) {
-        let mut marks = marks.into_vec().into_iter();
-        while marks.len() > 0 {
-            let mut index = self.0.index.write();
-            marks.by_ref().take(KEYS_PER_LOCK).for_each(|mark| index.release(mark));
+    pub(crate) fn release(&self, keys: &[Fingerprint]) {
+        for keys in keys.chunks(KEYS_PER_LOCK) {
+            let editor = self.tables().edit();
+            keys.iter().for_each(|&key| editor.release(key));
         }
     }
 }

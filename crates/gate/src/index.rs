@@ -1,113 +1,408 @@
-//! The keys that copies and fetches carry now. Its size follows the cache, not the purge history.
+//! The exact dates of the keys that copies carry, for as many as the quota allows.
+//!
+//! A bucket is seven slots, and one word with a byte of each one's key. Nearly every purge names a key that no copy
+//! carries, and reads only that word. Its last byte counts the keys that have spilled past it, to a later bucket of its
+//! group. The index grows by linear hashing, a group at a time, so no change takes long.
+//!
+//! Invariants:
+//! - Readers take no lock. Purges are recorded under the tables' shared lock, and keys move under the exclusive one.
+//! - A reader finds a slot only if a purge of its key would find it too, wherever a writer was killed. So a count of
+//!   spills rises before the key's byte is set and falls after it is cleared, and a group is whole before it counts.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use arrayvec::ArrayVec;
 use larkspur_types::{Fingerprint, Purge, Time};
-use rustc_hash::FxHashMap;
 
-use crate::filter::Filter;
-use crate::rule::Purged;
+use crate::arena::{Directory, prefetch};
+use crate::rule::{Purged, scatter};
+use crate::slot::{SLOT_WORDS, Slot, Tenancy};
 
-/// A table moves all its entries when it grows, with the lock held. Many tables keep that pause short.
-const TABLES: usize = 256;
+/// So many purges are looked up together.
+pub const BATCH: usize = 160;
+/// Each but the first has as many groups as all before it.
+pub(crate) const SEGMENTS: usize = 23;
+/// The header is the first part.
+const FIRST_SEGMENT: usize = 1;
 
-/// So many purges are looked up together, each with a bit in one word.
-pub(crate) const BATCH: usize = u64::BITS as usize;
+const WAYS: usize = 7;
+const BUCKETS: usize = 16;
+const GROUP_SLOTS: usize = BUCKETS * WAYS;
+const GROUP_WORDS: usize = BUCKETS + GROUP_SLOTS * (SLOT_WORDS + 1);
+/// It grows when three fifths are taken. One group in a million is full by then.
+const GROUP_KEYS: usize = GROUP_SLOTS * 3 / 5;
+const SPILL: u64 = 1 << (8 * WAYS);
+const EACH_WAY: u64 = 0x0001_0101_0101_0101;
 
-pub(crate) type Batch = ArrayVec<Purge, BATCH>;
-
-/// When one key was last purged. Every copy that carries the key points here, so a purge is one write.
-pub(crate) struct Mark {
-    pub key: Fingerprint,
-    pub purged: Purged,
-    /// For copies with this key, a confirmation lapses this many nanoseconds early.
-    shortening: AtomicU64,
+#[repr(C, align(64))]
+pub(crate) struct IndexHeader {
+    /// Every lookup reads it, so it has a cache line to itself.
+    groups: AtomicU64,
+    pub max_bytes: AtomicU64,
+    /// One more than the segment for which the arena has had no room.
+    refused: AtomicU64,
+    _apart: [AtomicU64; 5],
+    keys: AtomicU64,
 }
 
-impl Mark {
-    pub fn shorten(&self, by: Duration) {
-        self.shortening.store(by.as_nanos() as u64, Ordering::Release);
+#[derive(Clone, Copy)]
+pub(crate) struct Index<'a> {
+    pub header: &'a IndexHeader,
+    pub parts: &'a Directory,
+}
+
+/// Where a key belongs.
+#[derive(Clone, Copy)]
+struct Address(u64);
+
+impl Address {
+    #[inline]
+    fn of(key: Fingerprint) -> Self {
+        Self(scatter(key))
     }
 
-    pub fn shortening(&self) -> Duration {
-        Duration::from_nanos(self.shortening.load(Ordering::Acquire))
+    #[inline]
+    fn group(self, groups: usize) -> usize {
+        let mask = groups.next_power_of_two() - 1;
+        let group = self.0 as usize & mask;
+        std::hint::select_unpredictable(group < groups, group, group & mask >> 1)
+    }
+
+    /// The buckets that it may be in, its own first.
+    #[inline]
+    fn buckets(self) -> impl Iterator<Item = usize> {
+        (0..BUCKETS).map(move |step| (self.bucket() + step) % BUCKETS)
+    }
+
+    #[inline]
+    fn bucket(self) -> usize {
+        (self.0 >> 52) as usize % BUCKETS
+    }
+
+    /// Zero stands for a free slot.
+    #[inline]
+    fn tag(self) -> u64 {
+        (self.0 >> 56).max(1)
     }
 }
 
-/// Marks are cloned and dropped only here, under its lock, so their reference counts are exact.
-#[derive(Default)]
-pub(crate) struct Index {
-    /// Empty until the first key comes.
-    tables: Vec<FxHashMap<Fingerprint, Arc<Mark>>>,
-    /// One for each table.
-    filters: Vec<Filter>,
-    keys: usize,
+/// The top bit of each of the bucket's bytes that is `tag`.
+#[inline]
+fn matches(tags: u64, tag: u64) -> u64 {
+    let (differences, low_bits) = (tags ^ (tag * EACH_WAY), 0x7f * EACH_WAY);
+    !(((differences & low_bits) + low_bits) | differences) & (0x80 * EACH_WAY)
 }
 
 #[inline]
-fn table_of(key: Fingerprint) -> usize {
-    (key.to_bits() >> 1) as usize % TABLES
+fn ways(mut matches: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let way = (matches != 0).then(|| matches.trailing_zeros() as usize / 8)?;
+        matches &= matches - 1;
+        Some(way)
+    })
 }
 
-impl Index {
-    pub fn keys(&self) -> usize {
-        self.keys
+/// A group's segment, the groups in that, and its place among them.
+#[inline]
+fn segment_of(group: usize) -> (usize, usize, usize) {
+    let segment = (usize::BITS - group.leading_zeros()) as usize;
+    let first = 1_usize << segment >> 1;
+    (segment, first.max(1), group - first)
+}
+
+/// A bucket of a group, and a way in it.
+type Seat = (usize, usize);
+
+/// A segment has the bytes of all its buckets first, so that purges read little memory.
+#[derive(Clone, Copy)]
+struct BucketGroup<'a> {
+    segment: &'a [AtomicU64],
+    groups: usize,
+    place: usize,
+}
+
+impl<'a> BucketGroup<'a> {
+    #[inline]
+    fn tags(self, bucket: usize) -> &'a AtomicU64 {
+        &self.segment[self.place * BUCKETS + bucket]
     }
 
-    /// An atomic write waits for memory on its own, so all the marks are found and read first, while those waits can
-    /// overlap.
-    pub fn record(&self, purges: &Batch, drop_by: Time, heard_by: Time) {
-        let Some(filters) = self.filters.first_chunk::<TABLES>() else { return };
-        // A loop that does nothing else has the most reads under way at once, which is three times as fast.
-        let mut words = [0; BATCH];
-        for (word, purge) in words.iter_mut().zip(purges) {
-            *word = filters[table_of(purge.fingerprint())].word(purge.fingerprint());
+    #[inline]
+    fn slot(self, (bucket, way): Seat) -> Slot<'a> {
+        let (number, slots) = (self.place * GROUP_SLOTS + bucket * WAYS + way, self.groups * BUCKETS);
+        Slot {
+            words: self.segment[slots + number * SLOT_WORDS..].first_chunk().expect("it is in the segment"),
+            earlier_soft: &self.segment[slots + self.groups * GROUP_SLOTS * SLOT_WORDS + number],
         }
-        let mut passed = 0_u64;
-        for (place, (&word, purge)) in std::hint::black_box(&words).iter().zip(purges).enumerate() {
-            passed |= u64::from(Filter::admits(word, purge.fingerprint())) << place;
-        }
-        let mut found = ArrayVec::<_, BATCH>::new();
-        while passed != 0 {
-            let purge = purges[passed.trailing_zeros() as usize];
-            passed &= passed - 1;
-            if let Some(mark) = self.tables[table_of(purge.fingerprint())].get(&purge.fingerprint()) {
-                found.push((purge, mark));
+    }
+
+    #[inline]
+    fn find(self, key: Fingerprint) -> Option<(Seat, Purged)> {
+        let address = Address::of(key);
+        for bucket in address.buckets() {
+            let tags = self.tags(bucket).load(Acquire);
+            for way in ways(matches(tags, address.tag())) {
+                if let Some((_, purged)) = self.slot((bucket, way)).read().filter(|found| found.0 == key) {
+                    return Some(((bucket, way), purged));
+                }
+            }
+            if tags < SPILL {
+                break;
             }
         }
-        found.retain(|(_, mark)| mark.purged.hard_before() <= drop_by.max(heard_by));
-        for &(purge, mark) in &found {
-            mark.purged.record_late(purge, drop_by, heard_by);
+        None
+    }
+
+    fn tenant(self, seat @ (bucket, way): Seat) -> Option<(Fingerprint, Purged)> {
+        let tag = self.tags(bucket).load(Acquire) >> (8 * way) & 0xff;
+        (tag != 0).then(|| self.slot(seat).read())?.filter(|&(key, _)| Address::of(key).tag() == tag)
+    }
+
+    fn free_seat(self, bucket: usize) -> Option<Seat> {
+        ways(matches(self.tags(bucket).load(Relaxed), 0)).next().map(|way| (bucket, way))
+    }
+
+    fn change_tags(self, bucket: usize, change: impl FnOnce(u64) -> u64) {
+        self.tags(bucket).store(change(self.tags(bucket).load(Relaxed)), Release);
+    }
+
+    /// Lets a slot that has been assigned be found.
+    fn link(self, address: Address, (bucket, way): Seat) {
+        for passed in address.buckets().take_while(|&passed| passed != bucket) {
+            self.change_tags(passed, |tags| tags.checked_add(SPILL).unwrap_or(tags));
+        }
+        self.change_tags(bucket, |tags| tags & !(0xff << (8 * way)) | address.tag() << (8 * way));
+    }
+
+    fn unlink(self, address: Address, (bucket, way): Seat) {
+        self.change_tags(bucket, |tags| tags & !(0xff << (8 * way)));
+        for passed in address.buckets().take_while(|&passed| passed != bucket) {
+            self.change_tags(passed, |tags| tags - SPILL);
+        }
+    }
+}
+
+fn seats() -> impl Iterator<Item = Seat> {
+    (0..GROUP_SLOTS).map(|number| (number / WAYS, number % WAYS))
+}
+
+impl<'a> Index<'a> {
+    #[inline]
+    fn groups(self) -> usize {
+        self.header.groups.load(Acquire) as usize
+    }
+
+    #[inline]
+    fn group(self, number: usize) -> BucketGroup<'a> {
+        let (segment, groups, place) = segment_of(number);
+        BucketGroup { segment: self.parts.part(FIRST_SEGMENT + segment), groups, place }
+    }
+
+    #[inline]
+    fn home(self, key: Fingerprint, groups: usize) -> Option<BucketGroup<'a>> {
+        (groups > 0).then(|| self.group(Address::of(key).group(groups)))
+    }
+
+    pub fn keys(self) -> usize {
+        self.header.keys.load(Relaxed) as usize
+    }
+
+    pub fn bytes(self) -> usize {
+        self.groups() * GROUP_WORDS * 8
+    }
+
+    #[inline]
+    pub fn prefetch(self, keys: &[Fingerprint]) {
+        let groups = self.groups();
+        for &key in keys {
+            self.home(key, groups).inspect(|group| prefetch(group.tags(Address::of(key).bucket())));
         }
     }
 
-    pub fn acquire(&mut self, key: Fingerprint) -> Arc<Mark> {
-        self.tables.resize_with(TABLES, FxHashMap::default);
-        self.filters.resize_with(TABLES, || Filter::of(std::iter::empty()));
-        let (table, filter) = (&mut self.tables[table_of(key)], &mut self.filters[table_of(key)]);
-        if filter.is_full() {
-            *filter = Filter::of(table.keys().copied());
-        }
-        let mark = table.entry(key).or_insert_with(|| {
-            self.keys += 1;
-            filter.insert(key);
-            Arc::new(Mark { key, purged: Purged::default(), shortening: 0.into() })
-        });
-        Arc::clone(mark)
-    }
-
-    pub fn release(&mut self, mark: Arc<Mark>) {
-        let only_the_table_remains = Arc::strong_count(&mark) == 2;
-        if only_the_table_remains {
-            let table = &mut self.tables[table_of(mark.key)];
-            table.remove(&mark.key);
-            self.keys -= 1;
-            if table.len() < table.capacity() / 8 {
-                table.shrink_to(2 * table.len());
+    #[inline]
+    pub fn get(self, key: Fingerprint) -> Option<(Slot<'a>, Purged)> {
+        loop {
+            let groups = self.groups();
+            let group = self.home(key, groups)?;
+            let found = group.find(key).map(|(seat, purged)| (group.slot(seat), purged));
+            // Otherwise it may have moved to a new group meanwhile.
+            if found.is_some() || self.groups() == groups {
+                return found;
             }
         }
+    }
+
+    /// At most [`BATCH`] purges, each as it is at the first date, and as a soft one at the second.
+    pub fn record(self, purges: &[Purge], drop_by: Time, heard_by: Time) {
+        let groups @ 1.. = self.groups() else { return };
+        // Loops that do little else have the most reads under way at once.
+        let mut buckets = ArrayVec::<_, BATCH>::new();
+        for purge in purges {
+            let address = Address::of(purge.fingerprint());
+            let tags = self.group(address.group(groups)).tags(address.bucket());
+            prefetch(tags);
+            buckets.push((tags, address));
+        }
+        let mut suspects = ArrayVec::<_, BATCH>::new();
+        for (&(tags, address), &purge) in buckets.iter().zip(purges) {
+            let tags = tags.load(Relaxed);
+            let found = matches(tags, address.tag());
+            if found | (tags / SPILL) != 0 {
+                let group = self.group(address.group(groups));
+                ways(found).for_each(|way| prefetch(&group.slot((address.bucket(), way)).words[0]));
+                suspects.push((group, purge));
+            }
+        }
+        for &(group, purge) in &suspects {
+            let Some((seat, _)) = group.find(purge.fingerprint()) else { continue };
+            group.slot(seat).record(purge, drop_by);
+            if drop_by < heard_by {
+                group.slot(seat).record(Purge::new(purge.fingerprint(), true), heard_by);
+            }
+        }
+    }
+
+    /// Whether it has more keys than it would choose to, because it cannot grow.
+    pub fn is_crowded(self) -> bool {
+        let groups = self.groups();
+        self.keys() >= groups * GROUP_KEYS && !self.may_open(groups)
+    }
+
+    /// Whether it may have the segment of this group.
+    fn may_open(self, group: usize) -> bool {
+        let (segment, _, place) = segment_of(group);
+        let bytes = (GROUP_WORDS as u64 * 8) << segment;
+        let is_refused = self.header.refused.load(Relaxed) == segment as u64 + 1;
+        place > 0 || segment < SEGMENTS && bytes <= self.header.max_bytes.load(Relaxed) && !is_refused
+    }
+
+    fn open(self, group: usize) -> bool {
+        let (segment, groups, _) = segment_of(group);
+        let is_open = segment < SEGMENTS && self.parts.open(FIRST_SEGMENT + segment, groups * GROUP_WORDS);
+        self.header.refused.store(if is_open { 0 } else { segment as u64 + 1 }, Relaxed);
+        is_open
+    }
+
+    /// Opens the next segment ahead of need. That can take long, and needs no lock.
+    pub fn prepare(self) {
+        let groups = self.groups();
+        let is_due = groups.is_power_of_two() && self.keys() >= groups * GROUP_KEYS / 16 * 15;
+        if is_due && (self.may_open(groups) || self.header.refused.load(Relaxed) != 0) {
+            self.open(groups);
+        }
+    }
+
+    /// Call it before each new key. A doubling ends before there are 2% more.
+    pub fn grow(self) {
+        let groups = self.groups();
+        let is_doubling = segment_of(groups).2 > 0;
+        if is_doubling || self.keys() >= groups * GROUP_KEYS && self.may_open(groups) && self.open(groups) {
+            self.split();
+        }
+    }
+
+    /// Grows for keys that had so many slots elsewhere. It passes its quota if it must, to have as many.
+    pub fn reserve(self, keys: usize, slots: usize) {
+        loop {
+            let groups = self.groups();
+            let is_wanted =
+                keys > groups * GROUP_KEYS && (groups * GROUP_SLOTS < slots || self.may_open(groups));
+            if segment_of(groups).2 == 0 && !(is_wanted && self.open(groups)) {
+                return;
+            }
+            self.split();
+        }
+    }
+
+    fn split(self) {
+        let number = self.groups();
+        let (new, old) = (self.group(number), self.group(segment_of(number).2));
+        // A writer that was killed may have begun it.
+        (0..BUCKETS).for_each(|bucket| new.change_tags(bucket, |_| 0));
+        let mut moved = ArrayVec::<_, GROUP_SLOTS>::new();
+        for from in seats() {
+            let Some((key, purged)) = old.tenant(from) else { continue };
+            let address = Address::of(key);
+            if address.group(number + 1) == number {
+                let to = address.buckets().find_map(|bucket| new.free_seat(bucket)).expect("it was empty");
+                new.slot(to).assign(key, purged, old.slot(from).earlier_soft(), old.slot(from).use_of());
+                new.link(address, to);
+                moved.push((address, from));
+            }
+        }
+        self.header.groups.store(number as u64 + 1, Release);
+        moved.into_iter().for_each(|(address, seat)| old.unlink(address, seat));
+    }
+
+    /// Whether [`Self::insert`] would find a place without taking another key's.
+    pub fn has_room(self, key: Fingerprint) -> bool {
+        let is_free =
+            |group: BucketGroup<'_>| Address::of(key).buckets().any(|it| group.free_seat(it).is_some());
+        !self.is_crowded() && self.home(key, self.groups()).is_some_and(is_free)
+    }
+
+    /// Adds a key that it lacks. If it is crowded, the key that is least used goes. Those whose dates are `is_precious`
+    /// go last.
+    pub fn insert(
+        self,
+        key: Fingerprint,
+        purged: Purged,
+        tenancy: Tenancy,
+        is_precious: impl Fn(Purged) -> bool,
+    ) {
+        let Some(group) = self.home(key, self.groups()) else { return };
+        let (address, is_crowded) = (Address::of(key), self.is_crowded());
+        let victim = |bucket, spares: bool| {
+            let may_go = |&seat: &Seat| !spares || !group.tenant(seat).is_some_and(|it| is_precious(it.1));
+            (0..WAYS).map(|way| (bucket, way)).filter(may_go).min_by_key(|&seat| group.slot(seat).use_of())
+        };
+        let seat = (address.buckets())
+            .find_map(|bucket| {
+                group.free_seat(bucket).or_else(|| is_crowded.then(|| victim(bucket, true))?)
+            })
+            .or_else(|| victim(address.bucket(), false))
+            .expect("a bucket has slots");
+        self.seat(group, seat, key, purged).enter(tenancy);
+    }
+
+    /// Adds a key of a checkpoint, if there is a free slot. One that is there twice gets the later dates.
+    pub fn restore(self, key: Fingerprint, purged: Purged) {
+        let Some(group) = self.home(key, self.groups()) else { return };
+        let free = || Some((Address::of(key).buckets().find_map(|bucket| group.free_seat(bucket))?, purged));
+        if let Some((seat, other)) = group.find(key).or_else(free) {
+            self.seat(group, seat, key, purged.and(other)).enter(Tenancy::Read(Time::ZERO));
+        }
+    }
+
+    fn seat(self, group: BucketGroup<'a>, seat: Seat, key: Fingerprint, purged: Purged) -> Slot<'a> {
+        match group.tenant(seat) {
+            Some((old, _)) => group.unlink(Address::of(old), seat),
+            None => self.header.keys.store(self.keys() as u64 + 1, Relaxed),
+        }
+        group.slot(seat).assign(key, purged, purged.soft_before, 0);
+        group.link(Address::of(key), seat);
+        group.slot(seat)
+    }
+
+    /// Undoes [`Tenancy::Held`], and removes the key if no copy carries it any more.
+    pub fn release(self, key: Fingerprint) {
+        let Some(group) = self.home(key, self.groups()) else { return };
+        let Some((seat, _)) = group.find(key) else { return };
+        group.slot(seat).leave();
+        if group.slot(seat).use_of() == 0 {
+            group.unlink(Address::of(key), seat);
+            self.header.keys.store(self.keys() as u64 - 1, Relaxed);
+        }
+    }
+
+    /// What each slot holds, in order. A key that moves meanwhile moves ahead, so it is not missed.
+    pub fn tenants(self) -> impl Iterator<Item = Option<(Fingerprint, Purged)>> {
+        (0..).take_while(move |&number| number < self.groups()).flat_map(move |number| {
+            // A writer that was killed in a split leaves keys behind, which hear no more purges.
+            let is_home = move |&(key, _): &(Fingerprint, _)| Address::of(key).group(self.groups()) == number;
+            let group = self.group(number);
+            seats().map(move |seat| group.tenant(seat).filter(is_home))
+        })
     }
 }

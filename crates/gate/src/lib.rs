@@ -22,15 +22,19 @@
 //! assert_eq!(stamp.check(Time::from_nanos(40)), Verdict::Refetch);
 //! ```
 
+mod arena;
 mod bounds;
 mod fetch;
-mod filter;
 mod gate;
 mod index;
+mod ledger;
+mod lineage;
 mod reader;
 mod recent;
 pub mod rule;
+mod slot;
 mod stamp;
+mod tables;
 pub mod validators;
 
 pub use fetch::{Fetch, GATHER};
@@ -39,3 +43,14 @@ pub use reader::{Delivery, FetchState, Reader, Step};
 pub use recent::MAX_RECENT_BYTES;
 pub use rule::{Doubt, Verdict};
 pub use stamp::Stamp;
+pub use tables::{Occupancy, Quota};
+
+/// What lies under a gate, for sharing it with other processes and for saving it.
+pub mod raw {
+    pub use crate::arena::{Arena, PARTS};
+    pub use crate::index::BATCH;
+    pub use crate::ledger::{Ledger, Volume};
+    pub use crate::lineage::{Lineage, random};
+    pub use crate::slot::Tenancy;
+    pub use crate::tables::{Editor, Tables, in_batches};
+}

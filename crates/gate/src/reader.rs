@@ -27,7 +27,6 @@ pub struct Reader {
 pub enum FetchState {
     InFlight,
     Answered,
-    Failed,
 }
 
 /// What a reader does when no copy can serve it.
@@ -66,7 +65,7 @@ impl Gate {
 
 impl Reader {
     /// `newest` is the page's newest shared fetch. A cache keeps one that has ended for [`Fetch::gather_for`], if
-    /// it failed or its leader was unconfirmed.
+    /// its leader was unconfirmed.
     pub fn next_step(&mut self, now: Time, newest: Option<(&Fetch, FetchState)>) -> Step {
         if self.waits_left == 0 {
             return Step::FetchAlone;
@@ -77,7 +76,7 @@ impl Reader {
                 (self.since, self.has_gathered) = (self.since.max(fetch.began()), false);
                 return Step::Join;
             }
-            if !self.has_gathered && (state == FetchState::Failed || !self.is_confirmed_for(fetch)) {
+            if !self.has_gathered && !self.is_confirmed_for(fetch) {
                 self.has_gathered = true;
                 return Step::Gather(fetch.gather_for(now));
             }

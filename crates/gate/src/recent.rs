@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use larkspur_types::{Purge, Time};
+use larkspur_types::{Fingerprint, Purge, Time};
 
 /// About 30 s at 40,000 purges a second. Beyond it the oldest are forgotten, and a fetch that
 /// needed them counts as overtaken.
@@ -26,12 +26,27 @@ impl Page {
     }
 
     /// The frames that could have overtaken a fetch begun at `began`.
-    pub fn frames_since(&self, began: Time) -> impl Iterator<Item = (Time, &[Purge])> {
+    fn frames_since(&self, began: Time) -> impl Iterator<Item = (Time, &[Purge])> {
         let ends = self.frames.iter().skip(1).map(|&(_, start)| start).chain([self.purges.len()]);
         let frames =
             self.frames.iter().zip(ends).map(|(&(time, start), end)| (time, &self.purges[start..end]));
         frames.filter(move |&(issued_by, _)| issued_by >= began)
     }
+}
+
+/// The purges of these keys, which are in order, that could have overtaken a fetch begun at `began`.
+pub(crate) fn overtaking(pages: &[Arc<Page>], began: Time, keys: &[Fingerprint]) -> Vec<(Purge, Time)> {
+    // Nearly every purge is for something else, and one look in this table turns it away.
+    const BUCKETS: usize = 1024;
+    let bucket = |key: Fingerprint| (key.to_bits() >> 1) as usize % BUCKETS;
+    let (mut may_match, mut found) = ([false; BUCKETS], Vec::new());
+    keys.iter().for_each(|&key| may_match[bucket(key)] = true);
+    for (issued_by, purges) in pages.iter().flat_map(|page| page.frames_since(began)) {
+        for &purge in purges.iter().filter(|purge| may_match[bucket(purge.fingerprint())]) {
+            found.extend(keys.binary_search(&purge.fingerprint()).map(|_| (purge, issued_by)));
+        }
+    }
+    found
 }
 
 /// Pages are shared, so that a reply is checked against them without the gate's lock.

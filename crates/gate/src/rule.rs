@@ -1,10 +1,8 @@
-//! The rules themselves, apart from where their state is kept. [`crate::Gate`] keeps it on the heap, and
-//! `larkspur-shm` in memory that processes share.
+//! The rules themselves, apart from where their state is kept.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use larkspur_types::{LEAST_STALENESS_BOUND, Purge, STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, STALENESS_BOUND, Time, lease_term};
 
 /// What a read may do with a copy. HTTP's own rules of freshness come on top.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,51 +31,84 @@ impl Verdict {
             verdict => verdict,
         }
     }
+
+    /// Of two keys of one copy.
+    #[inline]
+    pub(crate) fn or_worse(self, other: Self) -> Self {
+        if self == Self::Serve || other == Self::Refetch { other } else { self }
+    }
 }
 
-/// When one key was last purged. All zeros means never.
-#[derive(Default)]
-#[repr(C)]
+/// When one key was last purged, at the latest. The default is never.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Purged {
     /// Fetches begun before these times are purged. Kept apart, so that soft never weakens hard.
-    hard_before: AtomicU64,
-    soft_before: AtomicU64,
+    pub hard_before: Time,
+    pub soft_before: Time,
+    /// A hard purge has been recorded at its own date, which for a late one is before it was heard of.
+    pub(crate) is_dated: bool,
 }
 
 impl Purged {
-    pub fn record(&self, purge: Purge, issued_by: Time) {
-        let before = if purge.is_soft() { &self.soft_before } else { &self.hard_before };
-        // Purges arrive in any order, and an old one must not undo a newer.
-        before.fetch_max(issued_by.as_nanos().saturating_add(1), Ordering::Release);
-    }
-
-    /// The purge as it is at the first date, and as a soft one at the second.
-    pub fn record_late(&self, purge: Purge, drop_by: Time, heard_by: Time) {
-        self.record(purge, drop_by);
-        if drop_by < heard_by {
-            self.record(Purge::new(purge.fingerprint(), true), heard_by);
+    pub fn by(purge: Purge, issued_by: Time) -> Self {
+        let before = issued_by + Duration::from_nanos(1);
+        if purge.is_soft() {
+            Self { soft_before: before, ..Self::default() }
+        } else {
+            Self { hard_before: before, is_dated: true, ..Self::default() }
         }
     }
 
-    /// For a checkpoint.
-    pub fn words(&self) -> [&AtomicU64; 2] {
-        [&self.hard_before, &self.soft_before]
+    /// With the purges of both.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            hard_before: self.hard_before.max(other.hard_before),
+            soft_before: self.soft_before.max(other.soft_before),
+            is_dated: self.is_dated || other.is_dated,
+        }
     }
 
     /// Hard or soft.
-    pub fn last(&self) -> Option<Time> {
-        Some(self.hard_before().max(self.soft_before())).filter(|&at| at > Time::ZERO)
+    #[inline]
+    pub fn last(self) -> Time {
+        self.hard_before.max(self.soft_before)
     }
 
+    /// Makes rounded dates exact for a fetch that began then. `later` gives the key's purges of that time or later, if
+    /// they are all known.
     #[inline]
-    pub(crate) fn hard_before(&self) -> Time {
-        Time::from_nanos(self.hard_before.load(Ordering::Acquire))
+    pub fn refined(self, began: Time, later: impl FnOnce() -> Option<Self>) -> Self {
+        let Some(later) = (began < self.last()).then(later).flatten() else { return self };
+        later.and(Self {
+            hard_before: self.hard_before.min(began),
+            soft_before: self.soft_before.min(began),
+            ..self
+        })
     }
 
+    /// Hard purges go by the request that brought the copy's body, and soft ones by the last request that vouched for it.
+    ///
+    /// A late purge is hard at its own date and soft at its arrival, and `late_until` is the last such arrival. A copy from
+    /// between the two dates is only checked, unless a shield may have had its body since before the first.
     #[inline]
-    pub(crate) fn soft_before(&self) -> Time {
-        Time::from_nanos(self.soft_before.load(Ordering::Acquire))
+    pub(crate) fn judge(self, copy: Fetched, late_until: impl FnOnce() -> Time) -> Verdict {
+        let Fetched { at_origin, body_began, validated } = copy;
+        let is_between = body_began < self.soft_before && at_origin < self.hard_before && self.is_dated;
+        if body_began < self.hard_before || is_between && body_began <= late_until() {
+            Verdict::Refetch
+        } else if validated < self.soft_before {
+            Verdict::Revalidate(Doubt::SoftPurged)
+        } else {
+            Verdict::Serve
+        }
     }
+}
+
+/// Spreads every bit of a key over the result. Some keys have had their low bits cut off.
+#[inline]
+pub(crate) fn scatter(key: Fingerprint) -> u64 {
+    let product = u128::from(key.to_bits()) * 0x9e37_79b9_7f4a_7c15;
+    product as u64 ^ (product >> 64) as u64
 }
 
 /// When a copy's requests began. The invariant is `at_origin <= body_began <= validated`.
@@ -91,25 +122,17 @@ pub struct Fetched {
     pub validated: Time,
 }
 
-/// What the purges of a copy's keys say of it. Hard ones go by the request that brought its body, and soft
-/// ones by the last request that vouched for it.
-///
-/// A late purge is hard at its own date and soft at its arrival, and `late_until` is the last such arrival. A copy from
-/// between the two dates is only checked, unless a shield may have had its body since before the first.
-#[inline]
-pub fn judge<'a>(copy: Fetched, late_until: Time, keys: impl IntoIterator<Item = &'a Purged>) -> Verdict {
-    let oldest = if copy.body_began <= late_until { copy.at_origin } else { copy.body_began };
-    let mut verdict = Verdict::Serve;
-    for purged in keys {
-        let (hard_before, soft_before) = (purged.hard_before(), purged.soft_before());
-        if copy.body_began < hard_before || oldest < hard_before && copy.body_began < soft_before {
-            return Verdict::Refetch;
-        }
-        if copy.validated < soft_before {
-            verdict = Verdict::Revalidate(Doubt::SoftPurged);
-        }
+impl Fetched {
+    /// For a body that came from the origin.
+    pub fn at(began: Time) -> Self {
+        Self { at_origin: began, body_began: began, validated: began }
     }
-    verdict
+
+    pub fn no_later_than(self, end: Time) -> Self {
+        let [at_origin, body_began, validated] =
+            [self.at_origin, self.body_began, self.validated].map(|time| time.min(end));
+        Self { at_origin, body_began, validated }
+    }
 }
 
 /// When a confirmation lapses, under everyone's bound.
@@ -127,4 +150,13 @@ pub fn shortening(bound: Duration) -> Duration {
 pub fn covers(left: Duration, shortenings: impl IntoIterator<Item = Duration>) -> bool {
     // Nearly always it is new enough for any bound.
     left > shortening(LEAST_STALENESS_BOUND) || !left.is_zero() && shortenings.into_iter().all(|by| left > by)
+}
+
+/// For how long at most a copy that is not dead has been in doubt. `lease_end` is under its own bound, and zero if the
+/// confirmation was withdrawn. A time of zero is one that is not known.
+pub fn doubted_for(now: Time, soft_purged_since: Option<Time>, lease_end: Time) -> Duration {
+    match soft_purged_since.unwrap_or(Time::NEVER).min(lease_end) {
+        Time::ZERO => Duration::MAX,
+        since => now - since,
+    }
 }

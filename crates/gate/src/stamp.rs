@@ -1,28 +1,47 @@
-use std::sync::Arc;
+use std::iter::once_with;
 use std::time::Duration;
 
 use larkspur_types::{Fingerprint, Time};
 
 use crate::Gate;
-use crate::index::Mark;
 use crate::rule::{self, Fetched, Verdict};
+use crate::slot::Tenancy;
 
 /// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
 pub struct Stamp {
     pub(crate) gate: Gate,
+    /// Zero if the reply was lost for a reason that its keys do not show.
+    pub(crate) epoch: u64,
+    /// On the caller's clock. Zero if that was another process's.
     pub(crate) began: Time,
-    /// When the request that brought the body began, which a 304 does not change. Hard purges go by
-    /// it, so that a validator which missed a change cannot save a copy from one that arrives late.
-    pub(crate) body_began: Time,
-    /// See [`Fetched::at_origin`].
-    pub(crate) at_origin: Time,
-    /// Soft purges go by `body_began` too.
-    pub(crate) is_weakly_validated: bool,
+    /// In the gate's time. Hard purges go by the body's request, so that a validator which missed a change cannot save a
+    /// copy from one that arrives late.
+    pub(crate) fetched: Fetched,
+    /// Zero if it was made from bytes.
     pub(crate) fetch_number: u64,
-    /// In order of key.
-    pub(crate) marks: Box<[Arc<Mark>]>,
-    /// Set when the reply was lost for a reason that the marks do not show.
-    pub(crate) void: bool,
+    /// In order.
+    pub(crate) keys: Box<[Fingerprint]>,
+}
+
+impl Gate {
+    /// The inverse of [`Stamp::to_bytes`]. `None` if they are no stamp, or none that this gate can judge.
+    pub fn stamp_from(&self, bytes: &[u8]) -> Option<Stamp> {
+        let (lineage, (words, [])) = (self.tables().lineage(), bytes.as_chunks()) else { return None };
+        let (fixed, keys) = words.split_first_chunk()?;
+        let [epoch, count, began, at_origin, body_began, validated] = fixed.map(u64::from_le_bytes);
+        let end = lineage.end_of(epoch).filter(|_| count == keys.len() as u64)?;
+        let [began, at_origin, body_began, validated] =
+            [began, at_origin, body_began, validated].map(Time::from_nanos);
+        let keys = keys.iter().map(|&key| Fingerprint::from_hash(u64::from_le_bytes(key)));
+        Some(Stamp {
+            gate: self.clone(),
+            epoch,
+            began: if end == Time::NEVER { began } else { Time::ZERO },
+            fetched: Fetched { at_origin, body_began, validated }.no_later_than(end),
+            fetch_number: 0,
+            keys: self.acquire(keys.collect(), Time::NEVER),
+        })
+    }
 }
 
 impl Stamp {
@@ -51,58 +70,83 @@ impl Stamp {
 
     /// Call it after a 304 to a validator that can miss a change, such as a date. That answers no soft purge.
     pub fn mark_weakly_validated(&mut self) {
-        self.is_weakly_validated = true;
+        self.fetched.validated = self.fetched.body_began;
     }
 
     /// Call it for a body that a shield has had for up to `age`.
     pub fn mark_second_hand(&mut self, age: Duration) {
-        self.at_origin = self.body_began - age;
+        self.fetched.at_origin = self.fetched.body_began - age;
     }
 
-    /// No later than the origin was asked for the body.
+    /// No later than the origin was asked for the body. Zero if that is not known, as for one from before a restart.
     pub fn at_origin(&self) -> Time {
-        self.at_origin
+        self.gate.tables().lineage().reading(self.fetched.at_origin)
     }
 
+    /// Zero for a copy from before a restart.
     pub fn began(&self) -> Time {
         self.began
     }
 
     pub fn keys(&self) -> impl ExactSizeIterator<Item = Fingerprint> {
-        self.marks.iter().map(|mark| mark.key)
+        self.keys.iter().copied()
     }
 
     pub fn carries(&self, key: Fingerprint) -> bool {
-        self.marks.binary_search_by_key(&key, |mark| mark.key).is_ok()
+        self.keys.binary_search(&key).is_ok()
     }
 
     /// The memory that its keys take in the gate, if no other copy shares them.
     pub fn bytes(&self) -> usize {
-        // A mark, its place in a table that is half empty, and the pointer here.
-        const KEY_BYTES: usize = 48 + 40 + 8;
-        self.marks.len() * KEY_BYTES
+        // Its place here, and a slot in an index that is about half empty.
+        const KEY_BYTES: usize = 8 + 88;
+        self.keys.len() * KEY_BYTES
+    }
+
+    /// For a copy that is kept outside this process's memory. Nothing need be called when that is evicted. The bytes
+    /// outlive the process if the gate's tables do, and have no checksum.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let Fetched { at_origin, body_began, validated } = self.fetched;
+        self.keys().for_each(|key| _ = self.gate.tables().indexed(key, Some(Tenancy::Read(validated))));
+        // The index may lose its keys.
+        self.gate.tables().open_ledger();
+        let times = [self.began, at_origin, body_began, validated].map(Time::as_nanos);
+        let words = [self.epoch, self.keys.len() as u64].into_iter().chain(times);
+        words.chain(self.keys().map(Fingerprint::to_bits)).flat_map(u64::to_le_bytes).collect()
+    }
+
+    /// For how long at most the copy has been soft purged, or the gate unconfirmed for it. It is zero if the copy may be
+    /// served, and [`Duration::MAX`] if it is dead or the time is not known. After two soft purges of one key it counts
+    /// from the copy's last validation.
+    pub fn doubted_for(&self, now: Time) -> Duration {
+        let (tables, lease_end) =
+            (self.gate.tables(), self.gate.confirmed_until() - self.gate.shortening(&self.keys));
+        let since = tables.soft_purged_since(self.fetched.validated, &self.keys);
+        let since = since.map(|time| tables.lineage().reading(time));
+        if self.is_dead() { Duration::MAX } else { rule::doubted_for(now, since, lease_end) }
     }
 
     /// Whether a confirmation with this much left covers the copy. Call it before reading the purges,
     /// since a bound rises only once a newer confirmation's purges are in.
     #[inline]
     pub(crate) fn is_confirmed_by(&self, left: Duration) -> bool {
-        rule::covers(left, self.marks.iter().map(|mark| mark.shortening()))
+        rule::covers(left, once_with(|| self.gate.shortening(&self.keys)))
     }
 
     fn purges(&self) -> Verdict {
-        if self.void || self.gate.is_invalidated(self.fetch_number) {
-            return Verdict::Refetch;
-        }
-        let validated = if self.is_weakly_validated { self.body_began } else { self.began };
-        let copy = Fetched { at_origin: self.at_origin, body_began: self.body_began, validated };
-        let keys = self.marks.iter().map(|mark| &mark.purged).chain([self.gate.everything()]);
-        rule::judge(copy, self.gate.late_until(), keys)
+        self.judge(self.fetched)
+    }
+
+    /// What the purges would say if it had these times.
+    pub(crate) fn judge(&self, fetched: Fetched) -> Verdict {
+        let tables = self.gate.tables();
+        let is_known = tables.lineage().end_of(self.epoch).is_some();
+        if is_known { tables.judge(fetched, &self.keys, None, |_, purged| purged) } else { Verdict::Refetch }
     }
 }
 
 impl Drop for Stamp {
     fn drop(&mut self) {
-        self.gate.release(std::mem::take(&mut self.marks));
+        self.gate.release(&self.keys);
     }
 }

@@ -12,10 +12,17 @@ pub enum Symptom {
     CacheUnguarded = 2,
     /// Confirmations have lately come too seldom for some publisher's own bound.
     BoundMissed = 4,
+    /// Copies have lately been fetched again because the gate had no room for the purges since.
+    GateShort = 8,
 }
 
 impl Symptom {
-    pub const ALL: [Self; 3] = [Self::CacheDown, Self::CacheUnguarded, Self::BoundMissed];
+    pub const ALL: [Self; 4] = [Self::CacheDown, Self::CacheUnguarded, Self::BoundMissed, Self::GateShort];
+
+    /// Whether the server should be sent no readers.
+    pub fn stops_service(self) -> bool {
+        matches!(self, Self::CacheDown | Self::CacheUnguarded)
+    }
 
     pub(crate) fn is_in(self, health: u16) -> bool {
         health & self as u16 != 0
@@ -31,6 +38,7 @@ impl Symptom {
             Self::CacheDown => "cache_down",
             Self::CacheUnguarded => "cache_unguarded",
             Self::BoundMissed => "bound_missed",
+            Self::GateShort => "gate_short",
         }
     }
 
@@ -39,6 +47,7 @@ impl Symptom {
             Self::CacheDown => "the cache is down or frozen",
             Self::CacheUnguarded => "the cache does not consult the gate, so purges do not reach it",
             Self::BoundMissed => "a publisher's own bound is being missed, so its reads go to the origin",
+            Self::GateShort => "the gate is short of memory, so old copies are fetched again",
         }
     }
 }

@@ -1,4 +1,4 @@
-use larkspur_protocol::{IntakeState, IntakeStatus, NodeStatus, Symptom};
+use larkspur_protocol::{IntakeState, IntakeStatus, NodeStatus};
 use larkspur_types::{STALENESS_BOUND, lease_term};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,7 @@ impl Report {
     /// Why the node should not be sent traffic, if it should not.
     pub fn trouble(&self) -> Option<&'static str> {
         let has_table = self.node().table_version > 0;
-        // One publisher's missed bound is no reason to turn everyone's readers away.
-        let of_cache = self.node().symptoms.iter().find(|&&symptom| symptom != Symptom::BoundMissed);
+        let of_cache = self.node().symptoms.iter().find(|symptom| symptom.stops_service());
         of_cache
             .map(|symptom| symptom.meaning())
             .or(self.protocol_trouble())

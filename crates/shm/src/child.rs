@@ -1,14 +1,14 @@
 //! What a fetch knows as the child of a shield.
 
-use larkspur_clock::boot_time;
 use larkspur_tier::{Demand, Provenance};
 use larkspur_types::{Fingerprint, Purge, Time};
 
+use crate::inbox::Errand;
 use crate::region::Region;
 
 #[derive(Default)]
 pub(crate) struct Child {
-    /// The index keeps under this key when the page was last fetched past the shield, even once that copy is evicted.
+    /// The gate keeps under this key when the page was last fetched past the shield, even once that copy is evicted.
     page: Option<Fingerprint>,
     pub cache_key: u64,
     pub insists: bool,
@@ -35,13 +35,13 @@ impl Child {
     /// Call it when a copy is stamped. The shield may hold an earlier version than one that came from the origin.
     pub fn note_detour(&self, region: &Region) {
         let Some(page) = self.page.filter(|_| self.has_passed_shield) else { return };
-        let (index, now) = (region.index(), boot_time());
-        if let Some(slot) = index.slot(index.claim(page, now, None)) {
-            slot.purged.record(Purge::new(page, true), region.lineage().time(now));
-        }
+        region.inbox().post(Errand::Purge(Purge::new(page, true), region.now()));
     }
 
     pub fn last_detour(&self, region: &Region) -> Option<Time> {
-        region.index().holding(self.page?).filter_map(|slot| slot.purged.last()).max()
+        let (page, tables) = (self.page?, &region.tables);
+        let pending = region.inbox().pending(page);
+        let noted = tables.indexed(page, None).unwrap_or_else(|| tables.unindexed(page, Time::ZERO));
+        pending.max(Some(noted.soft_before).filter(|&time| time > Time::ZERO))
     }
 }

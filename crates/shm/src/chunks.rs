@@ -12,6 +12,8 @@ use serde::de::DeserializeOwned;
 
 use crate::file_id::FileId;
 
+/// The extension of a file that is being written. No operator's file is named so, and a leftover is overwritten.
+pub const DRAFT: &str = "larkspur-draft";
 const MAGIC: &[u8] = b"larkspur checkpoint\n";
 /// A longer length is damage.
 const MAX_CHUNK_BYTES: u32 = 16 << 20;

@@ -4,13 +4,15 @@ use std::time::SystemTime;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
+use larkspur_gate::raw::Tenancy;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
 use crate::child::Child;
-use crate::index::{Carried, Claim};
+use crate::inbox::Errand;
+use crate::inherited::shortened;
 use crate::region::Region;
 use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
 use crate::stamp::{Digests, Stamp};
@@ -23,7 +25,6 @@ pub struct Fetch {
     /// `None` if there is no agent.
     pub(crate) region: Option<Arc<Region>>,
     epoch: Option<u64>,
-    first_purge: u64,
     pub(crate) began: Time,
     digests: Option<Digests>,
     pub(crate) asked: RequestKeys,
@@ -100,12 +101,11 @@ impl ValidatorLines {
 impl Fetch {
     pub(crate) fn new(region: Option<Arc<Region>>, request: &Request<'_>) -> Self {
         let epoch = region.as_ref().map(|region| region.lineage().epoch());
-        let (first_purge, began) = (region.as_ref().map_or(0, |region| region.recent().end()), boot_time());
+        let began = boot_time();
         // Only now, so that any change to a host that it reads overtakes it.
         let asked = region.as_ref().map(|region| request.keys(region)).unwrap_or_default();
         Self {
             epoch,
-            first_purge,
             began,
             digests: region.as_ref().map(|region| request.digests(region)),
             child: Child::new(region.as_ref().map(|region| request.page(region))),
@@ -131,7 +131,9 @@ impl Fetch {
     /// Has the new copy answer to the tags of the old one's publishers too. Otherwise, where a cache gives one copy
     /// to the hosts of several, each one's readers would fetch it again after another's.
     pub fn replaces(&mut self, stamp: &[u8]) {
-        let (Some(region), Some(old)) = (&self.region, Stamp::parse(stamp)) else { return };
+        let (Some(region), Some(old)) = (&self.region, Stamp::parse(stamp, self.region.as_deref())) else {
+            return;
+        };
         let verdict = old.purges(region, boot_time());
         self.purged_body = (verdict != Verdict::Serve && old.epoch == self.epoch).then_some(old.body_began);
         let is_anothers = |&host: &Fingerprint| {
@@ -159,7 +161,7 @@ impl Fetch {
     /// Says that the copy which it replaces may have hidden such variants. If that was purged, the older ones go too.
     pub fn drop_variants(&self) {
         if let (Some(region), Some(key), Some(began)) = (&self.region, self.variant_key, self.purged_body) {
-            region.index().record(Purge::new(key, false), began, began);
+            region.inbox().post(Errand::Purge(Purge::new(key, false), began));
         }
     }
 
@@ -192,12 +194,12 @@ impl Fetch {
                 stamp.shields_headers = None;
             }
         }
-        let keys = keys.filter(|keys| self.may_store() && keys.len() <= MAX_TAGS);
-        if keys.as_ref().and_then(|keys| self.index(region, &mut stamp, keys)).is_some() {
+        if let Some(keys) = keys.filter(|keys| self.may_store() && keys.len() <= MAX_TAGS) {
+            add_keys(region, &mut stamp, keys);
             stamp.epoch = self.epoch;
             self.child.note_detour(region);
         } else {
-            stamp.claims.clear();
+            stamp.keys.clear();
         }
         stamp.to_text()
     }
@@ -213,7 +215,7 @@ impl Fetch {
             epoch: None,
             // Readers that waited may have a dead copy, if it is merely too old for later ones.
             began: if self.may_store() { self.began } else { Time::ZERO },
-            indexed: Time::NEVER,
+            stamped: Time::NEVER,
             body_began: began,
             validated: began,
             at_origin: shields_copy.map_or(began, |copy| copy.at_origin(began)),
@@ -226,7 +228,9 @@ impl Fetch {
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
             is_current: true,
             hosts: self.asked.tenures().chain(inherited.iter().copied()).collect(),
-            claims: SmallVec::new(),
+            keys: SmallVec::new(),
+            has_short_keys: false,
+            variant_key: self.variant_key.filter(|_| self.is_variant),
         }
     }
 
@@ -241,16 +245,18 @@ impl Fetch {
         }
         let keys =
             stamp.owners(region).map(|owner| owner.everything()).chain(self.asked.keys.iter().copied());
-        let keys = keys.chain(self.variant_key.filter(|_| self.is_variant));
+        let keys = keys.chain(stamp.hosts.iter().copied()).chain(stamp.variant_key);
         distinct(keys.chain(self.keys_of_tags(region, stamp)))
     }
 
     /// Whether the reply answers for these keys of the `old` copy. The origin answers for every key, and a shield's copy
     /// for those that it carries or that were demanded.
-    pub(crate) fn is_vouched_for(&self, old: &Stamp, keys: &Carried) -> bool {
+    pub(crate) fn is_vouched_for(&self, old: &Stamp, mut keys: impl Iterator<Item = Fingerprint>) -> bool {
         self.child.shields_copy.as_ref().is_none_or(|copy| {
             let known = copy.keys.iter().chain(&self.asked.keys).chain(&old.hosts).chain(&self.variant_key);
-            keys.lies_within(known.copied())
+            let short = known.clone().filter(|_| old.has_short_keys).map(|&key| shortened(key));
+            let known = distinct(known.copied().chain(short));
+            keys.all(|key| known.binary_search(&key).is_ok())
         })
     }
 
@@ -259,10 +265,10 @@ impl Fetch {
         let (now, at_origin) = (boot_time(), stamp.at_origin);
         // If it is dead, only readers with this very request may still have it.
         (stamp.is_second_hand, stamp.at_origin) = (true, Time::ZERO);
-        let old = Stamp::parse(renewal.stamp).filter(|old| old.purges(region, now) != Verdict::Refetch)?;
-        let carried = old.carried(region);
+        let old = Stamp::parse(renewal.stamp, Some(region))
+            .filter(|old| old.purges(region, now) != Verdict::Refetch)?;
         // The origin answers for every key. A shield answers for those that it knows, and else only with its copy's age.
-        let is_vouched_for = self.is_vouched_for(&old, &carried);
+        let is_vouched_for = self.is_vouched_for(&old, old.keys.iter().copied());
         let validated = match (renewal.by_etag && old.trust == Trust::Strong, is_vouched_for) {
             (true, true) => stamp.validated,
             (true, false) => old.validated.max(at_origin),
@@ -284,28 +290,24 @@ impl Fetch {
         }
         // It gains no spellings, or readers with random queries would make it grow for ever.
         let mut added = distinct(self.keys_of_tags(region, &renewed));
-        added.retain(|&key| !carried.contains(key));
-        if added.iter().any(|&key| region.ledger().clean_from(key) > renewed.at_origin) {
+        added.retain(|&key| !renewed.carries(key));
+        if added.iter().any(|&key| !region.is_clean(key, renewed.at_origin)) {
             return None;
         }
-        *stamp = Stamp { epoch: None, indexed: Time::NEVER, ..renewed };
+        *stamp = Stamp { epoch: None, stamped: Time::NEVER, ..renewed };
         Some(added)
     }
+}
 
-    /// `None` if the copy cannot be vouched for.
-    fn index(&self, region: &Region, stamp: &mut Stamp, keys: &[Fingerprint]) -> Option<()> {
-        let (index, adopted, now) = (region.index(), region.lineage().adopted(), boot_time());
-        let mut claims: Vec<(Fingerprint, Claim)> =
-            stamp.hosts.iter().chain(keys).map(|&key| (key, index.claim(key, now, adopted))).collect();
-        claims.sort_unstable();
-        // The agent pushes a purge and then looks in the index, and this does the reverse. So one sees the other.
-        replay(region, self.first_purge, &claims)?;
-        stamp.indexed = region.lineage().time(boot_time());
-        stamp.claims.extend(claims.iter().map(|&(_, claim)| claim));
-        stamp.claims.sort_unstable();
-        stamp.claims.dedup();
-        Some(())
+fn add_keys(region: &Region, stamp: &mut Stamp, keys: Vec<Fingerprint>) {
+    stamp.stamped = region.now();
+    for &key in &keys {
+        if region.tables.indexed(key, Some(Tenancy::Read(stamp.stamped))).is_none() {
+            region.inbox().post(Errand::Index(key));
+        }
     }
+    stamp.keys.extend(keys);
+    stamp.keys.sort_unstable();
 }
 
 pub fn distinct(keys: impl IntoIterator<Item = Fingerprint>) -> Vec<Fingerprint> {
@@ -313,18 +315,4 @@ pub fn distinct(keys: impl IntoIterator<Item = Fingerprint>) -> Vec<Fingerprint>
     keys.sort_unstable();
     keys.dedup();
     keys
-}
-
-/// Records the purges that came before these keys, which are in order, were indexed.
-fn replay(region: &Region, first_purge: u64, claims: &[(Fingerprint, Claim)]) -> Option<()> {
-    let claims_of = |purge: Purge| {
-        let from = &claims[claims.partition_point(|claim| claim.0 < purge.fingerprint())..];
-        from.iter().take_while(move |claim| claim.0 == purge.fingerprint())
-    };
-    for (purge, issued_by) in region.recent().since(first_purge, |purge| claims_of(purge).next().is_some())? {
-        for &(_, claim) in claims_of(purge) {
-            region.index().slot(claim)?.purged.record(purge, issued_by);
-        }
-    }
-    Some(())
 }

@@ -95,7 +95,7 @@ impl Gate {
     fn reopen(&self) -> io::Result<()> {
         let file = FileId::of(&fs::metadata(&self.path)?);
         if !self.region.all(|region| region.as_ref().is_some_and(|region| region.file == file)) {
-            self.region.replace(&Some(Arc::new(Region::open(&self.path)?)));
+            self.region.replace(&Some(Arc::new(Region::open(&self.path, false)?)));
         }
         Ok(())
     }
@@ -134,8 +134,9 @@ impl Gate {
 
     /// Judges a copy for one reader. Call it on every read, before any stale fallback too.
     pub fn check(&self, request: &Request<'_>, stamp: &[u8]) -> Finding {
-        let (now, stamp) = (boot_time(), Stamp::parse(stamp));
+        let now = boot_time();
         let region = self.region(now);
+        let stamp = Stamp::parse(stamp, region.as_deref());
         let (Some(region), Some(stamp)) = (region.as_deref(), &stamp) else {
             return Finding {
                 verdict: Verdict::Refetch,
@@ -153,9 +154,12 @@ impl Gate {
         let purges = stamp.purges(region, now);
         // An unconfirmed cache has only its last fetch to go by. The origin answers for every key, but a shield does not.
         let trusts_ledger = is_confirmed || !stamp.is_from_shield;
-        let is_clean = |key| trusts_ledger && region.ledger().clean_from(key) <= stamp.at_origin;
-        let fits_reader = stamp.is_current && fits_by_digests(region, stamp, request, is_clean)
-            || fits(region, stamp, &request.keys(region), is_clean);
+        let is_clean = |key| trusts_ledger && region.is_clean(key, stamp.at_origin);
+        // The gate has lost the changes of hosts that came between a checkpoint and a reboot.
+        let has_same_hosts = stamp.epochs_end(region).is_none_or(|end| stamp.stamped < end);
+        let fits_reader =
+            stamp.is_current && has_same_hosts && fits_by_digests(region, stamp, request, is_clean)
+                || fits(region, stamp, &request.keys(region), is_clean);
         let verdict = if fits_reader { purges.given(is_confirmed) } else { Verdict::Refetch };
         Finding {
             verdict,
@@ -169,15 +173,29 @@ impl Gate {
         }
     }
 
+    /// As `larkspur_gate::Stamp::doubted_for`, for this reader.
+    pub fn doubted_for(&self, request: &Request<'_>, text: &[u8]) -> Duration {
+        let (is_dead, now) = (self.check(request, text).verdict == Verdict::Refetch, boot_time());
+        let region = self.region(now);
+        let stamp = Stamp::parse(text, region.as_deref()).filter(|_| !is_dead);
+        let (Some(region), Some(stamp)) = (region.as_deref(), stamp) else { return Duration::MAX };
+        let asked = request.keys(region);
+        let shortening = region.shortenings(stamp.hosts.iter().copied().chain(asked.tenures())).max();
+        let since = region.tables.soft_purged_since(stamp.validated, &stamp.keys);
+        let lease_end = region.confirmed_until() - shortening.unwrap_or_default();
+        rule::doubted_for(now, since.map(|time| region.lineage().reading(time)), lease_end)
+    }
+
     /// Whether this release would have stored a copy with these headers, and under no tag that its stamp lacks.
     pub fn reads_alike<'a>(&self, stamp: &[u8], mut stored: impl Iterator<Item = HeaderLine<'a>>) -> bool {
         let region = self.region(boot_time());
-        let (Some(region), Some(stamp)) = (region.as_deref(), Stamp::parse(stamp)) else { return false };
-        let carried = stamp.carried(region);
+        let (Some(region), Some(stamp)) = (region.as_deref(), Stamp::parse(stamp, region.as_deref())) else {
+            return false;
+        };
         stored.all(|line| {
             let mut is_alike = !line.keeps_reply_out();
             line.read_tags(|tag| {
-                is_alike &= stamp.owners(region).all(|owner| carried.contains(owner.tag(&tag)))
+                is_alike &= stamp.owners(region).all(|owner| stamp.carries(owner.tag(&tag)))
             });
             is_alike
         })
@@ -221,9 +239,8 @@ fn fits_by_digests(
 
 /// Whether a copy that was fetched for another request is clean of every purge that only this one's keys show.
 fn fits(region: &Region, stamp: &Stamp, asked: &RequestKeys, is_clean: impl Fn(Fingerprint) -> bool) -> bool {
-    let carried = stamp.carried(region);
     let tenures = asked.hosts.iter().filter(|host| host.owner.is_some()).map(|host| host.tenure);
-    let mut others = asked.keys.iter().copied().chain(tenures).filter(|&key| !carried.contains(key));
+    let mut others = asked.keys.iter().copied().chain(tenures).filter(|&key| !stamp.carries(key));
     has_publishers(region, stamp, asked) && others.all(is_clean)
 }
 

@@ -4,21 +4,23 @@
 //! change, so the stamp of such a fetch is dead. Only then does it mark the change as finished, so that its
 //! successor repeats any that a crash or a checkpoint caught half done.
 //!
-//! Hosts that find no place go to annexes at the end of the file, which the agent opens one at a time. Each is twice as
-//! large as the last. No entry ever moves, so readers need no lock while the table grows.
+//! Hosts that find no place go to further tables, which the agent opens one at a time. Each is twice as large as the
+//! last. No entry ever moves, so readers need no lock while they grow.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use larkspur_gate::raw::{Arena, PARTS};
 use larkspur_keys::PublisherKeys;
 use larkspur_types::Fingerprint;
 
-use crate::index::{WAYS, places};
+use crate::file_arena::FileArena;
 
-/// In all annexes together. However small the first table is, at least half of this can be opened, which is well over
-/// twice the most hosts that the intakes accept.
-pub const MAX_ANNEX_ENTRIES: usize = 1 << 24;
+const WAYS: usize = 8;
+const FIRST_ENTRIES: usize = 1 << 15;
+/// Their numbers in the arena. They hold well over twice the most hosts that the intakes accept.
+pub const HOST_TABLES: std::ops::Range<usize> = PARTS..PARTS + 9;
 
 #[repr(C)]
 pub struct HostEntry {
@@ -81,40 +83,45 @@ impl HostEntry {
     }
 }
 
-#[derive(Clone, Copy)]
-pub struct Hosts<'a> {
-    pub first: &'a [HostEntry],
-    /// Those that are open, end to end.
-    pub annexes: &'a [HostEntry],
+/// The places of the two sets that a host may be in, taken in turn so that they fill evenly.
+fn places(host: Fingerprint, length: usize) -> impl Iterator<Item = usize> {
+    let start = |odd: u64| {
+        let mixed = u128::from((host.to_bits() >> 1).wrapping_mul(odd));
+        ((mixed * (length / WAYS) as u128) >> 64) as usize * WAYS
+    };
+    let starts = [0x9e37_79b9_7f4a_7c15, 0xc2b2_ae3d_27d4_eb4f].map(start);
+    (0..WAYS).flat_map(move |way| starts.map(|start| start + way))
 }
 
+#[derive(Clone, Copy)]
+pub struct Hosts<'a>(pub &'a FileArena);
+
 impl<'a> Hosts<'a> {
-    pub fn iter(self) -> impl Iterator<Item = &'a HostEntry> {
-        self.first.iter().chain(self.annexes)
+    fn tables(self) -> impl Iterator<Item = &'a [HostEntry]> {
+        HOST_TABLES.map(move |number| self.0.rows(number)).take_while(|table| !table.is_empty())
     }
 
-    /// The size of the annex that begins after so many entries of others.
-    pub fn annex_entries(self, start: usize) -> usize {
-        start + self.first.len() / WAYS * WAYS
+    pub fn iter(self) -> impl Iterator<Item = &'a HostEntry> {
+        self.tables().flatten()
     }
 
     fn entry_named(self, host: Fingerprint, name: u64) -> Option<&'a HostEntry> {
-        let (mut table, mut start) = (self.first, 0);
-        loop {
-            let mut entries = places(host, table.len()).map(|place| &table[place]);
-            if let Some(entry) = entries.find(|entry| entry.name.load(SeqCst) == name) {
-                return Some(entry);
-            }
-            table = self.annexes.get(start..start + self.annex_entries(start))?;
-            start += table.len();
-        }
+        self.tables().find_map(|table| {
+            places(host, table.len()).map(|place| &table[place]).find(|entry| entry.name.load(SeqCst) == name)
+        })
     }
 
     pub fn find(self, host: Fingerprint) -> Option<&'a HostEntry> {
         self.entry_named(host, host.to_bits() | 1)
     }
 
+    /// Only the agent calls it. `None` if the file cannot grow.
     pub fn find_or_free(self, host: Fingerprint) -> Option<&'a HostEntry> {
-        self.find(host).or_else(|| self.entry_named(host, 0))
+        self.find(host).or_else(|| self.entry_named(host, 0)).or_else(|| {
+            let open = self.tables().count();
+            let words = (FIRST_ENTRIES << open) * size_of::<HostEntry>() / 8;
+            (open < HOST_TABLES.len() && self.0.open(HOST_TABLES.start + open, words))
+                .then(|| self.entry_named(host, 0))?
+        })
     }
 }

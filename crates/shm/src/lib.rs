@@ -1,7 +1,7 @@
-//! The purge gate in shared memory, for a cache in another process. The rules are `larkspur_gate::rule`.
+//! The purge gate in shared memory, for a cache in another process. Its tables and rules are `larkspur_gate`'s.
 //!
 //! The agent has the one [`Writer`]. A cache's workers each use a [`Gate`], and keep a stamp, which is text, in
-//! each copy. Nobody takes a lock, and every change is one atomic write after which the state is sound. So any
+//! each copy. No process waits for another, and the state is sound after every atomic write. So any
 //! process can be killed or frozen at any instruction. The file holds no pointers.
 //!
 //! A new agent adopts the file. After a reboot it rebuilds it from [`Checkpoints`] on disk.
@@ -15,7 +15,7 @@
 //! # let path = folder.path().join("gate");
 //!
 //! let (host, keys) = (Host::parse("news.example")?, Fingerprinter::new([7; 32]).publisher("news"));
-//! let layout = Layout { index_bytes: 1 << 20, network: 1, former_network: 1 };
+//! let layout = Layout { quota: Default::default(), network: 1, former_network: 1 };
 //! let (mut agent, _) = Writer::open(&path, layout, None)?;
 //! assert!(agent.set_owner(&host, keys, 1));
 //! agent.confirm(boot_time());
@@ -34,13 +34,14 @@ mod attendance;
 mod checkpoint;
 mod child;
 mod chunks;
+mod commit;
 mod fetch;
+mod file_arena;
 mod file_id;
 mod gate;
 mod hosts;
-mod index;
-mod ledger;
-mod lineage;
+mod inbox;
+mod inherited;
 mod mapping;
 mod note;
 mod per_core;
@@ -49,19 +50,23 @@ mod readiness;
 mod recent;
 mod region;
 mod request;
+mod restore;
 mod seat;
 mod shield;
 mod slices;
 mod stamp;
+mod volumes;
 mod writer;
 
 pub use attendance::Attendance;
-pub use checkpoint::{Checkpoints, Commit};
+pub use checkpoint::Checkpoints;
+pub use commit::Commit;
 pub use fetch::{Fetch, Renewal, parse_date};
 pub use gate::{Finding, Gate};
 pub use purger::Purger;
 pub use readiness::Readiness;
 pub use region::Layout;
 pub use request::{HeaderLine, Request, Spelling};
+pub use restore::Saved;
 pub use slices::{Joint, Slices};
 pub use writer::{Inheritance, Usage, Writer};

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Mapping {
     /// Address space with room to begin the file at a huge page's boundary.
@@ -23,9 +23,8 @@ fn checked(address: *mut libc::c_void) -> io::Result<*mut libc::c_void> {
 }
 
 impl Mapping {
-    /// It reaches `room` bytes past the file's end. Those may be touched only once the file has grown over them.
-    pub fn of(file: &File, room: usize) -> io::Result<Self> {
-        let length = file.metadata()?.len() as usize + room;
+    /// What lies past the file's end may be touched only once the file has grown over it.
+    pub fn of(file: &File, length: usize) -> io::Result<Self> {
         let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
         // SAFETY: the kernel chooses a free range.
         let reserved = checked(unsafe {
@@ -39,22 +38,19 @@ impl Mapping {
         Ok(mapping)
     }
 
-    /// Moves a file on tmpfs into huge pages, for every process that maps it. That takes Linux 6.1, and no setting.
+    /// Moves a part of a file on tmpfs into huge pages, for every process that maps it. That takes Linux 6.1, and no setting.
     /// It is only advice, so a refusal costs nothing but the gain.
-    pub fn use_huge_pages(&self, length: usize) {
+    pub fn use_huge_pages(&self, offset: usize, length: usize) {
+        assert!(offset + length <= self.length);
         const MADV_COLLAPSE: libc::c_int = 25;
         for advice in [libc::MADV_POPULATE_READ, MADV_COLLAPSE] {
             // SAFETY: neither changes what the range holds.
-            unsafe { libc::madvise(self.start.cast(), length.min(self.length), advice) };
+            unsafe { libc::madvise(self.start.add(offset).cast(), length, advice) };
         }
     }
 
     pub fn start(&self) -> *mut u8 {
         self.start
-    }
-
-    pub fn length(&self) -> usize {
-        self.length
     }
 }
 

@@ -1,17 +1,21 @@
 //! The part of the agent's side that any of its threads may use.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
+use larkspur_gate::Occupancy;
+use larkspur_gate::raw::{Editor, Tenancy, in_batches};
 use larkspur_tier::Holdings;
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 
+use crate::inbox::Errand;
+use crate::inherited::shortened;
 use crate::region::Region;
 
-/// Purges whose slots are read together. They stay well within a first-level cache.
-const BATCH: usize = 16;
+/// Purges wait while so many errands are done.
+const ERRANDS_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 pub struct Purger {
@@ -19,58 +23,88 @@ pub struct Purger {
     /// The ring of recent purges takes one writer at a time. Nothing slow happens under this, since a thread of low
     /// priority may hold it.
     ring: Arc<Mutex<()>>,
+    /// The inbox's head at the last upkeep. A worker that has not finished an earlier entry is dead or frozen.
+    overdue: Arc<AtomicU64>,
 }
 
 impl Purger {
     pub(crate) fn new(region: Arc<Region>) -> Self {
-        Self { region, ring: Arc::default() }
+        Self { region, ring: Arc::default(), overdue: Arc::default() }
     }
 
     /// As `larkspur_gate::Gate::apply_late`.
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
-        let is_late = drop_by < heard_by;
         let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.region.lineage().purge_time(date));
-        if is_late {
-            self.region.header().late_until.0.fetch_max(heard_by.as_nanos(), SeqCst);
-        }
-        let mut checks_all = false;
-        self.record(
-            purges.into_iter().inspect(|&purge| checks_all |= purge == Purge::CHECK_ALL),
-            drop_by,
-            heard_by,
-        );
-        if checks_all {
-            // Every copy that a publisher can purge carries the tenure key of its host.
-            let tenures = self.region.hosts().iter().filter_map(|entry| entry.tenant());
-            let date = drop_by.max(heard_by);
-            self.record(tenures.map(|(tenure, _)| Purge::new(tenure, true)), date, date);
+        in_batches(purges, |batch| {
+            // A flood could otherwise pass through a small ledger before the next upkeep.
+            if self.region.inbox().has_any_before(self.region.inbox().head())
+                && let Some(editor) = self.region.tables.try_edit()
+            {
+                self.do_errands(editor);
+            }
+            self.record(batch, drop_by, heard_by);
+        });
+    }
+
+    fn record(&self, batch: &[Purge], drop_by: Time, heard_by: Time) {
+        let writer = self.ring.lock();
+        // First, since whoever finds a purge in the ledger takes its absence here to mean that it is older.
+        self.region.recent().push(batch, drop_by, heard_by);
+        drop(writer);
+        self.region.tables.record(batch, drop_by, heard_by);
+        if self.region.former_index().is_some() {
+            let short = batch.iter().map(|purge| Purge::new(shortened(purge.fingerprint()), purge.is_soft()));
+            in_batches(short, |batch| self.region.tables.record_if_indexed(batch, drop_by, heard_by));
         }
     }
 
-    fn record(&self, purges: impl Iterator<Item = Purge>, drop_by: Time, heard_by: Time) {
-        let (index, ledger) = (self.region.index(), self.region.ledger());
-        let mut purges = purges.peekable();
-        while purges.peek().is_some() {
-            let batch: SmallVec<[Purge; BATCH]> = purges.by_ref().take(BATCH).collect();
-            self.remember(&batch, drop_by, heard_by);
-            index.warm_keys(batch.iter().map(|purge| purge.fingerprint()));
-            ledger.warm(batch.iter().map(|purge| purge.fingerprint()));
-            for &purge in &batch {
-                index.record(purge, drop_by, heard_by);
-                ledger.record(purge.fingerprint(), drop_by.max(heard_by));
-            }
-        }
+    /// Does what the caches have asked for, and gets memory ready ahead of need. Call it several times a second.
+    pub fn keep_up(&self) {
+        let head = self.region.inbox().head();
+        self.empty_inbox();
+        self.overdue.store(head, Relaxed);
+        self.region.tables.prepare();
     }
 
-    fn remember(&self, purges: &[Purge], drop_by: Time, heard_by: Time) {
-        let (recent, _writer) = (self.region.recent(), self.ring.lock());
-        for &purge in purges {
-            recent.push(purge, drop_by);
-            if drop_by < heard_by {
-                recent.push(Purge::new(purge.fingerprint(), true), heard_by);
-            }
+    pub(crate) fn empty_inbox(&self) {
+        let inbox = self.region.inbox();
+        let head = inbox.head();
+        while inbox.has_any_before(head) && self.do_errands(self.region.tables.edit()) {}
+    }
+
+    /// Returns whether there may be more.
+    fn do_errands(&self, editor: Editor<'_>) -> bool {
+        let (region, now, mut purges) = (&self.region, self.region.now(), Vec::new());
+        let (reach, mut left) = (region.recent().reach(), ERRANDS_AT_ONCE);
+        while left > 0
+            && let Some(errand) = region.inbox().take(self.overdue.load(Relaxed))
+        {
+            let key = match errand {
+                Errand::Index(key) => key,
+                Errand::Purge(purge, issued_by) => {
+                    purges.push((purge, issued_by));
+                    purge.fingerprint()
+                }
+            };
+            left -= 1;
+            editor.admit(key, Tenancy::Read(now), |rounded| {
+                rounded.refined(reach, || {
+                    // A search of the ring can take as long as many errands.
+                    left = left.saturating_sub(ERRANDS_AT_ONCE / 4);
+                    region.recent().since(key, reach)
+                })
+            });
         }
-        recent.publish();
+        drop(editor);
+        for (purge, issued_by) in purges {
+            self.record(&[purge], issued_by, issued_by);
+            region.inbox().settle(purge.fingerprint());
+        }
+        left == 0
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        self.region.tables.occupancy()
     }
 
     pub fn holdings(&self) -> &Holdings {

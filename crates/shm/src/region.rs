@@ -1,35 +1,36 @@
-//! The shared file: a header, the recent purges, the hosts, the index, the ledger, the holdings and any annexes
-//! of hosts, in that order.
+//! The shared file: a header, the list of its parts, what has a fixed size, and then those parts.
 
 use std::fs::{self, File};
 use std::hash::BuildHasher;
 use std::io::{self, Read};
 use std::path::Path;
-use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use larkspur_clock::{Clock, FreezeWatch};
-use larkspur_gate::rule;
+use larkspur_clock::{Clock, FreezeWatch, boot_time};
+use larkspur_gate::Quota;
+use larkspur_gate::raw::{Arena, Lineage, Tables, Tenancy, random};
+use larkspur_gate::rule::{self, Purged};
 use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::Holdings;
 use larkspur_types::{Fingerprint, Time};
 use rustc_hash::FxBuildHasher;
 
 use crate::attendance::{Fault, Heartbeat, SocketBeats, Sockets};
+use crate::file_arena::{CONTENTS_END, FileArena, allocate};
 use crate::file_id::FileId;
-use crate::hosts::{HostEntry, Hosts, MAX_ANNEX_ENTRIES};
-use crate::index::{Counts, Index, Slot, WAYS};
-use crate::ledger::{Bucket, Ledger};
-use crate::lineage::{Lineage, random};
-use crate::mapping::Mapping;
+use crate::hosts::{HOST_TABLES, HostEntry, Hosts};
+use crate::inbox::{Errand, Inbox};
+use crate::inherited::FormerIndex;
 use crate::note::Note;
-use crate::recent::{Recent, RecentEntry};
+use crate::recent::Ring;
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
-const MAGIC: u64 = u64::from_le_bytes(*b"larkspr3");
-const MAX_ANNEX_BYTES: usize = MAX_ANNEX_ENTRIES * size_of::<HostEntry>();
+const MAGIC: u64 = u64::from_le_bytes(*b"larkspr4");
+const FIXED_BYTES: usize = CONTENTS_END + size_of::<Fixtures>();
+const FORMER_INDEX_PART: usize = HOST_TABLES.end;
 const HEADER_BYTES: usize = 4096;
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 
@@ -43,30 +44,29 @@ pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
     }
 });
 
-#[repr(C, align(64))]
-pub struct CacheLine<T>(pub T);
+#[repr(C)]
+struct Fixtures {
+    holdings: Holdings,
+    recent: Ring,
+    inbox: Inbox,
+}
 
 #[repr(C)]
 pub struct Header {
     magic: AtomicU64,
     clock_id: AtomicU64,
-    slots: AtomicU64,
     network: AtomicU64,
     /// The fingerprint key of hosts that have no publisher.
     pub nobody: [AtomicU64; 2],
     pub confirmed_until: AtomicU64,
-    lineage: Lineage,
+    /// Purges dated before this may never have been applied.
+    pub skipped_until: AtomicU64,
     /// Every hit reads the fields above, so those that change often lie apart.
-    recent_count: CacheLine<AtomicU64>,
-    counts: CacheLine<Counts>,
     pub bookmark: Bookmark,
     /// The one that signs. Keys are zero until the agent has set them.
     tier_key: SharedKey,
-    /// Release 0.4.0 used it.
-    _spare: AtomicU64,
     /// The edge's.
     pub name: Note,
-    ledger_opened: AtomicU64,
     pub fault: Fault,
     /// Fetches whose hosts had no publisher.
     pub unowned_fetches: AtomicU64,
@@ -76,17 +76,9 @@ pub struct Header {
     pub cache_sockets: Sockets,
     pub heartbeat: Heartbeat,
     pub socket_beats: SocketBeats,
-    /// See [`rule::judge`]. No checkpoint keeps it. It has a cache line to itself, since hits read it.
-    pub late_until: CacheLine<AtomicU64>,
-    /// In the annexes of hosts that are open. It rises only once the file has room for them.
-    annex_entries: AtomicU64,
 }
 
 impl Header {
-    fn annex_entries(&self) -> usize {
-        (self.annex_entries.load(SeqCst) as usize).min(MAX_ANNEX_ENTRIES)
-    }
-
     pub fn tier_keys(&self) -> [&SharedKey; 3] {
         [&self.tier_key, &self.other_tier_keys[0], &self.other_tier_keys[1]]
     }
@@ -131,184 +123,163 @@ impl Bookmark {
     }
 }
 
-/// An agent takes over only a gate or a checkpoint for which these are its own.
 #[derive(Clone, Copy)]
 pub struct Layout {
-    pub index_bytes: usize,
-    /// Differs between any two networks whose fingerprints mean different things.
+    pub quota: Quota,
+    /// Differs between any two networks whose fingerprints mean different things. An agent takes over only its own.
     pub network: u64,
     /// The same, as release 0.2.0 had it.
     pub former_network: u64,
 }
 
 impl Layout {
-    fn slots(self) -> usize {
-        (self.index_bytes / size_of::<Slot>()).max(1).next_multiple_of(8 * WAYS)
-    }
-
-    pub(crate) fn fits(self, [slots, network]: [u64; 2]) -> bool {
-        slots == self.slots() as u64 && [self.network, self.former_network].contains(&network)
+    pub(crate) fn fits(self, network: u64) -> bool {
+        [self.network, self.former_network].contains(&network)
     }
 }
 
 pub struct Region {
-    map: Mapping,
-    slots: usize,
+    arena: Arc<FileArena>,
+    pub tables: Arc<Tables>,
     pub file: FileId,
     freezes: FreezeWatch,
 }
 
-/// A million at most, which is 26 s at 40,000 purges a second.
-fn recent_entries(slots: usize) -> usize {
-    (slots * 4).next_power_of_two().min(1 << 20)
-}
-
-fn host_entries(slots: usize) -> usize {
-    slots / 8
-}
-
-fn hosts_offset(slots: usize) -> usize {
-    HEADER_BYTES + recent_entries(slots) * size_of::<RecentEntry>()
-}
-
-fn index_offset(slots: usize) -> usize {
-    hosts_offset(slots) + host_entries(slots) * size_of::<HostEntry>()
-}
-
-fn ledger_offset(slots: usize) -> usize {
-    index_offset(slots) + slots * size_of::<Slot>()
-}
-
-/// A quarter of the index's size. By default that holds 3.7 million keys, or 90 s at 40,000 purges a second.
-fn ledger_buckets(slots: usize) -> usize {
-    slots / 8
-}
-
-fn holdings_offset(slots: usize) -> usize {
-    (ledger_offset(slots) + ledger_buckets(slots) * size_of::<Bucket>())
-        .next_multiple_of(align_of::<Holdings>())
-}
-
-/// With no annex of hosts.
-fn file_bytes(slots: usize) -> usize {
-    holdings_offset(slots) + size_of::<Holdings>()
-}
-
-/// With holes, a full file system would kill the cache with SIGBUS.
-fn allocate(file: &File, bytes: usize) -> io::Result<()> {
-    Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes as u64)?)
+pub fn no_room() -> io::Error {
+    io::ErrorKind::StorageFull.into()
 }
 
 impl Region {
+    fn over(arena: FileArena, file: FileId) -> Option<Self> {
+        let arena = Arc::new(arena);
+        let tables = Arc::new(Tables::new(arena.clone())?);
+        Some(Self { arena, tables, file, freezes: FreezeWatch::new(Clock::default()) })
+    }
+
     /// Lays out a new, empty file.
-    pub fn create(file: &File, layout: Layout) -> io::Result<Self> {
-        let slots = layout.slots();
-        allocate(file, file_bytes(slots))?;
-        let region = Self {
-            map: Mapping::of(file, MAX_ANNEX_BYTES)?,
-            slots,
-            file: FileId::of(&file.metadata()?),
-            freezes: FreezeWatch::new(Clock::default()),
-        };
-        region.map.use_huge_pages(file_bytes(slots));
+    pub fn create(file: File, layout: Layout) -> io::Result<Self> {
+        allocate(&file, 0, FIXED_BYTES)?;
+        let id = FileId::of(&file.metadata()?);
+        let region = Self::over(FileArena::of(file, true)?, id).ok_or_else(no_room)?;
         let header = region.header();
+        region.tables.set_quota(layout.quota);
+        region.lineage().begin_epoch();
         header.nobody.iter().for_each(|word| word.store(random(), Relaxed));
-        header.lineage.begin_epoch();
         header.network.store(layout.network, Relaxed);
         header.clock_id.store(*CLOCK_ID, Relaxed);
-        header.slots.store(slots as u64, Relaxed);
         header.magic.store(MAGIC, Release);
         Ok(region)
     }
 
     /// Fails if the path names anything but a gate, of whatever release or boot. A mistyped path must not cost a file.
-    pub fn check_replaceable(path: &Path, layout: Layout) -> io::Result<()> {
+    /// `has_been_gate` if an agent has used the path before.
+    pub fn check_replaceable(path: &Path, has_been_gate: bool) -> io::Result<()> {
         let Ok(found) = fs::metadata(path) else { return Ok(()) };
         let (family, mut start) = (&MAGIC.to_le_bytes()[..7], Vec::new());
         if found.is_file() {
             File::open(path)?.take(family.len() as u64).read_to_end(&mut start)?;
             // A gate is never synced, so on a disk a power cut can leave it blank.
-            let is_blank = start == [0; 7] && {
-                let (slots, beyond) = (layout.slots(), |bytes| (found.len() as usize).checked_sub(bytes));
-                let annex_bytes = host_entries(slots) / WAYS * WAYS * size_of::<HostEntry>();
-                beyond(file_bytes(slots)).is_some_and(|bytes| bytes.is_multiple_of(annex_bytes))
-            };
-            if family.starts_with(&start) || is_blank {
+            if family.starts_with(&start) || has_been_gate && start == [0; 7] {
                 return Ok(());
             }
         }
         Err(io::Error::other("it is not an agent's gate: delete it, or name another file"))
     }
 
-    pub fn open(path: &Path) -> io::Result<Self> {
+    /// Only the agent `may_grow` it.
+    pub fn open(path: &Path, may_grow: bool) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         let require = |holds: bool, or_else| holds.then_some(()).ok_or_else(|| io::Error::other(or_else));
-        require(file.metadata()?.len() >= HEADER_BYTES as u64, "it is not an agent's gate")?;
-        let mut region = Self {
-            map: Mapping::of(&file, MAX_ANNEX_BYTES)?,
-            slots: 0,
-            file: FileId::of(&file.metadata()?),
-            freezes: FreezeWatch::new(Clock::default()),
-        };
-        let header = region.header();
+        require(file.metadata()?.len() >= CONTENTS_END as u64, "it is not an agent's gate")?;
+        let arena = FileArena::of(file.try_clone()?, may_grow)?;
+        let (header, end): (&Header, _) = (&arena.array(0, 1)[0], arena.end().max(FIXED_BYTES as u64));
         require(header.magic.load(Acquire) == MAGIC, "it is not the gate of an agent of this release")?;
         require(header.clock_id.load(Relaxed) == *CLOCK_ID, "it is from another boot or time namespace")?;
-        let slots = header.slots.load(Relaxed) as u32 as usize;
-        let annex_bytes = header.annex_entries().saturating_mul(size_of::<HostEntry>());
-        let (least, length) = (file_bytes(slots).saturating_add(annex_bytes), file.metadata()?.len());
-        require(slots >= 8 * WAYS && length >= least as u64, "it has the wrong length")?;
-        region.slots = slots;
-        Ok(region)
-    }
-
-    /// `T` is made of atomics alone.
-    fn array<T>(&self, offset: usize, length: usize) -> &[T] {
-        assert!(
-            offset + length * size_of::<T>() <= self.map.length() && offset.is_multiple_of(align_of::<T>())
-        );
-        // SAFETY: the range is mapped and aligned. Any bits are valid in atomics, whoever else writes them.
-        unsafe { std::slice::from_raw_parts(self.map.start().add(offset).cast(), length) }
+        require(file.metadata()?.len() >= end, "it has the wrong length")?;
+        Self::over(arena, FileId::of(&file.metadata()?)).ok_or_else(|| io::Error::other("it is damaged"))
     }
 
     pub fn header(&self) -> &Header {
-        &self.array(0, 1)[0]
+        &self.arena.array(0, 1)[0]
     }
 
-    pub fn recent(&self) -> Recent<'_> {
-        let entries = self.array(HEADER_BYTES, recent_entries(self.slots));
-        Recent { count: &self.header().recent_count.0, entries }
+    fn fixtures(&self) -> &Fixtures {
+        &self.arena.array(CONTENTS_END, 1)[0]
     }
 
-    pub fn hosts(&self) -> Hosts<'_> {
-        Hosts {
-            first: self.array(hosts_offset(self.slots), host_entries(self.slots)),
-            annexes: self.array(file_bytes(self.slots), self.header().annex_entries()),
-        }
+    pub fn recent(&self) -> &Ring {
+        &self.fixtures().recent
     }
 
-    /// Only the agent calls it, with this region's own file.
-    pub fn open_annex(&self, file: &File) -> io::Result<()> {
-        let open = self.hosts().annexes.len();
-        let entries = open + self.hosts().annex_entries(open);
-        if entries > MAX_ANNEX_ENTRIES {
-            return Err(io::Error::other("the gate has as many hosts as it can hold"));
-        }
-        allocate(file, file_bytes(self.slots) + entries * size_of::<HostEntry>())?;
-        self.header().annex_entries.store(entries as u64, SeqCst);
-        Ok(())
-    }
-
-    pub fn index(&self) -> Index<'_> {
-        Index { slots: self.array(index_offset(self.slots), self.slots), counts: &self.header().counts.0 }
-    }
-
-    pub fn ledger(&self) -> Ledger<'_> {
-        let buckets = self.array(ledger_offset(self.slots), ledger_buckets(self.slots));
-        Ledger { buckets, opened: &self.header().ledger_opened }
+    pub fn inbox(&self) -> &Inbox {
+        &self.fixtures().inbox
     }
 
     pub fn holdings(&self) -> &Holdings {
-        &self.array(holdings_offset(self.slots), 1)[0]
+        &self.fixtures().holdings
+    }
+
+    pub fn hosts(&self) -> Hosts<'_> {
+        Hosts(&self.arena)
+    }
+
+    /// The host's own, or else a free one.
+    pub fn host_entry(&self, tenure: Fingerprint) -> io::Result<&HostEntry> {
+        self.hosts().find_or_free(tenure).ok_or_else(no_room)
+    }
+
+    /// Those of [`FormerIndex`], if the gate descends from one.
+    pub fn former_words(&self) -> &[AtomicU64] {
+        let words = self.arena.part(FORMER_INDEX_PART);
+        let is_alive =
+            words.first().is_some_and(|epoch| self.lineage().end_of(epoch.load(Relaxed)).is_some());
+        if is_alive { words } else { &[] }
+    }
+
+    pub fn open_former_words(&self, count: usize) -> io::Result<&[AtomicU64]> {
+        let is_open = count == 0 || self.arena.open(FORMER_INDEX_PART, count);
+        is_open.then(|| self.arena.part(FORMER_INDEX_PART)).ok_or_else(no_room)
+    }
+
+    pub fn former_index(&self) -> Option<FormerIndex<'_>> {
+        let (epoch, tenants) = self.former_words().split_first()?;
+        Some(FormerIndex { epoch: epoch.load(Relaxed), tenants })
+    }
+
+    /// The gate's time.
+    pub fn now(&self) -> Time {
+        self.lineage().time(boot_time())
+    }
+
+    pub fn skipped_until(&self) -> Time {
+        Time::from_nanos(self.header().skipped_until.load(Acquire))
+    }
+
+    /// Makes the ledger's dates exact for a fetch that began lately.
+    pub fn refine(&self, key: Fingerprint, rounded: Purged, began: Time) -> Purged {
+        rounded.refined(began, || self.recent().since(key, began))
+    }
+
+    /// A fetch that began at this time or later is clean of every purge of the key. Up to `since` it may be much too late.
+    pub fn clean_from(&self, key: Fingerprint, since: Time) -> Time {
+        let purged = self.tables.indexed(key, Some(Tenancy::Read(since))).unwrap_or_else(|| {
+            let rounded = self.tables.unindexed(key, since);
+            // Readers with random queries must not fill the index, so only a key that has been purged enters it.
+            if rounded.last() > since.max(self.tables.ledger().floor()) {
+                self.inbox().post(Errand::Index(key));
+            }
+            self.refine(key, rounded, since)
+        });
+        purged.last().max(self.skipped_until())
+    }
+
+    /// Whether a body of this age is clean of every purge of a key that its copy does not carry.
+    pub fn is_clean(&self, key: Fingerprint, at_origin: Time) -> bool {
+        let is_clean = self.clean_from(key, at_origin) <= at_origin;
+        if !is_clean && at_origin >= self.skipped_until() {
+            self.tables.count_any_shortfall(at_origin);
+        }
+        is_clean
     }
 
     pub fn nobody(&self) -> PublisherKeys {
@@ -327,24 +298,36 @@ impl Region {
     }
 
     pub fn lineage(&self) -> &Lineage {
-        &self.header().lineage
+        self.tables.lineage()
     }
 
-    pub fn identity(&self) -> [u64; 2] {
-        [self.slots as u64, self.header().network.load(Relaxed)]
+    pub fn network(&self) -> u64 {
+        self.header().network.load(Relaxed)
     }
 
     /// What is left of the latest confirmation, under everyone's bound.
     pub fn confirmed_for(&self, now: Time) -> Duration {
+        self.confirmed_until() - now
+    }
+
+    pub fn confirmed_until(&self) -> Time {
         // Reads that queued during a freeze may be handled before the agent has run.
         self.freezes.check(|| self.withdraw_confirmation());
-        Time::from_nanos(self.header().confirmed_until.load(Acquire)) - now
+        Time::from_nanos(self.header().confirmed_until.load(Acquire))
     }
 
     /// Under the bounds of the hosts with these tenure keys. It seldom needs to read them.
     pub fn is_confirmed_for(&self, now: Time, tenures: impl Iterator<Item = Fingerprint>) -> bool {
-        let entries = tenures.filter_map(|tenure| self.hosts().find(tenure));
-        rule::covers(self.confirmed_for(now), entries.map(HostEntry::shortening))
+        rule::covers(self.confirmed_for(now), self.shortenings(tenures))
+    }
+
+    pub fn shortenings(&self, tenures: impl Iterator<Item = Fingerprint>) -> impl Iterator<Item = Duration> {
+        tenures.filter_map(|tenure| self.hosts().find(tenure)).map(HostEntry::shortening)
+    }
+
+    /// Unlike a withdrawal, it leaves the time at which the cache was last known to hold every purge.
+    pub fn end_confirmation(&self) {
+        self.header().confirmed_until.fetch_min(boot_time().as_nanos(), SeqCst);
     }
 
     pub fn withdraw_confirmation(&self) {

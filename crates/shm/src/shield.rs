@@ -5,9 +5,9 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_tier::{Label, Provenance, Terms, TierKeys};
+use larkspur_types::{Fingerprint, Time};
 
 use crate::fetch::{Fetch, ReplyLines, distinct};
-use crate::index::Claim;
 use crate::region::Region;
 use crate::stamp::Stamp;
 
@@ -59,14 +59,13 @@ impl Fetch {
     fn terms(&self, region: &Region) -> Terms {
         let (began, is_confirmed) = (region.lineage().time(self.began), self.is_confirmed(region));
         let keys = distinct(self.asked.keys.iter().copied());
-        let clean_from = keys.iter().map(|&key| region.ledger().clean_from(key)).max().unwrap_or_default();
+        let clean_from = keys.iter().map(|&key| region.clean_from(key, Time::ZERO)).max().unwrap_or_default();
         // A copy that is in doubt only because this cache is unconfirmed is one that a shield can vouch for.
         let is_outdated = |old: &&Stamp| {
             let verdict = old.purges(region, boot_time()).given(is_confirmed);
-            old.epoch.is_some_and(|epoch| region.lineage().knows(epoch, old.indexed))
-                && verdict != Verdict::Revalidate(Doubt::Unconfirmed)
+            old.epochs_end(region).is_some() && verdict != Verdict::Revalidate(Doubt::Unconfirmed)
         };
-        let last_had = self.replaced.iter().filter(is_outdated).map(|old| old.indexed);
+        let last_had = self.replaced.iter().filter(is_outdated).map(|old| old.stamped);
         let last_had =
             last_had.chain(self.child.last_detour(region)).chain(self.child.insists.then_some(began));
         Terms {
@@ -122,7 +121,7 @@ impl Fetch {
         let has_every_purge = self.is_confirmed(region)
             && self.child.demand.as_ref().is_some_and(|(demand, _)| demand.is_met_by(region.holdings()));
         let mut added = tags.filter(|key| carried.binary_search(key).is_err());
-        added.all(|key| has_every_purge && region.ledger().clean_from(key) <= at_origin)
+        added.all(|key| has_every_purge && region.is_clean(key, at_origin))
     }
 
     /// The reply may be a 304, and then it must answer for each key by which the old copy is in doubt.
@@ -130,12 +129,9 @@ impl Fetch {
         let is_confirmed = self.is_confirmed(region);
         let has_validators = |old: &&Stamp| old.purges(region, boot_time()) != Verdict::Refetch;
         self.replaced.iter().filter(has_validators).all(|old| {
-            let is_in_doubt = |&claim: &Claim| {
-                let purged = region.index().slot(claim).map(|slot| &slot.purged);
-                old.judge(region, purged).given(is_confirmed) != Verdict::Serve
-            };
-            let doubted = Vec::from_iter(old.claims.iter().copied().filter(is_in_doubt));
-            self.is_vouched_for(old, &region.index().carried(&doubted))
+            let is_in_doubt =
+                |&key: &Fingerprint| old.purges_of(region, key).given(is_confirmed) != Verdict::Serve;
+            self.is_vouched_for(old, old.keys.iter().copied().filter(is_in_doubt))
         })
     }
 

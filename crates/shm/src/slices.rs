@@ -28,7 +28,9 @@ pub struct Slices<'a> {
 
 impl Gate {
     pub fn check_joint(&self, request: &Request<'_>, slices: Slices<'_>) -> Joint {
-        let Some(first) = Stamp::parse(slices.first) else { return Joint::Sound };
+        let Some(first) = Stamp::parse(slices.first, self.region(boot_time()).as_deref()) else {
+            return Joint::Sound;
+        };
         if slices.have_same_validator && first.trust == Trust::Strong {
             return Joint::Sound;
         }
@@ -42,16 +44,20 @@ impl Gate {
         }
         let now = boot_time();
         let region = self.region(now);
-        let (Some(region), Some(next)) = (region.as_deref(), Stamp::parse(slices.next)) else {
+        let (Some(region), Some(next)) = (region.as_deref(), Stamp::parse(slices.next, region.as_deref()))
+        else {
             return Joint::Sound;
         };
-        if next.body_began < first.body_began {
+        // Bodies that are newer than the checkpoint all count as of its time.
+        if (next.body_began, next.stamped) < (first.body_began, first.stamped) {
             return Joint::NextIsOlder;
         }
         // It is no older than the first, so whatever purged it came after that too, perhaps by another spelling.
-        let is_indexed =
-            next.epoch.is_some() && next.claims.iter().all(|&it| region.index().slot(it).is_some());
-        if is_indexed && is_purged(next.purges(region, now)) { Joint::FirstIsPurged } else { Joint::Sound }
+        if next.epochs_end(region).is_some() && is_purged(next.purges(region, now)) {
+            Joint::FirstIsPurged
+        } else {
+            Joint::Sound
+        }
     }
 }
 

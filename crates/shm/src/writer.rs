@@ -9,16 +9,19 @@ use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
-use larkspur_gate::rule;
+use larkspur_gate::{Occupancy, rule};
 use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::{Holdings, Source, TierKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::attendance::Attendance;
-use crate::checkpoint::{Checkpoints, Commit, DRAFT, Saved};
+use crate::checkpoint::Checkpoints;
+use crate::chunks::DRAFT;
+use crate::commit::Commit;
 use crate::purger::Purger;
-use crate::region::{Layout, Region};
+use crate::region::{Layout, Region, no_room};
+use crate::restore::Saved;
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
@@ -34,10 +37,7 @@ pub struct Writer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {
-    pub slots: usize,
-    pub keys: u64,
-    /// Keys that lost their slots. Any copies that carried them were fetched again.
-    pub evictions: u64,
+    pub tables: Occupancy,
     /// Fetches for hosts that no publisher has. No purge can reach those copies.
     pub unowned_fetches: u64,
     pub is_confirmed: bool,
@@ -60,22 +60,24 @@ impl Writer {
         let open = |path: &Path| {
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
         };
-        Region::check_replaceable(path, layout)?;
-        let lock = open(&path.with_added_extension("lock"))?;
+        let lock = path.with_added_extension("lock");
+        Region::check_replaceable(path, lock.exists())?;
+        let lock = open(&lock)?;
         lock.try_lock().map_err(|_| io::Error::other("another agent is using it"))?;
         // Caches look for a new file once the old one is unconfirmed.
-        let old = Region::open(path).ok().inspect(Region::withdraw_confirmation);
-        let (region, inheritance) = if let Some(old) = old.filter(|old| layout.fits(old.identity())) {
-            old.lineage().adopt();
+        let old = Region::open(path, true).ok().inspect(Region::end_confirmation);
+        let (region, inheritance) = if let Some(old) = old.filter(|old| layout.fits(old.network())) {
+            old.tables.set_quota(layout.quota);
             (old, Inheritance::Gate)
         } else {
             let draft = path.with_added_extension(DRAFT);
             let file = open(&draft)?;
             file.set_len(0)?;
             file.set_permissions(Permissions::from_mode(0o660))?;
-            let region = Region::create(&file, layout)?;
-            let inheritance = inherit(&region, &file, layout, checkpoint)?;
-            region.ledger().reopen(region.lineage().time(boot_time()));
+            let region = Region::create(file, layout)?;
+            let inheritance = inherit(&region, layout, path, checkpoint)?;
+            region.recent().begin(region.now());
+            region.tables.open_ledger().then_some(()).ok_or_else(no_room)?;
             fs::rename(draft, path)?;
             (region, inheritance)
         };
@@ -98,7 +100,7 @@ impl Writer {
     /// Kills every copy and every fetch in flight, and drops the bookmark.
     pub fn invalidate_all(&mut self) {
         self.region.header().bookmark.streams.store(0, SeqCst);
-        self.region.ledger().reopen(self.region.lineage().time(boot_time()));
+        self.region.header().skipped_until.store(self.region.now().as_nanos(), SeqCst);
         self.region.lineage().begin_epoch();
     }
 
@@ -127,7 +129,14 @@ impl Writer {
 
     /// Begins a checkpoint. The rest of the work needs no writer.
     pub fn commit(&self) -> Commit {
-        Commit::of(&self.region)
+        let header = self.region.header();
+        let commit = Commit {
+            nobody: header.nobody.each_ref().map(|word| word.load(Relaxed)),
+            table: header.bookmark.table.load(Relaxed),
+            ..Commit::new(&self.region.tables, self.region.network(), header.bookmark.positions())
+        };
+        self.purger.empty_inbox();
+        commit
     }
 
     /// Says that every purge acknowledged before `as_of` has been applied.
@@ -150,7 +159,7 @@ impl Writer {
     /// Leaves the cache unconfirmed for good.
     pub fn retire(&mut self) {
         self.is_retired = true;
-        self.region.withdraw_confirmation();
+        self.region.end_confirmation();
     }
 
     /// Gives a host or a wildcard to a publisher, under everyone's bound. Unless the owner and `source` are as
@@ -159,9 +168,7 @@ impl Writer {
     #[must_use]
     pub fn set_owner(&mut self, host: &Host, owner: PublisherKeys, source: u64) -> bool {
         let tenure = self.region.tenure_key(host);
-        let place = || self.region.hosts().find_or_free(tenure);
-        let Some(entry) = place().or_else(|| self.region.open_annex(&self.file).ok().and_then(|()| place()))
-        else {
+        let Ok(entry) = self.region.host_entry(tenure) else {
             self.retire();
             return false;
         };
@@ -218,14 +225,19 @@ impl Writer {
         self.region.header().name.set(name.as_bytes());
     }
 
-    /// How long ago a key was last purged, if the ledger still has that.
+    /// How long ago a key was last purged, if the gate still has that. The ledger makes it a little too short.
     pub fn since_purge(&self, key: Fingerprint) -> Option<Duration> {
-        Some(self.region.lineage().time(boot_time()) - self.region.ledger().last_purge(key)?)
+        let (tables, recent) = (&self.region.tables, self.region.recent());
+        let rounded = tables.unindexed(key, Time::ZERO);
+        let exact = tables.indexed(key, None).unwrap_or(rounded).last();
+        let last = exact.min(self.region.refine(key, rounded, recent.reach()).last());
+        (last > tables.ledger().floor()).then(|| self.region.now() - last)
     }
 
-    /// Whether a copy has been stamped with this key, and may still be alive.
-    pub fn is_indexed(&self, key: Fingerprint) -> bool {
-        self.region.index().holding(key).next().is_some()
+    /// Whether a copy may have been stamped with this key.
+    pub fn may_be_carried(&self, key: Fingerprint) -> bool {
+        self.purger.empty_inbox();
+        self.region.tables.is_crowded() || self.region.tables.indexed(key, None).is_some()
     }
 
     /// It takes a system call or two.
@@ -249,28 +261,32 @@ impl Writer {
     }
 
     pub fn usage(&self) -> Usage {
-        let index = self.region.index();
+        self.purger.empty_inbox();
         Usage {
-            slots: index.slots.len(),
-            keys: index.counts.keys.load(Relaxed),
-            evictions: index.counts.evictions.load(Relaxed),
+            tables: self.region.tables.occupancy(),
             unowned_fetches: self.region.header().unowned_fetches.load(Relaxed),
             is_confirmed: !self.region.confirmed_for(boot_time()).is_zero(),
         }
     }
 }
 
-/// Fills a new gate from the checkpoint.
+/// Fills a new gate from the one that an earlier release left at `path`, or else from the checkpoint.
 fn inherit(
     region: &Region,
-    file: &File,
     layout: Layout,
+    path: &Path,
     checkpoint: Option<&Path>,
 ) -> io::Result<Inheritance> {
+    if let Some(Ok(saved)) = Saved::former_gate(path).map(|saved| saved.fitting(layout)) {
+        return saved.restore(region, layout).map(|()| Inheritance::Gate);
+    }
     let checkpoint = checkpoint.ok_or_else(|| io::Error::other("none is configured"));
     match checkpoint.and_then(Saved::open).and_then(|saved| saved.fitting(layout)) {
-        Ok(saved) => saved.restore(region, file).map(|()| Inheritance::Checkpoint),
-        Err(error) => Ok(Inheritance::Nothing(error)),
+        Ok(saved) => saved.restore(region, layout).map(|()| Inheritance::Checkpoint),
+        Err(error) => {
+            region.header().skipped_until.store(region.now().as_nanos(), SeqCst);
+            Ok(Inheritance::Nothing(error))
+        }
     }
 }
 

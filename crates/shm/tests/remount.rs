@@ -6,9 +6,11 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
+use larkspur_gate::Quota;
 use larkspur_shm::{Gate, Layout, Request, Writer};
 
-const LAYOUT: Layout = Layout { index_bytes: 4096, network: 1, former_network: 1 };
+const LAYOUT: Layout =
+    Layout { quota: Quota { index_bytes: 1 << 20, ledger_bytes: 1 << 20 }, network: 1, former_network: 1 };
 
 #[test]
 fn a_cache_follows_its_agent_to_a_new_file_system_where_the_gate_has_the_same_inode() {

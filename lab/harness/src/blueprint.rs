@@ -194,7 +194,7 @@ impl Blueprint {
         let config = |udp| match self.world.nodes()[node].role {
             Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
             Role::Edge if self.edges.cache(node).is_some() => {
-                self.config(node, udp, shared, agent_settings(self.publishers))
+                self.config(node, udp, shared, agent_settings())
             }
             Role::Edge => {
                 let urls = |addresses: Vec<SocketAddr>| -> Result<_, _> {

@@ -28,10 +28,11 @@ pub struct Site {
 }
 
 /// Small, since a machine holds many.
-pub fn agent_settings(publishers: usize) -> larkspur_agent::Settings {
+pub fn agent_settings() -> larkspur_agent::Settings {
     larkspur_agent::Settings {
         gate: GATE_FILE.into(),
-        index_mib: 2 + publishers / 2000,
+        index_mib: None,
+        ledger_mib: Some(4),
         checkpoint: "checkpoint".into(),
     }
 }

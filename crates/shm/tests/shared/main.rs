@@ -1,3 +1,5 @@
+mod growth;
+mod model;
 mod readers;
 mod restarts;
 mod tiers;
@@ -10,7 +12,7 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
-use larkspur_gate::{Doubt, Verdict};
+use larkspur_gate::{Doubt, Quota, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
 use larkspur_shm::{Fetch, Gate, HeaderLine, Inheritance, Layout, Renewal, Request, Spelling, Writer};
 use larkspur_types::{Purge, Time};
@@ -25,8 +27,8 @@ const HOME: Request<'_> = Request {
 };
 const SOFT_PURGED: Verdict = Verdict::Revalidate(Doubt::SoftPurged);
 const UNCONFIRMED: Verdict = Verdict::Revalidate(Doubt::Unconfirmed);
-/// Enough for a few dozen copies.
-const TINY: usize = 128 * 32;
+/// An index of 112 keys, and a ledger of two volumes of 624 purges.
+const TINY: usize = 8 << 10;
 const ROOMY: usize = 1 << 20;
 
 fn host() -> Host {
@@ -51,7 +53,11 @@ fn open(
     index_bytes: usize,
     checkpoint: Option<&Path>,
 ) -> std::io::Result<(Writer, Inheritance)> {
-    Writer::open(path, Layout { index_bytes, network: 3, former_network: 1 }, checkpoint)
+    Writer::open(
+        path,
+        Layout { quota: Quota { index_bytes, ledger_bytes: index_bytes }, network: 3, former_network: 1 },
+        checkpoint,
+    )
 }
 
 struct Site {
@@ -117,14 +123,38 @@ fn a_late_purge_spares_what_was_fetched_since() {
 }
 
 #[test]
-fn a_fetch_that_outlasts_the_recent_purges_counts_as_overtaken() {
-    let mut site = Site::new(TINY);
-    let (long, short) = (site.cache.begin(), site.cache.begin());
-    site.purge("b", false);
-    assert_eq!(site.cache.verdict(&finish(short, "a")), Verdict::Serve);
+fn a_fetch_that_outlasts_the_recent_purges_is_judged_by_the_ledger_and_if_it_outlasts_that_is_overtaken() {
+    for (size, bystander) in [(TINY, Verdict::Refetch), (4 * ROOMY, Verdict::Serve)] {
+        let mut site = Site::new(size);
+        site.cache.fill("b");
+        let [purged, other] = [(); 2].map(|()| site.cache.begin());
+        site.purge("a", false);
+        site.flood(600_000);
+        let stamps = [finish(purged, "a"), finish(other, "c")];
+        assert_eq!(stamps.map(|stamp| site.cache.verdict(&stamp)), [Verdict::Refetch, bystander]);
+    }
+}
+
+#[test]
+fn a_doubt_is_dated_no_later_than_it_began() {
+    let (mut site, pause) = (Site::new(ROOMY), Duration::from_millis(20));
+    let copy = site.cache.fill("a");
+    let doubted_for = |site: &Site| site.cache.0.doubted_for(&HOME, copy.as_bytes());
+    assert_eq!(doubted_for(&site), Duration::ZERO);
+    sleep(pause);
+    let first = boot_time();
+    site.purge("a", true);
+    sleep(pause);
+    assert!((pause..).contains(&doubted_for(&site)) && doubted_for(&site) <= boot_time() - first);
+    site.purge("a", true);
+    assert!(doubted_for(&site) >= pause);
+    let (other, retired) = (site.cache.fill("b"), boot_time());
+    site.agent.retire();
+    sleep(pause);
+    let lapsed_for = site.cache.0.doubted_for(&HOME, other.as_bytes());
+    assert!((pause..=boot_time() - retired).contains(&lapsed_for));
     site.purge("a", false);
-    (0..600).for_each(|_| site.purge("b", false));
-    assert_eq!(site.cache.verdict(&finish(long, "c")), Verdict::Refetch);
+    assert_eq!(doubted_for(&site), Duration::MAX);
 }
 
 #[test]
@@ -140,15 +170,7 @@ fn a_key_that_lost_its_slot_reads_as_purged_even_when_it_is_back_in_the_same_one
         site.cache.fill("a");
         assert!(stamps.iter().all(|stamp| site.cache.verdict(stamp) == Verdict::Refetch));
     }
-    assert!(site.agent.usage().evictions > 10_000);
-}
-
-#[test]
-fn an_index_that_is_three_quarters_full_has_lost_next_to_nothing() {
-    let site = Site::new(ROOMY);
-    let stamps: Vec<_> = (0..ROOMY / 32 * 3 / 4).map(|tag| site.cache.fill(&tag.to_string())).collect();
-    let lost = stamps.iter().filter(|stamp| site.cache.verdict(stamp) != Verdict::Serve).count();
-    assert!(lost * 1000 < stamps.len(), "lost {lost}");
+    assert!(site.agent.usage().tables.indexed_keys <= 112);
 }
 
 #[test]
@@ -238,8 +260,10 @@ fn a_new_agent_with_another_size_of_index_takes_over_from_a_dead_one_and_never_f
     assert_ne!(cache.verdict(&copy), Verdict::Serve);
     agent.confirm(far_ahead());
     sleep(Duration::from_millis(50));
-    let verdicts = [copy, finish(fetch, "a"), cache.fill("a")].map(|stamp| cache.verdict(&stamp));
-    assert_eq!(verdicts, [Verdict::Refetch, Verdict::Refetch, Verdict::Serve]);
+    let stamps = [copy, finish(fetch, "a"), cache.fill("a")];
+    assert_eq!(stamps.each_ref().map(|stamp| cache.verdict(stamp)), [Verdict::Serve; 3]);
+    agent.apply([tag_purge("a", false)], boot_time());
+    assert_eq!(stamps.map(|stamp| cache.verdict(&stamp)), [Verdict::Refetch; 3]);
 }
 
 #[test]
@@ -249,7 +273,7 @@ fn a_file_that_is_foreign_short_or_from_another_boot_vouches_for_nothing() {
     let flipped = |at: usize| [&whole[..at], &[!whole[at]], &whole[at + 1..]].concat();
     for (bytes, trouble) in [
         (Vec::new(), "not an agent's gate"),
-        (whole[..5000].to_vec(), "wrong length"),
+        (whole[..whole.len() - 1].to_vec(), "wrong length"),
         (flipped(7), "of this release"),
         (flipped(8), "another boot"),
     ] {

@@ -166,10 +166,10 @@ fn a_304_adds_a_tag_that_the_reply_which_led_to_it_has_too() {
 
 #[test]
 fn random_queries_take_no_slots_and_cost_one_fetch_each_time_the_ledger_fills() {
-    const LEDGER_ENTRIES: usize = ROOMY / 32 / 8 * 7;
+    const LEDGER_ENTRIES: usize = ROOMY / 64 * 13;
     let mut site = Site::with_www(ROOMY);
     let (mut copy, mut fetches) = (site.cache.fill("a"), 0);
-    let slots = site.agent.usage().keys;
+    let slots = site.agent.usage().tables.indexed_keys;
     for read in 0..10 * LEDGER_ENTRIES {
         site.agent.apply([tag_purge(&read.to_string(), false)], boot_time());
         if read % 100 == 0 {
@@ -180,9 +180,9 @@ fn random_queries_take_no_slots_and_cost_one_fetch_each_time_the_ledger_fills() 
             }
         }
     }
-    // The fullest buckets forget first, so it is a little more often.
-    assert!((5..40).contains(&fetches), "{fetches} fetches");
-    assert!(site.agent.usage().keys <= slots + 1 + fetches);
+    // It forgets a volume at a time, so it is a little more often.
+    assert!((5..13).contains(&fetches), "{fetches} fetches");
+    assert!(site.agent.usage().tables.indexed_keys <= slots + 1 + fetches);
 }
 
 #[test]
@@ -254,7 +254,9 @@ fn the_agent_knows_whether_a_cache_consults_the_gate() {
     cache.0.leave();
     assert_eq!(agent.attendance(), Attendance::Guarded);
 
+    agent.withdraw_confirmation();
     drop(agent);
+    std::fs::remove_file(&path).unwrap();
     let agent = open(&path, TINY, None).unwrap().0;
     assert_eq!(agent.attendance(), Attendance::Absent);
     sleep(Duration::from_millis(50));

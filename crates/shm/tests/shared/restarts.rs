@@ -15,7 +15,7 @@ struct Machine {
 }
 
 impl Site {
-    fn checkpoint_path(&self) -> PathBuf {
+    pub fn checkpoint_path(&self) -> PathBuf {
         self.path.with_file_name("checkpoint")
     }
 }
@@ -169,7 +169,7 @@ fn another_network_takes_over_neither_the_gate_nor_the_checkpoint() {
     machine.save();
     let checkpoint = machine.site.checkpoint_path();
     drop(machine.site.agent);
-    let layout = Layout { index_bytes: ROOMY, network: 2, former_network: 2 };
+    let layout = Layout { quota: Quota::default(), network: 2, former_network: 2 };
     let (agent, inheritance) = Writer::open(&machine.site.path, layout, Some(&checkpoint)).unwrap();
     assert!(matches!(inheritance, Inheritance::Nothing(_)) && agent.bookmark().is_none());
 }
@@ -234,12 +234,13 @@ fn a_checkpoint_that_was_deleted_is_written_again() {
 
 #[test]
 fn a_checkpoint_writes_only_what_changed_and_its_file_stays_bounded() {
-    let mut machine = Machine::new(ROOMY);
-    let copies: Vec<_> = (0..20_000).map(|tag| machine.fill(&tag.to_string())).collect();
+    let mut machine = Machine::new(4 * ROOMY);
+    let copies = super::growth::fill(&machine.site, 0..20_000);
     let whole = machine.save();
     assert!(copies.iter().all(|copy| machine.verdict(copy) == Verdict::Serve));
     machine.purge("7", false);
-    assert!(machine.save() < 300);
+    let bytes = machine.save();
+    assert!(bytes < 400, "{bytes} bytes");
     for _ in 0..20 {
         (1..20_000).for_each(|tag| machine.purge(&tag.to_string(), false));
         machine.save();

@@ -34,6 +34,11 @@ const SYMPTOMS = {
     tone: "warn",
     effect: "Confirmations come too late for some publisher's own bound, so its reads go to the origin",
   },
+  gate_short: {
+    state: "gate short of memory",
+    tone: "warn",
+    effect: "The gate has no room for enough purges, so old copies are fetched again though nobody purged them",
+  },
 };
 
 const capital = (text) => text[0].toUpperCase() + text.slice(1);
@@ -140,7 +145,7 @@ function* readerFindings(cities) {
     `Heavy packet loss in ${where}, and now silence. If that lasts 10 s, every read there goes to the origin.`);
   yield* group(inState("lossy"), "note", (_, where) => `Packet loss in ${where}. Purges still arrive in time.`);
   if (cities.length === 0) yield { who: "Readers", tone: "unknown", text: "No edge has reported to this intake yet." };
-  else if (cities.every((city) => city.out === 0 && !city.has_heavy_loss && !city.symptoms.bound_missed)) {
+  else if (cities.every((city) => city.out === 0 && !city.has_heavy_loss && Object.keys(city.symptoms).length === 0)) {
     yield { who: "Readers", tone: "good", text: "Every server is serving from cache." };
   }
 }

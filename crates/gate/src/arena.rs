@@ -1,0 +1,81 @@
+//! The memory of the gate's tables: numbered parts that are opened as they are needed, and never move.
+
+use std::ptr::NonNull;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+
+/// How many parts the gate may open. Higher numbers are the arena's own.
+pub const PARTS: usize = 64;
+
+const LINE_BYTES: usize = 64;
+
+/// The heap, or a file that processes share.
+pub trait Arena: Send + Sync {
+    /// Empty until it has been opened. It begins a cache line.
+    fn part(&self, number: usize) -> &[AtomicU64];
+
+    /// Makes a part of zeros, unless it is open already. Returns false if there is no room.
+    fn open(&self, number: usize, words: usize) -> bool;
+}
+
+pub(crate) struct Heap([OnceLock<Box<[AtomicU64]>>; PARTS]);
+
+impl Default for Heap {
+    fn default() -> Self {
+        Self([const { OnceLock::new() }; PARTS])
+    }
+}
+
+impl Arena for Heap {
+    fn part(&self, number: usize) -> &[AtomicU64] {
+        let Some(words) = self.0[number].get() else { return &[] };
+        &words[words.as_ptr().align_offset(LINE_BYTES)..][..words.len() - LINE_BYTES / 8]
+    }
+
+    fn open(&self, number: usize, words: usize) -> bool {
+        // An allocator that is asked for alignment too writes every page, where the kernel would zero each on first use.
+        // SAFETY: zeros are a valid atomic.
+        self.0[number].get_or_init(|| unsafe { Box::new_zeroed_slice(words + LINE_BYTES / 8).assume_init() });
+        true
+    }
+}
+
+/// An arena, with the addresses of its parts at hand.
+pub(crate) struct Directory {
+    known: [OnceLock<NonNull<[AtomicU64]>>; PARTS],
+    arena: std::sync::Arc<dyn Arena>,
+}
+
+// SAFETY: the pointers are to atomics that the arena owns.
+unsafe impl Send for Directory {}
+unsafe impl Sync for Directory {}
+
+impl Directory {
+    pub fn new(arena: std::sync::Arc<dyn Arena>) -> Self {
+        Self { known: [const { OnceLock::new() }; PARTS], arena }
+    }
+
+    /// The part must be open.
+    #[inline]
+    pub fn part(&self, number: usize) -> &[AtomicU64] {
+        let part = self.known[number].get_or_init(|| self.arena.part(number).into());
+        // SAFETY: it was lent for as long as the arena is shared, which is as long as this lives.
+        unsafe { part.as_ref() }
+    }
+
+    pub fn open(&self, number: usize, words: usize) -> bool {
+        self.arena.open(number, words)
+    }
+}
+
+/// Starts to read a cache line that is about to be needed, so that the waits for several overlap.
+#[inline]
+pub(crate) fn prefetch(word: &AtomicU64) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has the instruction, and it only hints.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(word.as_ptr().cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    std::hint::black_box(word.load(std::sync::atomic::Ordering::Relaxed));
+}

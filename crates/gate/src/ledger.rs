@@ -1,0 +1,356 @@
+//! Every purge, in five bytes each, for the keys that the index lacks.
+//!
+//! It is a series of volumes, which are hash tables that are filled in turn. An entry has 24 bits of its key, whether it
+//! is soft, and in which of the volume's 128 periods it came. A period has the date of its latest purge. The ledger
+//! grows by a volume, or else forgets its oldest and fills that again.
+//!
+//! The invariant is that no answer is earlier than the key's last purge, wherever a writer was killed. So a period's date
+//! rises before its entries are written, and the floor rises before a volume is cleared and is read after the volumes.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use larkspur_types::{Fingerprint, Purge, Time};
+
+use crate::arena::{Directory, PARTS, prefetch};
+use crate::index::SEGMENTS;
+use crate::lineage::random;
+use crate::rule::{Purged, scatter};
+
+const FIRST_VOLUME: usize = 1 + SEGMENTS;
+pub const MAX_VOLUMES: usize = PARTS - FIRST_VOLUME;
+/// The largest volume is this fraction of the quota. With more, old copies need more looks; with fewer, more is
+/// forgotten at once.
+const SHARES: usize = 14;
+const FIRST_BYTES: usize = 2 << 20;
+const LEAST_BYTES: usize = 4 << 10;
+
+const PERIODS: usize = 128;
+const BUCKET_WORDS: usize = 8;
+/// Of a bucket's sixteen. A look then reads 1.5 buckets, and meets another key's entry once in a million.
+const BUCKET_ENTRIES: usize = 13;
+const KEY_MASK: u64 = (1 << 24) - 1;
+const SOFT: u64 = 1 << 24;
+const PERIOD_SHIFT: u32 = 25;
+const EACH_HALF: u64 = 1 << 32 | 1;
+
+#[repr(C, align(64))]
+pub(crate) struct LedgerHeader {
+    /// A fetch that began before this may have been overtaken by a purge that no volume has.
+    floor: AtomicU64,
+    volumes: AtomicU64,
+    /// One more than the number of the volume that is being filled. Zero until the ledger is opened.
+    current: AtomicU64,
+    /// The same for an empty one that is to follow.
+    spare: AtomicU64,
+    /// Not zero if it last forgot for lack of room.
+    is_cramped: AtomicU64,
+    pub max_bytes: AtomicU64,
+    /// Each volume's latest date.
+    dates: [AtomicU64; MAX_VOLUMES],
+    entries: [AtomicU64; MAX_VOLUMES],
+    editions: [AtomicU64; MAX_VOLUMES],
+}
+
+#[derive(Clone, Copy)]
+pub struct Ledger<'a> {
+    pub(crate) header: &'a LedgerHeader,
+    pub(crate) parts: &'a Directory,
+}
+
+/// For a checkpoint.
+#[derive(Clone, Copy)]
+pub struct Volume<'a> {
+    /// Drawn afresh when it is cleared, and when it is sealed.
+    pub edition: u64,
+    /// It takes no more purges.
+    pub is_sealed: bool,
+    pub date: Time,
+    /// Read them in order. The periods' dates are last, and so are no earlier than any entry that was read.
+    pub words: &'a [AtomicU64],
+}
+
+type Bucket = [AtomicU64; BUCKET_WORDS];
+
+#[derive(Clone, Copy)]
+struct Pages<'a> {
+    buckets: &'a [Bucket],
+    periods: &'a [AtomicU64; PERIODS],
+}
+
+/// Never zero, which is a free entry.
+#[inline]
+fn key_bits(hash: u64) -> u64 {
+    (hash & KEY_MASK).max(1)
+}
+
+/// Whether any entry has these bits of a key. It does not branch.
+#[inline]
+fn has_key(words: &[u64; BUCKET_WORDS], bits: u64) -> bool {
+    let (mask, carries) = (KEY_MASK * EACH_HALF, (KEY_MASK + 1) * EACH_HALF);
+    words.iter().fold(carries, |differ, word| differ & (((word ^ (bits * EACH_HALF)) & mask) + mask))
+        != carries
+}
+
+#[inline]
+fn read(bucket: &Bucket) -> [u64; BUCKET_WORDS] {
+    std::array::from_fn(|place| bucket[place].load(Acquire))
+}
+
+fn entries(words: &[u64; BUCKET_WORDS]) -> impl Iterator<Item = u64> {
+    words.iter().flat_map(|&word| [u64::from(word as u32), word >> 32])
+}
+
+impl<'a> Pages<'a> {
+    fn capacity(self) -> usize {
+        self.buckets.len() * BUCKET_ENTRIES
+    }
+
+    #[inline]
+    fn home(self, hash: u64) -> usize {
+        (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
+    }
+
+    /// A key is in the first of these that had room.
+    #[inline]
+    fn path(self, hash: u64) -> impl Iterator<Item = &'a Bucket> {
+        let (before, after) = self.buckets.split_at(self.home(hash));
+        after.iter().chain(before)
+    }
+
+    /// Returns whether it took a new entry, or `None` if the volume has no room.
+    #[inline]
+    fn record(self, purge: Purge, period: usize) -> Option<bool> {
+        let hash = scatter(purge.fingerprint());
+        let kind = key_bits(hash) | (u64::from(purge.is_soft()) * SOFT);
+        let entry = kind | (period as u64) << PERIOD_SHIFT;
+        for bucket in self.path(hash) {
+            // Two threads may be at it.
+            loop {
+                let words = read(bucket);
+                let same = || entries(&words).position(|old| old & (SOFT | KEY_MASK) == kind);
+                let taken = || entries(&words).map(|old| usize::from(old != 0)).sum();
+                let place = has_key(&words, key_bits(hash)).then(same).flatten().unwrap_or_else(taken);
+                let (Some(&word), shift) = (words.get(place / 2), place % 2 * 32) else { break };
+                let old = u64::from((word >> shift) as u32);
+                let new = word ^ (old ^ old.max(entry)) << shift;
+                let is_ours = old == 0 || old & (SOFT | KEY_MASK) == kind;
+                if is_ours && bucket[place / 2].compare_exchange(word, new, AcqRel, Relaxed).is_ok() {
+                    return Some(old == 0);
+                }
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn look_up(self, hash: u64, purged: &mut Purged) {
+        for words in self.path(hash).map(read) {
+            if has_key(&words, key_bits(hash)) {
+                for entry in entries(&words).filter(|entry| entry & KEY_MASK == key_bits(hash)) {
+                    let before =
+                        if entry & SOFT == 0 { &mut purged.hard_before } else { &mut purged.soft_before };
+                    *before = time(&self.periods[(entry >> PERIOD_SHIFT) as usize]).max(*before);
+                }
+            }
+            if words[BUCKET_WORDS - 1] >> 32 == 0 {
+                return;
+            }
+        }
+    }
+}
+
+#[inline]
+fn time(word: &AtomicU64) -> Time {
+    Time::from_nanos(word.load(Acquire))
+}
+
+/// It writes only if it must, since many cores read the word.
+#[inline]
+pub(crate) fn raise(word: &AtomicU64, to: Time) {
+    if time(word) < to {
+        word.fetch_max(to.as_nanos(), AcqRel);
+    }
+}
+
+fn number_in(word: &AtomicU64) -> Option<usize> {
+    (word.load(Acquire) as usize).checked_sub(1)
+}
+
+impl<'a> Ledger<'a> {
+    #[inline]
+    fn numbers(self) -> std::ops::Range<usize> {
+        0..(self.header.volumes.load(Acquire) as usize).min(MAX_VOLUMES)
+    }
+
+    #[inline]
+    fn pages(self, number: usize) -> Pages<'a> {
+        let (words, periods) = self.parts.part(FIRST_VOLUME + number).split_last_chunk().expect("it is open");
+        Pages { buckets: words.as_chunks().0, periods }
+    }
+
+    pub(crate) fn is_open(self) -> bool {
+        number_in(&self.header.current).is_some()
+    }
+
+    pub(crate) fn is_cramped(self) -> bool {
+        self.header.is_cramped.load(Relaxed) != 0
+    }
+
+    pub(crate) fn bytes(self) -> usize {
+        self.numbers().map(|number| size_of_val(self.parts.part(FIRST_VOLUME + number))).sum()
+    }
+
+    /// It knows every purge that could have overtaken a fetch from this time on.
+    pub fn floor(self) -> Time {
+        time(&self.header.floor)
+    }
+
+    /// Says that any key may have been purged until then.
+    pub fn raise_floor(self, to: Time) {
+        raise(&self.header.floor, to);
+    }
+
+    /// No purge so far has overtaken a fetch that began then.
+    pub(crate) fn latest(self) -> Time {
+        self.numbers().map(|number| time(&self.header.dates[number])).fold(self.floor(), Time::max)
+    }
+
+    /// For [`Self::look_up`] with the same time.
+    pub(crate) fn prefetch(self, keys: &[Fingerprint], since: Time) {
+        for number in self.numbers().filter(|&number| time(&self.header.dates[number]) > since) {
+            let pages = self.pages(number);
+            keys.iter().for_each(|&key| prefetch(&pages.buckets[pages.home(scatter(key))][0]));
+        }
+    }
+
+    /// Dates that are no earlier than the key's last purges. Up to `since` they may be much later.
+    pub(crate) fn look_up(self, key: Fingerprint, since: Time) -> Purged {
+        let mut purged = Purged::default();
+        for number in self.numbers() {
+            match time(&self.header.dates[number]) {
+                date if date <= since => purged.hard_before = purged.hard_before.max(date),
+                _ => self.pages(number).look_up(scatter(key), &mut purged),
+            }
+        }
+        Purged { hard_before: purged.hard_before.max(self.floor()), ..purged }
+    }
+
+    /// Under the tables' shared lock. Returns whether the volume is full.
+    pub(crate) fn record(self, purges: &[Purge], before: Time) -> bool {
+        let Some(number) = number_in(&self.header.current) else {
+            self.raise_floor(before);
+            return false;
+        };
+        let (pages, count) = (self.pages(number), &self.header.entries[number]);
+        purges.iter().for_each(|purge| prefetch(&pages.buckets[pages.home(scatter(purge.fingerprint()))][0]));
+        let period_at = |count: u64| (count as usize * PERIODS / pages.capacity()).min(PERIODS - 1);
+        let period = period_at(count.load(Acquire));
+        raise(&self.header.dates[number], before);
+        // An entry of an earlier period may move to this one.
+        raise(&pages.periods[period], time(&self.header.dates[number]));
+        let mut added = 0;
+        for &purge in purges {
+            match pages.record(purge, period) {
+                Some(is_new) => added += u64::from(is_new),
+                None => self.raise_floor(before),
+            }
+        }
+        let count = count.fetch_add(added, AcqRel) + added;
+        // Another thread may have moved one of these to a later period.
+        pages.periods[period..=period_at(count)].iter().for_each(|date| raise(date, before));
+        count as usize >= pages.capacity()
+    }
+
+    /// Whether so many sixteenths of the volume are taken.
+    pub(crate) fn has_filled(self, sixteenths: usize) -> bool {
+        number_in(&self.header.current).is_some_and(|number| {
+            self.header.entries[number].load(Relaxed) as usize * 16
+                >= self.pages(number).capacity() * sixteenths
+        })
+    }
+
+    /// Has an empty volume ready. It forgets no purge that is younger than `reach` if it can grow instead. That can take
+    /// long, and needs no lock but one against itself.
+    pub(crate) fn prepare(self, reach: Duration) {
+        let LedgerHeader { spare, dates, is_cramped, .. } = self.header;
+        if number_in(spare).is_some() {
+            return;
+        }
+        let current = number_in(&self.header.current);
+        let oldest = self.numbers().filter(|&it| Some(it) != current).min_by_key(|&it| time(&dates[it]));
+        let is_needed = |date| date != Time::ZERO && self.latest() - date < reach;
+        let is_needed = oldest.is_none_or(|oldest| is_needed(time(&dates[oldest])));
+        let added = is_needed.then(|| self.add_volume(self.next_bytes()? / 8)).flatten();
+        if let (None, Some(oldest)) = (added, oldest) {
+            self.forget(oldest);
+        }
+        is_cramped.store(u64::from(is_needed && added.is_none()), Relaxed);
+        spare.store(added.or(oldest).map_or(0, |number| number as u64 + 1), Release);
+    }
+
+    /// It trebles until its volumes are of the largest size.
+    fn next_bytes(self) -> Option<usize> {
+        let (bytes, most) = (self.bytes(), self.header.max_bytes.load(Relaxed) as usize);
+        let wanted = (2 * bytes).max(FIRST_BYTES).min(most / SHARES).max(LEAST_BYTES);
+        Some(wanted.min(most.saturating_sub(bytes)) / LEAST_BYTES * LEAST_BYTES).filter(|&it| it > wanted / 4)
+    }
+
+    fn add_volume(self, words: usize) -> Option<usize> {
+        let number = self.numbers().end;
+        (number < MAX_VOLUMES && self.parts.open(FIRST_VOLUME + number, words)).then(|| {
+            self.header.editions[number].store(random(), Release);
+            self.header.volumes.store(number as u64 + 1, Release);
+            number
+        })
+    }
+
+    fn forget(self, number: usize) {
+        self.raise_floor(time(&self.header.dates[number]));
+        self.header.editions[number].store(random(), Release);
+        self.header.dates[number].store(0, Release);
+        self.parts.part(FIRST_VOLUME + number).iter().for_each(|word| word.store(0, Release));
+        self.header.entries[number].store(0, Release);
+    }
+
+    /// Seals the volume and goes on to the spare, if there is one. Under the tables' exclusive lock.
+    pub(crate) fn turn(self) {
+        if let spare @ 1.. = self.header.spare.swap(0, AcqRel) {
+            number_in(&self.header.current).inspect(|&it| self.header.editions[it].store(random(), Release));
+            self.header.current.store(spare, Release);
+        }
+    }
+
+    /// Those that have purges. Under the tables' shared lock.
+    pub(crate) fn volumes(self) -> Vec<Volume<'a>> {
+        let volumes = self.numbers().map(|number| Volume {
+            edition: self.header.editions[number].load(Acquire),
+            is_sealed: number_in(&self.header.current) != Some(number),
+            date: time(&self.header.dates[number]),
+            words: self.parts.part(FIRST_VOLUME + number),
+        });
+        volumes.filter(|volume| volume.date != Time::ZERO).collect()
+    }
+
+    /// For a gate that nobody uses yet: the memory of its volume of this number, if there is room. Several threads may
+    /// each fill one, and then [`Self::shelve`] is called for each in order.
+    pub fn blank_volume(self, number: usize, words: usize) -> Option<&'a [AtomicU64]> {
+        let is_open =
+            number < MAX_VOLUMES && words >= LEAST_BYTES / 8 && self.parts.open(FIRST_VOLUME + number, words);
+        is_open.then(|| self.parts.part(FIRST_VOLUME + number))
+    }
+
+    /// Takes the next such volume into use. It has an edition if it was sealed.
+    pub fn shelve(self, edition: Option<u64>) {
+        let number = self.add_volume(0).expect("the volume has been opened");
+        let pages = self.pages(number);
+        pages.periods.iter().for_each(|date| raise(&self.header.dates[number], time(date)));
+        if let Some(edition) = edition {
+            return self.header.editions[number].store(edition, Release);
+        }
+        let taken = pages.buckets.iter().map(|it| entries(&read(it)).filter(|&entry| entry != 0).count());
+        self.header.entries[number].store(taken.sum::<usize>() as u64, Release);
+        self.header.current.store(number as u64 + 1, Release);
+    }
+}

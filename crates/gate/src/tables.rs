@@ -1,0 +1,349 @@
+//! All that a gate knows of purges: the index, and behind it the ledger. Every kind of cache uses these.
+//!
+//! The invariant is that the dates given for a key are no earlier than its last purges, as far as any copy is concerned.
+//! A key that enters the index takes its dates from the ledger, and one that leaves is answered by the ledger. So a key
+//! may enter late, or leave at any time, and a stamp names no place in either.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_types::{Fingerprint, Purge, Time};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+
+use crate::arena::{Arena, Directory};
+use crate::index::{BATCH, Index, IndexHeader};
+use crate::ledger::{Ledger, LedgerHeader, Volume, raise};
+use crate::lineage::Lineage;
+use crate::rule::{Fetched, Purged, Verdict};
+use crate::slot::Tenancy;
+
+/// The ledger reaches back this far, for readers who spell a copy's URL in another way.
+const REACH: Duration = Duration::from_hours(26);
+/// So many of a copy's keys are looked up together.
+const KEYS_AT_ONCE: usize = 16;
+
+/// The most memory that the tables may grow to.
+#[derive(Clone, Copy, Debug)]
+pub struct Quota {
+    pub index_bytes: usize,
+    pub ledger_bytes: usize,
+}
+
+impl Default for Quota {
+    /// Seven million keys and 780 million purges. With the rest of a shared gate it is under 4 GiB.
+    fn default() -> Self {
+        Self { index_bytes: 288 << 20, ledger_bytes: 3700 << 20 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Occupancy {
+    pub indexed_keys: usize,
+    pub bytes: usize,
+    /// How often a copy was older than all that the ledger has had room for.
+    pub shortfalls: u64,
+}
+
+#[repr(C, align(64))]
+struct TablesHeader {
+    /// The last date at which a late purge was applied as a soft one.
+    late_until: AtomicU64,
+    /// The soft date of the key of [`Purge::CHECK_ALL`], which every copy carries.
+    checked_before: AtomicU64,
+    lineage: Lineage,
+    shortfalls: AtomicU64,
+    index: IndexHeader,
+    ledger: LedgerHeader,
+}
+
+/// Any process may read them, and one may write. Their times are the gate's own: see [`Lineage`].
+pub struct Tables {
+    parts: Directory,
+    /// Shared to record purges, so that threads which do so never wait for each other. Exclusive to move keys.
+    layout: RwLock<()>,
+    /// Held while a volume is prepared.
+    preparing: Mutex<()>,
+}
+
+/// The right to add and remove keys. Purges wait meanwhile.
+pub struct Editor<'a> {
+    tables: &'a Tables,
+    _layout: RwLockWriteGuard<'a, ()>,
+}
+
+/// Calls `take` with as many at a time as [`Tables::record`] takes.
+#[inline]
+pub fn in_batches(purges: impl IntoIterator<Item = Purge>, mut take: impl FnMut(&[Purge])) {
+    let (mut purges, mut batch) = (purges.into_iter(), ArrayVec::<_, BATCH>::new());
+    loop {
+        batch.extend(purges.by_ref().take(BATCH));
+        if batch.is_empty() {
+            return;
+        }
+        take(&batch);
+        batch.clear();
+    }
+}
+
+impl Tables {
+    /// An arena that has no parts yet gives empty ones, and `None` if it has no room.
+    pub fn new(arena: Arc<dyn Arena>) -> Option<Self> {
+        let words = size_of::<TablesHeader>() / 8;
+        let is_sound = arena.open(0, words)
+            && arena.part(0).len() == words
+            && arena.part(0).as_ptr().cast::<TablesHeader>().is_aligned();
+        is_sound.then(|| Self {
+            parts: Directory::new(arena),
+            layout: RwLock::new(()),
+            preparing: Mutex::new(()),
+        })
+    }
+
+    #[inline]
+    fn header(&self) -> &TablesHeader {
+        // SAFETY: `new` has checked its size and alignment, and it is made of atomics alone.
+        unsafe { &*self.parts.part(0).as_ptr().cast() }
+    }
+
+    #[inline]
+    fn index(&self) -> Index<'_> {
+        Index { header: &self.header().index, parts: &self.parts }
+    }
+
+    #[inline]
+    pub fn ledger(&self) -> Ledger<'_> {
+        Ledger { header: &self.header().ledger, parts: &self.parts }
+    }
+
+    #[inline]
+    pub fn lineage(&self) -> &Lineage {
+        &self.header().lineage
+    }
+
+    /// What they have already stays. Shortfalls are counted afresh.
+    pub fn set_quota(&self, quota: Quota) {
+        self.header().shortfalls.store(0, Relaxed);
+        self.header().index.max_bytes.store(quota.index_bytes as u64, Relaxed);
+        self.header().ledger.max_bytes.store(quota.ledger_bytes as u64, Relaxed);
+    }
+
+    /// Until then it keeps no purges, which will do while the index has the keys of every copy. Returns false if there
+    /// is no room.
+    pub fn open_ledger(&self) -> bool {
+        if !self.ledger().is_open() {
+            self.edit().open_ledger();
+        }
+        self.ledger().is_open()
+    }
+
+    /// Takes one batch, [as late purges are applied](crate::Gate::apply_late).
+    pub fn record(&self, purges: &[Purge], drop_by: Time, heard_by: Time) {
+        let before = drop_by.max(heard_by) + Duration::from_nanos(1);
+        if drop_by < heard_by {
+            raise(&self.header().late_until, heard_by);
+        }
+        if purges.iter().fold(false, |found, &purge| found | (purge == Purge::CHECK_ALL)) {
+            raise(&self.header().checked_before, before);
+        }
+        // It goes ahead of a waiting editor, which may be waiting for a thread of low priority.
+        let layout = self.layout.read_recursive();
+        let is_full = self.ledger().record(purges, before);
+        self.index().record(purges, drop_by, heard_by);
+        drop(layout);
+        if is_full {
+            self.prepare_volume();
+            let _editor = self.edit();
+            if self.ledger().has_filled(16) {
+                self.turn_volume();
+            }
+        }
+    }
+
+    /// The same, for keys that count as purged once the index lacks them.
+    pub fn record_if_indexed(&self, purges: &[Purge], drop_by: Time, heard_by: Time) {
+        let _layout = self.layout.read_recursive();
+        self.index().record(purges, drop_by, heard_by);
+    }
+
+    fn prepare_volume(&self) {
+        let _preparing = self.preparing.lock();
+        if self.ledger().has_filled(15) || !self.ledger().is_open() {
+            // Copies of any age rely on the ledger once the index is crowded.
+            self.ledger().prepare(if self.is_crowded() { Duration::MAX } else { REACH });
+        }
+    }
+
+    /// Call it with an editor.
+    fn turn_volume(&self) {
+        let _preparing = self.preparing.lock();
+        self.ledger().turn();
+    }
+
+    /// Gets memory ready that will soon be needed, so that no purge waits for that.
+    pub fn prepare(&self) {
+        self.index().prepare();
+        self.prepare_volume();
+    }
+
+    /// Whether a new key takes the place of another.
+    pub fn is_crowded(&self) -> bool {
+        self.index().is_crowded()
+    }
+
+    pub fn edit(&self) -> Editor<'_> {
+        Editor { tables: self, _layout: self.layout.write() }
+    }
+
+    pub fn try_edit(&self) -> Option<Editor<'_>> {
+        Some(Editor { tables: self, _layout: self.layout.try_write()? })
+    }
+
+    /// The key's dates, if the index has it. It stays there for this reason too.
+    #[inline]
+    pub fn indexed(&self, key: Fingerprint, tenancy: Option<Tenancy>) -> Option<Purged> {
+        let (slot, purged) = self.index().get(key)?;
+        tenancy.inspect(|&tenancy| slot.enter(tenancy));
+        Some(purged)
+    }
+
+    /// The key's dates by the ledger, which rounds them up. Up to `since` they may be much too late.
+    pub fn unindexed(&self, key: Fingerprint, since: Time) -> Purged {
+        self.ledger().prefetch(&[key], since);
+        self.ledger().look_up(key, since)
+    }
+
+    /// Call it when the ledger has ruled out a copy of this age.
+    pub fn count_any_shortfall(&self, body_began: Time) {
+        if body_began < self.ledger().floor() && self.ledger().is_cramped() {
+            self.header().shortfalls.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// What the purges say of a copy. `refine` is given each key that the index lacks, and may improve on the ledger's dates.
+    #[inline]
+    pub fn judge(
+        &self,
+        copy: Fetched,
+        keys: &[Fingerprint],
+        tenancy: Option<Tenancy>,
+        refine: impl Fn(Fingerprint, Purged) -> Purged,
+    ) -> Verdict {
+        let everything = Purged { soft_before: self.checked_before(), ..Purged::default() };
+        let mut verdict = self.judge_key(copy, everything);
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            self.index().prefetch(keys);
+            let mut lacking = ArrayVec::<_, KEYS_AT_ONCE>::new();
+            for &key in keys {
+                match self.indexed(key, tenancy) {
+                    Some(purged) => verdict = verdict.or_worse(self.judge_key(copy, purged)),
+                    None => lacking.push(key),
+                }
+            }
+            if !lacking.is_empty() && verdict != Verdict::Refetch {
+                self.ledger().prefetch(&lacking, copy.body_began);
+                for &key in &lacking {
+                    let purged = refine(key, self.ledger().look_up(key, copy.body_began));
+                    verdict = verdict.or_worse(self.judge_key(copy, purged));
+                }
+                if verdict == Verdict::Refetch {
+                    self.count_any_shortfall(copy.body_began);
+                }
+            }
+        }
+        verdict
+    }
+
+    #[inline]
+    pub fn judge_key(&self, copy: Fetched, purged: Purged) -> Verdict {
+        purged.judge(copy, || Time::from_nanos(self.header().late_until.load(Acquire)))
+    }
+
+    /// No later than the first soft purge that a copy has not answered. `None` if there is none.
+    pub fn soft_purged_since(&self, validated: Time, keys: &[Fingerprint]) -> Option<Time> {
+        let since = |&key: &Fingerprint| match self.index().get(key) {
+            Some((_, purged)) if purged.soft_before <= validated => None,
+            Some((slot, purged))
+                if slot.earlier_soft() <= validated && slot.read() == Some((key, purged)) =>
+            {
+                Some(purged.soft_before - Duration::from_nanos(1))
+            }
+            Some(_) => Some(validated),
+            None => (validated < self.unindexed(key, validated).soft_before).then_some(validated),
+        };
+        keys.iter().filter_map(since).chain((validated < self.checked_before()).then_some(validated)).min()
+    }
+
+    /// Every copy that was last validated before this is to be checked.
+    #[inline]
+    pub fn checked_before(&self) -> Time {
+        Time::from_nanos(self.header().checked_before.load(Acquire))
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        Occupancy {
+            indexed_keys: self.index().keys(),
+            bytes: self.index().bytes() + self.ledger().bytes(),
+            shortfalls: self.header().shortfalls.load(Relaxed),
+        }
+    }
+
+    /// For a checkpoint: each slot of the index, as its key and [`Purged::to_words`]. The key of a free one is zero.
+    pub fn slots(&self) -> impl Iterator<Item = [u64; 3]> {
+        let row = |(key, purged): (Fingerprint, Purged)| {
+            [key.to_bits() | 1, purged.to_words()[0], purged.to_words()[1]]
+        };
+        self.index().tenants().map(move |tenant| tenant.map_or([0; 3], row))
+    }
+
+    /// For a checkpoint.
+    pub fn volumes(&self) -> Vec<Volume<'_>> {
+        let _layout = self.layout.read_recursive();
+        self.ledger().volumes()
+    }
+
+    /// Fills an empty index from a checkpoint that ended then.
+    pub fn restore(&self, slots: &[[u64; 3]], checked_before: Time, ended: Time) {
+        raise(&self.header().checked_before, checked_before);
+        raise(&self.header().late_until, ended);
+        let (_editor, taken) = (self.edit(), slots.iter().filter(|slot| slot[0] != 0));
+        self.index().reserve(taken.clone().count(), slots.len());
+        for &[key, hard, soft] in taken {
+            self.index().restore(Fingerprint::from_hash(key), Purged::from_words([hard, soft]));
+        }
+    }
+}
+
+impl Editor<'_> {
+    fn open_ledger(&self) {
+        if !self.tables.ledger().is_open() {
+            self.tables.prepare_volume();
+            self.tables.turn_volume();
+        }
+    }
+
+    /// Has the index keep a key. If it is new, `refine` may improve on the ledger's dates.
+    pub fn admit(&self, key: Fingerprint, tenancy: Tenancy, refine: impl FnOnce(Purged) -> Purged) {
+        let (index, ledger) = (self.tables.index(), self.tables.ledger());
+        if self.tables.indexed(key, Some(tenancy)).is_some() {
+            return;
+        }
+        // While the ledger is shut the index has lost no key, so no copy has this one.
+        let purged =
+            if ledger.is_open() { refine(self.tables.unindexed(key, Time::ZERO)) } else { Purged::default() };
+        index.grow();
+        if !index.has_room(key) {
+            self.open_ledger();
+        }
+        // The ledger cannot stand in for such a key. Once that is cramped too, old copies must give way.
+        index
+            .insert(key, purged, tenancy, |dates| dates.hard_before < ledger.floor() && !ledger.is_cramped());
+    }
+
+    /// Undoes [`Tenancy::Held`].
+    pub(crate) fn release(&self, key: Fingerprint) {
+        self.tables.index().release(key);
+    }
+}

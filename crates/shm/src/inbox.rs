@@ -1,0 +1,107 @@
+//! What a cache's workers ask of the agent, which alone writes the tables.
+//!
+//! An errand may be lost, as when the agent is away or a worker is killed. A key that is not indexed is answered by the
+//! ledger. A purge shows among the pending ones from before it is posted until after it is applied.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+
+use larkspur_types::{Fingerprint, Purge, Time};
+use rustc_hash::FxBuildHasher;
+
+const ENTRIES: usize = 1 << 16;
+const CELLS: usize = 1 << 14;
+const IS_PURGE: u64 = 1 << 63;
+
+#[derive(Clone, Copy)]
+pub enum Errand {
+    /// A copy has this key.
+    Index(Fingerprint),
+    /// Of a key that only this server knows.
+    Purge(Purge, Time),
+}
+
+#[repr(C, align(64))]
+pub struct Inbox {
+    /// How many entries have ever been given out, and taken.
+    head: AtomicU64,
+    tail: AtomicU64,
+    /// Two words, and a hash of them and of the entry's number.
+    entries: [[AtomicU64; 3]; ENTRIES],
+    /// For the keys that share a cell: how many purges are pending, and the latest date of any.
+    pending: [[AtomicU64; 2]; CELLS],
+}
+
+fn seal(number: u64, first: u64, second: u64) -> u64 {
+    FxBuildHasher.hash_one((number + 1, first, second))
+}
+
+impl Inbox {
+    fn cell(&self, key: Fingerprint) -> &[AtomicU64; 2] {
+        &self.pending[(key.to_bits() >> 1) as usize % CELLS]
+    }
+
+    pub fn post(&self, errand: Errand) {
+        let (first, second) = match errand {
+            Errand::Index(key) => (key.to_bits(), 0),
+            Errand::Purge(purge, issued_by) => {
+                let [count, date] = self.cell(purge.fingerprint());
+                date.fetch_max(issued_by.as_nanos(), AcqRel);
+                count.fetch_add(1, AcqRel);
+                (u64::from_le_bytes(purge.to_bytes()), issued_by.as_nanos() | IS_PURGE)
+            }
+        };
+        let next = |head: u64| (head < self.tail.load(Acquire) + ENTRIES as u64).then_some(head + 1);
+        if let Ok(number) = self.head.fetch_update(AcqRel, Acquire, next) {
+            let words = self.entries[number as usize % ENTRIES].iter();
+            words
+                .zip([first, second, seal(number, first, second)])
+                .for_each(|(word, new)| word.store(new, Release));
+        }
+    }
+
+    /// No earlier than the date of any purge of the key that the agent has yet to apply. Ask before the tables.
+    pub fn pending(&self, key: Fingerprint) -> Option<Time> {
+        let [count, date] = self.cell(key);
+        (count.load(Acquire) > 0).then(|| Time::from_nanos(date.load(Acquire)))
+    }
+
+    /// Says that a purge which was taken has been applied.
+    pub fn settle(&self, key: Fingerprint) {
+        self.cell(key)[0].fetch_sub(1, AcqRel);
+    }
+
+    /// The number of the next entry to be given out.
+    pub fn head(&self) -> u64 {
+        self.head.load(Acquire)
+    }
+
+    pub fn has_any_before(&self, number: u64) -> bool {
+        self.tail.load(Relaxed) < number
+    }
+
+    /// For one thread at a time. It stops at an entry that is half written, unless its number is below `overdue`.
+    pub fn take(&self, overdue: u64) -> Option<Errand> {
+        loop {
+            let number = Some(self.tail.load(Relaxed)).filter(|&tail| tail < self.head())?;
+            let [first, second, hash] =
+                self.entries[number as usize % ENTRIES].each_ref().map(|it| it.load(Acquire));
+            let is_whole = hash == seal(number, first, second);
+            if !is_whole && number >= overdue {
+                return None;
+            }
+            self.tail.store(number + 1, Release);
+            let (purge, time) =
+                (Purge::from_bytes(first.to_le_bytes()), Time::from_nanos(second & !IS_PURGE));
+            if is_whole {
+                let is_purge = second & IS_PURGE != 0;
+                return Some(if is_purge {
+                    Errand::Purge(purge, time)
+                } else {
+                    Errand::Index(purge.fingerprint())
+                });
+            }
+        }
+    }
+}
