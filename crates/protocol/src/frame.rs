@@ -1,3 +1,4 @@
+use std::any::Any;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +11,14 @@ use crate::position::{Position, Positions};
 pub trait PayloadPool: Send + Sync {
     /// Returns the same bytes as the frame has.
     fn share(&self, frame: FrameRef<'_>) -> Arc<[u8]>;
+
+    /// Returns the page of history that another edge has offered under this number, or else this one.
+    fn share_page(
+        &self,
+        stream: u8,
+        number: u64,
+        page: Arc<dyn Any + Send + Sync>,
+    ) -> Arc<dyn Any + Send + Sync>;
 
     /// Returns the same bytes.
     fn share_chunk(&self, chunk: Bytes) -> Bytes;

@@ -88,7 +88,7 @@ impl<'run> Environment<'run> {
             ),
             cores: Cores::default(),
             random: fastrand::Rng::with_seed(mix(seed, 2)),
-            payloads: Default::default(),
+            payloads: Payloads::new(shared.pages.clone()).into(),
             meter: Meter::new(plan, nodes.iter().copied()),
             record: Record::default(),
             audit: Verdict::default(),

@@ -1,23 +1,39 @@
-//! One copy of each recent frame's purges, and of each chunk, for all the edges of a city. They would otherwise fill memory.
+//! One copy of each recent frame's purges, and of each chunk, for all the edges of a shard, and one of each page of
+//! history for the whole world. They would otherwise fill memory.
 
-use std::sync::Arc;
+use std::any::Any;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use larkspur_protocol::{FrameRef, PayloadPool};
+use larkspur_protocol::{FrameRef, MAX_INTAKES, PayloadPool};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 /// A city's edges get a frame within moments of each other.
 const SLOTS: usize = 4096;
 
+type Page = dyn Any + Send + Sync;
+/// A page, with its number.
+type PageSlot = Mutex<Option<(u64, Weak<Page>)>>;
+
+#[derive(Clone)]
+pub struct Pages(Arc<[PageSlot]>);
+
+impl Default for Pages {
+    fn default() -> Self {
+        Self((0..MAX_INTAKES * SLOTS).map(|_| Mutex::default()).collect())
+    }
+}
+
 pub struct Payloads {
+    pages: Pages,
     frames: Mutex<Vec<Arc<[u8]>>>,
     chunks: Mutex<FxHashSet<Bytes>>,
 }
 
-impl Default for Payloads {
-    fn default() -> Self {
-        Self { frames: Mutex::new(vec![Arc::default(); SLOTS]), chunks: Mutex::default() }
+impl Payloads {
+    pub fn new(pages: Pages) -> Self {
+        Self { pages, frames: Mutex::new(vec![Arc::default(); SLOTS]), chunks: Mutex::default() }
     }
 }
 
@@ -29,6 +45,16 @@ impl PayloadPool for Payloads {
             *kept = frame.payload.0.into();
         }
         kept.clone()
+    }
+
+    fn share_page(&self, stream: u8, number: u64, page: Arc<Page>) -> Arc<Page> {
+        let slot = &self.pages.0[(number as usize * MAX_INTAKES + usize::from(stream)) % self.pages.0.len()];
+        let mut slot = slot.lock();
+        let known = slot.as_ref().filter(|(known, _)| *known == number).and_then(|(_, page)| page.upgrade());
+        known.unwrap_or_else(|| {
+            *slot = Some((number, Arc::downgrade(&page)));
+            page
+        })
     }
 
     fn share_chunk(&self, chunk: Bytes) -> Bytes {

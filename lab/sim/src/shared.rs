@@ -10,6 +10,7 @@ use larkspur_types::Fingerprint;
 
 use crate::Bug;
 use crate::audit::AcknowledgedFrames;
+use crate::payloads::Pages;
 use crate::shards::Place;
 use crate::table::Tables;
 
@@ -25,6 +26,7 @@ pub struct Shared<'plan> {
     pub publisher_keys: Vec<[PublisherKeys; 2]>,
     pub fingerprinter: Fingerprinter,
     pub tables: Tables,
+    pub pages: Pages,
     /// Written only between rounds.
     pub acknowledged: RwLock<AcknowledgedFrames>,
 }
@@ -61,6 +63,7 @@ impl<'plan> Shared<'plan> {
             publisher_keys,
             fingerprinter,
             tables: Tables::default(),
+            pages: Pages::default(),
             acknowledged: AcknowledgedFrames::new(plan.world.intakes().len()).into(),
         })
     }

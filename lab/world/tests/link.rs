@@ -11,7 +11,10 @@ struct Network {
 impl Network {
     /// With one fault, from the first millisecond for 1,000 s.
     fn with(fields: &str) -> Self {
-        let world = World::built_in();
+        Self::of(World::built_in(), fields)
+    }
+
+    fn of(world: World, fields: &str) -> Self {
         let mut links = Links::new(&world, 7);
         links.add(&format!(r#"{{"at_ms": 1, "for_ms": 1e6, "fault": {fields}}}"#).parse().unwrap()).unwrap();
         Self { world, links, random: fastrand::Rng::with_seed(1) }
@@ -105,4 +108,27 @@ fn a_queue_sends_at_its_rate_and_drops_when_full() {
     let mut queue = Queue::default();
     let sent: Vec<u64> = (0..100).filter_map(|_| queue.admit(0, 972, mbit_s)).collect();
     assert_eq!(sent, (1..=51).map(|ms| ms * MS).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_delay_between_two_places_leaves_every_other_path_alone() {
+    let network = Network::with(r#""delay", "where": "as", "to": "eu", "ms": 40"#);
+    let added_ms = |[from, to]: [&str; 2]| {
+        let delay_ms =
+            |at_ns| network.links.quality(network.node(from), network.node(to), 100, at_ns).delay_ms;
+        (delay_ms(MS) - delay_ms(0)).round()
+    };
+    let paths =
+        [["tokyo", "paris"], ["paris", "tokyo"], ["tokyo", "dallas"], ["cairo", "paris"], ["tokyo", "osaka"]];
+    assert_eq!(paths.map(added_ms), [40.0, 40.0, 0.0, 0.0, 0.0]);
+}
+
+#[test]
+fn a_bursty_site_loses_as_much_as_any_other_but_in_spells() {
+    let world = World::built_in().uneven(400, None, 1).unwrap();
+    let (site, burst_ms) = world.cities().iter().find_map(|it| Some((it.id.clone(), it.burst_ms?))).unwrap();
+    let losses = Network::of(world, r#""loss", "where": "all", "percent": 10"#).losses("tokyo", &site);
+    let spells = losses.windows(2).filter(|pair| pair == &[false, true]).count();
+    assert!((share(&losses) - 0.1).abs() < 0.015);
+    assert!((share(&losses) * losses.len() as f64 / spells as f64 / burst_ms - 1.0).abs() < 0.15);
 }

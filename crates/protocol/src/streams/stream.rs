@@ -202,7 +202,7 @@ impl Stream {
         }
         let frame = pool.map_or_else(|| frame.owned(), |pool| frame.with(pool.share(frame)));
         if is_fresh || self.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
-            self.history.insert(frame.clone(), tip.link);
+            self.history.insert(frame.clone(), tip.link, pool);
         } else {
             self.history.raise_floor(frame.position);
         }

@@ -56,6 +56,26 @@ fn a_delay_excuses_only_the_limits_that_the_fastest_path_exceeds() {
 }
 
 #[test]
+fn a_limit_that_follows_the_floor_leaves_out_no_purge_for_its_distance() {
+    // Frankfurt is 52 ms from Washington.
+    for (added_ms, latency_ms, misses) in
+        [(1, 149.0, 0), (1, 151.0, 1), (95, 156.0, 0), (95, 158.0, 1), (200, 260.0, 0), (200, 264.0, 1)]
+    {
+        let mut story =
+            Story::with("over_floor_ms = 10", &[&format!("fault='delay', where='eu', ms={added_ms}")]);
+        story.purge(INTAKE, 1.0);
+        story.apply(FAR, 1.001 + latency_ms / 1e3);
+        story.apply("all", 1.101);
+        assert_eq!(story.verdict("fast").1, misses, "{latency_ms} ms, with {added_ms} added");
+        let site = story.report().latency.cities.into_iter().find(|it| it.city == "frankfurt").unwrap();
+        assert!(
+            (site.over_own_floor_ms.0 - (latency_ms - 52.0 - f64::from(added_ms))).abs() < 1.5,
+            "{site:?}"
+        );
+    }
+}
+
+#[test]
 fn a_cap_excuses_only_if_it_cannot_carry_twice_the_purges() {
     // 20,000 purges a second are 1.28 Mbit/s.
     for (place, mbit_s, server, misses) in [

@@ -58,8 +58,12 @@ fn known_issue_a_third_intakes_slow_clock_dates_the_purges_of_wiped_ones_late() 
 #[test]
 #[should_panic(expected = "a receipt outlasts its bound")]
 fn known_issue_a_slow_intake_clock_makes_receipts_outlast_the_lowest_bound() {
-    let trial = Trial::lasting(20).bounds_s(&[2]).lossy(0.0..20.0).cut_off(10.0..20.0, &["washington"]);
-    let trial = trial.args(|args| (args.servers, args.intakes) = (Some(6), vec!["washington".into()]));
-    let run = trial.fault("clock_rate", 0.0..20.0, "where = 'washington-intake', ppm = -83333").run();
-    assert_eq!(run.is_safe().report.checks["receipt-time"].violations, 0, "a receipt outlasts its bound");
+    for seed in 0..8 {
+        let trial = Trial::lasting(20).bounds_s(&[2]).lossy(0.0..20.0).cut_off(10.0..20.0, &["washington"]);
+        let trial = trial.args(|args| {
+            (args.seed, args.servers, args.intakes) = (seed, Some(6), vec!["washington".into()])
+        });
+        let run = trial.fault("clock_rate", 0.0..20.0, "where = 'washington-intake', ppm = -83333").run();
+        assert_eq!(run.is_safe().report.checks["receipt-time"].violations, 0, "a receipt outlasts its bound");
+    }
 }

@@ -7,6 +7,7 @@ mod chaos;
 mod clocks;
 mod edges;
 mod known_issues;
+mod large;
 mod liars;
 mod origins;
 mod recovery;

@@ -1,0 +1,26 @@
+//! The large world at small sizes, and what lets the simulator hold it.
+
+use larkspur_scenario::{Args, Plan};
+
+use crate::trial::Run;
+
+/// One city has nearly all the servers, and the table is large enough to be handed out.
+fn one_large_city(group: Option<usize>, threads: usize) -> Run {
+    let (servers, cities, seconds, rate, settle) = (Some(260), Some(4), Some(1.0), Some(2000.0), Some(0.0));
+    let args = Args { servers, cities, seconds, rate, settle, group, ..Args::scenario("large") };
+    Run::of(Plan::new(&args).unwrap(), threads)
+}
+
+/// With no stalls, all that a `group` does is to keep each city in one shard.
+#[test]
+fn a_city_in_several_shards_replays_exactly_and_fares_as_a_whole_one_does() {
+    let [cut, again, whole] =
+        [(None, 1), (None, 3), (Some(2), 1)].map(|(group, threads)| one_large_city(group, threads));
+    assert!(cut.plan.world.cities().iter().any(|city| city.servers > 200));
+    assert!(cut.report.to_json() == again.report.to_json() && cut.outcome.summary == again.outcome.summary);
+    let [cut, whole] = [cut.report, whole.report];
+    assert!(cut.is_safe() && cut.harness.warnings.is_empty(), "{cut}");
+    assert!((cut.latency.latency_ms.p50.0 - whole.latency.latency_ms.p50.0).abs() < 2.0, "{cut}{whole}");
+    let bytes = cut.wide_area_bytes_per_purge_per_city.0 / whole.wide_area_bytes_per_purge_per_city.0;
+    assert!((0.85..1.15).contains(&bytes), "{cut}{whole}");
+}
