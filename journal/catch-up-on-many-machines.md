@@ -40,3 +40,8 @@ It is no longer an idle network. The slowest machines are in Frankfurt and Londo
 1. Let any member on an idle host fetch for its city, so that the way in does not lie on the feeders.
 2. Share chunks inside a host through one file, so that a host takes one copy by construction and not by turns.
 3. Make the simulator charge a machine's cores for the tunnel at the measured rate, with uneven machines, until it shows these runs' four copies. It says 11 s today.
+
+## The next question
+
+`benchmarks/catch-up/machines.py` shows a tail of 27.5 s on five one-core namespaces, and 11 s since 947c358d. Its load is a guess at what the real machines had.
+So: does that mend hold on the same 56 real machines' kind, and what really takes their cores at the heal? Only the real tunnel and hypervisor can say. If it holds, the second question follows.
