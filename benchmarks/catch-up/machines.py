@@ -82,7 +82,7 @@ def run_machine(number: int, cores: list[int], load: float, commands: list[list[
     while any(part.poll() is None for part in parts):
         until = time.monotonic() + 0.5
         while time.monotonic() < until:
-            select.select([device, wire], [], [], 0.1)
+            select.select([device, wire.fileno()], [], [], 0.1)
             # The twentieth byte of an IPv4 packet ends its destination.
             pass_on(
                 lambda: os.read(device, 2048), lambda it: wire.sendto(it, ("127.0.0.1", TUNNEL_PORT + it[19]))

@@ -32,10 +32,12 @@ impl ChunkName {
     }
 
     /// The first position of `span` in each chunk that it touches.
-    pub(crate) fn each_in(stream: u8, span: Span) -> impl Iterator<Item = Self> {
-        let name =
-            move |after: Position| (after < span.through).then(|| Self { stream, position: after.next() });
-        std::iter::successors(name(span.after), move |last| name(last.whole().through))
+    pub(crate) fn each_in(stream: u8, span: Span) -> impl DoubleEndedIterator<Item = Self> {
+        let end = if span.is_empty() { 0 } else { span.through.0.div_ceil(CHUNK_FRAMES) };
+        (span.after.0 / CHUNK_FRAMES..end).map(move |chunk| Self {
+            stream,
+            position: span.after.max(Position(chunk * CHUNK_FRAMES)).next(),
+        })
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Offer {
     pub coming: PackedSpans,
     /// It neither has these nor wants them.
     pub declined: PackedSpans,
-    /// From an intake that declines some: no log holds frames up to here any longer.
+    /// From an intake: no log holds frames up to here any longer.
     pub gone: Option<Positions>,
 }
 

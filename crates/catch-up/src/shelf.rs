@@ -15,8 +15,9 @@ use crate::view::View;
 
 /// Most chunks are passed on before so many more have come.
 pub(crate) const MEMORY_BYTES: usize = 16 << 20;
-/// A spool takes no more. That is about an hour of 40,000 purges a second.
+/// A spool keeps the latest chunks, within these limits. That is about an hour of 40,000 purges a second.
 const SPOOL_BYTES: u64 = 1 << 30;
+const SPOOL_CHUNKS: usize = 8192;
 /// No further read of a disk begins while so many are under way.
 const MOST_READS: usize = 16;
 
@@ -63,7 +64,10 @@ pub(crate) struct Shelf {
     has_spool: bool,
     /// For how many reviews the spool has owed a read and ended none. They are counted, since the node may be paused.
     spool_silence: u32,
+    /// Offsets count all that was ever written, and wrap round in the file.
     spool_end: u64,
+    /// The offset and the last name of each chunk in the spool, oldest first.
+    spooled: VecDeque<(u64, ChunkName)>,
     pub spool_jobs: VecDeque<SpoolJob>,
     /// What to ask the node for.
     pub reads: VecDeque<ChunkName>,
@@ -175,14 +179,20 @@ impl Shelf {
             && self.has_spool
             && now < entry.needed_until
             && entry.spooled_at.is_none()
-            && self.spool_end < SPOOL_BYTES
         {
-            entry.spooled_at = Some(self.spool_end);
-            self.spool_jobs.push_back(SpoolJob::Write { offset: self.spool_end, bytes });
+            let offset = *entry.spooled_at.insert(self.spool_end % SPOOL_BYTES);
+            self.spool_jobs.push_back(SpoolJob::Write { offset, bytes });
+            self.spooled.push_back((self.spool_end, last));
             self.spool_end += u64::from(entry.label.length);
         }
         if entry.spooled_at.is_none() {
             self.remove(last);
+        }
+        while let Some(&(offset, oldest)) = self.spooled.front()
+            && (self.spool_end - offset > SPOOL_BYTES || self.spooled.len() > SPOOL_CHUNKS)
+        {
+            self.spooled.pop_front();
+            self.remove(oldest);
         }
     }
 
@@ -228,7 +238,7 @@ impl Shelf {
     }
 
     pub fn clear(&mut self) {
-        (self.entries, self.in_memory, self.memory_bytes) = Default::default();
+        (self.entries, self.in_memory, self.memory_bytes, self.spooled) = Default::default();
         if std::mem::take(&mut self.spool_end) > 0 {
             self.spool_jobs.push_back(SpoolJob::Clear);
         }
@@ -240,11 +250,32 @@ mod tests {
     use super::*;
     use crate::chunk::CHUNK_FRAMES;
 
+    fn name(number: u64) -> ChunkName {
+        ChunkName { stream: 0, position: Position(number * CHUNK_FRAMES) }
+    }
+
+    #[test]
+    fn a_full_spool_keeps_the_latest_chunks() {
+        let (mut shelf, blob) = (Shelf::new(true), Blob::new(vec![7; MEMORY_BYTES].into()));
+        for number in 1..=200 {
+            shelf.keep(
+                Time::ZERO,
+                &Chunk { stream: 0, span: name(number).whole(), blob: blob.clone() },
+                true,
+            );
+        }
+        // The spool has room for 64, and memory for one.
+        let latest = Span { after: name(135).position, through: name(200).position };
+        assert_eq!(Vec::from_iter(shelf.offered.spans()), [(0, latest)]);
+        assert!(
+            shelf.spool_jobs.iter().all(|job| matches!(job, SpoolJob::Write { offset: ..SPOOL_BYTES, .. }))
+        );
+    }
+
     #[test]
     fn a_spool_that_hangs_is_not_offered_until_it_answers_again() {
         let (mut shelf, view, now) = (Shelf::new(true), View::default(), Time::ZERO);
         let blob = Blob::new(vec![7; MEMORY_BYTES].into());
-        let name = |number| ChunkName { stream: 0, position: Position(number * CHUNK_FRAMES) };
         // Each chunk pushes the one before it out of memory.
         let keep = |shelf: &mut Shelf, number| {
             shelf.keep(now, &Chunk { stream: 0, span: name(number).whole(), blob: blob.clone() }, true);

@@ -202,6 +202,7 @@ impl Swarm {
         self.relays.expire(now);
         self.shelf.review(now, &self.view);
         self.renew_wants(now);
+        self.follow_wants(now);
     }
 
     fn renew_wants(&mut self, now: Time) {
@@ -213,8 +214,14 @@ impl Swarm {
         let for_others = damaged.into_iter().chain(self.relays.names(MOST_WANTS));
         let for_others = for_others
             .filter(|&(name, _)| usize::from(name.stream) < view.streams.len() && !shelf.has(name, view));
-        let own = view.lacking().take(MOST_WANTS).map(|name| (name, 0));
+        // A log counts only up to its first gap. An edge proves each frame by the next, and can keep few in doubt.
+        let own: &mut dyn Iterator<Item = _> =
+            if self.settings.is_intake { &mut view.lacking() } else { &mut view.lacking_newest_first() };
+        let own = own.take(MOST_WANTS).map(|name| (name, 0));
         self.wants.renew(own.chain(for_others.take(MOST_WANTS)), &self.peers);
+    }
+
+    fn follow_wants(&mut self, now: Time) {
         self.downloads.retain(|&name| self.wants.is_fetching(name));
         if self.wants.is_empty() {
             self.reading = None;
@@ -322,8 +329,8 @@ impl Swarm {
         fetched.truncate(eighth);
         declined.truncate(eighth.max(SPANS_IN_A_MESSAGE.saturating_sub(ready.len() + fetched.len())));
         ready.truncate(SPANS_IN_A_MESSAGE - fetched.len() - declined.len());
-        let gone = (self.settings.is_intake && !declined.is_empty())
-            .then(|| self.view.streams.iter().map(|stream| stream.gone).collect());
+        let gone =
+            self.settings.is_intake.then(|| self.view.streams.iter().map(|stream| stream.gone).collect());
         let [ready, coming, declined] = [ready, fetched, declined].map(PackedSpans::new);
         Offer { asked: ask.sent, ready, coming, declined, gone }
     }
@@ -338,7 +345,7 @@ impl Swarm {
         if let Some(gone) = offer.gone.as_ref().filter(|gone| gone.len() <= self.view.streams.len())
             && self.peers.get(slot).tier == Tier::Log
             && !self.settings.is_intake
-            && self.wants.names().any(|name| name.position <= gone[name.stream.into()])
+            && self.view.lacks_any_through(gone)
         {
             self.gone.get_or_insert_default().raise_to(gone);
         }
@@ -431,6 +438,7 @@ impl Swarm {
         Outlook {
             groups: self.peers.groups(self.view.is_wary),
             live: self.peers.live(now),
+            is_newest_first: !self.settings.is_intake,
             slow: self.peers.slow(),
             on_host: self.peers.mask(|peer| peer.tier.is_on_host()),
             is_early: relies_on_feeders && self.wants.is_long() && now - reading.began < ALL_READ_WITHIN,

@@ -89,23 +89,60 @@ impl View {
         })
     }
 
-    /// The first position that is lacking in each chunk, in order.
+    fn gaps(&self) -> impl DoubleEndedIterator<Item = (u8, Span)> {
+        let goals = self.streams.iter().zip(self.target.as_deref().map_or(&[][..], |it| it)).enumerate();
+        goals.flat_map(|(stream, (view, &through))| {
+            view.held.gaps(Span { after: Position(0), through }).map(move |gap| (stream as u8, gap))
+        })
+    }
+
+    /// Whether the node would ask for any chunk up to these positions.
+    pub(crate) fn lacks_any_through(&self, positions: &Positions) -> bool {
+        let mut oldest = self.gaps().filter_map(|(stream, gap)| names_in(stream, gap).next());
+        oldest.any(|name| name.position <= positions[name.stream.into()])
+    }
+
+    /// The first position that is lacking in each chunk, oldest first.
     pub(crate) fn lacking(&self) -> impl Iterator<Item = ChunkName> {
-        let goals = (0..).zip(&self.streams).zip(self.target.iter().flat_map(|target| target.iter()));
-        let gaps = goals.flat_map(|((stream, view), &through)| {
-            view.held.gaps(Span { after: Position(0), through }).map(move |gap| (stream, gap))
-        });
-        let names = gaps.flat_map(|(stream, gap)| {
-            // Only the frame that opens an epoch says where the one before it ended. An epoch that was never opened is
-            // covered by the opening of the next.
-            let newest = gap.through.epoch();
-            let earlier =
-                gap.after.epoch().saturating_add(1).max(newest.saturating_sub(MOST_OPENINGS))..newest;
-            let openings = earlier.map(move |epoch| ChunkName { stream, position: Position::new(epoch, 0) });
-            let after = gap.after.max(Position::new(newest, 0).previous());
-            openings.chain(ChunkName::each_in(stream, Span { after, ..gap }))
-        });
         let mut last = None;
+        let names = self.gaps().flat_map(|(stream, gap)| names_in(stream, gap));
         names.filter(move |name| last.replace(name.first()) != Some(name.first()))
+    }
+
+    pub(crate) fn lacking_newest_first(&self) -> impl Iterator<Item = ChunkName> {
+        let mut names = self.gaps().flat_map(|(stream, gap)| names_in(stream, gap)).rev().peekable();
+        std::iter::from_fn(move || {
+            let name = names.next()?;
+            std::iter::from_fn(|| names.next_if(|it| it.first() == name.first())).last().or(Some(name))
+        })
+    }
+}
+
+fn names_in(stream: u8, gap: Span) -> impl DoubleEndedIterator<Item = ChunkName> {
+    // Only the frame that opens an epoch says where the one before it ended. An epoch that was never opened is covered
+    // by the opening of the next.
+    let newest = gap.through.epoch();
+    let earlier = gap.after.epoch().saturating_add(1).max(newest.saturating_sub(MOST_OPENINGS))..newest;
+    let openings = earlier.map(move |epoch| ChunkName { stream, position: Position::new(epoch, 0) });
+    let after = gap.after.max(Position::new(newest, 0).previous());
+    openings.chain(ChunkName::each_in(stream, Span { after, ..gap }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_same_names_are_lacking_in_either_order() {
+        let mut held = SpanSet::through(Position(300));
+        for (after, through) in [(310, 320), (330, 600), (700, 1024)] {
+            held.insert(Span { after: Position(after), through: Position(through) });
+        }
+        let streams = vec![StreamView { held, floor: Position(0), discarded: None, gone: Position(0) }];
+        let at = |position| Positions::from_iter([Position(position)]);
+        let view = View { streams, target: Some(at(1300)), ..View::default() };
+        assert_eq!(Vec::from_iter(view.lacking().map(|name| name.position.0)), [301, 601, 1025, 1281]);
+        assert!(view.lacking_newest_first().map(|name| name.position.0).eq([1281, 1025, 601, 301]));
+        assert_eq!([300, 301].map(|it| view.lacks_any_through(&at(it))), [false, true]);
     }
 }

@@ -84,6 +84,7 @@ pub(crate) struct Outlook {
     pub feeders: Mask,
     /// Those may not know yet that they lack the same chunks.
     pub is_early: bool,
+    pub is_newest_first: bool,
 }
 
 /// A chunk that may be fetched now from any of these sources.
@@ -204,10 +205,6 @@ impl Wants {
     /// Whether it wants more than a moment's work.
     pub fn is_long(&self) -> bool {
         self.count > PLENTY
-    }
-
-    pub fn names(&self) -> impl Iterator<Item = ChunkName> {
-        each(&self.all).map(|want| want.name)
     }
 
     pub fn is_fetching(&self, name: ChunkName) -> bool {
@@ -382,6 +379,7 @@ impl Wants {
                 want.since.get_or_insert(now);
                 let [high, low] = (mix(rank(want.name, self.own_hash)) as u16).to_be_bytes();
                 let (holders, stretch) = (usable.count_ones() as u8, (index / SHUFFLED_CHUNKS) as u8);
+                let stretch = if outlook.is_newest_first { !stretch } else { stretch };
                 let order = u64::from_be_bytes([
                     0,
                     0,
