@@ -8,11 +8,13 @@
 mod cipher;
 mod mac;
 mod roles;
+mod short_mac;
 mod signature;
 
 pub use cipher::Cipher;
 pub use mac::{Mac, MacKey};
 pub use roles::{Credentials, EdgeId, EdgeKeys, IntakeKeys};
+pub use short_mac::{ShortKey, ShortMac, Subject};
 pub use signature::{PublicKey, Signature};
 
 pub type Secret = [u8; 32];

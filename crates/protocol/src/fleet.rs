@@ -22,13 +22,15 @@ use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER
 use crate::wire::{About, Nonce, Sighting};
 
 struct Server {
-    /// Of its newest ask that had an `About`.
+    /// Of its newest ask that was heard of.
     nonce: Nonce,
+    /// When it sent `about`, on its own clock.
+    described: Time,
     heard: Time,
     lag: Option<Lag>,
     progress: Progress,
     about: About,
-    /// As it was enrolled, once it has said so.
+    /// As it was enrolled, unless it gave a false one.
     name: Option<String>,
     claims_unguarded: bool,
 }
@@ -77,7 +79,7 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
-    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, about, .. }: Sighting) {
+    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, mut progress, about, .. }: Sighting) {
         let same = self.server(edge).filter(|server| server.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
             // Its next process may have been heard already.
@@ -87,17 +89,34 @@ impl Fleet {
             return;
         }
         // Asks come by several ways, and overtake each other.
-        if same.is_some_and(|server| nonce.sent <= server.nonce.sent) {
+        if same.is_some_and(|server| nonce.sent <= server.described) {
             return;
         }
+        same.inspect(|server| progress.raise_to(&server.progress));
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
-        let known =
-            self.cities.get_mut(&about.city.name).and_then(|city| city.servers.get_mut(&edge)?.name.take());
-        let name = known.or_else(|| about.true_name(edge).map(String::from));
+        let name = about.true_name(edge).map(String::from);
         let claims_unguarded = about.is_unguarded(edge);
-        self.insert(now, edge, Server { nonce, heard, lag, progress, about, name, claims_unguarded });
+        self.insert(
+            now,
+            edge,
+            Server { nonce, described: nonce.sent, heard, lag, progress, about, name, claims_unguarded },
+        );
+    }
+
+    /// Takes an ask without an `About`. Returns the last one, unless that process is not known.
+    pub fn glimpse(&mut self, now: Time, edge: EdgeId, nonce: Nonce, progress: &Progress) -> Option<&About> {
+        let city = self.cities.get_mut(self.homes.get(&edge)?)?;
+        let server = city.servers.get_mut(&edge).filter(|it| it.nonce.incarnation == nonce.incarnation)?;
+        if nonce.sent > server.nonce.sent {
+            let by_own_clock = server.heard + (nonce.sent - server.nonce.sent);
+            (server.heard, server.lag) = lag::date(self.hearing.date(now), by_own_clock, server.lag);
+            server.nonce = nonce;
+            server.progress.raise_to(progress);
+            city.heard = city.heard.max(server.heard);
+        }
+        Some(&server.about)
     }
 
     fn insert(&mut self, now: Time, edge: EdgeId, server: Server) {

@@ -42,6 +42,9 @@ pub struct Counters {
     pub clock_disagreements: u64,
     /// Asks and grants that were not made with the right edge's key, or came from an edge that is revoked.
     pub forged_lease_messages: u64,
+    /// Full and short asks that have reached this intake, with every repeat.
+    pub lease_asks: u64,
+    pub short_lease_asks: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

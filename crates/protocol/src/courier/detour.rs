@@ -7,16 +7,16 @@ use larkspur_types::Time;
 use super::ways::Way;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::multicast::Overlay;
+use crate::multicast::{Membership, Overlay};
 use crate::wire::{AskBatch, Body, GrantBatch};
 
-/// A detour goes up the route of the intake's own stream.
-pub(super) fn first_hop(now: Time, way: Way, overlay: Option<&Overlay>, cx: &Context) -> Option<SocketAddr> {
-    let address = cx.roster().has(way.intake).then(|| intake_address(way.intake, overlay, cx))?;
-    if way.is_detour {
-        overlay?.upstream(now, way.intake).filter(|&next| next != address)
-    } else {
-        Some(address)
+/// A detour goes up the route of the intake's own stream, which only feeders know.
+pub(super) fn first_hop(now: Time, way: Way, city: &Membership, cx: &mut Context) -> Option<SocketAddr> {
+    let address = cx.roster().has(way.intake).then(|| intake_address(way.intake, city.overlay(), cx))?;
+    match city.overlay() {
+        _ if !way.is_detour => Some(address),
+        Some(overlay) => overlay.upstream(now, way.intake).filter(|&next| next != address),
+        None => cx.rng.choice(city.feeders()).copied().filter(|_| city.is_courier()),
     }
 }
 

@@ -1,4 +1,4 @@
-//! The edges that one courier works for. A grant rides on the next poll, so a round wakes each of them once.
+//! The edges that one courier works for. A grant rides on the next poll, so a round costs each of them one exchange.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -7,36 +7,38 @@ use std::sync::Arc;
 use larkspur_types::Time;
 
 use crate::timing::{LEASE_HURRIED_FOR, LEASE_OVERDUE_AFTER};
-use crate::wire::{Confirmation, Handout, SignedAsk, SignedGrant};
+use crate::wire::{Alias, CarriedGrant, Confirmation, Consignment, Handout, Poll, RollCall};
 
 /// Of members, and of asks that wait. Further ones are dropped, and their edges turn elsewhere.
-pub(super) const MAX_CARRIED: usize = 1 << 16;
+pub(super) const MAX_CARRIED: usize = 1 << 12;
 
 struct Member {
     address: SocketAddr,
-    /// When its last ask came, and whether that answered a poll. One that asks unbidden is in a hurry.
+    /// When its last ask came.
     heard: Time,
-    is_polled: bool,
-    /// It answered the last round, and has yet to answer this one.
+    /// When its last grant came, unless it has since asked unbidden.
+    granted: Time,
+    /// It was heard in the last round, and has yet to answer this one.
     is_awaited: bool,
-    /// It is kept until the member answers, since the poll may be lost.
-    grant: Option<(Arc<Confirmation>, SignedGrant)>,
+    /// The one that waits for the next round, and the one that goes with each poll of this round.
+    next_grant: Option<(Arc<Confirmation>, CarriedGrant)>,
+    grant: Option<(Arc<Confirmation>, CarriedGrant)>,
+    /// Some intake does not know its alias.
+    is_stranger: bool,
 }
 
 impl Member {
-    fn handout(&self, is_poll: bool) -> (SocketAddr, Handout) {
-        let grant = self
-            .grant
-            .as_ref()
-            .map(|(confirmation, signed)| (Confirmation::clone(confirmation), signed.clone()));
-        (self.address, Handout { grant, is_poll })
+    fn handout(&self, poll: Option<Poll>) -> (SocketAddr, Handout) {
+        let grant = self.grant.as_ref().map(|(it, grant)| (Confirmation::clone(it), grant.clone()));
+        let poll =
+            poll.map(|poll| Poll { was_heard: self.is_awaited, is_stranger: self.is_stranger, ..poll });
+        (self.address, Handout { grant, poll })
     }
 }
 
 #[derive(Default)]
 pub(super) struct Members {
-    /// By incarnation.
-    all: BTreeMap<u64, Member>,
+    all: BTreeMap<Alias, Member>,
     round_began: Time,
 }
 
@@ -45,51 +47,83 @@ impl Members {
         self.all.is_empty()
     }
 
-    pub fn hear(&mut self, now: Time, address: SocketAddr, signed: &SignedAsk, is_polled: bool) {
-        let incarnation = signed.ask.nonce.incarnation;
-        if signed.is_goodbye() {
-            self.all.remove(&incarnation);
+    pub fn is_any_awaited(&self) -> bool {
+        self.all.values().any(|member| member.is_awaited)
+    }
+
+    /// Whether an edge at another address has lately asked through this one.
+    pub fn has_others(&self, now: Time, own: SocketAddr) -> bool {
+        self.all.values().any(|member| member.address != own && now - member.heard < LEASE_OVERDUE_AFTER)
+    }
+
+    pub fn hear(&mut self, now: Time, address: SocketAddr, Consignment { ask, is_polled }: &Consignment) {
+        if ask.is_goodbye() {
+            self.all.remove(&ask.alias());
         } else if self.all.len() < MAX_CARRIED {
-            self.all.insert(
-                incarnation,
-                Member { address, heard: now, is_polled, is_awaited: false, grant: None },
-            );
+            let member = self.all.entry(ask.alias()).or_insert(Member {
+                address,
+                heard: now,
+                granted: Time::ZERO,
+                is_awaited: false,
+                next_grant: None,
+                grant: None,
+                is_stranger: false,
+            });
+            (member.address, member.heard) = (address, now);
+            member.is_stranger &= !ask.has_about();
+            if *is_polled {
+                (member.is_awaited, member.grant) = (false, None);
+            } else {
+                member.granted = Time::ZERO;
+            }
         }
     }
 
-    pub fn begin_round(&mut self, now: Time) -> Vec<(SocketAddr, Handout)> {
+    pub fn begin_round(&mut self, now: Time, call: &RollCall, moves: u8) -> Vec<(SocketAddr, Handout)> {
         let last_round = std::mem::replace(&mut self.round_began, now);
         // A grant may still be on its way to one that is no longer polled.
         self.all.retain(|_, member| now - member.heard < LEASE_HURRIED_FOR);
         let mut polls = Vec::new();
         for member in self.all.values_mut() {
-            member.is_awaited = member.is_polled && member.heard >= last_round;
+            member.is_awaited = member.heard >= last_round && now - member.heard < LEASE_OVERDUE_AFTER;
+            member.grant = member.next_grant.take().or(member.grant.take());
             if now - member.heard < LEASE_OVERDUE_AFTER {
-                polls.push(member.handout(true));
+                polls.push(member.handout(Some(Poll::new(call, moves, false))));
             }
         }
         polls
     }
 
-    pub fn poll_again(&self) -> Vec<(SocketAddr, Handout)> {
-        self.all.values().filter(|member| member.is_awaited).map(|member| member.handout(true)).collect()
+    pub fn poll_again(&self, call: &RollCall, moves: u8) -> Vec<(SocketAddr, Handout)> {
+        let awaited = self.all.values().filter(|member| member.is_awaited);
+        awaited.map(|member| member.handout(Some(Poll::new(call, moves, true)))).collect()
     }
 
-    /// Returns the grants of those who are in a hurry.
+    /// Returns the grants that are too late to wait for a poll.
     pub fn hear_grants(
         &mut self,
+        now: Time,
         confirmation: Confirmation,
-        grants: Vec<SignedGrant>,
+        grants: Vec<CarriedGrant>,
     ) -> Vec<(SocketAddr, Handout)> {
         let (confirmation, mut hurried) = (Arc::new(confirmation), Vec::new());
-        for signed in grants {
-            let Some(member) = self.all.get_mut(&signed.grant.answers.incarnation) else { continue };
-            member.grant = Some((confirmation.clone(), signed));
-            if !member.is_polled {
-                hurried.push(member.handout(false));
-                member.grant = None;
+        for grant in grants {
+            let Some(member) = self.all.get_mut(&grant.alias()) else { continue };
+            let is_late = now - std::mem::replace(&mut member.granted, now) > LEASE_OVERDUE_AFTER;
+            if is_late {
+                // Only this grant may make it answer polls, however long that has taken.
+                member.heard = now;
+                let grant = Some((Confirmation::clone(&confirmation), grant.clone()));
+                hurried.push((member.address, Handout { grant, poll: None }));
             }
+            member.next_grant = Some((confirmation.clone(), grant));
         }
         hurried
+    }
+
+    pub fn hear_stranger(&mut self, alias: Alias) {
+        if let Some(member) = self.all.get_mut(&alias) {
+            member.is_stranger = true;
+        }
     }
 }

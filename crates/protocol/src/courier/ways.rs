@@ -9,7 +9,8 @@ use larkspur_types::Time;
 
 use crate::contact::Contact;
 use crate::timing::{
-    Cadence, EXCHANGE_WAIT, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL, LEASE_RETRY, PROBE_INTERVAL, TICK,
+    Cadence, EXCHANGE_WAIT, FAR_PROBE_INTERVAL, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL, LEASE_RETRY,
+    PROBE_INTERVAL, TICK,
 };
 use crate::wire::GrantBatch;
 
@@ -24,6 +25,8 @@ struct Trial {
     way: Way,
     contact: Contact,
     is_poor: bool,
+    /// Its round trip with no queue. It rises only slowly, in case the path has grown longer.
+    unqueued: Duration,
 }
 
 impl Trial {
@@ -38,21 +41,22 @@ pub(super) struct Ways {
     trials: Vec<[Trial; 2]>,
     chosen: Option<Way>,
     chosen_at: Time,
-    /// The chosen way's round trip with no queue. It rises only slowly, in case the path has grown longer.
-    unqueued: Duration,
+    /// When a queue last stood on the chosen way, unless that is long ago.
+    crowded: Option<Time>,
 }
 
 impl Ways {
     pub fn new(intakes: usize) -> Self {
         // A way's first hop is looked up for each batch.
         let nowhere = (std::net::Ipv4Addr::UNSPECIFIED, 0).into();
-        let trial = |way| Trial { way, contact: Contact::new(nowhere), is_poor: false };
+        let trial =
+            |way| Trial { way, contact: Contact::new(nowhere), is_poor: false, unqueued: Duration::MAX };
         let both = |intake| [false, true].map(|is_detour| trial(Way { intake, is_detour }));
         Self {
             trials: (0..intakes as u8).map(both).collect(),
             chosen: None,
             chosen_at: Time::ZERO,
-            unqueued: Duration::ZERO,
+            crowded: None,
         }
     }
 
@@ -65,9 +69,10 @@ impl Ways {
         self.chosen.map_or(Duration::ZERO, |way| self.trial(way).contact.round_trip())
     }
 
-    /// Whether a queue stands on the chosen way.
+    /// Whether a queue has lately stood on the chosen way. It is most likely on the city's own link, so a change of way
+    /// does not end it.
     pub fn is_crowded(&self) -> bool {
-        self.round_trip() > self.unqueued + EXCHANGE_WAIT
+        self.crowded.is_some()
     }
 
     /// An intake that may soon be needed. It can date its first grants by copies of the asks.
@@ -89,7 +94,12 @@ impl Ways {
     fn best(&self, now: Time, is_allowed: impl Fn(Way) -> bool) -> Option<Way> {
         let rank = |trial: &&Trial| {
             let is_chosen = Some(trial.way) == self.chosen;
-            let distance = if is_chosen { self.unqueued } else { trial.contact.round_trip() + EXCHANGE_WAIT };
+            let distance = match is_chosen {
+                // The others only seem nearer, since they were measured before the queue.
+                true if self.is_crowded() => Duration::ZERO,
+                true => trial.unqueued,
+                false => trial.contact.round_trip() + EXCHANGE_WAIT,
+            };
             (trial.is_overdue(now), trial.is_poor, trial.way.is_detour, distance)
         };
         let is_usable = |trial: &&Trial| {
@@ -113,25 +123,32 @@ impl Ways {
 
     /// Chooses afresh. Call it at each tick.
     pub fn review(&mut self, now: Time) -> Option<Way> {
+        for trial in self.trials.iter_mut().flatten().filter(|trial| trial.contact.has_answered()) {
+            trial.unqueued = trial.contact.round_trip().min(trial.unqueued.saturating_add(TICK / 20));
+        }
+        let has_queue = |way| self.round_trip().saturating_sub(self.trial(way).unqueued) > EXCHANGE_WAIT;
+        let earlier = self.crowded.filter(|&seen| now - seen < PROBE_INTERVAL);
+        self.crowded = self.chosen.is_some_and(has_queue).then_some(now).or(earlier);
         let best = self.best(now, |_| true);
         if std::mem::replace(&mut self.chosen, best) != best {
-            (self.chosen_at, self.unqueued) = (now, self.round_trip());
+            self.chosen_at = now;
         }
-        self.unqueued = self.round_trip().min(self.unqueued + TICK / 20);
         best
     }
 
     /// The ways that need an empty batch. A detour is tried only while the direct way is overdue.
-    pub fn take_probes(&mut self, now: Time, is_feeder: bool) -> Vec<Way> {
+    pub fn take_probes(&mut self, now: Time, is_appointed: bool) -> Vec<Way> {
         let chosen = self.chosen;
         // After a fault, the first way to answer need not be the best.
         let is_calm =
             chosen.is_some_and(|way| !self.is_late(now, way)) && now - self.chosen_at > PROBE_INTERVAL;
+        let next = chosen.and_then(|chosen| self.best(now, |way| way.intake != chosen.intake));
         let cadence = |way| match is_calm {
             // There may be thousands of such couriers at once.
-            _ if !is_feeder => Cadence { interval: PROBE_INTERVAL, retry: PROBE_INTERVAL },
+            _ if !is_appointed => Cadence { interval: PROBE_INTERVAL, retry: PROBE_INTERVAL },
             true if Some(way) == chosen => Cadence { interval: PROBE_INTERVAL, retry: LEASE_RETRY },
-            true => Cadence { interval: PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
+            true if Some(way) == next => Cadence { interval: PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
+            true => Cadence { interval: FAR_PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
             false => Cadence { interval: LEASE_RENEWAL_INTERVAL, retry: LEASE_RETRY },
         };
         let mut due = Vec::new();

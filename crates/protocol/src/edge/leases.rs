@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
+use larkspur_credentials::ShortKey;
 use larkspur_types::Time;
 
 use super::Edge;
-use crate::courier::{self, GOODBYES};
+use crate::courier::{self, GOODBYES, OpenPoll, OwnProgress, REPEAT_COPIES};
 use crate::datagram::Network;
 use crate::event::Event;
 use crate::host::EdgeHost;
@@ -14,13 +15,11 @@ use crate::origins::OriginGrant;
 use crate::position::Progress;
 use crate::start::Start;
 use crate::symptom::Symptom;
+use crate::timing::{ABOUT_INTERVAL, FEEDER_ABOUT_INTERVAL, QUIET_ABOUT_INTERVAL};
 use crate::wire::{
-    About, AskBatch, Body, Confirmation, Consignment, GrantBatch, Handout, LeaseAsk, PackedAsks, SignedAsk,
-    SignedGrant, Trail, Wants,
+    About, Alias, AskBatch, Body, CarriedAsk, CarriedGrant, Confirmation, Consignment, GrantBatch, Handout,
+    LeaseAsk, PackedAsks, RollCall, ShortAsk, SignedAsk, Trail, Wants,
 };
-
-/// Intakes remember an edge's name, so after the first few only one `About` in so many carries it across the world.
-const ABOUTS_PER_NAME: u32 = 8;
 
 impl Edge {
     /// Every intake is told them.
@@ -63,47 +62,69 @@ impl Edge {
 
     /// Asks unbidden if that is due, and gives the courier its tick.
     pub(super) fn ask_for_lease(&mut self, now: Time, network: &mut impl Network) {
-        let (own, is_confirmed) = (self.node.cx.address(), self.node.lease.is_valid(now));
-        if let Some(courier) = self.schedule.take_turn(now, own, self.feeders(), is_confirmed) {
-            self.consign_ask(now, courier, false, network);
+        let state = (self.node.lease.is_valid(now), self.remarks.health, self.wants_origin_lease(now));
+        let has_news = std::mem::replace(&mut self.remarks.announced, state) != state;
+        if let Some(courier) =
+            self.schedule.take_turn(now, self.node.cx.address(), self.city.couriers(), has_news)
+        {
+            let about = self.take_about(now);
+            let ask = CarriedAsk::Full(self.sign(self.full_ask(now, about)));
+            self.consign(now, courier, Consignment { ask, is_polled: false }, 1, network);
         }
-        self.courier.notice_progress(now, &self.node.streams.claimed());
-        self.courier.tick(now, self.city.overlay(), &mut self.node.cx, network);
+        self.courier.notice_progress(now, || self.node.streams.mark());
+        self.courier.tick(now, &self.city, &mut self.node.cx, network);
     }
 
-    /// They may include this edge.
-    fn feeders(&self) -> Vec<SocketAddr> {
-        let (own, feeders) = (self.node.cx.address(), self.city.feeders());
-        feeders
-            .iter()
-            .copied()
-            .chain((self.city.is_feeder() && !feeders.contains(&own)).then_some(own))
-            .collect()
-    }
-
-    fn consign_ask(&mut self, now: Time, courier: SocketAddr, is_polled: bool, network: &mut impl Network) {
-        let has_about = self.schedule.take_about(now, self.node.lease.is_valid(now))
-            || Symptom::CacheUnguarded.is_in(self.remarks.health);
-        let about = has_about.then(|| Box::new(self.about(now)));
-        let Some(signed) = self.sign_ask(now, self.node.lease.dated(), self.wants(now), about) else {
-            return;
-        };
-        let consignment = Consignment { signed, is_polled };
+    fn consign(
+        &mut self,
+        now: Time,
+        courier: SocketAddr,
+        consignment: Consignment,
+        copies: usize,
+        network: &mut impl Network,
+    ) {
         if courier == self.node.cx.address() {
-            self.courier.take(now, courier, consignment);
-        } else {
-            self.node.cx.outbox.send(courier, &Body::LeaseAsk(Box::new(consignment)), network);
+            return self.courier.take(now, courier, consignment);
         }
+        let message = self.node.cx.outbox.encode(&Body::LeaseAsk(Box::new(consignment)), &[]);
+        (0..copies).for_each(|_| network.send(&[courier], message));
     }
 
-    /// Returns when to call again.
+    /// Does the courier's work that is due, and answers the last poll if it can. Returns when to call again.
     pub(super) fn run_courier(&mut self, now: Time, host: &mut impl EdgeHost) -> Time {
         if self.courier.due() <= now {
-            let applied = self.node.streams.claimed();
-            let polls = self.courier.step(now, applied, self.city.overlay(), &mut self.node.cx, host);
+            let progress = OwnProgress {
+                mark: self.node.streams.mark(),
+                table: self.node.table.installed(),
+                is_far_behind: self.wants(now) == Wants::Goal,
+            };
+            let polls = self.courier.step(now, progress, &self.city, &mut self.node.cx, host);
             self.hand_out(now, polls, host);
         }
-        self.courier.due()
+        self.answer_poll(now, host);
+        self.courier.due().min(self.schedule.open_poll.as_ref().map_or(Time::NEVER, |open| open.deadline))
+    }
+
+    fn answer_poll(&mut self, now: Time, network: &mut impl Network) {
+        let Some(open) = &self.schedule.open_poll else { return };
+        let wants_lease = self.wants(now) == Wants::Lease;
+        let may_be_short = !wants_lease || self.node.streams.has_reached(&open.poll.call.mark);
+        let is_due = |open: &mut OpenPoll| may_be_short || open.deadline <= now;
+        let Some(OpenPoll { courier, poll, .. }) = self.schedule.open_poll.take_if(is_due) else { return };
+        let about = self.take_about(now);
+        let short = (may_be_short && about.is_none() && self.remarks.echo.is_none())
+            .then(|| self.short_ask(now, &poll.call, wants_lease));
+        let ask = short.flatten().unwrap_or_else(|| CarriedAsk::Full(self.sign(self.full_ask(now, about))));
+        let copies = if poll.is_repeat { REPEAT_COPIES } else { 1 };
+        self.consign(now, courier, Consignment { ask, is_polled: true }, copies, network);
+    }
+
+    /// `None` if its table is too far from the courier's.
+    fn short_ask(&self, now: Time, call: &RollCall, has_reached: bool) -> Option<CarriedAsk> {
+        let table_lead = self.node.table.installed().checked_signed_diff(call.table)?.try_into().ok()?;
+        let (subject, key) = (call.subject(self.network(), has_reached), ShortKey::of(&self.keys().key));
+        let ask = ShortAsk::new(&subject, self.node.cx.nonce(now), table_lead, &key);
+        Some(CarriedAsk::Short { round: call.round, has_reached, ask })
     }
 
     fn hand_out(&mut self, now: Time, handouts: Vec<(SocketAddr, Handout)>, host: &mut impl EdgeHost) {
@@ -111,7 +132,10 @@ impl Edge {
             if member == self.node.cx.address() {
                 self.take_handout(now, member, handout, host);
             } else {
-                self.node.cx.outbox.send(member, &Body::LeaseGrant(Box::new(handout)), host);
+                let copies =
+                    if handout.poll.as_ref().is_some_and(|it| it.is_repeat) { REPEAT_COPIES } else { 1 };
+                let message = self.node.cx.outbox.encode(&Body::LeaseGrant(Box::new(handout)), &[]);
+                (0..copies).for_each(|_| host.send(&[member], message));
             }
         }
     }
@@ -123,12 +147,12 @@ impl Edge {
         handout: Handout,
         host: &mut impl EdgeHost,
     ) {
-        if let Some((confirmation, signed)) = handout.grant {
-            self.take_grant(now, from, confirmation, &signed, host);
+        if let Some((confirmation, carried)) = handout.grant {
+            self.take_grant(now, from, confirmation, &carried, host);
             self.adopt_confirmation(now, host);
         }
-        if handout.is_poll && self.schedule.take_poll(now, from) {
-            self.consign_ask(now, from, true, host);
+        if let Some(poll) = handout.poll {
+            self.schedule.hear_poll(now, from, poll);
         }
     }
 
@@ -137,42 +161,59 @@ impl Edge {
         if self.start.is_resuming() || is_far_behind { Wants::Goal } else { Wants::Lease }
     }
 
+    fn wants_origin_lease(&self, now: Time) -> bool {
+        self.origin_lease.as_ref().is_some_and(|lease| lease.is_due(now))
+    }
+
+    /// The one for the next ask, if any is due.
+    fn take_about(&mut self, now: Time) -> Option<About> {
+        let longest_gap = match self.city.is_feeder() {
+            _ if self.wants_origin_lease(now) || !self.node.lease.is_valid(now) => ABOUT_INTERVAL,
+            true if self.node.table.aged() != self.remarks.aged_table => ABOUT_INTERVAL,
+            true => FEEDER_ABOUT_INTERVAL,
+            false => QUIET_ABOUT_INTERVAL,
+        };
+        // An ask without one would end an unguarded cache's hold on receipts.
+        let is_due =
+            self.schedule.take_about(now, longest_gap) || Symptom::CacheUnguarded.is_in(self.remarks.health);
+        is_due.then(|| self.about(now))
+    }
+
     fn about(&mut self, now: Time) -> About {
         let cx = &self.node.cx;
         let repaired = cx.counters.frames_repaired;
         let (before, since) = std::mem::replace(&mut self.remarks.repaired, (repaired, now));
-        self.remarks.abouts = self.remarks.abouts.wrapping_add(1);
-        let gives_name = self.remarks.abouts < ABOUTS_PER_NAME
-            || self.remarks.abouts.is_multiple_of(ABOUTS_PER_NAME)
-            || Symptom::CacheUnguarded.is_in(self.remarks.health);
+        self.remarks.aged_table = self.node.table.aged();
         About {
             address: cx.address(),
             city: cx.config().city.clone(),
             is_confirmed: self.node.lease.is_valid(now),
-            aged_table: self.node.table.aged(),
+            aged_table: self.remarks.aged_table,
             loss_percent: self.city.overlay().map(Overlay::loss_percent),
             repaired_frames_per_s: ((repaired - before) as f64 / (now - since).as_secs_f64()) as u32,
             health: self.remarks.health,
-            name: gives_name.then(|| self.keys().name.clone()),
-            wants_origin_lease: self.origin_lease.as_ref().is_some_and(|lease| lease.is_due(now)),
+            name: self.keys().name.clone(),
+            wants_origin_lease: self.wants_origin_lease(now),
             predecessor: self.origin_lease.as_ref().and_then(|lease| lease.predecessor),
         }
     }
 
-    fn sign_ask(&self, now: Time, dated: Time, wants: Wants, about: Option<Box<About>>) -> Option<SignedAsk> {
-        let keys = self.node.cx.edge_keys()?;
-        let ask = LeaseAsk {
-            edge: keys.id,
+    fn full_ask(&self, now: Time, about: Option<About>) -> LeaseAsk {
+        LeaseAsk {
+            edge: self.keys().id,
             nonce: self.node.cx.nonce(now),
             network: self.node.network(),
             progress: self.node.progress(),
-            claims: self.node.streams.claims(),
-            dated,
-            wants,
+            mark: self.node.lease.is_valid(now).then(|| self.node.streams.mark()),
+            dated: self.node.lease.dated(),
+            wants: self.wants(now),
             echo: self.remarks.echo,
-            about,
-        };
-        Some(SignedAsk::new(ask, &keys.key))
+            about: about.map(Box::new),
+        }
+    }
+
+    fn sign(&self, ask: LeaseAsk) -> Box<SignedAsk> {
+        Box::new(SignedAsk::new(ask, &self.keys().key))
     }
 
     pub(super) fn handle_grants(&mut self, now: Time, batch: Box<GrantBatch>, host: &mut impl EdgeHost) {
@@ -186,22 +227,24 @@ impl Edge {
         now: Time,
         courier: SocketAddr,
         confirmation: Confirmation,
-        signed: &SignedGrant,
+        carried: &CarriedGrant,
         host: &mut impl EdgeHost,
     ) {
-        let (grant, cx) = (signed.grant, &mut self.node.cx);
         // A new process speaks in the network with no identity, which it may once have left.
-        let has_left = confirmation.network < self.past.latest;
-        if has_left || !cx.has_sent(now, grant.answers) || confirmation.network != cx.outbox.network {
+        let is_foreign = confirmation.network < self.past.latest || confirmation.network != self.network();
+        if is_foreign || carried.alias() != Alias::of(self.node.cx.incarnation()) {
             return;
         }
-        if !cx.edge_keys().is_some_and(|keys| signed.is_authentic(&confirmation, &keys.key)) {
-            cx.counters.forged_lease_messages += 1;
-            return;
-        }
+        let grant = carried.open(&confirmation, self.node.cx.nonce(now), &self.keys().key);
+        self.node.cx.counters.forged_lease_messages += u64::from(grant.is_none());
+        let Some(grant) = grant.filter(|grant| self.node.cx.has_sent(now, grant.answers)) else { return };
         let Confirmation { intake, address, clock, vouch, table, .. } = confirmation;
         let demand = Progress { positions: vouch.positions(), table };
         let asked = grant.answers.sent;
+        // An intake that was frozen answers old asks with old clocks, beside which the next would seem to leap.
+        if !self.schedule.hear_answer(asked) {
+            return;
+        }
         self.remarks.echo = Some(clock).filter(|_| self.node.cx.roster().voters().count() == 1);
         self.node.cx.move_intake(intake, address);
         self.node.hear_clock(now, asked, address, clock);
@@ -213,8 +256,8 @@ impl Edge {
         self.review_bookmark(now, &demand.positions, true, host);
         self.node.catch_up.set_goal(now, asked, demand.positions.clone());
         self.node.catch_up.hear_clock(now, intake, clock);
-        if self.schedule.hear_answer(asked) && (grant.date.is_some() || self.wants(now) == Wants::Goal) {
-            self.schedule.hear_grant(now, intake, courier, &self.feeders());
+        if grant.date.is_some() || self.wants(now) == Wants::Goal {
+            self.schedule.hear_grant(now, intake, courier, self.city.couriers());
         }
         // With or without a date, it is an intake's own word on where the streams stand.
         if !matches!(self.start, Start::Settled | Start::Resuming { .. }) {
@@ -229,23 +272,29 @@ impl Edge {
         }
     }
 
-    /// Tells receipts not to wait for this edge, by every way that there is. Its feeders may be stopping too.
+    /// Tells receipts not to wait for this edge, by every way that there is. Its couriers may be stopping too.
     pub(super) fn say_goodbye(&mut self, network: &mut impl Network) {
         let now = self.next_tick;
-        let about = Some(Box::new(self.about(now)));
-        let Some(ask) = self.sign_ask(Time::NEVER, Time::NEVER, Wants::Nothing, about) else { return };
+        let (about, nonce) = (Some(self.about(now)), self.node.cx.nonce(Time::NEVER));
+        let ask = self.sign(LeaseAsk {
+            nonce,
+            dated: Time::NEVER,
+            wants: Wants::Nothing,
+            ..self.full_ask(now, about)
+        });
         let (overlay, cx) = (self.city.overlay(), &mut self.node.cx);
         let mut repeat =
             |to: &[SocketAddr], message: &[u8]| (0..GOODBYES).for_each(|_| network.send(to, message));
         let roster = cx.roster().clone();
         for intake in (0..self.node.streams.count() as u8).filter(|&intake| roster.has(intake)) {
-            let batch = AskBatch { intake, trail: Trail::new(), probe: None, asks: PackedAsks::fill([&ask]) };
+            let asks = PackedAsks { full: vec![SignedAsk::clone(&ask)], tallies: Vec::new() };
+            let batch = AskBatch { intake, trail: Trail::new(), probe: None, asks };
             let to = courier::intake_address(intake, overlay, cx);
             repeat(&[to], cx.outbox.encode(&Body::LeaseAsks(Box::new(batch)), &[]));
         }
-        let consignment = || Consignment { signed: ask.clone(), is_polled: false };
-        repeat(self.city.feeders(), cx.outbox.encode(&Body::LeaseAsk(Box::new(consignment())), &[]));
-        self.courier.take(now, cx.address(), consignment());
-        self.courier.flush(now, overlay, cx, network);
+        let consignment = Consignment { ask: CarriedAsk::Full(ask), is_polled: false };
+        repeat(self.city.couriers(), cx.outbox.encode(&Body::LeaseAsk(Box::new(consignment.clone())), &[]));
+        self.courier.take(now, cx.address(), consignment);
+        self.courier.flush(now, &self.city, cx, network);
     }
 }

@@ -8,7 +8,7 @@ use crate::timing::HAND_OVER_TIMEOUT;
 use crate::wire::{Ask, Body, Subscription};
 
 impl Edge {
-    /// Begins a planned stop: others take over as head and relay. The cache may serve on meanwhile.
+    /// Begins a planned stop: others take over as head, relay and courier. The cache may serve on meanwhile.
     pub fn hand_over(&mut self, now: Time) {
         self.city.begin_leaving(now);
         self.leaves_by = self.leaves_by.min(now + HAND_OVER_TIMEOUT);
@@ -16,7 +16,9 @@ impl Edge {
 
     /// Whether nobody depends on this edge any longer, or it has waited long enough.
     pub fn has_handed_over(&self, now: Time) -> bool {
-        self.leaves_by <= now || !self.city.is_needed(&self.node.multicast.subscriber_addresses())
+        self.leaves_by <= now
+            || !self.city.is_needed(&self.node.multicast.subscriber_addresses())
+                && !self.courier.is_needed(now, &self.node.cx)
     }
 
     /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.

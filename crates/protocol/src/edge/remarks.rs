@@ -10,6 +10,8 @@ pub(super) struct Remarks {
     pub echo: Option<Nonce>,
     /// How many frames had been repaired at the last `About`, and when that was.
     pub repaired: (u64, Time),
-    /// How many `About`s it has made.
-    pub abouts: u32,
+    /// As in the last `About`.
+    pub aged_table: u64,
+    /// As of the last tick: whether it was confirmed, its health, and whether it wanted an origin lease.
+    pub announced: (bool, u16, bool),
 }

@@ -1,21 +1,22 @@
 //! Answers edges' asks for leases, and tells the other intakes who is there.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use larkspur_credentials::MacKey;
+use larkspur_credentials::{EdgeId, MacKey, ShortKey};
 use larkspur_types::Time;
 
 use super::Intake;
 use crate::courier;
 use crate::datagram::Network;
-use crate::lease::Asker;
+use crate::lease::{Asker, Recognition};
 use crate::multicast::send_to_intake;
 use crate::origins::OriginAsk;
 use crate::position::{Positions, Progress};
-use crate::timing::INTAKE_LAGS_AFTER;
+use crate::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
 use crate::wire::{
-    AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, Pulse, Sighting, Sightings, SignedAsk,
-    SignedGrant, Wants, in_datagrams,
+    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, FleetNews, Glimpse, Grant, GrantBatch,
+    LeaseAsk, Nonce, Pulse, ShortGrant, Sighting, Sightings, SignedAsk, SignedGrant, Wants, in_datagrams,
 };
 
 fn asker(ask: &LeaseAsk) -> Asker {
@@ -37,6 +38,17 @@ fn without_purges(progress: &Progress) -> Progress {
     Progress { positions: Positions::zero(progress.positions.len()), table: progress.table }
 }
 
+/// The answer to one batch, as it is put together.
+struct BatchReply {
+    /// What the intake confirms, and when that confirmation began. `None` if the batch gets no answer.
+    confirmed: Option<(Time, Confirmation)>,
+    /// Present if the other intakes are to hear of the batch. They hear of each server once in a period.
+    period: Option<u64>,
+    is_answered: bool,
+    grants: Vec<CarriedGrant>,
+    strangers: Vec<Alias>,
+}
+
 impl Intake {
     pub(super) fn handle_lease_asks(
         &mut self,
@@ -49,60 +61,133 @@ impl Intake {
             return courier::pass_up(now, from, batch, Some(&self.overlay), &mut self.node.cx, network);
         }
         let AskBatch { trail, probe, asks, .. } = *batch;
-        let confirmed = self.confirm(now);
-        let (mut grants, known) = (Vec::new(), self.fleet.count());
-        for signed in asks.unpack() {
-            let ask = &signed.ask;
-            if self.granter.has_heard(asker(ask), ask.nonce.sent) {
-                continue;
-            }
-            let Some(key) = self.authenticate(&signed) else { continue };
-            let is_unguarded = ask.about.as_ref().is_some_and(|about| about.is_unguarded(ask.edge));
-            let progress = match is_unguarded {
-                true => without_purges(&ask.progress),
-                false => self.early_claims.credit(now, asker(ask), ask, &self.node.streams),
-            };
-            let is_newest =
-                self.hear_asker(now, asker(ask), (ask.nonce.sent, ask.dated), &progress, is_unguarded);
-            if let Some(sighting) = Sighting::of(ask) {
-                // The others would take a stale ask for a sign of life. Only the first copy of a goodbye gets this far.
-                if signed.is_goodbye() || probe.is_some() && !self.fleet.reads_backlog(now) {
-                    self.unshared.push(sighting.clone());
-                }
-                if is_newest && probe.is_some() {
-                    self.origins.hear_request(now, &origin_ask(&sighting), sighting.about.wants_origin_lease);
-                }
-                self.count_server(now, sighting, is_newest);
-            }
-            self.hear_echo(now, ask);
-            let answer = confirmed.as_ref().filter(|_| probe.is_some() && ask.wants != Wants::Nothing);
-            if let Some((as_of, confirmation)) = answer {
-                let date = (ask.wants == Wants::Lease)
-                    .then(|| self.granter.grant(asker(ask), &progress, *as_of))
-                    .flatten();
-                let origins = self.origins.grant((ask.edge, ask.nonce.incarnation));
-                grants.push(SignedGrant::new(
-                    Grant { answers: ask.nonce, date, origins },
-                    confirmation,
-                    &key,
-                ));
-            }
-        }
+        // Each courier's periods begin at another moment, and a squad's servers are told of together.
+        let period =
+            |courier: u64| now.as_nanos().wrapping_add(courier >> 1) / ABOUT_INTERVAL.as_nanos() as u64;
+        let mut reply = BatchReply {
+            confirmed: probe.and_then(|_| self.confirm(now)),
+            // The others would take a stale ask for a sign of life.
+            period: probe.filter(|_| !self.fleet.reads_backlog(now)).map(|it| period(it.nonce.incarnation)),
+            is_answered: probe.is_some(),
+            grants: Vec::new(),
+            strangers: Vec::new(),
+        };
+        let counters = &mut self.node.cx.counters;
+        counters.lease_asks += asks.full.len() as u64;
+        counters.short_lease_asks += asks.tallies.iter().map(|it| it.asks.len() as u64).sum::<u64>();
+        let known = self.fleet.count();
+        asks.full.iter().for_each(|signed| self.take_full_ask(now, signed, &mut reply));
+        asks.tallies.iter().for_each(|tally| self.take_tally(now, tally, &mut reply));
         // Whoever finds a new server serving should find it at every intake.
         if self.fleet.count() > known {
             self.share_sightings(now, network);
         }
+        let BatchReply { confirmed, grants, mut strangers, .. } = reply;
         let Some((probe, (as_of, confirmation))) = probe.zip(confirmed) else { return };
         let is_poor = now - as_of > INTAKE_LAGS_AFTER || self.overlay.is_lossy() || self.leaves_by.is_some();
-        for grants in in_datagrams(grants, &(&confirmation, &trail)) {
+        for grants in in_datagrams(grants, &(&confirmation, &trail, &strangers)) {
             let batch = GrantBatch {
                 trail: trail.clone(),
                 probe,
                 pulse: Pulse::at(as_of),
                 is_poor,
                 grants: (!grants.is_empty()).then(|| (confirmation.clone(), grants)),
+                strangers: std::mem::take(&mut strangers),
             };
             self.node.cx.outbox.send(from, &Body::LeaseGrants(Box::new(batch)), network);
+        }
+    }
+
+    fn take_full_ask(&mut self, now: Time, signed: &SignedAsk, reply: &mut BatchReply) {
+        let ask = &signed.ask;
+        if self.granter.has_heard(asker(ask), ask.nonce.sent) {
+            return;
+        }
+        let Some(key) = self.authenticate(signed) else { return };
+        let is_unguarded = ask.about.as_ref().is_some_and(|about| about.is_unguarded(ask.edge));
+        let mut progress = if is_unguarded { without_purges(&ask.progress) } else { ask.progress.clone() };
+        if let Some(mark) = ask.mark.as_ref().filter(|_| !is_unguarded)
+            && self.node.streams.credit(&mut progress.positions, mark)
+        {
+            self.early_claims.keep(now, mark, vec![asker(ask)]);
+        }
+        let is_newest =
+            self.hear_asker(now, asker(ask), (ask.nonce.sent, ask.dated), &progress, is_unguarded);
+        if let Some(sighting) = Sighting::of(ask) {
+            // Only the first copy of a goodbye gets this far.
+            if signed.is_goodbye() || reply.period.is_some() {
+                self.unshared.push(FleetNews::Sighting(Box::new(sighting.clone())));
+            }
+            if is_newest && reply.is_answered {
+                self.origins.hear_request(now, &origin_ask(&sighting), sighting.about.wants_origin_lease);
+            }
+            self.count_server(now, sighting, is_newest);
+        } else if is_newest {
+            let entry = self.aliases.hear(now, asker(ask), ask.nonce.sent);
+            let (is_shared, mut is_wanted) =
+                entry.map_or((false, true), |it| (it.take_turn(reply.period), it.is_wanted));
+            if is_shared {
+                is_wanted |= !self.glimpse(now, ask.edge, ask.nonce, &progress);
+                let glimpses = vec![Glimpse::new(ask.edge, ask.nonce)];
+                self.unshared.push(FleetNews::Glimpses(Box::new(progress.clone()), glimpses));
+            }
+            reply.strangers.extend(is_wanted.then(|| Alias::of(ask.nonce.incarnation)));
+        }
+        self.hear_echo(now, ask);
+        if let Some((as_of, confirmation)) = reply.confirmed.as_ref().filter(|_| ask.wants != Wants::Nothing)
+        {
+            let date = (ask.wants == Wants::Lease)
+                .then(|| self.granter.grant(asker(ask), &progress, *as_of))
+                .flatten();
+            let origins = self.origins.grant((ask.edge, ask.nonce.incarnation));
+            let signed = SignedGrant::new(Grant { answers: ask.nonce, date, origins }, confirmation, &key);
+            reply.grants.push(CarriedGrant::Full(Box::new(signed)));
+        }
+    }
+
+    /// A short ask counts as a full one that has no `About`, and does not say how its edge's lease is dated.
+    fn take_tally(&mut self, now: Time, tally: &AskTally, reply: &mut BatchReply) {
+        let AskTally { call, has_reached, asks } = tally;
+        let (subject, mut progress) = (tally.subject(self.network()), Progress::zero(call.mark.len()));
+        let is_early = *has_reached && self.node.streams.credit(&mut progress.positions, &call.mark);
+        // Counts and status pages go by the edges' word for the frames that the intake has yet to get.
+        let mut shown = progress.clone();
+        if is_early {
+            shown.positions = call.mark.iter().map(|&(position, _)| position).collect();
+        }
+        let offer = reply.confirmed.as_ref().filter(|_| call.wants_grants);
+        let offer = offer.map(|(as_of, confirmation)| (*as_of, confirmation.subject()));
+        let (mut askers, mut glimpses) = (Vec::new(), BTreeMap::<u64, Vec<Glimpse>>::new());
+        for ask in asks {
+            let entry = match self.aliases.check(now, &subject, ask) {
+                Recognition::Authentic(entry) => entry,
+                Recognition::Repeated => continue,
+                failure => {
+                    self.node.cx.counters.forged_lease_messages +=
+                        u64::from(matches!(failure, Recognition::Forged));
+                    reply.strangers.push(ask.alias);
+                    continue;
+                }
+            };
+            let (asker, nonce, key, mut is_wanted) = (entry.asker, entry.nonce(), entry.key, entry.is_wanted);
+            let is_shared = entry.take_turn(reply.period);
+            progress.table = call.table.saturating_add_signed(ask.table_lead.into());
+            self.hear_asker(now, asker, (nonce.sent, Time::ZERO), &progress, false);
+            askers.extend(is_early.then_some(asker));
+            if is_shared {
+                shown.table = progress.table;
+                is_wanted |= !self.glimpse(now, asker.edge, nonce, &shown);
+                glimpses.entry(shown.table).or_default().push(Glimpse::new(asker.edge, nonce));
+            }
+            reply.strangers.extend(is_wanted.then_some(ask.alias));
+            if let Some((as_of, confirmed)) = &offer {
+                let date = has_reached.then(|| self.granter.grant(asker, &progress, *as_of)).flatten();
+                reply.grants.push(CarriedGrant::Short(ShortGrant::new(confirmed, nonce, date, &key)));
+            }
+        }
+        self.early_claims.keep(now, &call.mark, askers);
+        for (table, glimpses) in glimpses {
+            self.unshared.push(FleetNews::Glimpses(Box::new(Progress { table, ..shown.clone() }), glimpses));
         }
     }
 
@@ -130,17 +215,55 @@ impl Intake {
 
     pub(super) fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
         self.fleet.hear_count(now, sightings.sound_servers);
-        for sighting in sightings.unpack() {
-            if sighting.network == self.node.network() && !self.node.cx.revoked.contains(&sighting.edge) {
-                let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
-                let is_unguarded = sighting.about.is_unguarded(sighting.edge);
-                let progress =
-                    if is_unguarded { &without_purges(&sighting.progress) } else { &sighting.progress };
-                let times = (sighting.nonce.sent, sighting.dated);
-                let is_newest = self.hear_asker(now, asker, times, progress, is_unguarded);
-                self.count_server(now, sighting, is_newest);
+        for news in sightings.news {
+            match news {
+                FleetNews::Sighting(sighting) => self.hear_sighting(now, *sighting),
+                FleetNews::Glimpses(progress, glimpses) => {
+                    glimpses.into_iter().for_each(|glimpse| self.hear_glimpse(now, glimpse, &progress))
+                }
+                FleetNews::Stranger(alias) => self.aliases.want(alias),
             }
         }
+    }
+
+    fn hear_sighting(&mut self, now: Time, sighting: Sighting) {
+        if sighting.network == self.node.network() && !self.node.cx.revoked.contains(&sighting.edge) {
+            let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
+            let is_unguarded = sighting.about.is_unguarded(sighting.edge);
+            let progress =
+                if is_unguarded { &without_purges(&sighting.progress) } else { &sighting.progress };
+            let is_newest =
+                self.hear_asker(now, asker, (sighting.nonce.sent, sighting.dated), progress, is_unguarded);
+            self.count_server(now, sighting, is_newest);
+        }
+    }
+
+    fn hear_glimpse(&mut self, now: Time, glimpse: Glimpse, progress: &Progress) {
+        let is_known = self.aliases.identify(now, glimpse).is_some_and(|asker| {
+            // The progress has not all been checked, so no receipt goes by it.
+            self.hear_asker(now, asker, (glimpse.sent(), Time::ZERO), &Progress::default(), false);
+            self.glimpse(
+                now,
+                asker.edge,
+                Nonce { incarnation: asker.incarnation, sent: glimpse.sent() },
+                progress,
+            )
+        });
+        self.unshared.extend((!is_known).then_some(FleetNews::Stranger(glimpse.alias)));
+    }
+
+    /// Takes a sign of life. Returns whether it is from a process that has said who it is.
+    fn glimpse(&mut self, now: Time, edge: EdgeId, nonce: Nonce, progress: &Progress) -> bool {
+        let Some(about) = self.fleet.glimpse(now, edge, nonce, progress) else { return false };
+        let (id, address) = ((edge, nonce.incarnation), about.address);
+        self.origins.hear_edge(&OriginAsk {
+            id,
+            address,
+            sent: nonce.sent,
+            table: progress.table,
+            predecessor: None,
+        });
+        true
     }
 
     /// Takes an ask that came here or to another intake. Returns whether it is its process's newest.
@@ -168,6 +291,11 @@ impl Intake {
         let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
         if sighting.dated != Time::NEVER && self.granter.has_left(asker) {
             return;
+        }
+        if sighting.dated == Time::NEVER {
+            self.aliases.forget(asker);
+        } else if is_newest && let Some(key) = self.node.cx.key_of(asker.edge) {
+            self.aliases.learn(now, asker, sighting.nonce.sent, ShortKey::of(&key));
         }
         self.receipts.hear_aged(sighting.edge, sighting.about.aged_table);
         self.fleet.hear(now, sighting);

@@ -24,7 +24,7 @@ use crate::event::{Event, Events};
 use crate::fleet::Fleet;
 use crate::frame::Frame;
 use crate::host::IntakeHost;
-use crate::lease::{EarlyClaims, Granter, Receipts, Succession, Unguarded};
+use crate::lease::{Aliases, EarlyClaims, Granter, Receipts, Succession, Unguarded};
 use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
 use crate::node::{Decoded, Node, Via};
 use crate::origins::OriginLeases;
@@ -35,7 +35,7 @@ use crate::seats::Seat;
 use crate::status::{IntakeState, IntakeStatus, NodeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, PATIENT_ROUND_TRIP, TICK, nearest_beat};
-use crate::wire::{Ask, Body, FormerTable, Message, OverlayRole, Profile, Report, Sighting};
+use crate::wire::{Ask, Body, FleetNews, FormerTable, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
 
 pub struct Intake {
@@ -48,13 +48,14 @@ pub struct Intake {
     /// From the last process that stopped cleanly here, until this one has recovered.
     succession: Option<Succession>,
     granter: Granter,
+    aliases: Aliases,
     early_claims: EarlyClaims,
     origins: OriginLeases,
     places: places::Places,
     unguarded: Unguarded,
     fleet: Fleet,
-    /// Those that the other intakes have yet to be sent.
-    unshared: Vec<Sighting>,
+    /// What the other intakes have yet to be told.
+    unshared: Vec<FleetNews>,
     /// What was done when receipts were last free to go on.
     done_unheld: Positions,
     capacity: Capacity,
@@ -99,6 +100,7 @@ impl Intake {
             receipts,
             succession: None,
             granter: Granter::new(intakes),
+            aliases: Aliases::default(),
             early_claims: EarlyClaims::default(),
             origins: OriginLeases::new(own.index, incarnation, own.origin_lease),
             places: Default::default(),
@@ -299,6 +301,7 @@ impl Intake {
     /// These edges are answered no more. Call it before [`Self::handle_table_installed`] for the version that says so.
     pub fn set_revoked(&mut self, edges: std::collections::BTreeSet<crate::EdgeId>) {
         edges.iter().for_each(|&edge| self.fleet.remove(edge));
+        self.aliases.retain(|entry| !edges.contains(&entry.asker.edge));
         self.node.cx.revoked = edges;
     }
 
@@ -459,6 +462,7 @@ impl Intake {
         }
         if self.node.keep_house(now, LONG_HISTORY) {
             self.granter.expire(now, self.node.clocks.horizon(now, lease_wait(STALENESS_BOUND)));
+            self.aliases.expire(now);
             self.fleet.keep_house(now);
         }
     }
@@ -523,6 +527,10 @@ impl Intake {
             misrouting_for_s: 0,
             is_copying_origin_leases: self.is_copying_origin_leases(),
         }
+    }
+
+    pub fn counters(&self) -> &crate::Counters {
+        &self.node.cx.counters
     }
 
     pub fn events(&self) -> &Events {

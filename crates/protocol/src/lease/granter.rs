@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::holders::LeaseTable;
 use crate::position::Progress;
 
-/// Enough for a confirmation that takes most of a second. A slower one is dated more coarsely.
+/// Enough for a confirmation that takes most of a second. Beyond that every other one is dropped.
 const MAX_ARRIVALS: usize = 32;
 /// Of one edge, within the staleness bound. So a stolen key cannot fill the intake's memory.
 const MAX_PROCESSES: usize = 32;
@@ -83,7 +83,10 @@ impl Granter {
         if let Some(process) = processes.iter_mut().find(|it| it.incarnation == asker.incarnation) {
             process.dated = process.dated.max(dated);
             if sent > process.newest().sent {
-                process.arrivals.truncate(MAX_ARRIVALS - 1);
+                // An intake that only hears of the edge uses none up, and needs a recent one when the edge turns to it.
+                if process.arrivals.len() == MAX_ARRIVALS {
+                    process.arrivals = process.arrivals.iter().copied().step_by(2).collect();
+                }
                 process.arrivals.push_back(arrival);
             }
         } else if processes.len() < MAX_PROCESSES {

@@ -3,6 +3,7 @@
 //! A lease is between one edge and one intake. All the rules that safety rests on are here. The
 //! [`courier`](crate::courier)s that carry the messages can only delay them.
 
+mod aliases;
 mod early_claims;
 mod granter;
 mod holders;
@@ -13,6 +14,7 @@ mod succession;
 mod tokens;
 mod unguarded;
 
+pub(crate) use aliases::{Aliases, Recognition};
 pub(crate) use early_claims::EarlyClaims;
 pub(crate) use granter::{Asker, Granter};
 pub(crate) use own::Lease;

@@ -4,6 +4,7 @@ mod clock;
 mod dates;
 mod history;
 mod holding;
+mod marks;
 mod proof;
 mod runs;
 mod stream;
@@ -20,7 +21,7 @@ use crate::frame::{CHUNK_FRAMES, FrameRef, PayloadPool};
 use crate::position::{PerIntake, Position, Positions};
 use crate::timing::{CLOCK_LEAP, FRAME_SHARED_WITHIN};
 use crate::trailer::Tip;
-use crate::wire::{Claim, Claims, Digest, StreamDigest, StreamTime, Vouch};
+use crate::wire::{Digest, StreamDigest, StreamTime, Vouch};
 pub use dates::Dates;
 use history::History;
 pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
@@ -123,33 +124,6 @@ impl Streams {
     pub fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &Vouch) {
         for (stream, vouch) in self.streams.iter_mut().zip(&vouch.0) {
             stream.hear_vouch(asked, now, vouch);
-        }
-    }
-
-    /// How far the edge has come, if nobody has lied to it.
-    pub fn claimed(&self) -> Positions {
-        let claimed =
-            |Stream { proof, .. }: &Stream| proof.claim().map_or(proof.proven().prefix(), |it| it.position);
-        self.streams.iter().map(claimed).collect()
-    }
-
-    /// The part of that which lies beyond [`Self::prefixes`].
-    pub fn claims(&self) -> Claims {
-        let claim = |Stream { proof, .. }: &Stream| {
-            let Tip { position, link } = proof.claim()?;
-            Some(Claim { ahead: (position.0 - proof.proven().prefix().0).try_into().ok()?, link })
-        };
-        self.streams.iter().map(claim).collect()
-    }
-
-    /// For an intake: raises an edge's proven prefixes by those of its claims that are true.
-    pub fn credit(&self, prefixes: &mut Positions, claims: &Claims) {
-        for ((stream, prefix), claim) in self.streams.iter().zip(prefixes.iter_mut()).zip(claims) {
-            let Some(claim) = claim else { continue };
-            let position = Position(prefix.0.saturating_add(claim.ahead.into()));
-            if stream.history.link(position) == Some(claim.link) {
-                *prefix = position;
-            }
         }
     }
 

@@ -73,7 +73,7 @@ fn credited(edge: &Streams, frames: &[Frame]) -> u64 {
     for frame in frames {
         intake.accept(NOW, frame.borrowed(), Via::Push, Check::Tag(&key()));
     }
-    intake.credit(&mut prefixes, &edge.claims());
+    intake.credit(&mut prefixes, &edge.mark());
     prefixes[0].0
 }
 

@@ -15,6 +15,10 @@ pub(crate) const LEASE_RENEWAL_INTERVAL: Duration = ms(100);
 /// on a busy machine.
 pub(crate) const LEASE_OVERDUE_AFTER: Duration = ms(240);
 pub(crate) const LEASE_RETRY: Duration = ms(40);
+/// An edge waits this long for a grant while its courier still polls it.
+pub(crate) const COURIER_TRUSTED_FOR: Duration = ms(600);
+/// An edge that has not reached its courier's mark by then answers with its own.
+pub(crate) const MARK_AWAITED_FOR: Duration = ms(60);
 /// A question and its answer may each wait for a beat. So a courier repeats itself after this, and takes round trips
 /// that differ by less as equal.
 pub(crate) const EXCHANGE_WAIT: Duration = BEAT.saturating_mul(2);
@@ -22,8 +26,11 @@ pub(crate) const EXCHANGE_WAIT: Duration = BEAT.saturating_mul(2);
 pub(crate) const LEASE_HURRIED_FOR: Duration = lease_term(LEAST_STALENESS_BOUND);
 /// An intake with an older confirmation says so, and couriers prefer any other.
 pub(crate) const INTAKE_LAGS_AFTER: Duration = ms(500);
-/// How often a courier tries the intakes that it is not using.
+/// How often a courier tries the intake that it would use next, and the others.
 pub(crate) const PROBE_INTERVAL: Duration = secs(1);
+pub(crate) const FAR_PROBE_INTERVAL: Duration = secs(4);
+/// An edge that has turned to its second courier tries the first again, at gaps that double up to this.
+pub(crate) const COURIER_RETRIED_WITHIN: Duration = secs(4);
 /// A new edge that has had no grant for this long keeps its copies, and reads the purges since its first word.
 pub(crate) const START_SETTLES_AFTER: Duration = ms(1000);
 /// A restarted edge drops its bookmark when the goals that it is given have fallen short of it for this long.
@@ -41,6 +48,7 @@ pub(crate) const PEER_CLOCK_REPLACED_AFTER: Duration = ms(500);
 
 // The shortest lease outlasts a change of intake.
 fits!(INTAKE_LAGS_AFTER, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL => LEASE_HURRIED_FOR);
+fits!(COURIER_TRUSTED_FOR, INTAKE_LAGS_AFTER => LEASE_HURRIED_FOR);
 
 // ---- Origin leases ----
 
@@ -62,6 +70,9 @@ fits!(ORIGIN_STEP => STALENESS_BOUND);
 
 /// How often every intake hears of each server.
 pub(crate) const ABOUT_INTERVAL: Duration = ms(400);
+/// How often an edge with no news says again who it is. A feeder also has its link's loss to tell.
+pub(crate) const QUIET_ABOUT_INTERVAL: Duration = secs(16);
+pub(crate) const FEEDER_ABOUT_INTERVAL: Duration = secs(2);
 /// A server counts as live until it has been silent for this long.
 pub(crate) const SERVER_SILENT_AFTER: Duration = secs(3);
 /// An intake that has not run for this long cannot tell how old the messages in its socket are.

@@ -1,11 +1,11 @@
-//! Asks as they travel in a batch. The edges of one city have come about equally far, so a batch says each place in a
-//! stream once, and its asks refer to those.
+//! Asks as they travel to an intake. The short asks of one round share its roll call, which a batch says once.
 
+use larkspur_credentials::Subject;
 use serde::{Deserialize, Serialize};
 
-use super::lease::{Probe, SignedAsk, Trail, encoded_bytes, room_beside};
-use super::vouch::Claim;
-use crate::position::{PerIntake, Position};
+use super::lease::{CarriedAsk, Probe, RollCall, SignedAsk, Trail, encoded_bytes, room_beside};
+use super::short_lease::ShortAsk;
+use crate::network_id::NetworkId;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct AskBatch {
@@ -18,73 +18,65 @@ pub(crate) struct AskBatch {
 
 impl AskBatch {
     pub(super) fn fits(&self, intakes: usize) -> bool {
-        usize::from(self.intake) < intakes && self.asks.fits(intakes)
+        usize::from(self.intake) < intakes
+            && self.asks.full.iter().all(|signed| signed.fits(intakes))
+            && self.asks.tallies.iter().all(|tally| tally.call.mark.len() == intakes)
     }
 }
 
-/// The end of a proven prefix, and what is claimed beyond it.
-type Place = (Position, Option<Claim>);
+/// The short asks that give one answer to one roll call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AskTally {
+    pub call: RollCall,
+    /// They have reached its mark, and want leases. Otherwise they are far behind, and want only a goal.
+    pub has_reached: bool,
+    pub asks: Vec<ShortAsk>,
+}
+
+impl AskTally {
+    pub fn subject(&self, network: NetworkId) -> Subject {
+        self.call.subject(network, self.has_reached)
+    }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PackedAsks {
-    places: Vec<Place>,
-    asks: Vec<PackedAsk>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct PackedAsk {
-    /// An index for each stream.
-    places: PerIntake<u16>,
-    /// Without its positions and claims.
-    rest: SignedAsk,
+    pub full: Vec<SignedAsk>,
+    pub tallies: Vec<AskTally>,
 }
 
 impl PackedAsks {
-    /// Takes asks from the front for as long as they fit one datagram, and at least one.
-    pub fn fill<'a>(asks: impl IntoIterator<Item = &'a SignedAsk>) -> Self {
-        let (mut packed, mut bytes, room) = (Self::default(), 0, room_beside(&Trail::new()));
-        for signed in asks {
-            let (known, mut rest) = (packed.places.len(), signed.clone());
-            let positions = std::mem::take(&mut rest.ask.progress.positions);
-            let claims = std::mem::take(&mut rest.ask.claims);
-            let places = positions.iter().copied().zip(claims).map(|place| packed.index(place)).collect();
-            let ask = PackedAsk { places, rest };
-            bytes += encoded_bytes(&ask) + packed.places[known..].iter().map(encoded_bytes).sum::<usize>();
-            if bytes > room && !packed.asks.is_empty() {
-                packed.places.truncate(known);
-                break;
+    /// Takes asks from the front for as long as they fit one datagram, and returns how many. A short one whose roll
+    /// call is not among `calls` is dropped.
+    pub fn fill<'a>(asks: impl IntoIterator<Item = &'a CarriedAsk>, calls: &[RollCall]) -> (Self, usize) {
+        let (mut packed, mut taken, mut bytes) = (Self::default(), 0, 0);
+        let room = room_beside(&Trail::new());
+        for ask in asks {
+            let mut fits = |more| {
+                bytes += more;
+                bytes <= room || taken == 0
+            };
+            match *ask {
+                CarriedAsk::Full(ref signed) if !fits(encoded_bytes(signed)) => break,
+                CarriedAsk::Full(ref signed) => packed.full.push(SignedAsk::clone(signed)),
+                CarriedAsk::Short { round, has_reached, ask } => {
+                    let is_its = |it: &&mut AskTally| (it.call.round, it.has_reached) == (round, has_reached);
+                    if let Some(tally) = packed.tallies.iter_mut().find(is_its) {
+                        if !fits(encoded_bytes(&ask)) {
+                            break;
+                        }
+                        tally.asks.push(ask);
+                    } else if let Some(call) = calls.iter().find(|call| call.round == round) {
+                        let tally = AskTally { call: call.clone(), has_reached, asks: vec![ask] };
+                        if !fits(encoded_bytes(&tally)) {
+                            break;
+                        }
+                        packed.tallies.push(tally);
+                    }
+                }
             }
-            packed.asks.push(ask);
+            taken += 1;
         }
-        packed
-    }
-
-    fn index(&mut self, place: Place) -> u16 {
-        let index = self.places.iter().position(|&known| known == place).unwrap_or(self.places.len());
-        if index == self.places.len() {
-            self.places.push(place);
-        }
-        index as u16
-    }
-
-    pub fn len(&self) -> usize {
-        self.asks.len()
-    }
-
-    pub fn unpack(self) -> impl Iterator<Item = SignedAsk> {
-        self.asks.into_iter().map(move |PackedAsk { places, mut rest }| {
-            let places = places.iter().map(|&index| self.places[usize::from(index)]);
-            rest.ask.progress.positions = places.clone().map(|(position, _)| position).collect();
-            rest.ask.claims = places.map(|(_, claim)| claim).collect();
-            rest
-        })
-    }
-
-    pub(super) fn fits(&self, intakes: usize) -> bool {
-        self.asks.iter().all(|PackedAsk { places, rest }| {
-            places.len() == intakes
-                && places.iter().all(|&index| usize::from(index) < self.places.len())
-                && rest.fits(0)
-        })
+        (packed, taken)
     }
 }

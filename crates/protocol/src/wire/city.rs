@@ -41,6 +41,8 @@ pub(crate) struct MemberReport {
     pub machine: u64,
     /// How long input has lately had to wait for it, on average. The greatest value asks to be spared all duties.
     pub lag_ms: u8,
+    /// How long datagrams wait for it just now. The average takes seconds to show a new queue.
+    pub queue_ms: u8,
     /// It is a feeder, and hears other cities.
     pub is_connected: bool,
 }
@@ -62,6 +64,8 @@ pub(crate) struct CityView {
     pub way: Way,
     /// What to ask of the parents, for each stream.
     pub spacings: PerIntake<Spacing>,
+    /// Those who carry its asks for leases, in the order in which to try them.
+    pub couriers: ArrayVec<SocketAddr, WAYS>,
     /// The order of succession, from the head on.
     pub line: ArrayVec<SocketAddr, LINE>,
     /// Whether the feeders share a machine, as they must if the city has only one.

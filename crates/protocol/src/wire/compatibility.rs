@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_catch_up::{self as catch_up, ChunkName, Log, Neighbours, Offer, PackedSpans};
-use larkspur_credentials::{EdgeId, IntakeKeys, MacKey};
+use larkspur_credentials::{EdgeId, IntakeKeys, MacKey, ShortKey};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
@@ -15,17 +15,18 @@ use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce, Pulse};
 use super::frames::Bases;
 use super::lease::{
-    About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
-    Wants,
+    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Poll,
+    Probe, RollCall, SignedAsk, SignedGrant, Wants,
 };
 use super::message::{Body, DiskStanding, Message, Pull, Report};
 use super::outbox::Outbox;
 use super::overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
 use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site};
-use super::sightings::{Sighting, Sightings};
+use super::short_lease::{Alias, ShortAsk, ShortGrant};
+use super::sightings::{FleetNews, Glimpse, Sighting, Sightings};
 use super::subscription::{Feed, Spacing, Subscription, Way};
-use super::vouch::{Claim, StreamTime, StreamVouch, Vouch};
+use super::vouch::{Mark, StreamTime, StreamVouch, Vouch};
 use crate::bulk::{Fetch, Label, Piece, Ticket};
 use crate::config::City;
 use crate::disk::{ClockReading, Fence};
@@ -118,7 +119,7 @@ fn ask() -> Body {
             rank: Some(Rank { has_members: true, term: 6, incarnation: 7 }),
         }),
         wants_peers: true,
-        member: Some(MemberReport { machine: 12, lag_ms: 9, is_connected: true }),
+        member: Some(MemberReport { machine: 12, lag_ms: 9, queue_ms: 2, is_connected: true }),
     }))
 }
 
@@ -140,6 +141,7 @@ fn view() -> Placement {
         parents: [2, 3].map(address).into_iter().collect(),
         way: Way::new(1, 2),
         spacings: [spacing(), Spacing::NONE].into_iter().collect(),
+        couriers: [address(8)].into_iter().collect(),
         line: [address(6)].into_iter().collect(),
         is_one_machine: true,
         peer: address(5),
@@ -195,6 +197,10 @@ fn edge_key() -> MacKey {
     IntakeKeys::new(&[7; 32]).enrol(EdgeId(5)).key
 }
 
+fn mark() -> Mark {
+    [(Position(33), Some(LINK)), (Position(31), None)].into_iter().collect()
+}
+
 fn lease_ask(wants: Wants) -> SignedAsk {
     let about = About {
         address: address(3),
@@ -206,14 +212,14 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         wants_origin_lease: true,
         predecessor: Some(8),
         health: 3,
-        name: Some("oslo-1".into()),
+        name: "oslo-1".into(),
     };
     let ask = LeaseAsk {
         edge: EdgeId(5),
         nonce: NONCE,
         network: Default::default(),
         progress: progress(30),
-        claims: [Some(Claim { ahead: 3, link: LINK }), None].into_iter().collect(),
+        mark: Some(mark()),
         dated: Time::from_nanos(999),
         wants,
         echo: Some(ECHO),
@@ -225,7 +231,13 @@ fn lease_ask(wants: Wants) -> SignedAsk {
 fn lease_messages() -> [(&'static str, Body); 6] {
     let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
-    let asks = PackedAsks::fill(&[Wants::Nothing, Wants::Goal].map(lease_ask));
+    let (call, key) =
+        (RollCall { round: 9, mark: mark(), table: 21, wants_grants: true }, ShortKey::of(&edge_key()));
+    let full = |wants| CarriedAsk::Full(Box::new(lease_ask(wants)));
+    let ask = ShortAsk::new(&call.subject(Default::default(), true), NONCE, -1, &key);
+    let asks =
+        [full(Wants::Nothing), full(Wants::Goal), CarriedAsk::Short { round: 9, has_reached: true, ask }];
+    let (asks, _) = PackedAsks::fill(&asks, std::slice::from_ref(&call));
     let confirmation = Confirmation {
         intake: 1,
         address: address(4),
@@ -247,18 +259,18 @@ fn lease_messages() -> [(&'static str, Body); 6] {
     let origins =
         Some(crate::origins::OriginGrant { date: Time::from_nanos(998), term_s: 3600, predecessor: Some(8) });
     let grant = Grant { answers: NONCE, date: Some(Time::from_nanos(999)), origins };
-    let grant = SignedGrant::new(grant, &confirmation, &edge_key());
-    let grants = Some((confirmation.clone(), vec![grant.clone()]));
+    let grant = CarriedGrant::Full(Box::new(SignedGrant::new(grant, &confirmation, &edge_key())));
+    let short = CarriedGrant::Short(ShortGrant::new(&confirmation.subject(), ECHO, Some(Time::ZERO), &key));
+    let grants = Some((confirmation.clone(), vec![grant.clone(), short]));
+    let news = vec![
+        FleetNews::Sighting(Box::new(Sighting::of(&lease_ask(Wants::Lease).ask).unwrap())),
+        FleetNews::Glimpses(Box::new(progress(30)), vec![Glimpse::new(EdgeId(5), NONCE)]),
+        FleetNews::Stranger(Alias::of(7)),
+    ];
     [
         ("origins", Body::Origins(Box::new(crate::origins::OriginMessage::example(address(3))))),
-        (
-            "sightings",
-            Body::Sightings(Sightings::pack(Sighting::of(&lease_ask(Wants::Lease).ask), 40).remove(0)),
-        ),
-        (
-            "lease_ask",
-            Body::LeaseAsk(Box::new(Consignment { signed: lease_ask(Wants::Lease), is_polled: true })),
-        ),
+        ("sightings", Body::Sightings(Sightings { sound_servers: 40, news })),
+        ("lease_ask", Body::LeaseAsk(Box::new(Consignment { ask: full(Wants::Lease), is_polled: true }))),
         (
             "lease_asks",
             Body::LeaseAsks(Box::new(AskBatch { intake: 1, trail: trail(), probe: Some(probe), asks })),
@@ -271,11 +283,15 @@ fn lease_messages() -> [(&'static str, Body); 6] {
                 pulse: Pulse::at(NONCE.sent),
                 is_poor: true,
                 grants,
+                strangers: vec![Alias::of(7)],
             })),
         ),
         (
             "lease_grant",
-            Body::LeaseGrant(Box::new(Handout { grant: Some((confirmation, grant)), is_poll: true })),
+            Body::LeaseGrant(Box::new(Handout {
+                grant: Some((confirmation, grant)),
+                poll: Some(Poll::new(&call, 3, true)),
+            })),
         ),
     ]
 }

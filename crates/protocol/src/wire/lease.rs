@@ -8,12 +8,13 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use larkspur_credentials::{EdgeId, Mac, MacKey};
+use larkspur_credentials::{EdgeId, Mac, MacKey, ShortKey, Subject};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::exchange::{MAX_TRANSIT_CITIES, Nonce, Pulse};
-use super::vouch::{Claims, Vouch};
+use super::short_lease::{Alias, ShortAsk, ShortGrant};
+use super::vouch::{Mark, Vouch};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::datagram::MAX_WHOLE_BYTES;
 use crate::network_id::NetworkId;
@@ -22,7 +23,7 @@ use crate::position::Progress;
 use crate::symptom::Symptom;
 
 /// The nodes that a batch has passed, apart from the last. Its answer retraces them.
-pub(crate) type Trail = ArrayVec<SocketAddr, { MAX_TRANSIT_CITIES + 1 }>;
+pub(crate) type Trail = ArrayVec<SocketAddr, { MAX_TRANSIT_CITIES + 2 }>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaseAsk {
@@ -32,7 +33,8 @@ pub(crate) struct LeaseAsk {
     pub network: NetworkId,
     /// Its proven prefixes, and its table.
     pub progress: Progress,
-    pub claims: Claims,
+    /// How far it has come beyond those. An edge with no lease leaves it out, since no receipt waits for that.
+    pub mark: Option<Mark>,
     /// The date of the edge's lease. It will never take one that is dated earlier.
     pub dated: Time,
     pub wants: Wants,
@@ -63,9 +65,8 @@ pub(crate) struct About {
     pub repaired_frames_per_s: u32,
     /// A bit for each [`Symptom`] that it has.
     pub health: u16,
-    /// The name that it was enrolled under. It comes only now and then, unless the cache is unguarded: then every ask
-    /// has an `About`, and every `About` the name.
-    pub name: Option<String>,
+    /// The name that it was enrolled under.
+    pub name: String,
     pub wants_origin_lease: bool,
     /// From its last origin lease.
     pub predecessor: Option<u64>,
@@ -74,7 +75,7 @@ pub(crate) struct About {
 impl About {
     /// Its name, if that is the one that its keys were made for.
     pub fn true_name(&self, edge: EdgeId) -> Option<&str> {
-        self.name.as_deref().filter(|name| EdgeId::named(name) == edge)
+        Some(self.name.as_str()).filter(|name| EdgeId::named(name) == edge)
     }
 
     /// The claim stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
@@ -106,7 +107,8 @@ impl SignedAsk {
     }
 
     pub(super) fn fits(&self, intakes: usize) -> bool {
-        [self.ask.progress.positions.len(), self.ask.claims.len()] == [intakes; 2]
+        self.ask.progress.positions.len() == intakes
+            && self.ask.mark.as_ref().is_none_or(|mark| mark.len() == intakes)
             && self.ask.about.as_ref().is_none_or(|about| about.city.name.len() <= MAX_CITY_NAME_BYTES)
     }
 }
@@ -148,25 +150,133 @@ impl SignedGrant {
         Self { grant, mac: key.mac(Self::PURPOSE, &(grant, confirmation)) }
     }
 
-    pub fn is_authentic(&self, confirmation: &Confirmation, key: &MacKey) -> bool {
+    fn is_authentic(&self, confirmation: &Confirmation, key: &MacKey) -> bool {
         key.verify(Self::PURPOSE, &(self.grant, confirmation), &self.mac)
     }
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CarriedAsk {
+    Full(Box<SignedAsk>),
+    /// It answers the roll call of this round. Unless it `has_reached` the mark, it wants only a goal.
+    Short {
+        round: u8,
+        has_reached: bool,
+        ask: ShortAsk,
+    },
+}
+
+impl CarriedAsk {
+    pub fn alias(&self) -> Alias {
+        match self {
+            Self::Full(signed) => Alias::of(signed.ask.nonce.incarnation),
+            Self::Short { ask, .. } => ask.alias,
+        }
+    }
+
+    pub fn is_goodbye(&self) -> bool {
+        matches!(self, Self::Full(signed) if signed.is_goodbye())
+    }
+
+    pub fn has_about(&self) -> bool {
+        matches!(self, Self::Full(signed) if signed.ask.about.is_some())
+    }
+
+    /// Whether it would tell the intake nothing more than `other`.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Full(one), Self::Full(other)) => one.mac == other.mac,
+            (Self::Short { round, ask, .. }, Self::Short { round: theirs, ask: other, .. }) => {
+                (round, ask.alias) == (theirs, other.alias)
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CarriedGrant {
+    Full(Box<SignedGrant>),
+    Short(ShortGrant),
+}
+
+impl CarriedGrant {
+    pub fn alias(&self) -> Alias {
+        match self {
+            Self::Full(signed) => Alias::of(signed.grant.answers.incarnation),
+            Self::Short(grant) => grant.alias,
+        }
+    }
+
+    /// What it says to the process that would now make the nonce `present`, if an intake has said that.
+    pub fn open(&self, confirmation: &Confirmation, present: Nonce, key: &MacKey) -> Option<Grant> {
+        match self {
+            Self::Full(signed) => signed.is_authentic(confirmation, key).then_some(signed.grant),
+            Self::Short(short) => {
+                let answers = Nonce { sent: short.answers.near(present.sent), ..present };
+                let grant = Grant { answers, date: short.date(answers.sent), origins: None };
+                short.is_authentic(&confirmation.subject(), answers, &ShortKey::of(key)).then_some(grant)
+            }
+        }
+    }
+}
+
+/// How far a courier has come as it begins a round. Its members answer once they are as far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RollCall {
+    pub round: u8,
+    pub mark: Mark,
+    pub table: u64,
+    /// Otherwise the round only reports progress.
+    pub wants_grants: bool,
+}
+
+impl RollCall {
+    /// What the short asks of this round say.
+    pub fn subject(&self, network: NetworkId, has_reached: bool) -> Subject {
+        Subject::new("short ask", &(network, has_reached.then_some(&self.mark), self.table))
+    }
+}
+
+/// A courier wants an ask.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Poll {
+    pub call: RollCall,
+    /// It changes whenever the courier turns to another intake.
+    pub moves: u8,
+    /// An earlier poll of this round has had no answer.
+    pub is_repeat: bool,
+    /// The courier heard this edge in the last round.
+    pub was_heard: bool,
+    /// Some intake does not know this edge, which should say who it is.
+    pub is_stranger: bool,
+}
+
+impl Poll {
+    pub fn new(call: &RollCall, moves: u8, is_repeat: bool) -> Self {
+        Self { call: call.clone(), moves, is_repeat, was_heard: false, is_stranger: false }
+    }
+}
+
 /// What an edge gives a courier.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Consignment {
-    pub signed: SignedAsk,
+    pub ask: CarriedAsk,
     /// It answers a poll, so its grant can wait for the next.
     pub is_polled: bool,
+}
+
+impl Consignment {
+    pub(super) fn fits(&self, intakes: usize) -> bool {
+        !matches!(&self.ask, CarriedAsk::Full(signed) if !signed.fits(intakes))
+    }
 }
 
 /// What a courier gives an edge.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Handout {
-    pub grant: Option<(Confirmation, SignedGrant)>,
-    /// The courier wants an ask now.
-    pub is_poll: bool,
+    pub grant: Option<(Confirmation, CarriedGrant)>,
+    pub poll: Option<Poll>,
 }
 
 /// Lets a courier judge one of its ways to one intake.
@@ -187,10 +297,17 @@ pub(crate) struct GrantBatch {
     pub pulse: Pulse,
     /// The intake lags, loses much or is stopping, and another would serve better.
     pub is_poor: bool,
-    pub grants: Option<(Confirmation, Vec<SignedGrant>)>,
+    pub grants: Option<(Confirmation, Vec<CarriedGrant>)>,
+    /// Those who should say who they are.
+    pub strangers: Vec<Alias>,
 }
 
 impl Confirmation {
+    /// What the short grants of one batch say.
+    pub fn subject(&self) -> Subject {
+        Subject::new("short grant", self)
+    }
+
     pub(super) fn fits(&self, intakes: usize) -> bool {
         usize::from(self.intake) < intakes && self.vouch.0.len() == intakes
     }
@@ -199,6 +316,7 @@ impl Confirmation {
 impl Handout {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.grant.as_ref().is_none_or(|(confirmation, _)| confirmation.fits(intakes))
+            && self.poll.as_ref().is_none_or(|poll| poll.call.mark.len() == intakes)
     }
 }
 

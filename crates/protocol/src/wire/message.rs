@@ -26,7 +26,8 @@ use crate::seats::Seat;
 use crate::span::Span;
 use crate::table::{Outgoing, Parcel, Registers, TableParcel, TablePiece, TableRequest};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Body {
     /// Frames follow.
     Push {
@@ -186,6 +187,11 @@ impl<'a> Message<'a> {
     }
 }
 
+/// The name of a message's kind, for counting traffic.
+pub fn message_kind(message: &[u8]) -> Option<&'static str> {
+    Envelope::<Body>::decode(message, |_| true).ok().map(|envelope| envelope.body.into())
+}
+
 impl Body {
     /// With its tail.
     pub fn of_table(outgoing: Outgoing<'_>) -> (Self, &[u8]) {
@@ -222,7 +228,7 @@ impl Body {
             Self::Seat(seat) => exists(seat.index),
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),
-            Self::LeaseAsk(consignment) => consignment.signed.fits(intakes),
+            Self::LeaseAsk(consignment) => consignment.fits(intakes),
             Self::Sightings(sightings) => sightings.fits(intakes),
             Self::LeaseAsks(batch) => batch.fits(intakes),
             Self::LeaseGrants(batch) => batch.fits(intakes),

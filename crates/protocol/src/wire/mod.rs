@@ -17,11 +17,12 @@ mod overlay;
 mod packer;
 mod parity;
 mod plan;
+mod short_lease;
 mod sightings;
 mod subscription;
 mod vouch;
 
-pub(crate) use ask_batch::{AskBatch, PackedAsks};
+pub(crate) use ask_batch::{AskBatch, AskTally, PackedAsks};
 pub(crate) use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, Neighbours, Placement};
 pub(crate) use digest::{Digest, StreamDigest};
 pub(crate) use envelope::{Undecodable, append};
@@ -29,9 +30,10 @@ pub(crate) use exchange::{Answer, Ask, MAX_TRANSIT_CITIES, Nonce, Pulse};
 pub(crate) use frames::{Pushed, chunk_frames, pushed_frames};
 pub(crate) use intakes_only::proven_tail;
 pub(crate) use lease::{
-    About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
-    Trail, Wants, in_datagrams,
+    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Poll,
+    Probe, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
 };
+pub use message::message_kind;
 pub(crate) use message::{Body, DiskStanding, Message, Pull, Report};
 pub use network::FormerTable;
 pub(crate) use network::{Blank, Introduction};
@@ -40,6 +42,7 @@ pub use overlay::LinkState;
 pub(crate) use overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, MAX_SITES, Site};
-pub(crate) use sightings::{Sighting, Sightings};
+pub(crate) use short_lease::{Alias, ShortAsk, ShortGrant};
+pub(crate) use sightings::{FleetNews, Glimpse, Sighting, Sightings};
 pub(crate) use subscription::{Feed, Spacing, Subscription, WAYS, Way};
-pub(crate) use vouch::{Claim, Claims, StreamTime, StreamVouch, Vouch};
+pub(crate) use vouch::{Mark, StreamTime, StreamVouch, Vouch};

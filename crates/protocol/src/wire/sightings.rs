@@ -1,17 +1,20 @@
 //! What an intake tells the others of the servers that ask it. It has checked their asks, so they need not.
 
+use std::time::Duration;
+
 use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::exchange::Nonce;
-use super::lease::{About, LeaseAsk, encoded_bytes, room_beside};
-use crate::config::{City, MAX_CITY_NAME_BYTES};
+use super::lease::{About, LeaseAsk, in_datagrams};
+use super::short_lease::Alias;
+use crate::config::MAX_CITY_NAME_BYTES;
 use crate::network_id::NetworkId;
 use crate::position::Progress;
 
 /// One ask that said who its edge is.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sighting {
     pub edge: EdgeId,
     pub nonce: Nonce,
@@ -36,72 +39,65 @@ impl Sighting {
     }
 }
 
+/// Any other ask. It says that the edge is still there, and lets an intake to which the edge turns date its first grant.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Glimpse {
+    pub alias: Alias,
+    /// Half of its ID. A thief can choose its alias, but not that.
+    #[serde(with = "postcard::fixint::le")]
+    edge: u32,
+    /// Rounded down.
+    sent_ms: u64,
+}
+
+impl Glimpse {
+    pub fn new(edge: EdgeId, nonce: Nonce) -> Self {
+        Self {
+            alias: Alias::of(nonce.incarnation),
+            edge: edge.0 as u32,
+            sent_ms: (nonce.sent - Time::ZERO).as_millis() as u64,
+        }
+    }
+
+    pub fn sent(&self) -> Time {
+        Time::ZERO + Duration::from_millis(self.sent_ms)
+    }
+
+    pub fn is_of(&self, edge: EdgeId) -> bool {
+        self.edge == edge.0 as u32
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum FleetNews {
+    Sighting(Box<Sighting>),
+    /// All have come this far, by their own word.
+    Glimpses(Box<Progress>, Vec<Glimpse>),
+    /// The sender does not know this process, so whoever answers it should call for a full ask.
+    Stranger(Alias),
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Sightings {
     /// How many servers the sender knows to be live and obeying purges.
     pub sound_servers: u32,
-    groups: Vec<Group>,
-}
-
-/// Servers that share a courier have mostly had the same grant, and so have proven the same frames.
-#[derive(Debug, Serialize, Deserialize)]
-struct Group {
-    city: City,
-    network: NetworkId,
-    progress: Progress,
-    servers: Vec<Server>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-struct Server {
-    edge: EdgeId,
-    nonce: Nonce,
-    dated: Time,
-    /// Without its city.
-    about: About,
+    pub news: Vec<FleetNews>,
 }
 
 impl Sightings {
     /// Each fits a datagram.
-    pub fn pack(sightings: impl IntoIterator<Item = Sighting>, sound_servers: u32) -> Vec<Self> {
-        let (mut messages, mut bytes) = (Vec::<Self>::new(), 0);
-        for Sighting { edge, nonce, dated, network, progress, mut about } in sightings {
-            let city = std::mem::take(&mut about.city);
-            let server = Server { edge, nonce, dated, about };
-            let group = Group { city, network, progress, servers: Vec::new() };
-            if messages.is_empty() || bytes + encoded_bytes(&(&group, &server)) > room_beside(&()) {
-                messages.push(Self { sound_servers, groups: Vec::new() });
-                bytes = 0;
-            }
-            let groups = &mut messages.last_mut().expect("there is one by now").groups;
-            let is_alike = |known: &Group| {
-                (known.network, &known.progress) == (group.network, &group.progress)
-                    && known.city == group.city
-            };
-            let index = groups.iter().position(is_alike).unwrap_or(groups.len());
-            if index == groups.len() {
-                bytes += encoded_bytes(&group);
-                groups.push(group);
-            }
-            bytes += encoded_bytes(&server);
-            groups[index].servers.push(server);
-        }
-        messages
-    }
-
-    pub fn unpack(self) -> impl Iterator<Item = Sighting> {
-        self.groups.into_iter().flat_map(|Group { city, network, progress, servers }| {
-            servers.into_iter().map(move |Server { edge, nonce, dated, about }| {
-                let about = About { city: city.clone(), ..about };
-                Sighting { edge, nonce, dated, network, progress: progress.clone(), about }
-            })
-        })
+    pub fn pack(news: Vec<FleetNews>, sound_servers: u32) -> impl Iterator<Item = Self> {
+        let runs = in_datagrams(news, &sound_servers).into_iter().filter(|news| !news.is_empty());
+        runs.map(move |news| Self { sound_servers, news })
     }
 
     pub(super) fn fits(&self, intakes: usize) -> bool {
-        let fits = |group: &Group| {
-            group.progress.positions.len() == intakes && group.city.name.len() <= MAX_CITY_NAME_BYTES
-        };
-        self.groups.iter().all(fits)
+        self.news.iter().all(|news| match news {
+            FleetNews::Sighting(it) => {
+                it.progress.positions.len() == intakes && it.about.city.name.len() <= MAX_CITY_NAME_BYTES
+            }
+            FleetNews::Glimpses(progress, _) => progress.positions.len() == intakes,
+            FleetNews::Stranger(_) => true,
+        })
     }
 }

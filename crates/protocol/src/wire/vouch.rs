@@ -43,13 +43,6 @@ pub(crate) struct StreamTime {
     pub is_from_disk: bool,
 }
 
-/// For each stream, what an edge has applied beyond its proven prefix. Receipts would otherwise wait for the proof.
-pub(crate) type Claims = PerIntake<Option<Claim>>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    /// How many frames, each of which follows the one before.
-    pub ahead: u32,
-    /// Of the last. It counts only if the intake's own frame has the same.
-    pub link: Link,
-}
+/// For each stream, a position through which an edge has applied every frame. If a link is given, that counts only
+/// where the intake's own frame has the same, since the edge may not have proven it yet.
+pub(crate) type Mark = PerIntake<(Position, Option<Link>)>;

@@ -89,6 +89,21 @@ impl Membership {
         self.view.as_ref().map_or(&[], CityView::feeders)
     }
 
+    /// Those who carry this edge's asks for leases. It may be one of them.
+    pub fn couriers(&self) -> &[SocketAddr] {
+        self.view.as_ref().map_or(&[], |view| &view.couriers)
+    }
+
+    pub fn is_courier(&self) -> bool {
+        self.couriers().contains(&self.address)
+    }
+
+    /// About how long a member waits for its next push while every stream is busy.
+    pub fn push_spacing(&self) -> Duration {
+        let spacings = self.view.iter().flat_map(|view| &view.spacings);
+        spacings.map(|spacing| spacing.duration()).min().unwrap_or_default()
+    }
+
     pub fn is_in_line(&self) -> bool {
         self.line().contains(&self.address)
     }
@@ -136,11 +151,17 @@ impl Membership {
         Some(Rank { has_members: roster.addresses().len() > 1, term: *term, incarnation: cx.incarnation() })
     }
 
+    /// An edge asks itself, and so sees how long datagrams wait to be read.
+    fn queue(&self) -> Duration {
+        self.contacts.get(self.address).map_or(Duration::ZERO, |own| own.round_trip() / 2)
+    }
+
     fn report(&self, now: Time) -> MemberReport {
         let is_isolated = self.overlay().is_some_and(Overlay::is_isolated);
         MemberReport {
             machine: self.machine,
             lag_ms: if self.is_leaving || is_isolated { u8::MAX } else { self.lag.millis(now) },
+            queue_ms: self.queue().as_millis().try_into().unwrap_or(u8::MAX),
             is_connected: self.overlay().is_some_and(Overlay::is_connected),
         }
     }
@@ -158,6 +179,7 @@ impl Membership {
             parents: roster.parents(place),
             way: roster.way(place),
             spacings: spacings.collect(),
+            couriers: roster.couriers(place),
             line: roster.line(),
             is_one_machine: roster.has_feeders_on_one_machine(),
             peer: roster.peer(place, rng),

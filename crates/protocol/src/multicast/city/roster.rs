@@ -27,6 +27,8 @@ use crate::wire::{LINE, MemberReport, WAYS, Way};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
 const MAX_MEMBERS: usize = 8192;
+/// So many edges share a courier. Their short asks fit one datagram, and so do their grants.
+const SQUAD: usize = 48;
 pub(super) const HEAD: usize = 0;
 
 struct Entry {
@@ -195,7 +197,8 @@ impl Roster {
         let place = self.team(0).nth(1)?;
         let deputy = &self.entries[place];
         // One that is nearly unfit too would be kept for a minute.
-        let is_better = self.is_fit(place) && deputy.report.lag_ms <= self.entries[HEAD].report.lag_ms / 2;
+        let is_better = self.is_fit(place)
+            && deputy.report.lag_ms.max(deputy.report.queue_ms) <= self.entries[HEAD].report.lag_ms / 2;
         (!self.is_fit(HEAD) && is_better && deputy.report.is_connected).then_some(deputy.address)
     }
 
@@ -228,6 +231,20 @@ impl Roster {
     pub fn way(&self, place: usize) -> Way {
         let ways = self.team(0).len();
         Way::new((place + self.heads_way) % ways, ways)
+    }
+
+    /// The first squad's are the feeders. Any other's are its first fit members, on two machines if it has them.
+    pub fn couriers(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
+        let start = place - place % SQUAD;
+        if start == HEAD {
+            return self.entries[self.team(0)].iter().map(|entry| entry.address).collect();
+        }
+        let squad = start..self.entries.len().min(start + SQUAD);
+        let machine = |place: usize| self.entries[place].report.machine;
+        let first = squad.clone().find(|&place| self.is_fit(place)).unwrap_or(start);
+        let flaws = |&place: &usize| (!self.is_fit(place), machine(place) == machine(first));
+        let second = squad.filter(|&place| place != first).min_by_key(flaws);
+        [first].into_iter().chain(second).map(|place| self.entries[place].address).collect()
     }
 
     pub fn line(&self) -> ArrayVec<SocketAddr, LINE> {

@@ -3,7 +3,6 @@
 //! There is no election. Two heads in a city only cost traffic, and the lower-ranked steps down when it hears the other.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_types::Time;
 
@@ -123,8 +122,7 @@ impl Membership {
 
     /// Acts on who has fallen silent, and then keeps this edge's place up. It is called on every tick.
     pub fn review(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
-        self.lag
-            .tick(now, self.contacts.get(self.address).map_or(Duration::ZERO, |own| own.round_trip() / 2));
+        self.lag.tick(now, self.queue());
         match self.standing {
             Standing::Following(head) if self.contacts.is_lost(now, head) => self.replace_head(now, head, cx),
             Standing::Head { .. } => self.review_own_headship(now, cx),
