@@ -63,12 +63,43 @@ the same slope, however small its share. Three rises in a row count, unless most
 Nothing tells a silent origin from one that has just become slow, until a reply comes. So a reader gives up and the fetch goes on. One late page is not enough, since
 a page that takes seconds to rebuild after a purge is common. Probing with `OPTIONS` was weighed and not built: a front server answers it while the application hangs.
 
+Real processes showed what the model lacked: readers share fetches. After a silence they went on joining requests that the origin had lost, so the hottest pages hung until
+the 30 s timeout. Nobody now joins a fetch that a reader has given up on, and what was sent in a silence stays suspect after it. After a purge of everything, through a shield,
+recovery went from over 8 s to 1 s, and errors' median time from 1.5 to 2.7 s to 13 ms.
+
 ## Whose fault
 
 One page that always fails, a dead backend for `/search`, and a scraper that gets 429 all look like overload in a count of refusals. So a refusal slows the narrowest
 of those that explains it, each with a pace of its own. That replaces the 50 ms for which readers gathered after a failure.
 
 At first every 5xx counted. `tests/caches/compare.py` then failed 7 of 40 cases, each with a page that always gives 500. A 500 is a fault, which any reader may be able to provoke. It now only holds its page to 20 requests a second.
+
+## On real processes
+
+`larkspur outage EVENT`, with `--servers 6 --shield lima-0 [--cache C]` for a shield in the edges' city. Release builds on a quiet machine of 32 cores, the eight cases at once, old and new in turn three times.
+Figures are ranges over seconds 2 to 12. The origin served all of its 500 a second in every new run, and the other publisher had no error.
+
+| Event | Edges | Offered to served, before | Now | Errors in %, before | Now |
+|---|---|---|---|---|---|
+| `cut-off` | Built in | 5.38 to 5.47 | 1.29 to 1.31 | 78 to 79 | 60 to 61 |
+| | Built in, with a shield | 5.01 to 5.12 | 1.24 to 1.25 | 71 to 73 | 46 to 47 |
+| | Varnish, with a shield | 4.70 to 4.72 | 1.23 | 71 to 73 | 44 |
+| | nginx, with a shield | 4.97 to 5.09 | 1.24 | 66 to 68 | 45 |
+| `purge-all` | Built in | 2.57 to 2.61 | 1.24 to 1.25 | 26 to 27 | 25 |
+| | Each of the three, with a shield | 1.43 to 1.49 | 1.17 to 1.19 | 7.3 to 8.1 | 6.8 to 7.7 |
+
+The price is that an error now takes 0.6 s and not 2 ms, with a p99 of 1.1 s at most, and that errors go on for up to 2 s after the origin recovers.
+Hits cost 23.4 to 23.8 µs of CPU before and 21.0 to 23.2 after, in runs of 2 s. Their path has not changed, so that is noise.
+
+These are single runs of `cut-off` on a busy machine, with development builds. The new ones had 5,000 pages, and cover the built-in edge and both other caches behind a shield.
+
+| `--origin` | Before, built in | Now |
+|---|---|---|
+| `limit` | 5.47 times | 1.24 to 1.31 |
+| `queue` | Good replies' median 17 s. The other publisher had 316 errors | 0.8 to 1.2 s, with a p99 of 2.6 to 3.6 s, and no such error |
+| `silent` | Errors take 30 s | A median of 12 ms. The p99 is 1.5 s built in, 2.4 s in Varnish and 3.7 s in nginx, probably because readers of one page take turns there |
+
+An origin that goes from no delay to 3 s at a stroke costs errors for those first 3 s, which it did not before.
 
 ## What else changed, and what did not
 

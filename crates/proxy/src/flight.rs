@@ -49,6 +49,8 @@ enum Stage {
     /// Its fetch will begin anew, after every reader who joins meanwhile has come. So unconfirmed ones may join too.
     Held,
     AtOrigin,
+    /// It may never be answered, so no further reader joins it.
+    GivenUp,
 }
 
 pub enum Outcome {
@@ -111,7 +113,11 @@ impl Flight {
     }
 
     pub fn is_at_origin(&self) -> bool {
-        self.progress.lock().0 == Stage::AtOrigin
+        matches!(self.progress.lock().0, Stage::AtOrigin | Stage::GivenUp)
+    }
+
+    pub fn give_up(&self) {
+        self.progress.lock().0 = Stage::GivenUp;
     }
 
     /// What a reader does who finds this flight listed.
@@ -121,7 +127,7 @@ impl Flight {
             return Step::Join;
         }
         let state = if self.outcome.initialized() { FetchState::Answered } else { FetchState::InFlight };
-        reader.next_step(now, Some((fetch, state)))
+        reader.next_step(now, (*stage != Stage::GivenUp).then_some((fetch, state)))
     }
 
     pub fn join(self: &Arc<Self>) -> Arc<Self> {

@@ -23,6 +23,9 @@ use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
 use crate::waiting::Place;
 
+/// A reader who has waited less for a fetch that seems lost starts over.
+const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
+
 enum Step {
     Answer(Response),
     Gather(Duration),
@@ -80,7 +83,9 @@ impl Miss {
             biased;
             outcome = flight.outcome.wait() => outcome,
             () = self.proxy.throttles.silence(&self.read, flight, self.came, is_impatient) => {
-                return Some(self.fail(Failure::Silent));
+                flight.give_up();
+                let has_time = self.proxy.clock.now() - self.came < TIME_FOR_ANOTHER_TRY;
+                return (!has_time).then(|| self.fail(Failure::Silent));
             }
         };
         match own {

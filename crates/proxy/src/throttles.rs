@@ -71,6 +71,7 @@ impl Throttles {
 
     /// Ends when a reader who came at `since` should stop waiting for the flight. See [`Throttle::is_hopeless`].
     pub async fn silence(&self, read: &Read, flight: &Flight, since: Time, is_impatient: bool) {
+        let since = since.min(flight.fetch().began());
         sleep(since + LEAST_PATIENCE - self.clock.now()).await;
         let throttle = self.of(read);
         while !flight.is_at_origin() || !throttle.lock().is_hopeless(self.clock.now(), since, is_impatient) {

@@ -107,11 +107,14 @@ impl<R> Throttle<R> {
 
     pub fn settle(&mut self, now: Time, Turn { traits, sent }: Turn, feedback: Feedback) {
         let Traits { section, reader, .. } = traits;
+        if feedback != Feedback::TimedOut {
+            self.silence.heard(now);
+        }
         match feedback {
-            Feedback::TimedOut if self.limits.is_outdated(sent) => return,
+            Feedback::TimedOut if self.limits.is_outdated(sent) => {}
             Feedback::TimedOut => {
                 self.limits.refused(now, traits, [section, reader], Duration::ZERO);
-                return self.silence.timed_out(sent);
+                self.silence.timed_out(sent);
             }
             Feedback::Failed { retry_after } => {
                 self.limits.refused(now, traits, [section, reader], retry_after)
@@ -125,7 +128,6 @@ impl<R> Throttle<R> {
                 self.silence.served(now, now - sent);
             }
         }
-        self.silence.heard();
     }
 
     /// Whether the origin has stopped answering, so that a reader who came at `since` need wait no longer. For an

@@ -20,6 +20,8 @@ pub struct Silence {
     /// The first few pages asked for since the origin last said anything, and when.
     unanswered: Vec<(u64, Time)>,
     has_timed_out: bool,
+    /// When the last silence ended. What was sent before may be lost for good.
+    ended: Time,
     /// The longest that it has lately taken to serve a request, as of that time.
     slowest: Option<(Duration, Time)>,
     last_sent: Time,
@@ -33,7 +35,10 @@ impl Silence {
         }
     }
 
-    pub fn heard(&mut self) {
+    pub fn heard(&mut self, now: Time) {
+        if self.is_silent(now) {
+            self.ended = now;
+        }
         self.unanswered.clear();
         self.has_timed_out = false;
     }
@@ -56,7 +61,7 @@ impl Silence {
     pub fn is_hopeless(&self, now: Time, since: Time, is_impatient: bool) -> bool {
         let is_overdue = |time| now - time >= self.patience().unwrap_or(LEAST_PATIENCE);
         let is_late = self.unanswered.first().is_some_and(|&(_, sent)| is_overdue(sent));
-        is_overdue(since) && (self.is_silent(now) || is_impatient && is_late)
+        is_overdue(since) && (self.is_silent(now) || since < self.ended || is_impatient && is_late)
     }
 
     fn is_silent(&self, now: Time) -> bool {

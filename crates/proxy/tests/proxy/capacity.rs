@@ -47,6 +47,21 @@ async fn readers_soon_leave_a_silent_origin_and_its_late_replies_are_kept() {
 }
 
 #[tokio::test]
+async fn requests_that_were_lost_in_a_silence_hold_up_no_reader_after_it() {
+    let rig = Rig::new().await;
+    rig.miss("/", FRESH, "page").await;
+    try_join_all((0..4).map(|page| rig.get(&format!("/{page}")))).await.unwrap();
+    let (began, probe, mut lost) = (Instant::now(), rig.get("/probe"), Vec::new());
+    for _ in 0..5 {
+        lost.push(rig.asked().await);
+    }
+    rig.miss("/0", FRESH, "page").await;
+    assert_eq!(probe.await.unwrap().status, 503);
+    rig.miss("/probe", FRESH, "page").await;
+    assert!(began.elapsed() < SOON);
+}
+
+#[tokio::test]
 async fn an_unconfirmed_edge_soon_refuses_even_one_reader_of_a_warm_page() {
     let rig = Rig::unconfirmed(Settings::default()).await;
     rig.miss("/", FRESH, "page").await;
