@@ -28,6 +28,9 @@ const MAX_UNSETTLED: usize = 1 << 15;
 /// Intakes go on offering a silent stream's last chunk.
 const MAX_STRAYS: usize = 2 * CHUNK_FRAMES as usize;
 
+/// More than two confirmed intakes differ by.
+const RECENT_LINKS: usize = 512;
+
 /// More would let a liar flood the network, since each new frame is passed on.
 const MAX_RIVALS: usize = 3;
 
@@ -52,6 +55,8 @@ pub(crate) struct Proof {
     /// When each frame first came that has no entry of its own any more. It may be a true one that was cleared with its
     /// neighbours, or lies above a hole that its intake never lived to write off, and then comes again.
     strays: BTreeMap<Tip, Time>,
+    /// The starts of the last proven links, by position. In a split, later frames push those out of the history.
+    recent_links: Vec<[u8; 4]>,
     /// Those that have yet to be checked.
     junctions: Vec<Junction>,
     /// The last position that has been counted as proven without its frame.
@@ -207,6 +212,11 @@ impl Proof {
         std::mem::take(&mut self.junctions)
     }
 
+    /// A link covers its position, so one from an earlier lap matches nothing.
+    pub(super) fn has_lately_proven(&self, tip: Tip) -> bool {
+        self.recent_links.get(tip.position.0 as usize % RECENT_LINKS) == tip.link.0.first_chunk()
+    }
+
     pub(super) fn skipped(&self) -> Position {
         self.skipped
     }
@@ -353,6 +363,8 @@ impl Proof {
                 self.junctions.push(Junction { tip: Tip { position: after, link }, own, is_covered: true });
             }
             self.add_proven(after, tip);
+            self.recent_links.resize(RECENT_LINKS, [0; _]);
+            self.recent_links[tip.position.0 as usize % RECENT_LINKS].copy_from_slice(&tip.link.0[..4]);
             match follows {
                 Some(link) => tip = Tip { position: after, link },
                 None => {

@@ -166,6 +166,24 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
     }
 }
 
+/// Its own intake has vouched for a few frames more, and has since sealed many that push those out of its history.
+#[test]
+fn an_edge_that_leaves_a_split_before_its_intake_takes_the_others_for_no_fork() {
+    let mut net = Net::new(3);
+    let edge = net.add_edge("north");
+    [0, edge].into_iter().for_each(|near| (1..3).for_each(|far| net.set_delay(near, far, ms(100))));
+    net.run(secs(3));
+    net.run_with_purges(secs(2), 0, ms(2));
+    net.isolate(&[0, edge]);
+    net.run_with_purges(secs(2), 0, ms(2));
+    net.run(secs(70));
+    net.heal();
+    net.isolate(&[0]);
+    net.run_until(secs(5), |net| net.is_serving(edge));
+    net.run_while(secs(12), |net| net.is_serving(edge));
+    assert_eq!(net[edge].host.last_resorts(), []);
+}
+
 #[test]
 fn a_replacement_does_not_go_on_while_the_old_machine_may_be_running() {
     let mut net = Net::new(3);

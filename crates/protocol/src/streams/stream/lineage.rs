@@ -4,7 +4,7 @@
 //! do. The links from each vouch lead back to a position that the edge already holds, the *junction*, and the edge takes
 //! a lease only while it has the same frame there.
 
-use larkspur_types::Time;
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use super::Stream;
 use crate::fence::Fence;
@@ -12,7 +12,7 @@ use crate::position::Position;
 use crate::span::Span;
 use crate::start::Witness;
 use crate::streams::Streams;
-use crate::timing::BOOKMARK_DOUBTED_FOR;
+use crate::timing::WORD_TRUSTED_FOR;
 use crate::trailer::{Link, Tip};
 
 /// A true frame whose position the edge holds already.
@@ -30,8 +30,8 @@ pub(super) struct Lineage {
     witness: Option<(Position, Witness)>,
     /// The last junction could not be checked. An intake that is only behind soon names one that can.
     is_in_doubt: bool,
-    /// Since when every vouch has left it so.
-    in_doubt_since: Option<Time>,
+    /// The first and the last of an unbroken series of vouches that have left it so.
+    doubts: Option<(Time, Time)>,
     has_forked: bool,
     /// It has read on past a junction that it could not check.
     needs_sweep: bool,
@@ -46,6 +46,7 @@ impl Stream {
                 Some(own) if own != Witness::of(tip.link) => lineage.has_forked = true,
                 // The history may have a liar's frame, so it can only bear the junction out.
                 None if self.history.link(tip.position) != Some(tip.link)
+                    && !self.proof.has_lately_proven(tip)
                     && tip.position != self.proof.skipped() =>
                 {
                     lineage.is_in_doubt = !is_covered;
@@ -62,8 +63,11 @@ impl Stream {
         // Logs that have discarded the frame can name no link, and are too old to have begun again.
         lineage.is_in_doubt &= position != self.proof.proven().prefix();
         let stays = lineage.is_in_doubt && self.proof.proven().contains(Span::at(position));
-        lineage.in_doubt_since = stays.then(|| lineage.in_doubt_since.unwrap_or(now));
-        lineage.has_forked |= lineage.in_doubt_since.is_some_and(|since| now - since > BOOKMARK_DOUBTED_FOR);
+        let series = lineage.doubts.filter(|&(_, last)| now - last < WORD_TRUSTED_FOR);
+        let since = series.map_or(now, |(first, _)| first);
+        lineage.doubts = stays.then_some((since, now));
+        // An intake that is cut off repeats its last vouch for as long as a lease lasts.
+        lineage.has_forked |= stays && now - since > lease_wait(STALENESS_BOUND);
     }
 
     fn resume(&mut self, position: Position, witness: Option<Witness>) {
