@@ -6,11 +6,12 @@
 
 use std::ops::Range;
 
-use larkspur_protocol::{CHUNK_FRAMES, FrameRef, MAX_INTAKES, Position, Read, Span};
+use larkspur_protocol::{CHUNK_FRAMES, FrameRef, MAX_INTAKES, Position, Read, Span, SpanSet};
+use serde::{Deserialize, Serialize};
 
 const MAX_EXTENT_BYTES: u32 = 16 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Extent {
     pub start: u32,
     pub end: u32,
@@ -22,17 +23,29 @@ impl From<Range<u64>> for Extent {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct StreamIndex {
     /// By chunk, then by offset.
     chunks: Vec<(u64, Extent)>,
     /// Frames that open an epoch, which reach over any number of chunks.
     openings: Vec<(Span, Extent)>,
     highest: Position,
+    #[serde(serialize_with = "write_spans", deserialize_with = "read_spans")]
+    held: SpanSet,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Index([StreamIndex; MAX_INTAKES]);
+
+fn write_spans<S: serde::Serializer>(held: &SpanSet, serializer: S) -> Result<S::Ok, S::Error> {
+    Vec::from_iter(held.spans()).serialize(serializer)
+}
+
+fn read_spans<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<SpanSet, D::Error> {
+    let mut held = SpanSet::default();
+    Vec::deserialize(deserializer)?.into_iter().for_each(|span| held.insert(span));
+    Ok(held)
+}
 
 fn chunk_of(position: Position) -> u64 {
     position.previous().0 / CHUNK_FRAMES
@@ -43,6 +56,7 @@ impl Index {
     pub fn add(&mut self, frame: &FrameRef<'_>, place: Extent) {
         let stream = &mut self.0[usize::from(frame.stream)];
         stream.highest = stream.highest.max(frame.position);
+        stream.held.insert(frame.span());
         if frame.skipped > 0 {
             return stream.openings.push((frame.span(), place));
         }
@@ -82,13 +96,20 @@ impl Index {
         extents
     }
 
+    pub fn held(&self, stream: usize) -> &SpanSet {
+        &self.0[stream].held
+    }
+
     pub fn highest(&self, stream: usize) -> Position {
         self.0[stream].highest
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let bytes =
-            |stream: &StreamIndex| size_of_val(&stream.chunks[..]) + size_of_val(&stream.openings[..]);
+        let bytes = |stream: &StreamIndex| {
+            size_of_val(&stream.chunks[..])
+                + size_of_val(&stream.openings[..])
+                + stream.held.above().len() * size_of::<Span>()
+        };
         self.0.iter().map(bytes).sum::<usize>() as u64
     }
 

@@ -27,6 +27,7 @@ mod recovery;
 mod retention;
 mod segment;
 mod storage;
+mod summary;
 mod table_store;
 mod vote_file;
 mod writer;

@@ -27,8 +27,9 @@ pub struct Options {
 }
 
 impl Options {
-    pub const DEFAULT_RETENTION: Duration = Duration::from_secs(3600);
-    pub const DEFAULT_MAX_DISK_BYTES: u64 = 8 << 30;
+    /// A day away, and time to read it.
+    pub const DEFAULT_RETENTION: Duration = Duration::from_secs(26 * 3600);
+    pub const DEFAULT_MAX_DISK_BYTES: u64 = 16 << 30;
 
     pub fn new(index: u8, intakes: usize, seed: u64) -> Self {
         let (retention, max_disk_bytes) = (Self::DEFAULT_RETENTION, Self::DEFAULT_MAX_DISK_BYTES);

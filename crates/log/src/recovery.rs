@@ -8,11 +8,14 @@ use larkspur_protocol::{Fence, MAX_INTAKES, Marks, Position, Span, SpanSet, Stor
 
 use crate::record::{self, Checkpoint, Encoder, Record};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
-use crate::{Damage, Error, Options, Storage, checkpoint, retention};
+use crate::{Damage, Error, Options, Storage, checkpoint, retention, summary};
 
 /// With the checkpoint lost, so may be the segments that named the latest epochs. Edges would drop the
 /// frames of a reused epoch as duplicates, so this many are passed over.
 const FORGOTTEN_EPOCHS: u32 = 1000;
+
+/// The newest segments have the marks and the latest votes, so no summary stands in for them.
+const ALWAYS_READ: usize = 2;
 
 pub struct Recovered {
     /// Never empty.
@@ -69,6 +72,11 @@ pub fn recover(
         if file_bytes > MAX_FILE_BYTES {
             return Err(Error::ForeignFile(name.to_string()));
         }
+        let is_old = !names.iter().rev().take(ALWAYS_READ).any(|&it| it == name);
+        if is_old && let Some((segment, previous_end)) = summary::read(storage, name, file_bytes) {
+            recovered.take_summarised(segment, previous_end);
+            continue;
+        }
         bytes.resize(file_bytes as usize, 0);
         file.read_at(0, &mut bytes)?;
         let (mut segment, mut tail) = recovered.scan(name, &bytes, options)?;
@@ -116,7 +124,7 @@ pub fn recover(
 /// Deletes a log, and leaves the folder's other files.
 pub fn erase(storage: &dyn Storage) -> Result<(), Error> {
     storage.remove(checkpoint::FILE_NAME)?;
-    segment_names(storage)?.iter().try_for_each(|name| storage.remove(&name.to_string()))?;
+    segment_names(storage)?.iter().try_for_each(|&name| summary::remove_with_segment(storage, name))?;
     Ok(storage.sync_names()?)
 }
 
@@ -202,9 +210,7 @@ impl Recovered {
     fn scan(&mut self, name: SegmentName, bytes: &[u8], options: &Options) -> Result<(Segment, Tail), Error> {
         let mut segment = Segment::empty(name, Duration::MAX);
         segment.file_bytes = bytes.len() as u64;
-        let previous = self.segments.back().map(|previous| (previous.name.number, previous.end));
-        let (previous_number, previous_end) = previous.unwrap_or((name.number, 0));
-        self.previous_segment_end = previous_end;
+        self.previous_segment_end = self.segments.back().map_or(0, |previous| previous.end);
 
         let mut tail = Tail::default();
         for (place, record) in record::decode(name.salt, 0, bytes) {
@@ -250,12 +256,25 @@ impl Recovered {
             }
         }
 
-        match name.number - previous_number {
-            0 => {}
-            1 => self.count_corruption(std::iter::once(previous_end..self.previous_segment_end)),
+        self.compare_with_previous(name);
+        Ok((segment, tail))
+    }
+
+    fn take_summarised(&mut self, segment: Segment, previous_end: u64) {
+        self.previous_segment_end = previous_end;
+        self.compare_with_previous(segment.name);
+        for (stream, held) in self.stored.held.iter_mut().enumerate() {
+            segment.index.held(stream).spans().for_each(|span| held.insert(span));
+        }
+        self.segments.push_back(segment);
+    }
+
+    fn compare_with_previous(&mut self, name: SegmentName) {
+        let Some(previous) = self.segments.back() else { return };
+        match name.number - previous.name.number {
+            1 => self.count_corruption(std::iter::once(previous.end..self.previous_segment_end)),
             step => self.damage.missing_segments += step - 1,
         }
-        Ok((segment, tail))
     }
 
     /// Clocks mean nothing apart from the time at which they were read. If damage has cost that, the earlier pair stays.

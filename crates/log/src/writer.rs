@@ -14,7 +14,7 @@ use crate::record::{self, Branches, Checkpoint, Encoder, Record, State};
 use crate::recovery::{self, Recovered};
 use crate::retention::{self, Expiry};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
-use crate::{Damage, Error, File, Options, Reader, Storage};
+use crate::{Damage, Error, File, Options, Reader, Storage, summary};
 
 /// So that a segment and one more commit stay under the largest file.
 const MAX_BATCH_BYTES: u64 = MAX_FILE_BYTES / 2;
@@ -348,6 +348,9 @@ impl Log {
         self.shared.storage.sync_names()?;
         self.file = file;
         self.with_newest(|newest| newest.index.shrink_to_fit());
+        if let Some(sealed) = self.shared.segments.read().back() {
+            summary::write(&*self.shared.storage, sealed, self.state.previous_segment_end);
+        }
         self.shared.segments.write().push_back(Segment::empty(name, uptime));
         (self.state.segment_began, self.state.previous_segment_end) = (uptime, end);
         Ok(true)
@@ -431,7 +434,7 @@ impl Log {
     fn delete_through(&mut self, number: u64) -> Result<(), Error> {
         let take_oldest = || self.shared.segments.write().pop_front_if(|oldest| oldest.name.number <= number);
         while let Some(segment) = take_oldest() {
-            self.shared.storage.remove(&segment.name.to_string()).map_err(Error::Disk)?;
+            summary::remove_with_segment(&*self.shared.storage, segment.name).map_err(Error::Disk)?;
             // One at a time, or a power cut could bring back an older one alone, which looks like damage.
             self.shared.storage.sync_names().map_err(Error::Disk)?;
         }
