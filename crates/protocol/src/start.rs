@@ -11,7 +11,7 @@ use larkspur_types::Time;
 
 use crate::network_id::NetworkId;
 use crate::position::{MAX_INTAKES, PerIntake, Position, Positions};
-use crate::streams::Streams;
+use crate::streams::{LONG_GAP_FRAMES, Streams};
 use crate::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
 use crate::trailer::{Link, Tip};
 
@@ -144,10 +144,8 @@ pub(crate) enum Start {
     Resuming { bookmark: Box<Bookmark>, heard: Positions, first_goal: Option<Time> },
     /// Nothing has shown where the streams stand.
     Unheard { since: Time },
-    /// The cache was `emptied` after a peer named these frames. It holds so little that a grant may move the start on.
+    /// The cache was `emptied` after a peer named these frames. It holds so little that a grant may move a start on that is far behind.
     Heard { emptied: Time, tips: Vec<Option<Tip>> },
-    /// The same, after a grant named `positions`.
-    Open { emptied: Time, positions: Positions },
     /// The edge reads every frame that it lacks.
     Settled,
 }
@@ -203,9 +201,11 @@ impl Start {
         }
     }
 
-    /// Whether the cache was emptied after all these were sealed.
-    pub fn has_passed(&self, wanted: &Positions) -> bool {
-        matches!(self, Self::Open { positions, .. } if positions.covers(wanted))
+    /// Whether a pull or two would bring all that has been sealed since the cache was emptied.
+    pub fn is_near(&self, wanted: &Positions) -> bool {
+        let Self::Heard { tips, .. } = self else { return false };
+        let from: Positions = tips.iter().map(|tip| tip.map_or(Position(0), |it| it.position)).collect();
+        wanted.iter().enumerate().all(|(stream, at)| at.0.wrapping_sub(from[stream].0) <= LONG_GAP_FRAMES)
     }
 
     /// The cache has just been emptied. Returns whether it had been filling for a while before this first word.
@@ -214,12 +214,8 @@ impl Start {
         matches!(before, Self::Unheard { since } if now - since > START_SETTLES_AFTER)
     }
 
-    /// Once grants have stayed away for a while, returns how far the edge may skip with no copy lost, unless it has.
-    pub fn settle_if_due(&mut self, now: Time) -> Option<Vec<Option<Tip>>> {
-        let (Self::Heard { emptied, .. } | Self::Open { emptied, .. }) = *self else { return None };
-        match (now - emptied > START_SETTLES_AFTER).then(|| std::mem::replace(self, Self::Settled))? {
-            Self::Heard { tips, .. } => Some(tips),
-            _ => None,
-        }
+    /// Whether grants have stayed away for a while.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        matches!(*self, Self::Heard { emptied, .. } if now - emptied > START_SETTLES_AFTER)
     }
 }

@@ -86,18 +86,24 @@ impl Edge {
             && digest.iter().any(|stream| reach(stream) > Position(0))
             && digest.iter().all(|stream| stream.prefix == Position(0) || stream.start.is_some())
         {
-            let tips = digest.iter().map(|stream| stream.start).collect();
+            let tips = Vec::from_iter(digest.iter().map(|stream| stream.start));
+            self.node.streams.presume(now, &tips);
             self.start_afresh(now, Start::Heard { emptied: now, tips }, host);
         }
     }
 
-    /// Until its first lease an edge has served nothing from cache, so it skips all earlier frames.
+    /// At its first grant. It reads on from its first word, unless that was far behind or there was none.
     pub(super) fn start_from(&mut self, now: Time, start: &Positions, host: &mut impl EdgeHost) {
-        self.started.get_or_insert(now);
-        if !self.start.has_passed(start) {
-            self.start_afresh(now, Start::Open { emptied: now, positions: start.clone() }, host);
+        if !self.start.is_near(start) {
+            self.start_afresh(now, Start::Settled, host);
+            self.node.streams.skip_to(start);
         }
-        self.node.streams.skip_to(start);
+        self.settle(now);
+    }
+
+    fn settle(&mut self, now: Time) {
+        self.start = Start::Settled;
+        self.started = Some(now);
     }
 
     fn start_afresh(&mut self, now: Time, next: Start, host: &mut impl EdgeHost) {
@@ -115,11 +121,8 @@ impl Edge {
 
     /// An edge that gets no grant is on the wrong side of a split, and its readers fill its cache meanwhile.
     pub(super) fn settle_start(&mut self, now: Time) {
-        if let Some(tips) = self.start.settle_if_due(now)
-            && self.started.is_none()
-        {
-            self.node.streams.presume(now, &tips);
-            self.started = Some(now);
+        if self.start.is_overdue(now) {
+            self.settle(now);
         }
     }
 

@@ -393,3 +393,79 @@ fn an_edge_that_finds_its_clock_has_lost_time_gives_up_its_lease() {
     net.heal();
     net.run_until(secs(5), |net| net.has_origin_lease(edge));
 }
+
+/// Any intake may crash, reboot, be cut off or be replaced, while at most a minority loses its disk.
+#[test]
+fn once_overlapping_faults_have_healed_a_change_is_soon_done() {
+    let mut waits = Vec::new();
+    for seed in 0..60 {
+        let (mut random, intakes) = (fastrand::Rng::with_seed(seed), 3);
+        let (mut net, _) = network(intakes);
+        net.checks_promises = false;
+        let mut nodes = Vec::from_iter(0..intakes);
+        let mut log = Vec::new();
+        for _ in 0..3 {
+            let victim = random.usize(..intakes);
+            let mut copy = Some(net[nodes[victim]].host.disk.clone());
+            for _ in 0..random.u8(3..8) {
+                let index = random.usize(..intakes);
+                let (node, fault) = (nodes[index], random.u8(..10));
+                log.push((fault, index, victim));
+                match fault {
+                    0 => net.crash(node),
+                    1 => net.restart_process(node),
+                    2 => net.restart(node),
+                    3 => net.isolate(&[node]),
+                    4 => {
+                        nodes.iter().for_each(|&it| if it == node { net.crash(it) } else { net.restart(it) })
+                    }
+                    5 if net[node].intake().is_some() => _ = net.propose(node, b"c"),
+                    6 if copy.take().is_some() => {
+                        net.crash(nodes[victim]);
+                        nodes[victim] = net.add_intake(victim);
+                    }
+                    _ => {
+                        if let Some(copy) = copy.take() {
+                            net.crash(nodes[victim]);
+                            net[nodes[victim]].host.disk =
+                                if fault == 7 { Disk::empty(intakes) } else { copy };
+                            net.restart(nodes[victim]);
+                        }
+                    }
+                }
+                net.run(ms(random.choice([0, 50, 300, 1000, 4000]).unwrap()));
+            }
+            net.heal();
+            for &node in &nodes {
+                if net[node].intake().is_none() {
+                    net.restart(node);
+                }
+            }
+            net.run_until(secs(20), |net| {
+                nodes.iter().all(|&it| net.takes_tokens(it) && !net.intake_status(it).is_table_frozen)
+            });
+            net.run(secs(2));
+            let version = net.acknowledged_change(nodes[0], b"b");
+            if net
+                .time_until(secs(20), |net| {
+                    nodes.iter().all(|&it| net[it].intake().unwrap().routes_done() >= version)
+                })
+                .is_none()
+            {
+                println!("{seed} {log:?}");
+                for &n in &nodes {
+                    println!(
+                        "  {:?} {:?} {:?}",
+                        net[n].intake().unwrap().misrouting(version),
+                        net[n].intake().unwrap().misrouting_for(version),
+                        net[n].host.disk.origin_leases
+                    );
+                }
+                waits.push(seed);
+                break;
+            }
+            log.clear();
+        }
+    }
+    assert_eq!(waits, [0; 0]);
+}

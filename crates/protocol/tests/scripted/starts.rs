@@ -249,10 +249,8 @@ fn an_edge_whose_head_resumed_in_the_same_split_keeps_its_copies() {
     }
 }
 
-/// It starts from its first grant and skips the purges before that, which may be hard.
 #[test]
-#[should_panic(expected = "what it fetched after its first word is dropped")]
-fn known_issue_a_new_edge_empties_its_cache_again_at_its_first_grant() {
+fn a_new_edge_keeps_what_it_has_fetched_since_its_first_word() {
     let mut net = Net::new(3);
     net.add_city::<2>("north");
     net.acknowledged_purge(0);
