@@ -11,11 +11,30 @@ pub struct Mac(pub [u8; 16]);
 
 /// Makes and checks MACs, and is the parent of further keys.
 #[derive(Clone)]
-pub struct MacKey(Box<hmac::Key>);
+pub struct MacKey {
+    key: Box<hmac::Key>,
+    /// While the intake key is being replaced: a key that is accepted too, and proves nothing here.
+    other: Option<Box<Self>>,
+}
 
 impl MacKey {
     pub fn new(secret: &Secret) -> Self {
-        Self(Box::new(hmac::Key::new(hmac::HMAC_SHA256, secret)))
+        Self { key: Box::new(hmac::Key::new(hmac::HMAC_SHA256, secret)), other: None }
+    }
+
+    pub fn also_accepting(self, other: Option<&Secret>) -> Self {
+        Self { other: other.map(|other| Box::new(Self::new(other))), ..self }
+    }
+
+    /// Each key whose MACs count, beginning with this one.
+    pub fn accepted(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.other.as_deref())
+    }
+
+    /// A key that is [derived](Self::derive) from each accepted one.
+    pub fn child(&self, purpose: &str, value: &(impl Serialize + ?Sized)) -> Self {
+        let other = self.other.as_ref().map(|other| other.derive(purpose, value));
+        Self::new(&self.derive(purpose, value)).also_accepting(other.as_ref())
     }
 
     pub fn mac(&self, purpose: &str, value: &(impl Serialize + ?Sized)) -> Mac {
@@ -23,7 +42,8 @@ impl MacKey {
     }
 
     pub fn verify(&self, purpose: &str, value: &(impl Serialize + ?Sized), mac: &Mac) -> bool {
-        constant_time::verify_slices_are_equal(&self.mac(purpose, value).0, &mac.0).is_ok()
+        self.accepted()
+            .any(|key| constant_time::verify_slices_are_equal(&key.mac(purpose, value).0, &mac.0).is_ok())
     }
 
     /// As [`Self::mac`], and quicker for long runs of bytes.
@@ -37,7 +57,7 @@ impl MacKey {
 
     /// A secret that reveals neither this key nor its other children. No MAC may have the same purpose.
     pub fn derive(&self, purpose: &str, value: &(impl Serialize + ?Sized)) -> Secret {
-        hmac::sign(&self.0, &statement(purpose, value)).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+        hmac::sign(&self.key, &statement(purpose, value)).as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 }
 

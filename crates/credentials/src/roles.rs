@@ -54,6 +54,18 @@ pub struct EdgeKeys {
     pub intakes: PublicKey,
 }
 
+impl EdgeKeys {
+    /// The name by which to revoke the former intake key, while this edge accepts one.
+    pub fn former_key_name(&self) -> Option<String> {
+        self.intakes.1.map(key_name)
+    }
+}
+
+/// An intake key is retired by revoking this name, as if it were an edge's. That also replaces the packet key.
+fn key_name(public_key: [u8; 32]) -> String {
+    format!("intake-key-{:016x}", u64::from_be_bytes(*public_key.first_chunk().expect("a key is longer")))
+}
+
 /// The same on every intake. A clone is cheap.
 #[derive(Clone)]
 pub struct IntakeKeys(Arc<Derived>);
@@ -63,14 +75,31 @@ struct Derived {
     shared: MacKey,
     cipher: Cipher,
     signing: SigningKey,
+    public_key: PublicKey,
+    /// What the packet key follows from: the first of these whose name has not been revoked, or else the last.
+    packet_roots: Vec<(EdgeId, MacKey)>,
 }
 
 impl IntakeKeys {
     pub fn new(intake_key: &Secret) -> Self {
-        let root = MacKey::new(intake_key);
-        let shared = MacKey::new(&root.derive("key between intakes", &()));
-        let signing = SigningKey::new(&root.derive("signing key", &()));
-        Self(Arc::new(Derived { cipher: Cipher::new(&shared), root, shared, signing }))
+        Self::between(None, intake_key, None)
+    }
+
+    /// They prove with `intake_key`, and accept the `former` one or the `next` too.
+    pub fn between(former: Option<&Secret>, intake_key: &Secret, next: Option<&Secret>) -> Self {
+        let signing_key = |key| SigningKey::new(&MacKey::new(key).derive("signing key", &()));
+        let public = |key| signing_key(key).public_key().0;
+        let packet_root = |key| (EdgeId::named(&key_name(public(key))), MacKey::new(key));
+        let root = MacKey::new(intake_key).also_accepting(former.or(next));
+        let shared = root.child("key between intakes", &());
+        Self(Arc::new(Derived {
+            cipher: Cipher::new(&shared),
+            root,
+            shared,
+            signing: signing_key(intake_key),
+            public_key: PublicKey(public(intake_key), former.or(next).map(public)),
+            packet_roots: [former, Some(intake_key), next].into_iter().flatten().map(packet_root).collect(),
+        }))
     }
 
     /// For what only intakes make and only intakes check.
@@ -93,7 +122,7 @@ impl IntakeKeys {
     }
 
     pub fn public_key(&self) -> PublicKey {
-        self.0.signing.public_key()
+        self.0.public_key
     }
 
     /// What goes into the edge's file.
@@ -106,14 +135,16 @@ impl IntakeKeys {
         EdgeKeys {
             id,
             name: String::new(),
-            key: MacKey::new(&self.edge_secret(id)),
+            key: self.0.root.child("edge key", &id),
             intakes: self.public_key(),
         }
     }
 
     /// The key of every node's datagrams while just these edges are revoked.
     pub fn packet_key(&self, revoked: &std::collections::BTreeSet<EdgeId>) -> Secret {
-        self.0.root.derive("packet key", revoked)
+        let roots = &self.0.packet_roots;
+        let (_, root) = roots.iter().find(|(id, _)| !revoked.contains(id)).unwrap_or(&roots[roots.len() - 1]);
+        root.derive("packet key", revoked)
     }
 }
 

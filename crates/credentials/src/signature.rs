@@ -7,13 +7,20 @@ use crate::{Secret, statement};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(#[serde(with = "serde_bytes")] pub [u8; 64]);
 
+/// A key, and while the intake key is being replaced another that is accepted too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PublicKey(pub [u8; 32]);
+pub struct PublicKey(pub [u8; 32], pub Option<[u8; 32]>);
 
 impl PublicKey {
+    pub fn accepted(self) -> impl Iterator<Item = [u8; 32]> {
+        [self.0].into_iter().chain(self.1)
+    }
+
     /// Costs as much as a hundred MACs.
     pub fn verify(&self, purpose: &str, value: &(impl Serialize + ?Sized), signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0).verify(&statement(purpose, value), &signature.0).is_ok()
+        let statement = statement(purpose, value);
+        self.accepted()
+            .any(|key| UnparsedPublicKey::new(&ED25519, key).verify(&statement, &signature.0).is_ok())
     }
 }
 
@@ -25,7 +32,7 @@ impl SigningKey {
     }
 
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.0.public_key().as_ref().try_into().expect("a public key has 32 bytes"))
+        PublicKey(self.0.public_key().as_ref().try_into().expect("a public key has 32 bytes"), None)
     }
 
     pub fn sign(&self, purpose: &str, value: &(impl Serialize + ?Sized)) -> Signature {

@@ -47,9 +47,11 @@ impl FrameRef<'_> {
 
     pub fn is_authentic(self, key: &MacKey) -> bool {
         let (purges, trailer) = split_payload(self.payload.0);
-        let tag = self.with(Payload(purges)).tag(self.follows().unwrap_or_default(), key);
+        let tag = |key| self.with(Payload(purges)).tag(self.follows().unwrap_or_default(), key);
         // As one word, so that the time taken does not show how many bytes are right.
-        trailer.first_chunk().is_some_and(|&given| u64::from_le_bytes(given) == u64::from_le_bytes(tag))
+        trailer.first_chunk().is_some_and(|&given| {
+            key.accepted().any(|key| u64::from_le_bytes(given) == u64::from_le_bytes(tag(key)))
+        })
     }
 
     /// The link of the frame at the position just before its span.

@@ -79,7 +79,7 @@ impl Context {
     /// The key that this intake shares with an edge, unless the edge is revoked.
     pub fn key_of(&self, edge: EdgeId) -> Option<MacKey> {
         let keys = self.intake_keys().filter(|_| !self.revoked.contains(&edge))?;
-        Some(MacKey::new(&keys.edge_secret(edge)))
+        Some(keys.enrol(edge).key)
     }
 
     pub fn nonce(&self, now: Time) -> Nonce {

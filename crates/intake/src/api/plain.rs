@@ -102,12 +102,18 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
 /// An edge's own address must never count: any reader can make it pass a request on.
 fn sender(service: &Service, head: &Head, owner: Option<&Arc<Publisher>>) -> Result<IpAddr, Failure> {
     let Some(voucher) = head.header(SENDER_HEADER) else { return Ok(head.peer) };
-    let key_of = |edge| {
+    let key_of = |edge, nth| {
         let is_revoked = service.publishers.current().revoked_edges().contains(EdgeId(edge));
-        (!is_revoked).then(|| sender_key(&service.keys.enrol(EdgeId(edge))))
+        let mut keys = service.keys.enrol(EdgeId(edge));
+        let key = keys.key.accepted().nth(nth)?.clone();
+        keys.key = key;
+        (!is_revoked).then(|| sender_key(&keys))
     };
-    let sender = owner
-        .and_then(|owner| SenderKey::vouched(voucher, &service.fingerprinter.publisher(&owner.id), key_of));
+    let sender = owner.and_then(|owner| {
+        let (owner, keys) =
+            (service.fingerprinter.publisher(&owner.id), service.keys.shared().accepted().count());
+        (0..keys).find_map(|nth| SenderKey::vouched(voucher, &owner, |edge| key_of(edge, nth)))
+    });
     sender.ok_or_else(|| {
         Failure::Forbidden(format!("{SENDER_HEADER} is not from an edge that serves this host"))
     })

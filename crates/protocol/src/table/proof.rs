@@ -1,6 +1,6 @@
 //! What shows an edge that an entry is the intakes', whichever node it came from.
 
-use larkspur_credentials::{IntakeKeys, Mac, PublicKey, Signature};
+use larkspur_credentials::{IntakeKeys, Mac, MacKey, PublicKey, Signature};
 
 const ENTRY: &str = "table entry";
 const VERSION: &str = "table version";
@@ -59,8 +59,9 @@ pub(super) fn is_foreign(voucher: &Mac, line: u64) -> bool {
 /// Whether an intake has ever released this version, in the line that the voucher names.
 pub(crate) fn is_vouched_for(version: u64, voucher: &Mac, keys: &IntakeKeys) -> bool {
     let (key, statement) = (keys.shared(), (version, line_of(voucher)));
-    let whole = beginning_with(&key.mac(VERSION_IN_LINE, &statement).0, *voucher);
-    key.verify(VERSION_IN_LINE, &statement, &whole) || key.verify(VERSION, &version, voucher)
+    let whole = |key: &MacKey| beginning_with(&key.mac(VERSION_IN_LINE, &statement).0, *voucher);
+    key.accepted().any(|it| it.verify(VERSION_IN_LINE, &statement, &whole(it)))
+        || key.verify(VERSION, &version, voucher)
 }
 
 #[cfg(test)]
