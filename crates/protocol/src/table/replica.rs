@@ -74,6 +74,14 @@ impl Replica {
         }
     }
 
+    /// For an edge. If it `drops_signatures`, it fetches the entries again before it serves any. Its table stays in force.
+    pub fn set_intakes_key(&mut self, key: PublicKey, drops_signatures: bool) {
+        self.intakes_public_key = key;
+        if drops_signatures {
+            self.history = History::default();
+        }
+    }
+
     /// The version that the host has in force.
     pub fn installed(&self) -> u64 {
         self.installed.version
@@ -267,7 +275,7 @@ impl Replica {
 
     /// What the host should install next. There is one update at a time.
     pub fn take_update(&mut self) -> Option<TableUpdate> {
-        if self.installing.is_some() || self.installed == self.history.newest() {
+        if self.installing.is_some() || self.installed >= self.history.newest() {
             return None;
         }
         let entries: Vec<_> =
