@@ -107,3 +107,12 @@ So the main job is as it was. The change itself took out 2,694 lines of the prod
 
 In 300 seeds of `origins-in-chaos.toml`, the check of receipts examined 5.7 million reads and found no violation. It does catch an edge that outstays its lease. Seed 154 breaks `no-over-purge`, and six seeds miss
 `receipt-time`, for [other reasons](unsafe-seeds-in-chaos.md#late-receipts). The first needs no change of origin: an agent that restarts in a split, after a power cut and two old disks, loses its cache. Its cause was not found here. Origin leases were not run on thousands of real servers.
+
+## A wait that outlasted its faults
+
+One of eight runs on real processes, with overlapping faults and a replaced intake, left a change of origin waiting for "an unknown place". Its logs were not kept.
+Sixty scripted seeds of crashes, splits, old disks and new machines did not show it, nor did three more real runs.
+
+Reading the code gave one cause with that symptom. An intake that restarted after a change of voters, and before it had copied, forgot that it had known every lease. If most did, nobody could vouch for them, and all waited 80 minutes.
+`a_restart_of_all_just_after_a_change_of_voters_costs_no_wait` failed at every moment tried. Such a file now counts like any other that had every lease, and the model has that rule.
+Whether that was the run's cause is not known. A power cut of most intakes in the 20 ms before they rewrite the file still costs the wait.

@@ -22,6 +22,11 @@ Any cut-off neighbour or intake can supply that digest. The same run now has 19 
 An edge that hears no node at all still loses what it fetched until it does. It now logs that, and counts it in `late_starts`.
 An edge whose first digest is from a node that is far behind must read as much as that node.
 
+## The first second
+
+A new edge emptied its cache again at each grant until its first lease, to spare itself the frames since its first word. It now reads them, which takes a pull or two, and one state is gone.
+It still starts from the grant if some stream is more than 1,024 frames or an epoch ahead of that word, since a peer that is a day behind must not make it read a day.
+
 ## A grant that could not be used
 
 The outside check found an edge that lost all its copies after it restarted 2 s into a split. Its head's lease was still running, so every answer carried the same old grant. A newcomer cannot date such a grant, but each one emptied its cache again,

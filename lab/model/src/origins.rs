@@ -164,8 +164,9 @@ impl Bounds {
         let knowledge = match knowledge {
             _ if disk == Disk::Wiped => Knowledge::Partial,
             Knowledge::Whole if disk == Disk::Proven || !self.has(Rule::FileMayBeOld) => Knowledge::Whole,
-            Knowledge::Whole | Knowledge::Stored => Knowledge::Stored,
-            Knowledge::Partial | Knowledge::Earlier => Knowledge::Partial,
+            Knowledge::Earlier if disk == Disk::Proven => Knowledge::Earlier,
+            Knowledge::Whole | Knowledge::Earlier | Knowledge::Stored => Knowledge::Stored,
+            Knowledge::Partial => Knowledge::Partial,
         };
         let has_holder =
             has_holder && matches!(disk, Disk::Proven | Disk::Kept) && self.has(Rule::NotedOnDisk);

@@ -156,7 +156,11 @@ impl OriginLeases {
         (self.step_began, self.epoch) = (now, epoch);
         self.begin_copying(match self.knowledge {
             Knowledge::Whole if voters == self.voters && is_proven => Knowledge::Whole,
-            Knowledge::Whole | Knowledge::Stored if voters == self.voters => Knowledge::Stored,
+            Knowledge::Whole if is_proven => Knowledge::Earlier,
+            Knowledge::Earlier if voters == self.voters && is_proven => Knowledge::Earlier,
+            Knowledge::Whole | Knowledge::Earlier | Knowledge::Stored if voters == self.voters => {
+                Knowledge::Stored
+            }
             _ => Knowledge::Partial,
         });
         self.voters = voters;

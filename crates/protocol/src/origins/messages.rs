@@ -34,7 +34,7 @@ pub(crate) enum Knowledge {
     /// It may lack any that is older than its process.
     #[default]
     Partial,
-    /// It has read a file that had them all, but the file may be an old copy.
+    /// It has read a file that had them all, under these voters or those just before, but the file may be an old copy.
     Stored,
     /// It knew them all under the voters just before the present ones.
     Earlier,

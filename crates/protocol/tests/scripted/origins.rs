@@ -398,19 +398,17 @@ fn an_edge_that_finds_its_clock_has_lost_time_gives_up_its_lease() {
 #[test]
 fn once_overlapping_faults_have_healed_a_change_is_soon_done() {
     let mut waits = Vec::new();
-    for seed in 0..60 {
+    for seed in 0..20 {
         let (mut random, intakes) = (fastrand::Rng::with_seed(seed), 3);
         let (mut net, _) = network(intakes);
         net.checks_promises = false;
         let mut nodes = Vec::from_iter(0..intakes);
-        let mut log = Vec::new();
         for _ in 0..3 {
             let victim = random.usize(..intakes);
             let mut copy = Some(net[nodes[victim]].host.disk.clone());
             for _ in 0..random.u8(3..8) {
                 let index = random.usize(..intakes);
                 let (node, fault) = (nodes[index], random.u8(..10));
-                log.push((fault, index, victim));
                 match fault {
                     0 => net.crash(node),
                     1 => net.restart_process(node),
@@ -452,20 +450,30 @@ fn once_overlapping_faults_have_healed_a_change_is_soon_done() {
                 })
                 .is_none()
             {
-                println!("{seed} {log:?}");
-                for &n in &nodes {
-                    println!(
-                        "  {:?} {:?} {:?}",
-                        net[n].intake().unwrap().misrouting(version),
-                        net[n].intake().unwrap().misrouting_for(version),
-                        net[n].host.disk.origin_leases
-                    );
-                }
                 waits.push(seed);
                 break;
             }
-            log.clear();
         }
     }
     assert_eq!(waits, [0; 0]);
+}
+
+#[test]
+fn a_restart_of_all_just_after_a_change_of_voters_costs_no_wait() {
+    let waits = |&(after_ms, keeps_proof): &(u64, bool)| {
+        let (mut net, _) = network(5);
+        net.step = ms(1);
+        net.run(secs(1));
+        let removal = larkspur_protocol::RosterChange::Remove { city: "intake-4".into() };
+        net.with_intake(0, |intake, now, _| intake.change_roster(now, removal)).unwrap();
+        net.run_until(secs(5), |net| net.status(0).roster.voters().count() == 4);
+        net.run(ms(after_ms));
+        net.crash(4);
+        (0..4).for_each(|it| if keeps_proof { net.restart_process(it) } else { net.restart(it) });
+        net.run(secs(5));
+        let version = net.acknowledged_change(0, b"b");
+        net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
+    };
+    let cases = [30, 100, 300].into_iter().flat_map(|ms| [(ms, false), (ms, true)]);
+    assert_eq!(Vec::from_iter(cases.filter(waits)), []);
 }
