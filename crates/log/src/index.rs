@@ -108,7 +108,7 @@ impl Index {
         let bytes = |stream: &StreamIndex| {
             size_of_val(&stream.chunks[..])
                 + size_of_val(&stream.openings[..])
-                + stream.held.above().len() * size_of::<Span>()
+                + size_of_val(stream.held.above())
         };
         self.0.iter().map(bytes).sum::<usize>() as u64
     }

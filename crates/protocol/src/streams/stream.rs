@@ -108,7 +108,7 @@ impl Stream {
         let branch = self.fence.branch;
         match if epoch < branch.since { branch.parent } else { branch.name } {
             0 => Cow::Borrowed(shared),
-            name => Cow::Owned(MacKey::new(&shared.derive("branch", &name))),
+            name => Cow::Owned(shared.child("branch", &name)),
         }
     }
 
