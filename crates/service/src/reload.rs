@@ -36,7 +36,7 @@ impl Reloader {
         }
     }
 
-    /// All that can change is which edge this is.
+    /// All that can change is which edge this is, and its step in a change of the intake key.
     async fn reload<M: Machine>(&self, protocol: &Protocol<M>) -> Result<()> {
         let (path, old) = (&self.file.path, self.keys.borrow().node.clone());
         let new = NodeKeys::load(path, old.credentials.intake().is_some())?;
@@ -45,8 +45,10 @@ impl Reloader {
             "the fingerprint key in {} is not the one that this node started with",
             path.display()
         );
+        let [before, after] = [&old, &new].map(|keys| keys.credentials.intakes_public_key());
+        let overlaps = after.accepted().any(|key| key == before.0);
         ensure!(
-            new.credentials.intakes_public_key() == old.credentials.intakes_public_key(),
+            before == after || overlaps && new.credentials.edge().is_some(),
             "{} follows from another intake key than this node started with, which takes a restart",
             path.display()
         );

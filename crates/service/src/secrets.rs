@@ -53,6 +53,9 @@ pub struct Secrets {
     pub fingerprint_key: Key,
     /// Every other key follows from it.
     pub intake_key: Key,
+    /// While the key is being replaced, one of these is accepted too.
+    pub next_intake_key: Option<Key>,
+    pub former_intake_key: Option<Key>,
 }
 
 /// The file that one edge holds.
@@ -66,11 +69,36 @@ pub struct EdgeSecrets {
     pub fingerprint_key: Key,
     /// The network's when it was enrolled. Once another edge is revoked, this one asks the intakes for the next.
     pub packet_key: Key,
+    /// If it was enrolled while the intake key was being replaced.
+    pub former: Option<FormerKeys>,
+}
+
+/// What an edge accepts too, until the former intake key is revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FormerKeys {
+    edge_key: Key,
+    intakes_public_key: Key,
 }
 
 impl Secrets {
     pub fn generate() -> Self {
-        Self { fingerprint_key: Key::generate(), intake_key: Key::generate() }
+        Self::new(Key::generate(), Key::generate())
+    }
+
+    pub fn new(fingerprint_key: Key, intake_key: Key) -> Self {
+        Self { fingerprint_key, intake_key, next_intake_key: None, former_intake_key: None }
+    }
+
+    /// The next of three steps: a new intake key is accepted, then used, and then alone. Nodes that are one step apart
+    /// hear each other.
+    pub fn next_step(&self) -> Self {
+        let with = |key| Self::new(self.fingerprint_key, key);
+        match (self.former_intake_key, self.next_intake_key) {
+            (None, None) => Self { next_intake_key: Some(Key::generate()), ..with(self.intake_key) },
+            (_, Some(next)) => Self { former_intake_key: Some(self.intake_key), ..with(next) },
+            (Some(_), None) => with(self.intake_key),
+        }
     }
 
     /// A new intake key, with the fingerprint key of a file from any release.
@@ -80,7 +108,7 @@ impl Secrets {
             fingerprint_key: Key,
         }
         let Lasting { fingerprint_key } = SecretsFile::read(old)?.parse("`fingerprint_key`")?;
-        Ok(Self { fingerprint_key, intake_key: Key::generate() })
+        Ok(Self::new(fingerprint_key, Key::generate()))
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -91,7 +119,13 @@ impl Secrets {
             path.display()
         );
         file.refuse_shared_keys()?;
-        file.parse("`fingerprint_key` and `intake_key`")
+        let secrets: Self = file.parse("`fingerprint_key` and `intake_key`")?;
+        ensure!(
+            secrets.next_intake_key.is_none() || secrets.former_intake_key.is_none(),
+            "{} has both `next_intake_key` and `former_intake_key`: finish one change of key before the next",
+            path.display()
+        );
+        Ok(secrets)
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
@@ -99,7 +133,9 @@ impl Secrets {
     }
 
     pub fn keys(&self) -> IntakeKeys {
-        IntakeKeys::new(&self.intake_key.0)
+        let [former, next] =
+            [&self.former_intake_key, &self.next_intake_key].map(|key| key.as_ref().map(|it| &it.0));
+        IntakeKeys::between(former, &self.intake_key.0, next)
     }
 
     /// For a network that has revoked no edge.
@@ -110,13 +146,19 @@ impl Secrets {
     /// The file gets a packet key that none of the `revoked` has.
     pub fn enrol_after(&self, name: &str, revoked: &BTreeSet<EdgeId>) -> Result<EdgeSecrets> {
         check_edge_name(name)?;
-        let keys = self.keys();
+        let keys = IntakeKeys::new(&self.next_intake_key.unwrap_or(self.intake_key).0);
+        let former = self.next_intake_key.map_or(self.former_intake_key, |_| Some(self.intake_key));
+        let former = former.map(|key| IntakeKeys::new(&key.0)).map(|keys| FormerKeys {
+            edge_key: Key(keys.edge_secret(EdgeId::named(name))),
+            intakes_public_key: Key(keys.public_key().0),
+        });
         Ok(EdgeSecrets {
             name: name.into(),
             edge_key: Key(keys.edge_secret(EdgeId::named(name))),
             intakes_public_key: Key(keys.public_key().0),
             fingerprint_key: self.fingerprint_key,
-            packet_key: Key(keys.packet_key(revoked)),
+            packet_key: Key(self.keys().packet_key(revoked)),
+            former,
         })
     }
 }
@@ -144,8 +186,8 @@ impl EdgeSecrets {
         EdgeKeys {
             id: EdgeId::named(&self.name),
             name: self.name.clone(),
-            key: MacKey::new(&self.edge_key.0),
-            intakes: PublicKey(self.intakes_public_key.0),
+            key: MacKey::new(&self.edge_key.0).also_accepting(self.former.as_ref().map(|it| &it.edge_key.0)),
+            intakes: PublicKey(self.intakes_public_key.0, self.former.map(|it| it.intakes_public_key.0)),
         }
     }
 }

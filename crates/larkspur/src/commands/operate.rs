@@ -44,6 +44,9 @@ pub enum Command {
         old: PathBuf,
         /// The file to write
         new: PathBuf,
+        /// Write the next of three steps, in which no edge restarts or loses its lease. After a theft, leave it out
+        #[arg(long)]
+        rolling: bool,
     },
 }
 
@@ -59,7 +62,7 @@ impl Command {
             Self::Token(args) => return args.action.run(&args.network),
             Self::Intakes(action) => return intakes::run(action),
             Self::Node(action) => return action.run(),
-            Self::Rekey { old, new } => files::rekey(&old, &new)?,
+            Self::Rekey { old, new, rolling } => files::rekey(&old, &new, rolling)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -4,6 +4,7 @@ mod approval;
 #[path = "../common/mod.rs"]
 mod common;
 mod history;
+mod intake_key;
 mod intakes;
 mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]

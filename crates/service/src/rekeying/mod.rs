@@ -127,6 +127,7 @@ impl<M: Machine> Rekeyer<M> {
                 () = sleep_until(due) => due == next_review,
             };
             self.put_in_force().await;
+            self.drop_former_key().await;
             if is_review_due {
                 next_review = Instant::now() + self.review().await;
             }
@@ -204,6 +205,19 @@ impl<M: Machine> Rekeyer<M> {
         if self.protocol.call_driver(|driver| driver.set_keyring(keyring)).await.is_some() {
             tracing::info!(packet_keys = keys.packet_keys_id(), "the packet keys have changed");
             self.parts.keys.send_modify(|in_force| in_force.packet_keys = keys.packet_keys);
+        }
+    }
+
+    /// An edge stops accepting a former intake key once the table has revoked it.
+    async fn drop_former_key(&self) {
+        let Credentials::Edge(mut keys) = self.credentials() else { return };
+        if keys.former_key_name().is_some_and(|name| self.revoked.contains(EdgeId::named(&name))) {
+            (keys.key, keys.intakes.1) = (keys.key.also_accepting(None), None);
+            let credentials = Credentials::Edge(keys.clone());
+            if self.protocol.call(|machine, _| machine.set_edge_keys(keys)).await.is_some() {
+                tracing::info!("the former intake key is no longer accepted");
+                self.parts.keys.send_modify(|in_force| in_force.node.credentials = credentials);
+            }
         }
     }
 

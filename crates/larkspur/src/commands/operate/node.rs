@@ -75,7 +75,7 @@ fn enrol(name: &str, intake_secrets: &Path, out: Option<PathBuf>) -> Result<()> 
 }
 
 /// As far as a publishers file knows, if there is one.
-fn revoked_edges(file: &Path) -> BTreeSet<EdgeId> {
+pub(super) fn revoked_edges(file: &Path) -> BTreeSet<EdgeId> {
     publishers_file::read(file).map(|file| file.publishers.revoked_edges().ids()).unwrap_or_default()
 }
 
