@@ -1,0 +1,97 @@
+"""run.py LARKSPUR LENGTHEN HOURS [--refill]: an edge catches up on so many hours of purges, on loopback.
+
+LENGTHEN is the log crate's example. An hour takes 0.45 GB of disk, and twice that if a new intake copies it too.
+"""
+
+import http.server
+import json
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+LARKSPUR, LENGTHEN = (str(Path(path).resolve()) for path in sys.argv[1:3])
+INTAKE, EDGE, NEWCOMER = (f"127.77.{sys.argv[3]}.{host}" for host in (1, 2, 3))
+NODES: list[subprocess.Popen[bytes]] = []
+
+
+class Origin(http.server.BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.send_response(304 if self.headers["If-None-Match"] else 200)
+        for header in [("ETag", '"1"'), ("Cache-Control", "max-age=999999"), ("Content-Length", "0")]:
+            self.send_header(*header)
+        self.end_headers()
+
+
+def run(line: str) -> str:
+    return subprocess.check_output([LARKSPUR, *line.split()], cwd=folder, text=True).strip()
+
+
+def start(name: str) -> subprocess.Popen[bytes]:
+    command = [LARKSPUR, name.split("-")[0], "--config", f"{name}.toml"]
+    NODES.append(subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL))
+    return NODES[-1]
+
+
+def await_lease(what: str, admin: str) -> None:
+    began, status = time.monotonic(), ""
+    while not re.search(r'"confirmation_age_ms": ?\d{1,3}\b', status):
+        time.sleep(0.1)
+        status = subprocess.run([LARKSPUR, "status", "--json", admin], capture_output=True, text=True).stdout
+        assert time.monotonic() - began < 900, status
+    print(f"{what}: {time.monotonic() - began:.1f} s", *re.findall(r'"last_resorts": ?\d+', status))
+    for node in NODES:
+        if node.poll() is None:
+            peak = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[0]
+            ticks = sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().split()[13:15]))
+            print(f"  {str(node.args).split()[-1]} at most {int(peak) >> 10} MiB, {ticks / 100} s of CPU", flush=True)
+
+
+def read(path: str) -> str:
+    request = urllib.request.Request(f"http://{EDGE}:8080{path}", headers={"Host": "news.example"})
+    return f"{path}: {urllib.request.urlopen(request).headers['Cache-Status']}"
+
+
+def measure() -> None:
+    origin = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Origin)
+    threading.Thread(target=origin.serve_forever, daemon=True).start()
+    run(f"init --dir . --one-disk-trial --intake oslo={INTAKE} --edge lima={EDGE}")
+    run(f"publisher add news --host news.example --origin http://127.0.0.1:{origin.server_port}")
+    headers = {"Authorization": "Bearer " + run("token add news"), "Content-Type": "application/json"}
+    intake, edge = start("intake-oslo"), start("edge-lima-1")
+    time.sleep(4)
+    print(read("/kept"), read("/purged"))
+    edge.send_signal(signal.SIGSTOP)
+    body = json.dumps({"urls": ["http://news.example/purged"]}).encode()
+    urllib.request.urlopen(urllib.request.Request(f"http://{INTAKE}:7402/v1/purges", body, headers))
+    intake.kill()
+    intake.wait()
+    subprocess.run([LENGTHEN, f"{folder}/data/intake-oslo", sys.argv[3]], check=True)
+    start("intake-oslo")
+    await_lease("the intake starts", f"{INTAKE}:7401")
+    edge.send_signal(signal.SIGCONT)
+    time.sleep(1)
+    await_lease("the edge catches up, after its first second", f"{EDGE}:7411")
+    print(read("/kept"), read("/purged"), flush=True)
+    if "--refill" in sys.argv:
+        Path(folder, "intake-rome.toml").write_text(
+            f"{run(f'intakes add rome={NEWCOMER}:7400 --no-wait')}\naddress = '{NEWCOMER}:7400'\ncity = 'rome'\n"
+            f"admin = '{NEWCOMER}:7401'\n[[intakes]]\ncity = 'oslo'\naddress = '{INTAKE}:7400'\n"
+            f"[intake]\nlisten = '{NEWCOMER}:7402'\ndata = 'rome'\n"
+        )
+        start("intake-rome")
+        await_lease("a new intake copies the log", f"{NEWCOMER}:7401")
+
+
+with tempfile.TemporaryDirectory() as folder:
+    try:
+        measure()
+    finally:
+        for process in NODES:
+            process.kill()
+            process.wait()
