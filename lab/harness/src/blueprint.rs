@@ -235,7 +235,7 @@ impl Blueprint {
     pub fn secrets(&self) -> Secrets {
         let [fingerprint_key, intake_key] =
             ["fingerprints", "intakes"].map(|purpose| Key(self.key.derive(purpose)));
-        Secrets { fingerprint_key, intake_key }
+        Secrets::new(fingerprint_key, intake_key)
     }
 
     pub fn publisher(&self, number: usize) -> Publisher {
