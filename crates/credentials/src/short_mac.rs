@@ -21,12 +21,18 @@ impl Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShortMac(#[serde(with = "postcard::fixint::le")] u64);
 
+/// One for each key that its parent accepts.
 #[derive(Clone, Copy)]
-pub struct ShortKey([u8; 16]);
+pub struct ShortKey([u8; 16], Option<[u8; 16]>);
 
 impl ShortKey {
     pub fn of(parent: &MacKey) -> Self {
-        Self(*parent.derive("short key", &()).first_chunk().expect("it is shorter than a secret"))
+        let short = |key: &MacKey| *key.derive("short key", &()).first_chunk().expect("a secret is longer");
+        Self(short(parent), parent.accepted().nth(1).map(short))
+    }
+
+    pub fn accepted(self) -> impl Iterator<Item = Self> {
+        [self.0].into_iter().chain(self.1).map(|key| Self(key, None))
     }
 
     /// Covers the shared statement, and the numbers that are this edge's own.

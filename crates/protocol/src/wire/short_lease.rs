@@ -60,7 +60,7 @@ impl ShortAsk {
     }
 
     pub fn is_authentic(&self, subject: &Subject, nonce: Nonce, key: &ShortKey) -> bool {
-        Self::new(subject, nonce, self.table_lead, key).mac == self.mac
+        key.accepted().any(|key| Self::new(subject, nonce, self.table_lead, &key).mac == self.mac)
     }
 }
 
@@ -91,7 +91,7 @@ impl ShortGrant {
     }
 
     pub fn is_authentic(&self, subject: &Subject, answers: Nonce, key: &ShortKey) -> bool {
-        Self::mac(subject, answers, self.age_ms, key) == self.mac
+        key.accepted().any(|key| Self::mac(subject, answers, self.age_ms, &key) == self.mac)
     }
 
     /// The lease's, if the ask that it answers was sent at `asked`.
