@@ -61,6 +61,8 @@ def measure() -> None:
     origin = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Origin)
     threading.Thread(target=origin.serve_forever, daemon=True).start()
     run(f"init --dir . --one-disk-trial --intake oslo={INTAKE} --edge lima={EDGE}")
+    config = Path(folder, "intake-oslo.toml")
+    config.write_text("index = 0\n" + config.read_text())
     run(f"publisher add news --host news.example --origin http://127.0.0.1:{origin.server_port}")
     headers = {"Authorization": "Bearer " + run("token add news"), "Content-Type": "application/json"}
     intake, edge = start("intake-oslo"), start("edge-lima-1")

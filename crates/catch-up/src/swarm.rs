@@ -129,11 +129,6 @@ impl Swarm {
         self.shelf.bytes() + self.downloads.bytes() + self.wants.bytes()
     }
 
-    /// Of the chunks that are not whole yet, and that the node itself lacks.
-    pub fn pieces_come(&self) -> usize {
-        self.downloads.pieces_come(|&name| !self.view.holds(name))
-    }
-
     pub fn downloads(&self) -> &Downloads<ChunkName> {
         &self.downloads
     }

@@ -56,8 +56,6 @@ pub enum Skip {
     FreshStart,
     /// The last resort: the logs no longer reach back.
     PastRetention,
-    /// The last resort: catching up has got nowhere for a long time.
-    TooSlow,
     /// The last resort: what this process or its bookmark holds is of a history that the intakes have forgotten.
     UnknownBookmark,
     /// The last resort: the intakes have begun again on empty disks.

@@ -14,8 +14,7 @@ use parking_lot::Mutex;
 
 /// Two words: microseconds above a byte of kind, and a position or version. The lowest kinds are streams.
 const RECORD_BYTES: usize = 16;
-const SKIPS: [Skip; 5] =
-    [Skip::FreshStart, Skip::PastRetention, Skip::TooSlow, Skip::UnknownBookmark, Skip::NewNetwork];
+const SKIPS: [Skip; 4] = [Skip::FreshStart, Skip::PastRetention, Skip::UnknownBookmark, Skip::NewNetwork];
 const FIRST_RESUMED_KIND: u8 = 64;
 const INSTALLED_KIND: u8 = 127;
 const FIRST_SKIP_KIND: u8 = 128;

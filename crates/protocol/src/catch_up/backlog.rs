@@ -6,13 +6,12 @@ use crate::event::Event;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::span::Span;
 use crate::streams::{LONG_GAP_FRAMES, Streams};
-use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, LAST_RESORT_AFTER, TICK, URGENT_FOR, WORD_TRUSTED_FOR};
-use crate::wire::Nonce;
+use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, TICK, URGENT_FOR, WORD_TRUSTED_FOR};
 
 /// While it is urgent, a gap of more is read at once. Repair would take several round trips.
 const AWAITED_GAP_FRAMES: u64 = 64;
 
-/// Decides when a node is far enough behind to read chunks, and when that leads nowhere.
+/// Decides when a node is far enough behind to read chunks.
 #[derive(Default)]
 pub(crate) struct Backlog {
     /// On an intake: how many others are in touch, and when that last rose.
@@ -32,14 +31,10 @@ struct Unreached {
     since: Time,
     /// Whether the backlog was long then.
     was_far: bool,
-    /// The fewest positions that the node has lacked of it, and when that last fell.
+    /// The fewest positions that the node has lacked of it.
     lacking: u64,
-    progressed: Time,
-    /// Since then. They are counted and not timed, so that a stall of this node starts no catch-up.
+    /// Since that last fell. They are counted and not timed, so that a stall of this node starts no catch-up.
     idle_ticks: u32,
-    gain: ClockGain,
-    /// The most that have come of unfinished chunks, since `lacking` last fell.
-    pieces: usize,
 }
 
 impl Backlog {
@@ -55,8 +50,7 @@ impl Backlog {
         self.reunited.is_some_and(|reunited| now - reunited < URGENT_FOR)
     }
 
-    /// A goal in a late answer is ignored. Its source may be out of reach again, and chasing it would end in the
-    /// last resort.
+    /// A goal in a late answer is ignored. Its source may be out of reach again.
     pub fn set_goal(&mut self, now: Time, asked: Time, goal: Positions) {
         if now - asked < WORD_TRUSTED_FOR {
             self.goal = Some((goal, asked));
@@ -81,25 +75,6 @@ impl Backlog {
     /// may always have a gap, but that is no backlog.
     pub(super) fn keeps_up(&self) -> bool {
         self.keeps_up
-    }
-
-    pub fn hear_clock(&mut self, now: Time, intake: u8, clock: Nonce) {
-        if let Some(unreached) = &mut self.unreached {
-            unreached.gain.hear(now, intake, clock);
-        }
-    }
-
-    /// On a thin link no chunk may be whole for a long time. Only a new high counts, so a source that sends false
-    /// chunks again and again does not put off the last resort.
-    pub(super) fn notice_pieces(&mut self, now: Time, pieces: usize) {
-        if let Some(unreached) = self.unreached.as_mut().filter(|unreached| pieces > unreached.pieces) {
-            (unreached.pieces, unreached.progressed, unreached.gain) = (pieces, now, ClockGain::default());
-        }
-    }
-
-    /// Whether it has got nowhere for too long. However slowly it goes on, its cache is worth the wait.
-    pub fn is_hopeless(&self, now: Time) -> bool {
-        self.unreached.as_ref().is_some_and(|it| now - it.progressed > LAST_RESORT_AFTER + it.gain.total)
     }
 
     pub fn unreached_for(&self, now: Time) -> Duration {
@@ -140,17 +115,13 @@ impl Backlog {
             since: now,
             was_far: self.is_long,
             lacking: u64::MAX,
-            progressed: now,
             idle_ticks: 0,
-            gain: ClockGain::default(),
-            pieces: 0,
         });
         unreached.goal.lower_to(goal);
         let lacking = gaps(streams, &unreached.goal).map(|(_, gap)| gap.len()).fold(0, u64::saturating_add);
         unreached.idle_ticks += 1;
         if lacking < unreached.lacking {
-            (unreached.idle_ticks, unreached.pieces) = (0, 0);
-            (unreached.lacking, unreached.progressed, unreached.gain) = (lacking, now, ClockGain::default());
+            (unreached.idle_ticks, unreached.lacking) = (0, lacking);
         }
         if self.is_long || is_awaited || TICK * unreached.idle_ticks >= GAP_NEEDS_CATCH_UP_AFTER {
             self.catching_up_since.get_or_insert(now);
@@ -162,21 +133,4 @@ fn gaps(streams: &Streams, goal: &Positions) -> impl Iterator<Item = (u8, Span)>
     streams.iter().zip(goal.iter()).flat_map(|((index, stream), &through)| {
         stream.held.gaps(Span { after: Position(0), through }).map(move |gap| (index, gap))
     })
-}
-
-/// How much this node's clock has gained on the intakes'. A racing clock must not run out the wait for the last resort.
-#[derive(Default)]
-struct ClockGain {
-    total: Duration,
-    /// Each intake's first reading, when it came, and the total by then.
-    firsts: [Option<(Nonce, Time, Duration)>; MAX_INTAKES],
-}
-
-impl ClockGain {
-    fn hear(&mut self, now: Time, intake: u8, clock: Nonce) {
-        let first = &mut self.firsts[usize::from(intake)];
-        first.take_if(|(first, ..)| first.incarnation != clock.incarnation);
-        let (first, heard, before) = *first.get_or_insert((clock, now, self.total));
-        self.total = before + (now - heard).saturating_sub(clock.sent - first.sent);
-    }
 }

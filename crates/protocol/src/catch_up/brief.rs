@@ -57,8 +57,6 @@ pub(super) struct Tally {
     /// It wants a view for each round.
     pub is_busy: bool,
     pub state_bytes: usize,
-    /// Of the chunks that are not whole yet, and that the node itself lacks.
-    pub pieces_come: usize,
     pub link_bytes_per_s: Option<u64>,
     /// An intake has said that no log has any frame up to here.
     pub gone: Option<Positions>,

@@ -21,11 +21,9 @@ use crate::context::Context;
 use crate::disk::Read;
 use crate::event::{Event, Events};
 use crate::frame::Frame;
-use crate::host::Skip;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::streams::{Stream, Streams};
 use crate::timing::ACCOUNT_INTERVAL;
-use crate::wire::Nonce;
 use backlog::Backlog;
 pub(crate) use brief::Delivery;
 pub use brief::{Brief, Note};
@@ -115,11 +113,6 @@ impl CatchUp {
         self.backlog.set_goal(now, asked, goal);
     }
 
-    /// A reading of an intake's clock, on which the wait for the last resort is counted too.
-    pub fn hear_clock(&mut self, now: Time, intake: u8, clock: Nonce) {
-        self.backlog.hear_clock(now, intake, clock);
-    }
-
     /// So many other intakes are in touch with this one.
     pub fn notice_in_touch(&mut self, now: Time, intakes: usize) {
         self.backlog.notice_in_touch(now, intakes);
@@ -137,15 +130,12 @@ impl CatchUp {
         }
     }
 
-    /// How far an edge should skip, and why, if no log has what it lacks or it has got nowhere for too long.
-    pub fn last_resort(&self, now: Time, streams: &Streams, is_confirmed: bool) -> Option<(Positions, Skip)> {
+    /// How far an edge must skip, if no log has what it lacks.
+    pub fn last_resort(&self, streams: &Streams) -> Option<Positions> {
         let target = self.backlog.target()?;
         let mut lost = self.gone.clone();
         lost.lower_to(target);
-        if !streams.covers(&lost) {
-            return Some((target.clone(), Skip::PastRetention));
-        }
-        (self.backlog.is_hopeless(now) && !is_confirmed).then(|| (target.clone(), Skip::TooSlow))
+        (!streams.covers(&lost)).then(|| target.clone())
     }
 
     /// This intake's log has dropped everything up to here.
@@ -221,7 +211,6 @@ impl CatchUp {
         (self.awaits_tally, self.applying) = (false, self.allowed);
         (self.is_worker_busy, self.worker_bytes) = (tally.is_busy, tally.state_bytes);
         self.link_bytes_per_s = tally.link_bytes_per_s.or(self.link_bytes_per_s);
-        self.backlog.notice_pieces(now, tally.pieces_come);
         if let Some(gone) = tally.gone {
             self.gone.raise_to(&gone);
         }

@@ -252,10 +252,9 @@ impl Edge {
             self.handle_lost_time(now, host);
         }
         self.node.streams.hear_vouch(asked, now, &vouch);
-        self.try_bookmark(now, &vouch, host);
+        self.sweep_if_owed(now, host);
         self.review_bookmark(now, &demand.positions, true, host);
         self.node.catch_up.set_goal(now, asked, demand.positions.clone());
-        self.node.catch_up.hear_clock(now, intake, clock);
         if grant.date.is_some() || self.wants(now) == Wants::Goal {
             self.schedule.hear_grant(now, intake, courier, self.city.couriers());
         }

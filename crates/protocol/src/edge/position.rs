@@ -9,7 +9,7 @@ use crate::host::{EdgeHost, Skip};
 use crate::position::{Position, Positions};
 use crate::start::{Bookmark, Held, Resumption, Start};
 use crate::streams::{Dates, Holding, Stream};
-use crate::wire::{Digest, OverlayRole, Profile, StreamDigest, Vouch};
+use crate::wire::{Digest, OverlayRole, Profile, StreamDigest};
 
 impl Edge {
     pub(super) fn review_bookmark(
@@ -43,11 +43,7 @@ impl Edge {
         self.sweep_if_owed(now, host);
     }
 
-    pub(super) fn try_bookmark(&mut self, now: Time, _: &Vouch, host: &mut impl EdgeHost) {
-        self.sweep_if_owed(now, host);
-    }
-
-    fn sweep_if_owed(&mut self, now: Time, host: &mut impl EdgeHost) {
+    pub(super) fn sweep_if_owed(&mut self, now: Time, host: &mut impl EdgeHost) {
         if self.node.streams.take_sweep() {
             let payload = Payload(&Purge::CHECK_ALL.to_bytes());
             let sweep = Frame { stream: 0, position: Position(0), skipped: 0, stamp_us: 0, payload };
@@ -129,17 +125,13 @@ impl Edge {
     pub(super) fn review_backlog(&mut self, now: Time, host: &mut impl EdgeHost) {
         let node = &mut self.node;
         node.catch_up.review(now, &node.streams, &mut node.cx.events);
-        let is_confirmed = node.lease.is_valid(now);
-        let unprovable = node.streams.unprovable().map(|target| (target, Skip::PastRetention));
-        if let Some((target, cause)) =
-            node.catch_up.last_resort(now, &node.streams, is_confirmed).or(unprovable)
-        {
+        if let Some(target) = node.catch_up.last_resort(&node.streams).or_else(|| node.streams.unprovable()) {
             // A new edge's first word can come from a node that is behind the logs, and was then no start at all.
-            if cause == Skip::PastRetention && !self.landmark.exists() {
+            if !self.landmark.exists() {
                 host.invalidate_all(Skip::FreshStart);
                 self.count_late_start(now);
             } else {
-                self.take_last_resort(now, cause, host);
+                self.take_last_resort(now, Skip::PastRetention, host);
             }
             self.node.streams.skip_to(&target);
             self.node.catch_up.review(now, &self.node.streams, &mut self.node.cx.events);

@@ -12,8 +12,6 @@ pub(crate) const GAP_NEEDS_CATCH_UP_AFTER: Duration = ms(300);
 /// A peer's word that frames can be had is relied on for this long. A goal may then be out of reach, as in a second
 /// split.
 pub(crate) const WORD_TRUSTED_FOR: Duration = secs(3);
-/// An edge that has come no nearer to its goal for this long takes the last resort.
-pub(crate) const LAST_RESORT_AFTER: Duration = secs(25);
 /// How often a node that is still catching up says how it is going.
 pub(crate) const ACCOUNT_INTERVAL: Duration = secs(2);
 /// An intake that hears from another again hurries for this long to copy what that could not save.

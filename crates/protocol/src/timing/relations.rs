@@ -1,9 +1,9 @@
 //! What must hold between the timing of one part and that of another.
 
-use super::catch_up::{GAP_NEEDS_CATCH_UP_AFTER, LAST_RESORT_AFTER};
+use super::catch_up::GAP_NEEDS_CATCH_UP_AFTER;
 use super::lease::PEER_CLOCK_RESOLUTION;
 use super::node::{BEAT, TICK};
-use super::overlay::{LATE_AFTER, PEER_STALE_AFTER};
+use super::overlay::LATE_AFTER;
 use super::replication::{LONGEST_COMMIT_SPACING, PENDING_TIMEOUT, REPORT_INTERVAL, SAVE_TIMEOUT};
 use super::streams::{FRAME_FRESH_FOR, SHORT_HISTORY};
 use super::units::{fits, secs};
@@ -17,5 +17,3 @@ fits!(PENDING_TIMEOUT, SAVE_TIMEOUT, TICK, TICK => secs(3));
 fits!(PEER_CLOCK_RESOLUTION => REPORT_INTERVAL);
 // Catch-up keeps a queue on purpose, for each of a city's feeders and its intake.
 fits!(larkspur_transport::QUEUE_SHARE.saturating_mul(3) => LATE_AFTER);
-// The promise is 30 s from the heal, and catch-up starts a little after that.
-fits!(LAST_RESORT_AFTER, PEER_STALE_AFTER, GAP_NEEDS_CATCH_UP_AFTER => secs(30));

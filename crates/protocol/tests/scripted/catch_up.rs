@@ -119,29 +119,6 @@ fn retention_that_ends_inside_a_chunk_costs_the_cache_only_if_the_edge_lacks_a_f
 }
 
 #[test]
-fn a_source_that_gets_nothing_for_itself_takes_the_last_resort_on_time() {
-    let (mut net, edges) = far_cities(2, Tuning { catch_up_mbit_s: 1, ..thin() });
-    let [relay, reader] = edges[..] else { unreachable!() };
-    // The reader lacks 4 MB that only the relay can fetch, which takes over half a minute. Both lack one frame that no
-    // message will bring.
-    miss_a_minute(&mut net, &[reader]);
-    net.isolate(&[reader]);
-    net.run(secs(61));
-    net.heal();
-    (0..3).for_each(|intake| net.cut(reader, intake));
-    let marker = larkspur_types::Purge::from_bytes(*b"unheard!");
-    net.drop_if(move |packet| {
-        packet.to == relay && packet.bytes.windows(8).any(|bytes| bytes == b"unheard!")
-    });
-    net.with_intake(1, |intake, now, host| intake.submit(now, u64::MAX, &[marker], host));
-    let took = net.run_until(secs(60), |net| !net[relay].host.last_resorts().is_empty());
-    assert!(took < secs(27), "{took:?}");
-    let pieces = pieces_during(&mut net, |net| net.run(secs(2)));
-    assert!(net.status(relay).counters.catch_up_bytes_sent > 1 << 20, "the script has missed its aim");
-    assert!(pieces.keys().any(|&(from, to)| from < 3 && to == relay), "the relaying has ended: {pieces:?}");
-}
-
-#[test]
 fn a_cache_is_kept_for_as_long_as_the_reading_goes_on() {
     let (mut net, edges) = far_cities(1, Tuning { catch_up_mbit_s: 1, ..thin() });
     net.checks_promises = false;
@@ -246,16 +223,18 @@ fn an_intake_that_hears_no_other_calls_nothing_gone() {
 }
 
 #[test]
-fn a_racing_clock_does_not_shorten_the_wait_for_the_last_resort() {
+fn an_edge_that_cannot_get_a_frame_stays_unconfirmed_and_keeps_its_cache() {
     let (mut net, edges) = far_cities(1, Tuning::default());
     let edge = edges[0];
     (0..3).for_each(|intake| net.set_delay(edge, intake, ms(2)));
     net.run(secs(3));
-    net[edge].set_clock_rate(10.0);
     net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
-    net.acknowledged_purge(0);
-    let took = net.run_until(secs(28), |net| !net[edge].host.last_resorts().is_empty());
-    assert!(took > secs(24), "{took:?}");
+    let purge = net.acknowledged_purge(0);
+    net.run(secs(10));
+    net.run_while(secs(120), |net| !net.is_serving(edge));
+    net.heal();
+    net.run_until(secs(5), |net| net.is_serving(edge) && net.has_applied(edge, purge));
+    assert_eq!(net[edge].host.last_resorts(), []);
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         if !may_be_purged(evidence, reread, &latest[reread.read.object])
             && !may_be_checked_once(evidence, reread)
             && !may_be_swept(evidence, reread)
-            && !may_be_given_up(evidence, reread)
+            && !may_have_outlasted_logs(evidence, reread)
             && !may_be_dated_on_arrival(evidence, reread)
         {
             let latest = &latest[reread.read.object];
@@ -169,12 +169,6 @@ fn may_be_dated_on_arrival(evidence: &Evidence, reread: &Reread) -> bool {
 }
 
 /// The last resort is allowed only where the plan forces it, and the server has owned up to it.
-fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
-    let is_stalled =
-        |behind: &Range<Micros>| evidence.plan.schedule.has_stalled_link(reread.read.server, behind);
-    may_have_outlasted_logs(evidence, reread) || took_last_resort_while(evidence, reread, is_stalled)
-}
-
 pub(super) fn may_have_outlasted_logs(evidence: &Evidence, reread: &Reread) -> bool {
     let plan = evidence.plan;
     took_last_resort_while(evidence, reread, |behind| {

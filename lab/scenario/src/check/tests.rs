@@ -195,7 +195,7 @@ fn an_emptied_disk_counts_as_full_only_if_the_others_have_been_full_when_it_copi
 }
 
 #[test]
-fn a_last_resort_needs_every_disk_full_or_a_stalled_link_while_the_server_is_behind() {
+fn a_last_resort_needs_every_disk_full_while_the_server_is_behind() {
     let full = |count, at_ms| {
         format!("fault='disk_full', where='all', role='intake', count={count}, at_ms={at_ms}, for_ms=1000")
     };
@@ -208,7 +208,7 @@ fn a_last_resort_needs_every_disk_full_or_a_stalled_link_while_the_server_is_beh
         (full(2, 45_000), 39.0, (1, 1)),
         (full(3, 1000), 39.0, (1, 1)),
         (full(3, 45_000), 85.0, (1, 1)),
-        (thin("frankfurt", 0.05, 51_000, 25_000), 39.0, (0, 0)),
+        (thin("frankfurt", 0.05, 51_000, 25_000), 39.0, (1, 1)),
         (thin("frankfurt", 0.05, 51_000, 24_000), 39.0, (1, 1)),
         (thin("frankfurt", 1.0, 51_000, 25_000), 39.0, (1, 1)),
         (thin("frankfurt", 0.05, 1000, 25_000), 85.0, (1, 1)),

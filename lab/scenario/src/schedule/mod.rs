@@ -26,9 +26,6 @@ use crate::{MILLISECOND, Micros, SECOND, ms_to_us};
 
 /// The longest that a frame is taken to spend on wires and in receive queues, on a healthy network.
 const TRANSIT_US: Micros = 500 * MILLISECOND;
-/// A link this thin has no room for catch-up beside the leases and gossip. An edge gives up after that time.
-const STALLED_MBIT_S: f64 = 0.1;
-const GIVEN_UP_AFTER_US: Micros = 25 * SECOND;
 /// How many times a frame's route may cross the border of a place whose links are delayed.
 const DELAYED_HOPS: f64 = 6.0;
 /// The longest that an intake's graceful stop takes: 5 s to answer the requests in progress, and 2 s to hand over.
@@ -344,17 +341,6 @@ impl Schedule {
     pub(crate) fn healed_us(&self) -> Micros {
         let absences = self.standing.iter().flat_map(Timeline::absences);
         absences.map(|absence| absence.end).fold(self.faults_end_us(), Micros::max)
-    }
-
-    /// Whether the server's link, or an intake's, lets no progress through for so much of this span that a catch-up
-    /// may be given up.
-    pub(crate) fn has_stalled_link(&self, server: usize, span: &Range<Micros>) -> bool {
-        self.faults.iter().any(|fault| {
-            matches!(fault.fault.kind, FaultKind::Link(LinkFault::Bandwidth { mbit_s, .. })
-                if mbit_s < STALLED_MBIT_S)
-                && fault.end_us.min(span.end) - fault.start_us.max(span.start) >= GIVEN_UP_AFTER_US
-                && fault.affected.iter().any(|&node| node == server || node < self.isolation.len())
-        })
     }
 
     /// Whether every intake's disk is full at some time in this span, and so may drop what was saved in it.
