@@ -61,8 +61,6 @@ def measure() -> None:
     origin = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Origin)
     threading.Thread(target=origin.serve_forever, daemon=True).start()
     run(f"init --dir . --one-disk-trial --intake oslo={INTAKE} --edge lima={EDGE}")
-    config = Path(folder, "intake-oslo.toml")
-    config.write_text("index = 0\n" + config.read_text())
     run(f"publisher add news --host news.example --origin http://127.0.0.1:{origin.server_port}")
     headers = {"Authorization": "Bearer " + run("token add news"), "Content-Type": "application/json"}
     intake, edge = start("intake-oslo"), start("edge-lima-1")
@@ -81,6 +79,8 @@ def measure() -> None:
     await_lease("the edge catches up, after its first second", f"{EDGE}:7411")
     print(read("/kept"), read("/purged"), flush=True)
     if "--refill" in sys.argv:
+        config = Path(folder, "intake-oslo.toml")
+        config.write_text("index = 0\n" + config.read_text())
         Path(folder, "intake-rome.toml").write_text(
             f"{run(f'intakes add rome={NEWCOMER}:7400 --no-wait')}\naddress = '{NEWCOMER}:7400'\ncity = 'rome'\n"
             f"admin = '{NEWCOMER}:7401'\n[[intakes]]\ncity = 'oslo'\naddress = '{INTAKE}:7400'\n"

@@ -55,10 +55,6 @@ impl View {
         self.streams.get(usize::from(name.stream)).filter(|stream| stream.held.contains(name.span()))
     }
 
-    pub(crate) fn holds(&self, name: ChunkName) -> bool {
-        self.holder(name).is_some()
-    }
-
     /// Whether the node can read it.
     pub(crate) fn keeps(&self, name: ChunkName) -> bool {
         self.holder(name).is_some_and(|stream| stream.floor < name.position)

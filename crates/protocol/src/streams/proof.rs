@@ -57,6 +57,8 @@ pub(crate) struct Proof {
     strays: BTreeMap<Tip, Time>,
     /// The starts of the last proven links, by position. In a split, later frames push those out of the history.
     recent_links: Vec<[u8; 4]>,
+    /// The last wanted position for which another frame has come.
+    contested: Position,
     /// Those that have yet to be checked.
     junctions: Vec<Junction>,
     /// The last position that has been counted as proven without its frame.
@@ -217,6 +219,11 @@ impl Proof {
         self.recent_links.get(tip.position.0 as usize % RECENT_LINKS) == tip.link.0.first_chunk()
     }
 
+    /// Whether a frame that it wants has come only as a rival. After a fork, a log can hold the other branch's for good.
+    pub(super) fn is_contested(&self) -> bool {
+        self.wanted.contains_key(&self.contested)
+    }
+
     pub(super) fn skipped(&self) -> Position {
         self.skipped
     }
@@ -285,6 +292,7 @@ impl Proof {
         let (now, span) = (doubted.came, Span { after: doubted.after, through: tip.position });
         if let Some(&link) = self.wanted.get(&tip.position) {
             if link != tip.link {
+                self.contested = tip.position;
                 self.notice_lies(now, 1);
                 return Reception::Refused;
             }
