@@ -26,6 +26,9 @@ Edges needed no name. They already follow the links back from each vouch, but st
 - **That naming the epoch at intakes is enough.** Edges pass forgotten frames to intakes, and their tags were true. The name is now in the tag's key.
 - **That only the intake on the lower branch need sweep.** Others copy from its log in chunks, which need no tags. So overlapping branches both end, and all who held either sweep.
 - **That an edge which cannot check a link should empty its cache.** A landmark can die with its intake, with no fork at all. Such an edge checks each copy once.
+- **That any doubt which is 5 s old is a fork.** A cut-off intake's later frames pushed the needed link out of the history, and the doubt was timed across the split. At the heal, 42 of 1,000 real servers emptied their caches.
+  An edge now keeps its last 512 proven links, and only an unbroken series of vouches counts.
+- **That a fork always shows at the junction.** A log can go on serving the other branch's frame above it. The last resort for a stall hid that, until it was removed.
 
 ## Checking
 
