@@ -42,14 +42,19 @@ def await_lease(what: str, admin: str) -> None:
     began, status = time.monotonic(), ""
     while not re.search(r'"confirmation_age_ms": ?\d{1,3}\b', status):
         time.sleep(0.1)
-        status = subprocess.run([LARKSPUR, "status", "--json", admin], capture_output=True, text=True).stdout
+        status = subprocess.run(
+            [LARKSPUR, "status", "--json", admin], check=False, capture_output=True, text=True
+        ).stdout
         assert time.monotonic() - began < 900, status
     print(f"{what}: {time.monotonic() - began:.1f} s", *re.findall(r'"last_resorts": ?\d+', status))
     for node in NODES:
         if node.poll() is None:
             peak = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[0]
             ticks = sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().split()[13:15]))
-            print(f"  {str(node.args).split()[-1]} at most {int(peak) >> 10} MiB, {ticks / 100} s of CPU", flush=True)
+            print(
+                f"  {str(node.args).split()[-1]} at most {int(peak) >> 10} MiB, {ticks / 100} s of CPU",
+                flush=True,
+            )
 
 
 def read(path: str) -> str:
