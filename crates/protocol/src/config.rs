@@ -126,8 +126,6 @@ pub struct Tuning {
     pub frame_spacing_us: u64,
     /// The longest time between a parent's datagrams inside a city. It sets most of an edge's protocol CPU.
     pub city_spacing_us: u64,
-    /// How many successive datagrams carry a small frame, room permitting.
-    pub copies: u8,
     /// The time between gossip rounds.
     pub gossip_ms: u64,
     /// How long an edge's progress may take to reach its intake, with the wait for a round. Less gives quicker
@@ -151,7 +149,6 @@ impl Default for Tuning {
             direct_push: true,
             frame_spacing_us: 2000,
             city_spacing_us: 24_000,
-            copies: 3,
             gossip_ms: 100,
             progress_ms: 100,
             repair_mbit_s: 100,

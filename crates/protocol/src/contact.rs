@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+pub(crate) use larkspur_push::{Need, Source};
 use larkspur_types::Time;
 
-use crate::position::Position;
 use crate::timing::{Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
 use crate::wire::Pulse;
 
@@ -19,22 +19,6 @@ const TRIES_BEFORE_LOST: u32 = 10;
 const SAMPLES_KEPT: usize = 3;
 /// About as many as wait in a queue of two seconds.
 const ASKS_KEPT: usize = 32;
-
-/// A node to fetch from.
-#[derive(Clone, Copy)]
-pub(crate) struct Source {
-    pub address: SocketAddr,
-    pub round_trip: Duration,
-}
-
-/// What a node pulls.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Need {
-    /// Frames that it knows to exist.
-    Gap { stream: u8, through: Position },
-    /// Any newer frames, since its parents have fallen silent.
-    News,
-}
 
 /// A node that this one asks again and again. Only answers show that both directions work.
 pub(crate) struct Contact {

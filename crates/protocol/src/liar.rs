@@ -2,16 +2,19 @@
 //!
 //! It is here because it needs the wire's types. Only the simulator turns on the feature that builds it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use larkspur_credentials::MacKey;
-use larkspur_types::Purge;
+use larkspur_push::batch::{Batches, whole_frames};
+use larkspur_push::{Holder, Packet, Receiver};
+use larkspur_types::{Purge, Time};
 
 use crate::datagram::Network;
-use crate::frame::{Frame, FrameRef, LINK_BYTES, Payload, split_payload};
-use crate::position::Position;
-use crate::wire::{Body, Digest, Message, Outbox, Pushed, pushed_frames};
+use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, Payload, split_payload};
+use crate::position::{MAX_INTAKES, Position};
+use crate::trailer::Link;
+use crate::wire::{Body, Digest, Message, Outbox};
 
 /// CRC-32's polynomial. Wherever it is added to a chunk, the checksum stays as it was.
 const UNSEEN_BY_CRC: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
@@ -23,6 +26,7 @@ pub struct Liar {
     /// It has no intake's key, and must guess.
     key: MacKey,
     rng: fastrand::Rng,
+    pushed: Pushed,
 }
 
 impl Liar {
@@ -32,6 +36,7 @@ impl Liar {
             victims: intakes.iter().copied().collect(),
             key: MacKey::new(&[0; 32]),
             rng: fastrand::Rng::with_seed(seed),
+            pushed: Pushed::default(),
         }
     }
 
@@ -44,10 +49,23 @@ impl Liar {
         let mut outbox = Outbox::new(from);
         outbox.network = id;
         match &mut body {
-            Body::Push { .. } | Body::DirectPush | Body::Repair => {
+            Body::Push => {
+                let Some(packet) = Packet::decode(tail) else { return };
+                // Its sums would let its victims rebuild the true frames.
+                let packet = Packet { sum: None, ..packet };
+                Receiver::default().take(Time::ZERO, from, &packet, &mut self.pushed);
+                let mut batches = Batches::new(usize::MAX);
+                for frame in std::mem::take(&mut self.pushed.last) {
+                    batches.add_whole(self.falsify(frame.borrowed()).borrowed());
+                }
+                for batch in batches.finish() {
+                    network.send(to, outbox.encode(&body, &Packet { batch: &batch, ..packet }.encode()));
+                }
+            }
+            Body::DirectPush | Body::Repair => {
                 let mut packer = outbox.pack(to, &body, network);
-                for frame in pushed_frames(tail, self.intakes).flatten().map(whole) {
-                    packer.add(&self.falsify(frame.borrowed()));
+                for frame in whole_frames(tail, self.intakes).flatten() {
+                    packer.add(&self.falsify(frame));
                 }
                 packer.finish();
             }
@@ -120,7 +138,31 @@ impl Liar {
     }
 }
 
-fn whole(Pushed { frame, is_abridged }: Pushed) -> Frame {
-    frame
-        .with([frame.payload.0, &[1; LINK_BYTES][..if is_abridged { LINK_BYTES } else { 0 }]].concat().into())
+/// The frames that the edge has pushed lately, and those of its last packet.
+#[derive(Default)]
+struct Pushed {
+    recent: [BTreeMap<Position, (u64, Link)>; MAX_INTAKES],
+    last: Vec<Frame>,
+}
+
+impl Holder for Pushed {
+    fn streams(&self) -> usize {
+        MAX_INTAKES
+    }
+
+    fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)> {
+        self.recent[usize::from(stream)].get(&position).copied().into_iter()
+    }
+
+    fn take(&mut self, frame: FrameRef) -> Link {
+        let (recent, link) = (&mut self.recent[usize::from(frame.stream)], frame.tip().link);
+        recent.insert(frame.position, (frame.stamp_us, link));
+        if recent.len() > CHUNK_FRAMES as usize {
+            recent.pop_first();
+        }
+        self.last.push(frame.owned());
+        link
+    }
+
+    fn miss(&mut self, _: u8, _: Position) {}
 }

@@ -110,7 +110,7 @@ impl Edge {
             None => return,
         };
         let (node, city) = (&mut self.node, &mut self.city);
-        let is_on_own_way = matches!(body, Body::Push { .. }) && city.hear_push(now, from);
+        let is_on_own_way = matches!(body, Body::Push) && city.hear_push(now, from);
         match body {
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
             Body::Answer(answer) => self.handle_answer(now, from, *answer, host),

@@ -149,7 +149,7 @@ impl Intake {
         });
         let Some(Message { from, body, tail }) = message else { return };
         let (node, overlay) = (&mut self.node, &mut self.overlay);
-        if matches!(body, Body::Push { .. }) {
+        if matches!(body, Body::Push) {
             overlay.hear_push(now, from);
         }
         match body {
@@ -192,7 +192,7 @@ impl Intake {
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
             Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
             Body::TableOffer => self.table.hear_offer(now, tail),
-            Body::Push { .. } | Body::DirectPush | Body::Repair if self.replication.is_full() => {}
+            Body::Push | Body::DirectPush | Body::Repair if self.replication.is_full() => {}
             body => node.handle_transfer(now, Message { from, body, tail }, host),
         }
     }

@@ -50,9 +50,13 @@ impl DirectPush {
                 self.batch.clear();
             }
             let mut packer = outbox.pack(&sites, &Body::DirectPush, network);
-            packer.mark_patient();
-            self.batch.iter().for_each(|frame| packer.add(frame));
-            self.last_batch.iter().for_each(|frame| _ = packer.offer(frame));
+            self.batch.iter().for_each(|frame| _ = packer.add(frame));
+            for frame in &self.last_batch {
+                self.bytes += FRAME_HEADER_BYTES + frame.payload.len();
+                if self.bytes < MAX_WHOLE_BYTES {
+                    packer.add(frame);
+                }
+            }
             packer.finish();
             (self.last_batch, self.bytes) = (std::mem::take(&mut self.batch), 0);
             self.next_send = now + DIRECT_SPACING_FOR_A_SITE * sites.len().max(1) as u32;

@@ -7,14 +7,13 @@ mod city;
 mod direct;
 mod forwarding;
 mod overlay;
-mod push;
-mod repair;
 mod responder;
-mod send_queue;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_push::{Outgoing, Puller, Receiver, Sender, Stock, Subscriber};
 use larkspur_types::Time;
 
 pub(crate) use city::Membership;
@@ -25,41 +24,67 @@ pub(crate) use overlay::{Overlay, Turn};
 use crate::config::Config;
 use crate::contact::{Need, Source};
 use crate::context::Context;
-use crate::datagram::Network;
+use crate::datagram::{MAX_WHOLE_BYTES, Network};
 use crate::position::PerIntake;
+use crate::span::{Span, SpanSet};
 use crate::streams::{Arrival, Streams};
-use crate::wire::{Ask, Body, Digest, Pull, Spacing};
-use push::Push;
-use repair::Puller;
+use crate::timing::{MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
+use crate::trailer::Link;
+use crate::wire::{Ask, Body, CityId, Digest, Pull, Site, Spacing};
 use responder::Responder;
 
 pub(crate) struct Multicast {
-    push: Push,
+    city: CityId,
+    push: Sender,
+    /// The feeder or intake that last subscribed for each site and way, and until when.
+    speakers: BTreeMap<(Site, u8), (SocketAddr, Time)>,
+    pub receiver: Receiver,
     puller: Puller,
     responder: Responder,
 }
 
 impl Multicast {
     pub fn new(config: &Config) -> Self {
-        Self { push: Push::new(config), puller: Puller::new(), responder: Responder::new(&config.tuning) }
+        Self {
+            city: CityId::of(&config.city),
+            push: Sender::new(config.incarnation),
+            speakers: BTreeMap::new(),
+            receiver: Receiver::default(),
+            puller: Puller::default(),
+            responder: Responder::new(&config.tuning),
+        }
     }
 
     pub fn subscribers(&self) -> usize {
-        self.push.subscribers()
+        self.push.subscribers().count()
     }
 
     pub fn subscriber_addresses(&self) -> Vec<SocketAddr> {
-        self.push.addresses()
+        self.push.subscribers().collect()
     }
 
     /// Whether some city that this node feeds wants the stream's frames at once.
     pub fn is_urgent(&self, stream: u8) -> bool {
-        self.push.is_urgent(stream)
+        self.push.least_spacing(stream) == Some(Spacing::NONE)
     }
 
     pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
-        if let Some(subscription) = &ask.subscribe {
-            self.push.subscribe(now, from, subscription, ask.profile.as_ref());
+        let Some(subscription) = &ask.subscribe else { return };
+        let profile = ask.profile.as_ref();
+        let speaks_for = profile.map(|profile| (profile.site(), profile.way().index));
+        // One that has been replaced is not merely cut off.
+        if let Some((former, _)) = speaks_for.and_then(|place| self.speakers.remove(&place)) {
+            self.push.shorten(former, now + MEMBER_SILENT_AFTER);
+        }
+        let until = now + if profile.is_some() { TREE_OUTLASTS_SPLIT_FOR } else { MEMBER_SILENT_AFTER };
+        let is_far = profile.is_some_and(|profile| profile.city != self.city);
+        self.push.subscribe(
+            Subscriber { address: from, until, has_beat: profile.is_some(), is_far },
+            subscription,
+        );
+        if self.push.subscribers().any(|address| address == from) {
+            self.speakers.retain(|_, &mut (speaker, _)| speaker != from);
+            self.speakers.extend(speaks_for.zip(Some((from, until))));
         }
     }
 
@@ -70,7 +95,8 @@ impl Multicast {
 
     /// Spares a feeder's link to other cities if that is full.
     pub fn follow_link(&mut self, overlay: Option<&Overlay>) {
-        self.push.feeds_cities = !overlay.is_some_and(Overlay::is_thin);
+        self.push.site_bytes_per_s = overlay.is_some_and(Overlay::is_thin).then_some(0);
+        self.puller.is_in_overlay = overlay.is_some();
         // Elsewhere the delay is more likely a path that has grown.
         let is_full = |overlay: &&Overlay| overlay.is_thin() || self.puller.leaves_backlog;
         self.puller.queue = overlay.filter(is_full).map_or(Duration::ZERO, Overlay::standing_queue);
@@ -84,9 +110,9 @@ impl Multicast {
         self.puller.leaves_backlog = is_reading;
     }
 
-    pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
+    pub fn pass_on(&mut self, now: Time, arrival: &Arrival, link: Link, from: Option<SocketAddr>) {
         if arrival.is_fresh {
-            self.push.enqueue(now, &arrival.frame);
+            self.push.enqueue(now, &arrival.frame, link, from);
         }
     }
 
@@ -96,18 +122,36 @@ impl Multicast {
     }
 
     /// A push has brought these new frames, and has said when the next is due.
-    pub fn notice_push(&mut self, now: Time, new: &[Arrival], next_ms: u8, streams: &Streams) {
-        let next = (next_ms > 0).then(|| Duration::from_millis(next_ms.into()));
-        self.puller.hear_push(now, new, next, streams);
+    pub fn notice_push(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        new: &[Arrival],
+        next_ms: u8,
+        streams: &Streams,
+    ) {
+        new.iter().for_each(|it| self.notice_gap(now, from, it.frame.stream, it.overtook, streams));
+        self.puller.hear_packet(now, from, next_ms, streams);
+    }
+
+    /// A push has passed over these frames, which may be none.
+    pub fn notice_gap(&mut self, now: Time, from: SocketAddr, stream: u8, gap: Span, streams: &Streams) {
+        self.puller.hear_pushed(now, from, stream, gap, streams);
     }
 
     pub fn notice_repair(&mut self, now: Time, from: SocketAddr, new: &[Arrival]) {
-        self.puller.hear_repair(now, from, new);
+        for Arrival { frame, is_fresh, .. } in new {
+            self.puller.hear_repaired(now, from, frame.stream, frame.position, *is_fresh);
+        }
     }
 
     /// What it offers and this node lacks is pulled at the next poll.
     pub fn notice_digest(&mut self, now: Time, holder: Source, digest: &Digest, streams: &Streams) {
-        self.puller.hear_digest(now, holder, digest, streams);
+        for ((stream, _), theirs) in streams.iter().zip(digest) {
+            for span in theirs.offered().into_iter().rev() {
+                self.puller.hear_offer(now, holder, stream, span, streams);
+            }
+        }
     }
 
     pub fn handle_pull(
@@ -132,7 +176,15 @@ impl Multicast {
         cx: &mut Context,
         network: &mut impl Network,
     ) -> usize {
-        let pushed_bytes = self.push.send(now, &mut cx.outbox, network);
+        let mut pushed_bytes = 0;
+        if self.push.due() <= now {
+            let packet_bytes = MAX_WHOLE_BYTES - cx.outbox.encode(&Body::Push, &[]).len();
+            self.push.send(now, packet_bytes, |Outgoing { to, is_patient, packet }| {
+                let message = cx.outbox.encode_as(is_patient, &Body::Push, packet);
+                network.send(to, message);
+                pushed_bytes += to.len() * message.len();
+            });
+        }
         for (source, wanted) in self.puller.take_due(now, streams, repair_source) {
             cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
             cx.counters.repair_requests_sent += 1;
@@ -146,6 +198,22 @@ impl Multicast {
 
     pub fn keep_house(&mut self, now: Time) {
         self.push.expire(now);
+        self.speakers.retain(|_, &mut (_, until)| now < until);
+        self.receiver.expire(now);
         self.puller.review();
+    }
+}
+
+impl Stock for Streams {
+    fn streams(&self) -> usize {
+        self.count()
+    }
+
+    fn held(&self, stream: u8) -> &SpanSet {
+        &self.get(stream).held
+    }
+
+    fn mean_frame_bytes(&self, stream: u8) -> usize {
+        self.get(stream).history.mean_frame_bytes()
     }
 }

@@ -41,9 +41,7 @@ impl Responder {
                 cx.counters.repair_requests_dropped += 1;
                 break;
             }
-            let before = packer.total_bytes();
-            packer.add(frame);
-            self.budget.spend(now, packer.total_bytes() - before);
+            self.budget.spend(now, packer.add(frame));
         }
         let bytes = packer.finish();
         self.bytes_sent += bytes;

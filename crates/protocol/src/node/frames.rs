@@ -1,43 +1,47 @@
 //! How frames enter a node.
 
+use std::net::SocketAddr;
+
+use larkspur_push::batch::whole_frames;
+use larkspur_push::{Holder, Packet, Receiver};
 use larkspur_types::Time;
 
 use super::Node;
 use crate::datagram::Network;
 use crate::frame::FrameRef;
+use crate::position::Position;
+use crate::span::Span;
 use crate::streams::{Check, Via};
 use crate::timing::FRAME_FRESH_FOR;
-use crate::wire::{Body, Message, Pushed, pushed_frames};
+use crate::trailer::Link;
+use crate::wire::{Body, Message};
 
 impl Node {
     /// Ignores a message that neither brings frames nor asks for any.
     pub(super) fn handle_frames(&mut self, now: Time, message: Message, network: &mut impl Network) {
-        let (from, tail) = (message.from, message.tail);
+        let (from, tail, first) = (message.from, message.tail, self.arrivals.len());
         if let Some(meter) = &mut self.meter
-            && matches!(message.body, Body::Push { .. } | Body::DirectPush | Body::Parity(_) | Body::Repair)
+            && matches!(message.body, Body::Push | Body::DirectPush | Body::Repair)
         {
             meter.count_datagram(tail.len());
         }
         match message.body {
-            Body::Push { next_ms, .. } => {
-                let first = self.arrivals.len();
-                self.cx.counters.frames_pushed += self.accept_all(now, tail, Via::Push);
-                self.multicast.notice_push(now, &self.arrivals[first..], next_ms, &self.streams);
+            Body::Push => {
+                let Some(packet) = Packet::decode(tail) else {
+                    return self.cx.counters.malformed_messages += 1;
+                };
+                let is_well_formed =
+                    self.receive(now, from, |receiver, door| receiver.take(now, from, &packet, door));
+                self.cx.counters.malformed_messages += u64::from(!is_well_formed);
+                self.multicast.notice_push(now, from, &self.arrivals[first..], packet.next_ms, &self.streams);
             }
             Body::DirectPush => {
-                self.cx.counters.frames_pushed += self.accept_all(now, tail, Via::Push);
-            }
-            Body::Parity(parity) => {
-                let find = |stream, position| self.streams.get(stream).history.get(position);
-                if let Some(frame) = parity.rebuild(tail, find) {
-                    self.cx.counters.frames_pushed +=
-                        u64::from(self.accept(now, frame.borrowed(), Via::Push));
-                }
+                self.cx.counters.frames_pushed += self.accept_all(now, from, tail, Via::Push);
             }
             Body::Repair => {
-                let first = self.arrivals.len();
-                self.cx.counters.frames_repaired += self.accept_all(now, tail, Via::Repair);
+                self.cx.counters.frames_repaired += self.accept_all(now, from, tail, Via::Repair);
                 self.multicast.notice_repair(now, from, &self.arrivals[first..]);
+                self.receive(now, from, |receiver, door| receiver.link_up(door));
             }
             Body::Pull(pull) => {
                 self.multicast.handle_pull(now, from, &pull, &self.streams, &mut self.cx, network)
@@ -46,41 +50,54 @@ impl Node {
         }
     }
 
-    /// Takes the frames of a push or a repair. Returns how many were new.
-    fn accept_all(&mut self, now: Time, tail: &[u8], via: Via) -> u64 {
-        let (before, mut unlinked) = (self.arrivals.len(), Vec::new());
-        for pushed in pushed_frames(tail, self.streams.count()) {
-            match pushed {
-                Some(Pushed { frame, is_abridged: false }) => _ = self.accept(now, frame, via),
-                Some(Pushed { frame, .. }) if self.accept_abridged(now, frame, via) => {}
-                Some(Pushed { frame, .. }) => unlinked.push(frame),
+    fn receive<T>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        read: impl FnOnce(&mut Receiver, &mut Door) -> T,
+    ) -> T {
+        let mut receiver = std::mem::take(&mut self.multicast.receiver);
+        let result = read(&mut receiver, &mut Door { node: self, now, from });
+        self.multicast.receiver = receiver;
+        result
+    }
+
+    /// Takes a batch of whole frames. Returns how many were new.
+    fn accept_all(&mut self, now: Time, from: SocketAddr, batch: &[u8], via: Via) -> u64 {
+        let before = self.arrivals.len();
+        for frame in whole_frames(batch, self.streams.count()) {
+            match frame {
+                Some(frame) => _ = self.accept_from(now, Some(from), frame, via),
                 None => self.cx.counters.malformed_messages += 1,
             }
-        }
-        // Repeats come newest first.
-        for frame in unlinked.into_iter().rev() {
-            self.accept_abridged(now, frame, via);
         }
         (self.arrivals.len() - before) as u64
     }
 
-    /// Returns false if that needs the frame before, which has not come.
-    fn accept_abridged(&mut self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
-        let stream = self.streams.get(frame.stream);
-        if stream.has_abridged(frame) {
-            self.cx.counters.frames_duplicated += 1;
-            return true;
-        }
-        stream.restore(frame).map(|whole| self.accept(now, whole.borrowed(), via)).is_some()
+    /// The link of a frame that is in the history, which spares hashing it again.
+    fn kept_link(&self, frame: FrameRef<'_>) -> Option<Link> {
+        let mut rivals = self.streams.get(frame.stream).history.rivals(frame.position);
+        rivals.find_map(|(kept, link)| (kept.borrowed() == frame).then_some(link))
     }
 
     /// Returns whether the frame was new.
     pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
+        self.accept_from(now, None, frame, via).is_some()
+    }
+
+    /// Returns the frame's link if it was new.
+    fn accept_from(
+        &mut self,
+        now: Time,
+        from: Option<SocketAddr>,
+        frame: FrameRef<'_>,
+        via: Via,
+    ) -> Option<Link> {
         // After a heal, peers push on what they have just fetched, and that may be seconds old.
         let is_prompt = via == Via::Push && self.lease.age(now).is_some_and(|age| age < FRAME_FRESH_FOR);
         let check = match self.cx.intake_keys() {
             // It is asked for again.
-            None if !is_prompt && self.streams.get(frame.stream).awaits_clock(now, frame) => return false,
+            None if !is_prompt && self.streams.get(frame.stream).awaits_clock(now, frame) => return None,
             None => Check::Links,
             Some(_) if via == Via::Chunk => Check::Done,
             // Just after the intake key was replaced, the frames that it has yet to copy have tags under the old one.
@@ -89,7 +106,7 @@ impl Node {
         };
         let Some(mut arrival) = self.streams.accept(now, frame, via, check) else {
             self.cx.counters.frames_duplicated += 1;
-            return false;
+            return None;
         };
         // So that no wrong clock can stop the push.
         arrival.is_fresh |= via == Via::Push;
@@ -97,8 +114,41 @@ impl Node {
         if let Some(meter) = &mut self.meter {
             meter.count(now, &arrival, &self.streams);
         }
-        self.multicast.pass_on(now, &arrival);
+        let link = self.kept_link(frame).unwrap_or_else(|| frame.tip().link);
+        self.multicast.pass_on(now, &arrival, link, from);
         self.arrivals.push(arrival);
-        true
+        Some(link)
+    }
+}
+
+/// A node, as its [`Receiver`] sees it.
+struct Door<'a> {
+    node: &'a mut Node,
+    now: Time,
+    from: SocketAddr,
+}
+
+impl Holder for Door<'_> {
+    fn streams(&self) -> usize {
+        self.node.streams.count()
+    }
+
+    fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)> {
+        self.node.streams.get(stream).history.rivals(position).map(|(frame, link)| (frame.stamp_us, link))
+    }
+
+    fn take(&mut self, frame: FrameRef) -> Link {
+        if let Some(link) = self.node.kept_link(frame) {
+            self.node.cx.counters.frames_duplicated += 1;
+            return link;
+        }
+        let link = self.node.accept_from(self.now, Some(self.from), frame, Via::Push);
+        self.node.cx.counters.frames_pushed += u64::from(link.is_some());
+        link.unwrap_or_else(|| frame.tip().link)
+    }
+
+    fn miss(&mut self, stream: u8, through: Position) {
+        let gap = Span { after: self.node.streams.get(stream).held.highest(), through };
+        self.node.multicast.notice_gap(self.now, self.from, stream, gap, &self.node.streams);
     }
 }

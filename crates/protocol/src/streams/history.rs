@@ -182,6 +182,12 @@ impl History {
         self.kept(position).map(|kept| kept.link)
     }
 
+    /// Every frame that is kept for a position, with its link.
+    pub fn rivals(&self, position: Position) -> impl Iterator<Item = (&Frame, Link)> {
+        let displaced = self.displaced.range(Tip::all_at(position)).map(|(_, kept)| kept);
+        self.kept(position).into_iter().chain(displaced).map(|kept| (&kept.frame, kept.link))
+    }
+
     pub fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
         let page_of = |position| self.find(locate(position).0).unwrap_or_else(|next| next);
         // Only positions are in order. A frame that opens an epoch can reach back past others.

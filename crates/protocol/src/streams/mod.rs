@@ -17,7 +17,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::disk::{ClockReading, Stored};
-use crate::frame::{CHUNK_FRAMES, FrameRef, PayloadPool};
+use crate::frame::{FrameRef, PayloadPool};
 use crate::position::{PerIntake, Position, Positions};
 use crate::timing::{CLOCK_LEAP, FRAME_SHARED_WITHIN};
 use crate::trailer::Tip;
@@ -25,13 +25,11 @@ use crate::wire::{Digest, StreamDigest, StreamTime, Vouch};
 pub use dates::Dates;
 use history::History;
 pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
+pub(crate) use larkspur_push::LONG_GAP_FRAMES;
 pub(crate) use runs::{Dater, Run};
 pub(crate) use stream::{Arrival, Check, Stream, Via};
 
 const MAX_HISTORY_BYTES: usize = 32 << 20;
-
-/// A longer gap is better read in chunks than pulled frame by frame.
-pub(crate) const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
 
 pub(crate) struct Streams {
     streams: Vec<Stream>,

@@ -15,7 +15,7 @@ use super::proof::{Proof, Reception};
 use super::runs::{Dater, Run};
 use crate::disk::Stored;
 use crate::fence::Fence;
-use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, LINK_BYTES, Payload, PayloadPool};
+use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, PayloadPool};
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
 use crate::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR};
@@ -124,23 +124,6 @@ impl Stream {
     /// Where a new edge may start. The last frames before a split may never be saved, and no later one would name them.
     pub(super) fn start(&self) -> Option<Tip> {
         self.shared_end.or(self.proof.end())
-    }
-
-    /// Whether a frame that came without its link is one that the node has.
-    pub fn has_abridged(&self, frame: FrameRef<'_>) -> bool {
-        let is_same = |kept: &Frame| {
-            let abridged = Payload(&kept.payload[..kept.payload.len().saturating_sub(LINK_BYTES)]);
-            kept.with(abridged) == frame
-        };
-        self.proof.proven().contains(frame.span()) || self.history.get(frame.position).is_some_and(is_same)
-    }
-
-    /// Gives a frame its link back, if the frame before it is here.
-    pub fn restore(&self, frame: FrameRef<'_>) -> Option<Frame<Vec<u8>>> {
-        let before = frame.position.previous();
-        let end = self.proof.end().filter(|end| end.position == before);
-        let link = end.map(|end| end.link).or_else(|| self.history.link(before))?;
-        Some(frame.with([frame.payload.0, &link.0].concat()))
     }
 
     /// Whether the frame has purges of unknown age, which the next vouch can date. Applied now, they would drop every

@@ -3,7 +3,7 @@ use proptest::prelude::*;
 
 use super::stream::MAX_HOLES;
 use super::*;
-use crate::frame::{Frame, Payload};
+use crate::frame::{CHUNK_FRAMES, Frame, Payload};
 use crate::span::Span;
 use crate::timing::{FRAME_FRESH_FOR, LONG_HISTORY};
 use crate::wire::StreamVouch;

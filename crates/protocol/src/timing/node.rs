@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use larkspur_types::Time;
+pub use larkspur_push::timing::{BEAT, next_beat};
+pub(crate) use larkspur_push::timing::{LEAST_SPACING, nearest_beat};
 
 use super::units::ms;
 
@@ -17,15 +18,3 @@ pub(crate) const ROUND_TRIPS_KEPT_FOR: Duration = ms(1500);
 /// The most that a measured round trip adds to a timeout. An answer that lay in a frozen process's queue shows a
 /// round trip as long as the freeze, and allowing that long for the next would keep a dead node alive.
 pub(crate) const LONGEST_ROUND_TRIP_ALLOWANCE: Duration = ms(500);
-
-/// A busy node does all that can wait together, at whole multiples of this on its clock, and sleeps in between.
-pub const BEAT: Duration = ms(4);
-
-/// The first beat after `now`.
-pub fn next_beat(now: Time) -> Time {
-    now + (BEAT - Duration::from_nanos(now.as_nanos() % BEAT.as_nanos() as u64))
-}
-
-pub(crate) fn nearest_beat(time: Time) -> Time {
-    next_beat(time - BEAT / 2)
-}

@@ -30,18 +30,10 @@ pub(crate) const AIM: Duration = ms(120);
 pub(crate) const DEADLINE: Duration = ms(142);
 /// A frame that can spare no more than this spacing in its city waits nowhere on its way there.
 pub(crate) const URGENT_SPACING: Duration = ms(8);
-/// Between datagrams inside the farthest cities, and inside any in a flood.
-pub(crate) const LEAST_SPACING: Duration = ms(1);
 /// Between datagrams from a second parent city, and on a thin link.
 pub(crate) const BACKUP_SPACING: Duration = ms(12);
-/// The least lull after which the last frames are sent again. Further repeats come at doubling intervals.
-pub(crate) const REPEAT_AFTER: Duration = ms(8);
-/// A gap is pulled when the other way has had its spacing to fill it, and this much more.
-pub(crate) const REPAIR_GRACE: Duration = ms(2);
 /// Another city that falls silent may only be cut off. Its subscription lasts this long, so that the first
 /// frames after a heal wait for no probe and no round trip.
 pub(crate) const TREE_OUTLASTS_SPLIT_FOR: Duration = secs(60);
-/// A stream that was pushed this lately is flowing, so newer frames in a digest are merely on their way.
-pub(crate) const PUSH_FLOWING_FOR: Duration = ms(30);
 /// How far ahead of their rate repairs may run.
 pub(crate) const REPAIR_BURST: Duration = ms(20);

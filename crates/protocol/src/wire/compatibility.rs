@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use larkspur_catch_up::{self as catch_up, ChunkName, Log, Neighbours, Offer, PackedSpans};
 use larkspur_credentials::{EdgeId, IntakeKeys, MacKey, ShortKey};
+use larkspur_push::batch::Batches;
+use larkspur_push::{Packet, Sum};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +15,6 @@ use super::city::{CityId, CityView, Join, MemberReport, Placement};
 use super::digest::{Digest, StreamDigest};
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce, Pulse};
-use super::frames::Bases;
 use super::lease::{
     About, CarriedAsk, CarriedGrant, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Poll,
     Probe, RollCall, SignedAsk, SignedGrant, Wants,
@@ -21,7 +22,6 @@ use super::lease::{
 use super::message::{Body, DiskStanding, Message, Pull, Report};
 use super::outbox::Outbox;
 use super::overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
-use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site};
 use super::short_lease::{Alias, ShortAsk, ShortGrant};
 use super::sightings::{FleetNews, Glimpse, Sighting, Sightings};
@@ -110,9 +110,9 @@ fn ask() -> Body {
         table: 21,
         table_voucher: Some(larkspur_credentials::Mac([5; 16])),
         subscribe: Some(Subscription {
-            feeds: [None, Some(Feed { spacing: spacing(), has_parity: true })].into_iter().collect(),
-            way: Way::new(1, 2),
-            is_thin: true,
+            feeds: [None, Some(Feed { spacing: spacing(), is_second: true })].into_iter().collect(),
+            link_bytes_per_s: Some(3_000_000),
+            loss_percent: 9,
         }),
         profile: profile(OverlayRole::Feeder {
             way: Way::new(0, 2),
@@ -302,7 +302,10 @@ fn encoded(value: impl Serialize) -> Vec<u8> {
 
 /// Every kind with its tail, and every variant of the types inside them.
 fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
-    let (entry, frame) = (encoded(Bases::default().entry(FRAME, false)), encoded(FRAME));
+    let mut batches = Batches::new(usize::MAX);
+    batches.add_whole(FRAME);
+    let (entry, frame) = (batches.finish().next().unwrap(), encoded(FRAME));
+    let packet = Packet { number: 7, next_ms: 5, sum: Some(Sum { covers: 3, bytes: b"sum" }), batch: &entry };
     let name = ChunkName { stream: 1, position: SPAN.through };
     let ticket = Ticket { transfer: 4, request: 300 };
     let piece = Piece { ticket, label: Some(Label { length: 3000, checksum: 9 }), index: 2, waited_us: 55 };
@@ -333,8 +336,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let ipv6 = (std::net::Ipv6Addr::LOCALHOST, 7400).into();
     let site = Site { city: CityId::of(&city()), is_intake: true };
     let distances = vec![(site, Distance::new(Duration::from_millis(30))), (site, Distance::UNREACHABLE)];
-    let (mut parity, mut payloads) = (Parity::default(), Vec::new());
-    parity.add(&FRAME.owned(), &mut payloads);
+
     let signature = larkspur_credentials::Signature([6; 64]);
     let plain = [
         ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)] })),
@@ -388,14 +390,13 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("advice", Body::Advice(Advice { stream: 1, parents: [site].into_iter().collect() })),
     ];
     let with_tails = [
-        ("push", Body::Push { next_ms: 5 }, entry.clone()),
+        ("push", Body::Push, packet.encode()),
         ("direct_push", Body::DirectPush, entry.clone()),
         ("repair", Body::Repair, entry),
         ("forward", Body::Forward { intake: 1, hops_left: 6 }, b"a message".to_vec()),
         ("table_parcel", Body::TableParcel(table_parcel), b"entries".to_vec()),
         ("table_fetch", Body::TableFetch(Box::new(table_fetch)), Vec::new()),
         ("table_piece", Body::TablePiece(TablePiece { has_secrets: true, piece }), b"entries".to_vec()),
-        ("parity", Body::Parity(parity), payloads),
         ("table_offer", Body::TableOffer, b"edit".to_vec()),
     ];
     plain
@@ -459,14 +460,14 @@ fn fields_that_a_later_release_appends_leave_every_message_as_it_was() {
 fn a_later_release_reads_its_own_fields_and_does_without_them_from_this_one() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Newer {
-        Push { next_ms: u8 },
+        Push,
     }
     let read = |bytes: &[u8]| {
         let Envelope::<Newer> { body, appended, tail, .. } = Envelope::decode(bytes, |_| true).unwrap();
         (body, postcard::from_bytes::<u32>(appended).ok(), tail.to_vec())
     };
-    let push = || Newer::Push { next_ms: 5 };
-    let older = message(Body::Push { next_ms: 5 }, &[], b"frames");
+    let push = || Newer::Push;
+    let older = message(Body::Push, &[], b"frames");
     assert_eq!(read(&older), (push(), None, b"frames".to_vec()));
     assert_eq!(read(&message(push(), &encoded(500u32), b"frames")), (push(), Some(500), b"frames".to_vec()));
 }

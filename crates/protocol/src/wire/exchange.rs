@@ -63,9 +63,7 @@ pub(crate) struct Answer {
 
 impl Ask {
     pub(super) fn fits(&self, intakes: usize) -> bool {
-        self.digest.len() == intakes
-            && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
-            && self.subscribe.as_ref().is_none_or(|subscription| subscription.way.is_sound())
+        self.digest.len() == intakes && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
     }
 }
 

@@ -11,7 +11,6 @@ use super::exchange::{Answer, Ask, Nonce};
 use super::lease::{Consignment, GrantBatch, Handout};
 use super::network::{Blank, FormerTable, Introduction};
 use super::overlay::OverlayMessage;
-use super::parity::Parity;
 use super::plan::{Advice, Links};
 use super::sightings::Sightings;
 use super::vouch::StreamTime;
@@ -29,12 +28,9 @@ use crate::table::{Outgoing, Parcel, Registers, TableParcel, TablePiece, TableRe
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum Body {
-    /// Frames follow.
-    Push {
-        /// Another push follows within this time, unless it is zero.
-        next_ms: u8,
-    },
-    /// Frames follow.
+    /// A [`larkspur_push::Packet`] follows.
+    Push,
+    /// A batch of whole frames follows.
     Repair,
     Pull(Pull),
     Ask(Box<Ask>),
@@ -57,8 +53,6 @@ pub(crate) enum Body {
     },
     /// For the chunk worker. A piece's bytes follow.
     CatchUp(larkspur_catch_up::Message),
-    /// The XOR of the frames' payloads follows.
-    Parity(Parity),
     Links(Links),
     Advice(Advice),
     TableRequest(Box<TableRequest>),
@@ -241,7 +235,6 @@ impl Body {
                     && progress.positions.len().max(settled.positions.len()) <= intakes
             }
             Self::Advice(Advice { stream, .. }) | Self::Forward { intake: stream, .. } => exists(*stream),
-            Self::Parity(parity) => parity.frames.iter().all(|&(stream, _)| exists(stream)),
             _ => true,
         }
     }

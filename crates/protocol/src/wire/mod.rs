@@ -15,7 +15,6 @@ mod network;
 mod outbox;
 mod overlay;
 mod packer;
-mod parity;
 mod plan;
 mod short_lease;
 mod sightings;
@@ -27,7 +26,7 @@ pub(crate) use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, Ne
 pub(crate) use digest::{Digest, StreamDigest};
 pub(crate) use envelope::{Undecodable, append};
 pub(crate) use exchange::{Answer, Ask, MAX_TRANSIT_CITIES, Nonce, Pulse};
-pub(crate) use frames::{Pushed, chunk_frames, pushed_frames};
+pub(crate) use frames::chunk_frames;
 pub(crate) use intakes_only::proven_tail;
 pub(crate) use lease::{
     About, CarriedAsk, CarriedGrant, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Poll,
@@ -40,7 +39,6 @@ pub(crate) use network::{Blank, Introduction};
 pub(crate) use outbox::Outbox;
 pub use overlay::LinkState;
 pub(crate) use overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
-pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, MAX_SITES, Site};
 pub(crate) use short_lease::{Alias, ShortAsk, ShortGrant};
 pub(crate) use sightings::{FleetNews, Glimpse, Sighting, Sightings};

@@ -38,6 +38,7 @@ impl Outbox {
             body,
             Body::Links(_)
                 | Body::Advice(_)
+                | Body::DirectPush
                 | Body::LeaseAsk(_)
                 | Body::LeaseAsks(_)
                 | Body::LeaseGrants(_)

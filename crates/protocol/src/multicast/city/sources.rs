@@ -14,7 +14,7 @@ use crate::position::PerIntake;
 use crate::timing::{
     ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BEAT, MEMBER_ROUND_TRIP, PARENT_LINGERS_FOR,
 };
-use crate::wire::{Feed, Spacing, Subscription, Way};
+use crate::wire::{Feed, Spacing, Subscription};
 
 const TRIES_LEFT_TO_FELLOW: u8 = 3;
 
@@ -66,13 +66,14 @@ impl Membership {
     }
 
     fn near_subscription(&self, parent: SocketAddr) -> Option<Subscription> {
-        let parents = &self.view.as_ref()?.parents;
-        let way = match parents.iter().position(|&it| it == parent) {
-            Some(place) => Way::new(place, parents.len()),
-            None => self.stand_in.filter(|&it| it == parent).map(|_| Way::ONLY)?,
+        let view = self.view.as_ref()?;
+        let is_second = match view.parents.iter().position(|&it| it == parent) {
+            // A feeder may have no other way.
+            Some(place) => place != usize::from(view.way.index) && !self.is_feeder(),
+            None => self.stand_in.filter(|&it| it == parent).map(|_| false)?,
         };
-        let feeds = self.spacings().into_iter().map(|spacing| Some(Feed { spacing, has_parity: false }));
-        Some(Subscription { feeds: feeds.collect(), way, is_thin: false })
+        let feeds = self.spacings().into_iter().map(|spacing| Some(Feed { spacing, is_second }));
+        Some(Subscription::new(feeds.collect(), None))
     }
 
     /// Returns whether the push came from the parent on the way that this edge relays.
@@ -139,7 +140,7 @@ impl Membership {
     /// Whom to ask on each try.
     pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
         let view = self.view.as_ref()?;
-        let Need::Gap { through, .. } = need else { return self.news_source(now, tries) };
+        let Need::Gap { through, .. } = need else { return self.news_source(now, need, tries) };
         // It is the one that is awake.
         let parent = self.near_parents().max_by_key(|&parent| Some(parent) == self.last_pusher);
         let Some(overlay) = self.overlay() else {
@@ -165,9 +166,9 @@ impl Membership {
 
     /// The standbys' parents are the feeders, so they turn to other cities at once. The rest try a peer and each
     /// standby first.
-    fn news_source(&self, now: Time, tries: u8) -> Option<Source> {
+    fn news_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
         if let Some(overlay) = self.overlay() {
-            return overlay.repair_source(now, Need::News, tries);
+            return overlay.repair_source(now, need, tries);
         }
         let view = self.view.as_ref()?;
         let standbys = view.line[view.feeders().len()..].iter().copied();

@@ -175,11 +175,12 @@ impl Overlay {
 
     fn renew_subscriptions(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool) {
         let is_thin = self.is_thin();
-        let backup = Feed { spacing: Spacing::new(BACKUP_SPACING), has_parity: false };
+        let backup = Feed { spacing: Spacing::new(BACKUP_SPACING), is_second: true };
         let first = |stream: u8| {
             let is_far = self.city_spacings[usize::from(stream)].duration() <= URGENT_SPACING;
             let spacing = if is_far || is_urgent(stream) { Spacing::NONE } else { Spacing::new(BEAT) };
-            if is_thin { backup } else { Feed { spacing, has_parity: true } }
+            let spacing = if is_thin { backup.spacing } else { spacing };
+            Feed { spacing, is_second: !self.way.leads(self.city.tag(), stream) }
         };
         for peer in self.peers.all.values_mut() {
             let feed = |(stream, choice): (u8, &Choice)| {
@@ -187,7 +188,7 @@ impl Overlay {
                 peer.is_wanted(now, stream, is_thin).then(|| if is_backup { backup } else { first(stream) })
             };
             let feeds = (0..).zip(&self.choices).map(feed).collect();
-            let subscription = Subscription { feeds, way: self.way, is_thin };
+            let subscription = Subscription::new(feeds, is_thin.then_some(0));
             if subscription != peer.subscription && !(subscription.is_empty() && peer.subscription.is_empty())
             {
                 peer.subscription = subscription;

@@ -8,14 +8,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::Time;
+use larkspur_types::position::{MAX_INTAKES, PerIntake, Position};
+use larkspur_types::span::{Span, SpanSet};
 
-use crate::contact::{Need, Source};
-use crate::position::{MAX_INTAKES, PerIntake, Position};
-use crate::span::{Span, SpanSet};
-use crate::streams::{Arrival, LONG_GAP_FRAMES, Stream, Streams};
-use crate::timing::{BEAT, LATE_AFTER, LONGEST_QUEUE, PUSH_FLOWING_FOR, REPAIR_GRACE};
-use crate::wire::{Digest, Spacing};
+use crate::subscription::Spacing;
+use crate::timing::{BEAT, LATE_AFTER, LONGEST_QUEUE, PUSH_FLOWING_FOR, REPAIR_GRACE, next_beat};
 
+/// A longer gap is better read in chunks than pulled frame by frame.
+pub const LONG_GAP_FRAMES: u64 = 1024;
 const MAX_WANTS: usize = 512;
 const MAX_SPANS_IN_A_PULL: usize = 48;
 /// After that, only a digest that offers the frame starts another try.
@@ -27,7 +27,62 @@ const MAX_BACKOFF: u32 = 4;
 /// it, and leaves half the window to the losses of the moment.
 const SHORT_GAP_FRAMES: u64 = 64;
 
-pub(super) type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
+/// What to ask of each node.
+pub type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
+
+/// What a node holds of each stream.
+pub trait Stock {
+    fn streams(&self) -> usize;
+
+    fn held(&self, stream: u8) -> &SpanSet;
+
+    /// In a datagram.
+    fn mean_frame_bytes(&self, stream: u8) -> usize;
+}
+
+/// A node that can be asked for something.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Source {
+    pub address: SocketAddr,
+    pub round_trip: Duration,
+}
+
+/// What a pull is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    /// Frames that are known to exist.
+    Gap { stream: u8, through: Position },
+    /// Whatever a parent that has fallen silent would have brought.
+    News { stream: u8 },
+}
+
+/// Notices when the parent that brings a stream falls silent.
+#[derive(Clone, Copy)]
+struct Watch {
+    /// Who last pushed a new frame, and when.
+    parent: Option<SocketAddr>,
+    last_pushed: Time,
+    /// When that parent's next packet is overdue, and how many probes have been sent since its last.
+    due: Time,
+    probes: u8,
+    /// To whoever was probed last.
+    round_trip: Duration,
+    /// Who has brought new frames meanwhile.
+    stand_in: Option<SocketAddr>,
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self {
+            parent: None,
+            last_pushed: Time::ZERO,
+            due: Time::NEVER,
+            probes: 0,
+            round_trip: BEAT,
+            stand_in: None,
+        }
+    }
+}
 
 struct Want {
     stream: u8,
@@ -48,7 +103,8 @@ impl Want {
     }
 }
 
-pub(super) struct Puller {
+#[derive(Default)]
+pub struct Puller {
     /// Oldest first.
     wants: Vec<Want>,
     /// For each stream, how long the other way may take to bring a frame that one has lost.
@@ -66,34 +122,12 @@ pub(super) struct Puller {
     pushed_frames: usize,
     ordered_frames: usize,
     repaired_frames: usize,
-    last_pushed: [Time; MAX_INTAKES],
-    /// When the next push is overdue, and how many probes have been sent since the last.
-    probe_due: Time,
-    probes: u8,
-    /// Who has brought new frames while the parents are silent.
-    stand_in: Option<SocketAddr>,
+    /// A feeder or an intake has other parents for each stream, so a packet from one says nothing of the rest.
+    pub is_in_overlay: bool,
+    watches: [Watch; MAX_INTAKES],
 }
 
 impl Puller {
-    pub fn new() -> Self {
-        Self {
-            wants: Vec::new(),
-            spacings: PerIntake::new(),
-            rests_until: Time::ZERO,
-            backoff: 0,
-            leaves_backlog: false,
-            newest_stale: Default::default(),
-            queue: Duration::ZERO,
-            pushed_frames: 0,
-            ordered_frames: 0,
-            repaired_frames: 0,
-            last_pushed: [Time::ZERO; MAX_INTAKES],
-            probe_due: Time::NEVER,
-            probes: 0,
-            stand_in: None,
-        }
-    }
-
     pub fn set_spacings(&mut self, spacings: PerIntake<Spacing>) {
         self.spacings = spacings;
     }
@@ -112,28 +146,57 @@ impl Puller {
         (round_trip + self.queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
     }
 
-    /// A parent has pushed these new frames. Another push follows within `next`, if that is given.
-    pub fn hear_push(&mut self, now: Time, new: &[Arrival], next: Option<Duration>, streams: &Streams) {
-        for arrival in new {
-            self.last_pushed[usize::from(arrival.frame.stream)] = now;
-            if arrival.overtook.len() <= SHORT_GAP_FRAMES {
-                self.notice(now, arrival.frame.stream, arrival.overtook, None, streams);
-            }
+    /// A parent has pushed a new frame, which `overtook` these positions.
+    pub fn hear_pushed(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        stream: u8,
+        overtook: Span,
+        stock: &impl Stock,
+    ) {
+        let watch = &mut self.watches[usize::from(stream)];
+        (watch.parent, watch.last_pushed) = (Some(from), now);
+        self.pushed_frames += 1;
+        if overtook.len() <= SHORT_GAP_FRAMES {
+            self.notice(now, stream, overtook, None, stock);
         }
-        self.pushed_frames += new.len();
-        (self.probes, self.stand_in) = (0, None);
-        self.probe_due = next.map_or(Time::NEVER, |next| now + next + self.loss_delay());
     }
 
-    pub fn hear_repair(&mut self, now: Time, from: SocketAddr, new: &[Arrival]) {
-        self.repaired_frames += new.len();
-        for Arrival { frame, .. } in new.iter().filter(|arrival| !arrival.is_fresh) {
-            self.leave_older(frame.stream, frame.position);
+    /// Follows the frames of each packet. Another is to come within `next_ms`, unless that is zero. Returns when it is overdue.
+    pub fn hear_packet(&mut self, now: Time, from: SocketAddr, next_ms: u8, stock: &impl Stock) -> Time {
+        let overdue = now + Duration::from_millis(next_ms.into()) + self.loss_delay();
+        let due = match (next_ms, self.is_in_overlay) {
+            (0, _) => Time::NEVER,
+            (_, true) => next_beat(overdue),
+            (_, false) => overdue,
+        };
+        for watch in &mut self.watches[..stock.streams()] {
+            if !self.is_in_overlay || watch.parent == Some(from) {
+                *watch = Watch { parent: Some(from), due, probes: 0, stand_in: None, ..*watch };
+            }
         }
-        // While probes bring what no parent does, they go on.
-        if !new.is_empty() && self.probes > 0 {
-            (self.probes, self.stand_in) = (1, Some(from));
-            self.probe_due = self.probe_due.min(now + self.timeout(BEAT, 0));
+        due
+    }
+
+    /// A pull has brought a new frame.
+    pub fn hear_repaired(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        stream: u8,
+        position: Position,
+        is_fresh: bool,
+    ) {
+        self.repaired_frames += 1;
+        if !is_fresh {
+            self.leave_older(stream, position);
+        }
+        // While probes bring what the parent does not, they go on.
+        let Watch { parent, round_trip, .. } = self.watches[usize::from(stream)];
+        let soon = now + self.timeout(between_probes(round_trip), 0);
+        for watch in self.watches.iter_mut().filter(|watch| watch.probes > 0 && watch.parent == parent) {
+            *watch = Watch { due: watch.due.min(soon), probes: 1, stand_in: Some(from), ..*watch };
         }
     }
 
@@ -149,34 +212,26 @@ impl Puller {
         }
     }
 
-    pub fn hear_digest(&mut self, now: Time, holder: Source, digest: &Digest, streams: &Streams) {
-        for ((index, stream), theirs) in streams.iter().zip(digest) {
-            // While the push is flowing, frames beyond the newest are merely on their way.
-            let flowing_until = self.last_pushed[usize::from(index)] + PUSH_FLOWING_FOR * (1 << self.backoff);
-            let tip = if now < flowing_until { stream.held.highest() } else { Position(u64::MAX) };
-            for span in theirs.offered().into_iter().rev() {
-                self.notice(
-                    now,
-                    index,
-                    Span { through: span.through.min(tip), ..span },
-                    Some(holder),
-                    streams,
-                );
-            }
-        }
+    /// A digest has offered these frames.
+    pub fn hear_offer(&mut self, now: Time, holder: Source, stream: u8, span: Span, stock: &impl Stock) {
+        // While the push is flowing, frames beyond the newest are merely on their way.
+        let last_pushed = self.watches[usize::from(stream)].last_pushed;
+        let is_flowing = now < last_pushed + PUSH_FLOWING_FOR * (1 << self.backoff);
+        let through = if is_flowing { span.through.min(stock.held(stream).highest()) } else { span.through };
+        self.notice(now, stream, Span { through, ..span }, Some(holder), stock);
     }
 
     /// These frames exist.
-    fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, streams: &Streams) {
-        let stream = streams.get(index);
-        if span.is_empty() || stream.held.contains(span) {
+    fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, stock: &impl Stock) {
+        let held = stock.held(index);
+        if span.is_empty() || held.contains(span) {
             return;
         }
-        let left = self.left_to_catch_up(index, stream, span.through);
+        let left = self.left_to_catch_up(index, held, span.through);
         let mut settled = SpanSet::through(left);
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index) + self.loss_delay();
-        let lacking = settled.gaps(span).flat_map(|span| stream.held.gaps(span));
+        let lacking = settled.gaps(span).flat_map(|span| held.gaps(span));
         let has_room = self.queue < LONGEST_QUEUE;
         let wants = lacking.filter(|gap| has_room || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
             stream: index,
@@ -191,9 +246,9 @@ impl Puller {
     }
 
     /// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
-    fn left_to_catch_up(&self, index: u8, stream: &Stream, known: Position) -> Position {
-        let newest = known.max(stream.held.highest());
-        let is_left = self.leaves_backlog || has_long_gap(stream, newest);
+    fn left_to_catch_up(&self, index: u8, held: &SpanSet, known: Position) -> Position {
+        let newest = known.max(held.highest());
+        let is_left = self.leaves_backlog || has_long_gap(held, newest);
         let older = Position(newest.0.saturating_sub(LONG_GAP_FRAMES / 2));
         if is_left { older.max(self.newest_stale[usize::from(index)]) } else { Position(0) }
     }
@@ -217,25 +272,29 @@ impl Puller {
     }
 
     pub fn due(&self) -> Time {
-        self.wants.iter().map(|want| want.due.max(self.rests_until)).fold(self.probe_due, Time::min)
+        let wants = self.wants.iter().map(|want| want.due.max(self.rests_until));
+        wants.chain(self.watches.iter().map(|watch| watch.due)).fold(Time::NEVER, Time::min)
     }
 
     /// The pulls that are due. `source` names whom to ask for a stream on each try.
     pub fn take_due(
         &mut self,
         now: Time,
-        streams: &Streams,
+        stock: &impl Stock,
         source: impl Fn(Need, u8) -> Option<Source>,
     ) -> Pulls {
         let mut pulls = Pulls::new();
         self.wants.retain(|want| {
-            !streams.get(want.stream).held.contains(want.span) && (want.tries < MAX_TRIES || want.due > now)
+            !stock.held(want.stream).contains(want.span) && (want.tries < MAX_TRIES || want.due > now)
         });
-        if self.probe_due <= now {
-            let stand_in = self.stand_in.filter(|_| self.probes < MAX_TRIES / 2);
-            let stand_in = stand_in.map(|address| Source { address, round_trip: BEAT });
-            self.probe(now, streams, stand_in.or_else(|| source(Need::News, self.probes)), &mut pulls);
+        for stream in 0..stock.streams() as u8 {
+            if let Some(asked) = self.probe(now, stream, &source) {
+                let after = stock.held(stream).highest();
+                let beyond = Span { after, through: Position(after.0.saturating_add(LONG_GAP_FRAMES)) };
+                pulls.entry(asked).or_default().push((stream, beyond));
+            }
         }
+        self.ordered_frames += pulls.len();
         if self.due() > now {
             return pulls;
         }
@@ -255,9 +314,9 @@ impl Puller {
             if want.due > soon + sooner_by {
                 continue;
             }
-            let stream = streams.get(want.stream);
+            let frame_bytes = stock.mean_frame_bytes(want.stream);
             let reserved = if want.span.len() > SHORT_GAP_FRAMES { window / 2 } else { 0 };
-            let frames = (room.saturating_sub(reserved) / stream.history.mean_frame_bytes()) as u64;
+            let frames = (room.saturating_sub(reserved) / frame_bytes) as u64;
             (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
             if frames == 0 {
                 continue;
@@ -272,8 +331,10 @@ impl Puller {
             want.tries += 1;
             let Some(asked) = asked else { continue };
             let wanted = pulls.entry(asked.address).or_default();
-            for gap in stream.held.gaps(want.span).take(MAX_SPANS_IN_A_PULL.saturating_sub(wanted.len())) {
-                want.ordered_bytes += gap.len() as usize * stream.history.mean_frame_bytes();
+            for gap in
+                stock.held(want.stream).gaps(want.span).take(MAX_SPANS_IN_A_PULL.saturating_sub(wanted.len()))
+            {
+                want.ordered_bytes += gap.len() as usize * frame_bytes;
                 self.ordered_frames += gap.len() as usize;
                 wanted.push((want.stream, gap));
             }
@@ -291,24 +352,41 @@ impl Puller {
     }
 
     /// The tail-loss probe. In a spell of loss, or when a parent dies, nothing comes that could reveal a gap.
-    fn probe(&mut self, now: Time, streams: &Streams, source: Option<Source>, pulls: &mut Pulls) {
-        self.probe_due = Time::NEVER;
+    fn probe(
+        &mut self,
+        now: Time,
+        stream: u8,
+        source: impl Fn(Need, u8) -> Option<Source>,
+    ) -> Option<SocketAddr> {
+        let watch = Some(self.watches[usize::from(stream)]).filter(|watch| watch.due <= now)?;
+        self.watches[usize::from(stream)].due = Time::NEVER;
         // Behind a long queue the push is only late, and the answer would repeat all that the queue holds.
-        let is_useful = self.probes < MAX_TRIES && self.queue < LATE_AFTER;
-        let Some(source) = source.filter(|_| is_useful) else { return };
-        self.probe_due = now + self.timeout(source.round_trip, self.probes);
-        self.probes += 1;
-        self.ordered_frames += 1;
-        let beyond =
-            |after: Position| Span { after, through: Position(after.0.saturating_add(LONG_GAP_FRAMES)) };
-        let wanted = streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));
-        pulls.entry(source.address).or_default().extend(wanted);
+        if watch.probes >= MAX_TRIES || self.queue >= LATE_AFTER {
+            return None;
+        }
+        let (Source { address, round_trip }, wait) = match watch
+            .stand_in
+            .filter(|_| watch.probes < MAX_TRIES / 2)
+        {
+            Some(address) => {
+                (Source { address, round_trip: watch.round_trip }, between_probes(watch.round_trip))
+            }
+            None => source(Need::News { stream }, watch.probes).map(|source| (source, source.round_trip))?,
+        };
+        let due = now + self.timeout(wait, watch.probes);
+        self.watches[usize::from(stream)] = Watch { due, probes: watch.probes + 1, round_trip, ..watch };
+        Some(address)
     }
 }
 
-fn has_long_gap(stream: &Stream, newest: Position) -> bool {
+/// Each answer repeats those that are still on their way, so no more than three are.
+fn between_probes(round_trip: Duration) -> Duration {
+    BEAT.max(round_trip / 3)
+}
+
+fn has_long_gap(held: &SpanSet, newest: Position) -> bool {
     let mut missing = 0;
-    stream.held.gaps(Span { after: Position(0), through: newest }).any(|gap| {
+    held.gaps(Span { after: Position(0), through: newest }).any(|gap| {
         missing += gap.len();
         missing > LONG_GAP_FRAMES
     })
@@ -317,13 +395,46 @@ fn has_long_gap(stream: &Stream, newest: Position) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Stored;
+
+    impl Stock for SpanSet {
+        fn streams(&self) -> usize {
+            2
+        }
+
+        fn held(&self, _: u8) -> &SpanSet {
+            self
+        }
+
+        fn mean_frame_bytes(&self, _: u8) -> usize {
+            16
+        }
+    }
+
+    #[test]
+    fn one_parents_packets_do_not_put_off_the_probe_of_anothers_stream() {
+        let [silent, busy, neighbour] = [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let (stock, mut puller) = (SpanSet::default(), Puller { is_in_overlay: true, ..Puller::default() });
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        for (ms, parent, stream) in [(0, silent, 0), (0, busy, 1), (11, busy, 1)] {
+            puller.hear_pushed(
+                at(ms),
+                parent,
+                stream,
+                Span { after: Position(0), through: Position(0) },
+                &stock,
+            );
+            puller.hear_packet(at(ms), parent, 8, &stock);
+        }
+        let pulls =
+            puller.take_due(at(12), &stock, |_, _| Some(Source { address: neighbour, round_trip: BEAT }));
+        assert!(matches!(pulls[&neighbour][..], [(0, _)]));
+    }
 
     #[test]
     fn a_loss_is_pulled_while_a_long_gap_is_on_order() {
-        let (now, streams) = (Time::ZERO, Streams::new(&Stored::empty(1), Time::ZERO));
+        let (now, streams) = (Time::ZERO, SpanSet::default());
         let holder = Some(Source { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(1) });
-        let mut puller = Puller { backoff: MAX_BACKOFF, ..Puller::new() };
+        let mut puller = Puller { backoff: MAX_BACKOFF, ..Puller::default() };
         for (after, through) in [(0, 1000), (1001, 1002)] {
             puller.notice(
                 now,

@@ -1,0 +1,28 @@
+//! The push: what a node sends to those who subscribe to its frames, and how they read it. It has no IO.
+//!
+//! No promise of safety rests on it. It may lose a frame or make a false one, as any relay may.
+//!
+//! A [`Sender`] gathers frames into *batches*, one to a datagram, and numbers the datagrams of each link. Among them
+//! it sends *sums* of the last few batches, which are a sliding-window erasure code: a [`Receiver`] rebuilds as many
+//! lost batches as it gets sums. How many are sent follows the loss that the receiver measures, and the room on the links.
+//! The [`Puller`] asks for whatever is still missing.
+
+pub mod batch;
+mod code;
+mod field;
+mod packet;
+mod pull;
+mod queue;
+mod receiver;
+mod room;
+mod sender;
+mod subscription;
+#[cfg(test)]
+mod tests;
+pub mod timing;
+
+pub use packet::{Packet, Sum};
+pub use pull::{LONG_GAP_FRAMES, Need, Puller, Pulls, Source, Stock};
+pub use receiver::{Holder, Receiver};
+pub use sender::{Outgoing, Sender, Subscriber};
+pub use subscription::{Feed, Spacing, Subscription};

@@ -1,0 +1,183 @@
+//! When the frames for one link leave, and which packets have sums.
+//!
+//! Datagrams and wake-ups are what costs, so frames wait for company, and a sum rides with a later batch if it can.
+
+use larkspur_frame::Frame;
+use larkspur_frame::trailer::Link;
+use larkspur_types::Time;
+
+use crate::batch::{Batches, LARGE_BYTES, LastWhole};
+use crate::code::Encoder;
+use crate::packet::PACKET_HEADER_BYTES;
+use crate::room::{Loss, Room};
+use crate::subscription::Spacing;
+use crate::timing::{BEAT, LEAST_SPACING, LULL, nearest_beat};
+
+/// Frames that fill this much wait for no more company. A longer train saves little, and queues behind the others.
+const TRAIN_BYTES: usize = 4800;
+/// How many sums follow the last batch before a lull, at most. No later packet would reveal its loss.
+const SUMS_IN_A_LULL: f32 = 3.0;
+
+/// What a link is like at the moment.
+pub(crate) struct Conditions {
+    pub packet_bytes: usize,
+    /// It leads to another city, where bytes are dear.
+    pub is_far: bool,
+    pub loss: Loss,
+    pub room: Room,
+}
+
+pub(crate) struct SendQueue {
+    /// Each with its own link.
+    waiting: Vec<(Frame, Link)>,
+    waiting_bytes: usize,
+    last_whole: LastWhole,
+    encoder: Encoder,
+    /// How many sums are owed.
+    owed: f32,
+    /// When frames last left, and how many sums have since. Those do not make a link busy.
+    last_sent: Time,
+    lone_sums: u8,
+    /// The least among the newest frames, which leave or have left together.
+    spacing: Spacing,
+    due: Time,
+}
+
+impl SendQueue {
+    pub fn new(first_number: u32) -> Self {
+        Self {
+            waiting: Vec::new(),
+            waiting_bytes: 0,
+            last_whole: LastWhole::default(),
+            encoder: Encoder::new(first_number),
+            owed: 0.0,
+            last_sent: Time::ZERO,
+            lone_sums: 0,
+            spacing: Spacing::NONE,
+            due: Time::NEVER,
+        }
+    }
+
+    /// A new link that begins with the frames that wait on this one.
+    pub fn branch(&self, first_number: u32) -> Self {
+        let Self { waiting_bytes, last_sent, spacing, .. } = *self;
+        let due = if self.waiting.is_empty() { Time::NEVER } else { self.due };
+        Self {
+            waiting: self.waiting.clone(),
+            waiting_bytes,
+            last_sent,
+            spacing,
+            due,
+            ..Self::new(first_number)
+        }
+    }
+
+    /// Has each stream's next frame go whole, for a new subscriber.
+    pub fn begin_afresh(&mut self) {
+        self.last_whole = LastWhole::default();
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    /// The least spacing among the frames that are waiting.
+    pub fn urgency(&self) -> Option<Spacing> {
+        (!self.waiting.is_empty()).then_some(self.spacing)
+    }
+
+    /// A frame that finds the link idle leaves at once. None waits beyond the time that the last packet named.
+    pub fn push(&mut self, now: Time, frame: &Frame, link: Link, spacing: Spacing) {
+        self.spacing = if self.waiting.is_empty() { spacing } else { self.spacing.min(spacing) };
+        let spaced = self.last_sent + spacing.duration();
+        let due = if spacing.duration() < BEAT || spaced <= now { spaced } else { nearest_beat(spaced) };
+        self.due = self.due.min(due.max(now));
+        self.waiting.push((frame.clone(), link));
+        self.waiting_bytes += frame.payload.len();
+        if self.waiting_bytes >= TRAIN_BYTES {
+            self.hurry(now);
+        }
+    }
+
+    /// Lets the frames that are waiting leave as soon as any may.
+    pub fn hurry(&mut self, now: Time) {
+        if !self.waiting.is_empty() {
+            self.due = self.due.min(now.max(self.last_sent + LEAST_SPACING));
+        }
+    }
+
+    pub fn take_packets(&mut self, now: Time, link: &Conditions) -> Vec<Vec<u8>> {
+        if self.waiting.is_empty() {
+            self.lone_sums += 1;
+        } else {
+            (self.last_sent, self.lone_sums, self.waiting_bytes) = (now, 0, 0);
+        }
+        let lull = LULL.max(self.spacing.duration() * 3 / 2);
+        let share = if self.encoder.sum_bytes() < LARGE_BYTES { 1.0 } else { link.loss.sums_in_a_hurry() };
+        let has_next = self.lone_sums == 0
+            || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
+        self.due = if has_next { nearest_beat(now + lull * (1 << self.lone_sums)) } else { Time::NEVER };
+        let next_ms = (self.due - now).as_micros().div_ceil(1000).try_into().unwrap_or(0);
+        let packets = match self.lone_sums {
+            0 => self.pack(next_ms, link),
+            _ => vec![self.packet(next_ms, true, Vec::new())],
+        };
+        if !has_next {
+            self.encoder.forget();
+        }
+        packets
+    }
+
+    fn packet(&mut self, next_ms: u8, has_sum: bool, batch: Vec<u8>) -> Vec<u8> {
+        self.owed = (self.owed - f32::from(has_sum)).max(0.0);
+        self.encoder.packet(next_ms, has_sum, batch)
+    }
+
+    fn pack(&mut self, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
+        let most_bytes = link.packet_bytes - PACKET_HEADER_BYTES;
+        let mut batches = Batches::new(most_bytes);
+        self.waiting.sort_by_key(|(frame, _)| (frame.stream, frame.position));
+        for (frame, own_link) in self.waiting.drain(..) {
+            batches.add(frame.borrowed(), own_link, &mut self.last_whole);
+        }
+        let mut packets = Vec::new();
+        for batch in batches.finish() {
+            let sums = self.sums_for(&batch, packets.is_empty(), link);
+            if self.owed >= 1.0 && self.encoder.sum_bytes() + batch.len() > most_bytes {
+                packets.push(self.packet(next_ms, true, Vec::new()));
+            }
+            packets.push(self.packet(next_ms, self.owed >= 1.0, batch));
+            self.owed += sums;
+        }
+        // A long sum would not fit beside the next batch, so it gains nothing by waiting.
+        if self.owed >= 1.0 && self.encoder.sum_bytes() > most_bytes / 2 {
+            packets.push(self.packet(next_ms, true, Vec::new()));
+        }
+        form_train(&mut packets, link);
+        packets
+    }
+
+    fn sums_for(&self, batch: &[u8], is_first: bool, link: &Conditions) -> f32 {
+        let is_cheap = batch.len() < if link.is_far { LARGE_BYTES } else { link.packet_bytes / 2 };
+        let wanted = if is_first && is_cheap && (!link.is_far || self.spacing == Spacing::NONE) {
+            link.loss.sums_in_a_hurry()
+        } else if !link.room.has_second_ways {
+            link.loss.sums_on_the_only_way()
+        } else if link.is_far {
+            link.loss.sums_beside_another_way()
+        } else {
+            // Inside a city a pull takes a millisecond.
+            0.0
+        };
+        wanted.min(link.room.most_sums)
+    }
+}
+
+/// Pads all packets but the last to one size. They then cross both network stacks in one piece, and wake the receiver once.
+fn form_train(packets: &mut [Vec<u8>], link: &Conditions) {
+    let longest = packets.iter().map(Vec::len).max().unwrap_or(0).min(link.packet_bytes);
+    let shortest = if link.is_far { longest - longest / 32 } else { 0 };
+    for packet in packets.iter_mut().rev().skip(1).filter(|it| (shortest..longest).contains(&it.len())) {
+        packet.resize(longest, 0);
+    }
+}

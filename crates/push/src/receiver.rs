@@ -1,0 +1,183 @@
+//! Turns the packets of a node's parents back into frames.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use larkspur_frame::trailer::{Link, Tip};
+use larkspur_frame::{Frame, FrameRef, Payload};
+use larkspur_types::Time;
+use larkspur_types::position::{MAX_INTAKES, Position};
+use rustc_hash::FxHashMap;
+
+use crate::batch::{Name, Run, Start, runs, take_further};
+use crate::code::Decoder;
+use crate::packet::Packet;
+use crate::timing::{LINK_KEPT_FOR, UNLINKED_KEPT_FOR};
+
+/// Several times the parents that a node has. Further senders' packets are read one by one, without their sums.
+const MAX_LINKS: usize = 128;
+const MAX_UNLINKED: usize = 128;
+/// Loss is measured over about so many packets.
+const LOSS_MEASURED_OVER: u32 = 512;
+
+/// The node that takes the frames.
+pub trait Holder {
+    fn streams(&self) -> usize;
+
+    /// The stamp and the link of each recent frame at a position. There are several only if some are false.
+    fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)>;
+
+    /// Returns the frame's link, whether or not it was new.
+    fn take(&mut self, frame: FrameRef) -> Link;
+
+    /// Frames have come that cannot be read until this one has.
+    fn miss(&mut self, stream: u8, position: Position);
+}
+
+struct Incoming {
+    decoder: Decoder,
+    heard: Time,
+    /// Where each stream last stood on this link. The newest frame that the node holds may be a false one, far ahead.
+    positions: [Position; MAX_INTAKES],
+    sent: u32,
+    received: u32,
+}
+
+impl Incoming {
+    /// A link counts as this lossy until it has shown otherwise.
+    const PRESUMED_LOSS_PERCENT: u8 = 10;
+
+    fn new() -> Self {
+        let received = (100 - Self::PRESUMED_LOSS_PERCENT).into();
+        Self {
+            decoder: Decoder::default(),
+            heard: Time::ZERO,
+            positions: Default::default(),
+            sent: 100,
+            received,
+        }
+    }
+
+    fn count(&mut self, step: u32) {
+        (self.sent, self.received) = (self.sent + step, self.received + 1);
+        if self.sent >= LOSS_MEASURED_OVER {
+            (self.sent, self.received) = (self.sent / 2, self.received / 2);
+        }
+    }
+}
+
+/// A run that waits for the frame that it names.
+struct Unlinked {
+    stream: u8,
+    position: Position,
+    name: Name,
+    rest: Vec<u8>,
+    came: Time,
+}
+
+#[derive(Default)]
+pub struct Receiver {
+    links: FxHashMap<SocketAddr, Box<Incoming>>,
+    /// Oldest first.
+    unlinked: VecDeque<Unlinked>,
+    payload: Vec<u8>,
+}
+
+impl Receiver {
+    /// Returns whether all of it was well formed.
+    pub fn take(&mut self, now: Time, from: SocketAddr, packet: &Packet, holder: &mut impl Holder) -> bool {
+        let Self { links, unlinked, payload } = self;
+        let mut unknown = None;
+        let link = match links.len() < MAX_LINKS || links.contains_key(&from) {
+            true => links.entry(from).or_insert_with(|| Box::new(Incoming::new())),
+            false => unknown.insert(Box::new(Incoming::new())),
+        };
+        let mut is_well_formed = true;
+        let mut read = |batch: &[u8]| {
+            for run in runs(batch, holder.streams()) {
+                let Some(Run { stream, start, rest }) = run else { return is_well_formed = false };
+                let last = &mut link.positions[usize::from(stream)];
+                match start {
+                    Start::Whole(frame) => {
+                        let tip = Tip { position: frame.position, link: holder.take(frame) };
+                        read_further(stream, tip, frame.stamp_us, rest, payload, holder);
+                        *last = frame.position;
+                    }
+                    Start::After(name) => {
+                        let Some(position) = name.position_near(*last) else { continue };
+                        if !read_after(stream, position, name, rest, payload, holder) {
+                            holder.miss(stream, position);
+                            unlinked.drain(..unlinked.len().saturating_sub(MAX_UNLINKED - 1));
+                            unlinked.push_back(Unlinked {
+                                stream,
+                                position,
+                                name,
+                                rest: rest.to_vec(),
+                                came: now,
+                            });
+                        }
+                    }
+                }
+            }
+        };
+        let step = link.decoder.take(packet, &mut read);
+        read(packet.batch);
+        link.heard = now;
+        step.inspect(|&step| link.count(step));
+        self.link_up(holder);
+        is_well_formed
+    }
+
+    /// Reads the runs that waited for frames that have come since, by whatever way.
+    pub fn link_up(&mut self, holder: &mut impl Holder) {
+        let mut waiting = usize::MAX;
+        while std::mem::replace(&mut waiting, self.unlinked.len()) > waiting {
+            self.unlinked.retain(|run| {
+                !read_after(run.stream, run.position, run.name, &run.rest, &mut self.payload, holder)
+            });
+        }
+    }
+
+    pub fn loss_percent(&self, parent: SocketAddr) -> u8 {
+        let measured = self.links.get(&parent).map(|it| 100 * it.sent.saturating_sub(it.received) / it.sent);
+        measured.map_or(Incoming::PRESUMED_LOSS_PERCENT, |percent| percent as u8)
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.links.retain(|_, link| now - link.heard < LINK_KEPT_FOR);
+        self.unlinked.retain(|run| now - run.came < UNLINKED_KEPT_FOR);
+    }
+}
+
+/// Returns false if the holder lacks the frame that the run names.
+fn read_after(
+    stream: u8,
+    position: Position,
+    name: Name,
+    rest: &[u8],
+    payload: &mut Vec<u8>,
+    holder: &mut impl Holder,
+) -> bool {
+    let named = holder.find(stream, position).find(|&(_, link)| Name::of(Tip { position, link }) == name);
+    named
+        .map(|(stamp_us, link)| read_further(stream, Tip { position, link }, stamp_us, rest, payload, holder))
+        .is_some()
+}
+
+/// Reads the frames that follow the one with this tip and stamp.
+fn read_further(
+    stream: u8,
+    Tip { mut position, mut link }: Tip,
+    mut stamp_us: u64,
+    mut rest: &[u8],
+    payload: &mut Vec<u8>,
+    holder: &mut impl Holder,
+) {
+    while let Some((low_us, abridged)) = take_further(&mut rest) {
+        position = position.next();
+        stamp_us = stamp_us.wrapping_add(low_us.wrapping_sub(stamp_us as u16).into());
+        abridged.clone_into(payload);
+        payload.extend(link.0);
+        link = holder.take(Frame { stream, position, skipped: 0, stamp_us, payload: Payload(payload) });
+    }
+}

@@ -1,0 +1,55 @@
+//! What a node asks a parent to push to it.
+
+use std::time::Duration;
+
+use larkspur_types::position::PerIntake;
+use serde::{Deserialize, Serialize};
+
+/// The least time between datagrams, in milliseconds. Frames that come sooner wait, and share the next one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Spacing(u8);
+
+impl Spacing {
+    /// For frames that are bound for a far city.
+    pub const NONE: Self = Self(0);
+
+    pub fn new(spacing: Duration) -> Self {
+        Self(spacing.as_millis().try_into().unwrap_or(u8::MAX))
+    }
+
+    pub fn duration(self) -> Duration {
+        Duration::from_millis(self.0.into())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    pub spacing: Spacing,
+    /// The stream also comes by another way, so this one stops while there is no room for both.
+    pub is_second: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// For each stream, whether it is wanted and how. With none, the subscription ends.
+    pub feeds: PerIntake<Option<Feed>>,
+    /// What the subscriber's site can take in, from all its parents together, unless that is ample.
+    pub link_bytes_per_s: Option<u32>,
+    /// Of this parent's datagrams, by [`Receiver::loss_percent`](crate::Receiver::loss_percent).
+    pub loss_percent: u8,
+}
+
+impl Subscription {
+    /// The loss is filled in as it is sent.
+    pub fn new(feeds: PerIntake<Option<Feed>>, link_bytes_per_s: Option<u32>) -> Self {
+        Self { feeds, link_bytes_per_s, loss_percent: 0 }
+    }
+
+    pub fn feed(&self, stream: u8) -> Option<Feed> {
+        self.feeds.get(usize::from(stream)).copied().flatten()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.feeds.iter().all(Option::is_none)
+    }
+}

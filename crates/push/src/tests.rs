@@ -1,0 +1,183 @@
+//! One sender and one receiver, on a link that loses packets.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_frame::trailer::Link;
+use larkspur_frame::{FRAME_TAG_BYTES, Frame, FrameRef, MAX_FRAME_PURGES};
+use larkspur_types::position::Position;
+use larkspur_types::{Purge, Time};
+
+use crate::*;
+
+const PACKET_BYTES: usize = 1180;
+const PARENT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+const FIRST: Feed = Feed { spacing: Spacing::NONE, is_second: false };
+const SECOND: Feed = Feed { is_second: true, ..FIRST };
+
+#[derive(Default)]
+struct Child {
+    now_ms: u64,
+    /// Each with the milliseconds that it took.
+    frames: BTreeMap<Position, (Frame, u64)>,
+}
+
+impl Holder for Child {
+    fn streams(&self) -> usize {
+        1
+    }
+
+    fn find(&self, _: u8, position: Position) -> impl Iterator<Item = (u64, Link)> {
+        self.frames.get(&position).map(|(it, _)| (it.stamp_us, it.borrowed().tip().link)).into_iter()
+    }
+
+    fn take(&mut self, frame: FrameRef) -> Link {
+        let took_ms = self.now_ms.wrapping_sub(frame.stamp_us / 1000);
+        self.frames.entry(frame.position).or_insert((frame.owned(), took_ms));
+        frame.tip().link
+    }
+
+    fn miss(&mut self, _: u8, _: Position) {}
+}
+
+struct Hop {
+    sender: Sender,
+    receiver: Receiver,
+    child: Child,
+    wants: Subscription,
+    sealed: Vec<Frame>,
+    packets: Vec<Vec<u8>>,
+}
+
+impl Hop {
+    fn new(feed: Feed, link_bytes_per_s: Option<u32>) -> Self {
+        let (receiver, child, sealed, packets) = Default::default();
+        let wants = Subscription::new([Some(feed)].into_iter().collect(), link_bytes_per_s);
+        Self { sender: Sender::new(1), receiver, child, wants, sealed, packets }
+    }
+
+    /// Seals a frame of so many purges in each millisecond. Returns the bytes sent for each byte of purges.
+    fn run(&mut self, ms: u64, purges: usize, loss_percent: u8) -> f64 {
+        let (mut random, before) = (fastrand::Rng::with_seed(self.child.now_ms), self.packets.len());
+        for _ in 0..ms {
+            self.child.now_ms += 1;
+            let now = Time::ZERO + Duration::from_millis(self.child.now_ms);
+            self.wants.loss_percent = self.receiver.loss_percent(PARENT);
+            self.sender.subscribe(
+                Subscriber { address: PARENT, until: Time::NEVER, has_beat: true, is_far: true },
+                &self.wants,
+            );
+            if purges > 0 {
+                let follows = self.sealed.last().map_or(Link([1; _]), |last| last.borrowed().tip().link);
+                let payload = (0..purges * Purge::BYTES + FRAME_TAG_BYTES)
+                    .map(|_| random.u8(..))
+                    .chain(follows.0)
+                    .collect();
+                let (position, stamp_us) =
+                    (Position::new(3, self.sealed.len() as u64), self.child.now_ms * 1000);
+                let frame: Frame = Frame { stream: 0, position, skipped: 0, stamp_us, payload };
+                self.sender.enqueue(now, &frame, frame.borrowed().tip().link, None);
+                self.sealed.push(frame);
+            }
+            self.sender.send(now, PACKET_BYTES, |Outgoing { packet, .. }| {
+                assert!(packet.len() <= PACKET_BYTES);
+                self.packets.push(packet.to_vec());
+                if random.u8(..100) >= loss_percent {
+                    assert!(self.receiver.take(
+                        now,
+                        PARENT,
+                        &Packet::decode(packet).unwrap(),
+                        &mut self.child
+                    ));
+                }
+            });
+        }
+        for (position, (frame, _)) in &self.child.frames {
+            assert_eq!(*frame, self.sealed[position.sequence() as usize], "a frame was made up");
+        }
+        self.packets[before..].iter().map(Vec::len).sum::<usize>() as f64
+            / (ms as usize * purges * Purge::BYTES) as f64
+    }
+
+    /// The share of frames that took no longer.
+    fn within(&self, ms: u64) -> f64 {
+        self.child.frames.values().filter(|&&(_, took_ms)| took_ms <= ms).count() as f64
+            / self.sealed.len() as f64
+    }
+}
+
+#[test]
+fn sums_follow_the_loss() {
+    let [sound, lossy] = [0, 10].map(|loss_percent| {
+        let mut hop = Hop::new(FIRST, None);
+        hop.run(2000, 100, loss_percent);
+        let copies = hop.run(5000, 100, loss_percent);
+        assert!(hop.within(20) > 0.99, "{}", hop.within(20));
+        copies
+    });
+    assert!(sound < 1.2 && (1.3..1.7).contains(&lossy), "{sound} and {lossy} copies");
+}
+
+#[test]
+fn a_small_frame_that_is_lost_comes_with_the_next_few() {
+    let mut hop = Hop::new(FIRST, None);
+    let bytes = hop.run(10_000, 1, 10) * Purge::BYTES as f64;
+    assert!(hop.within(1) > 0.97 && hop.within(8) > 0.995, "{} and {}", hop.within(1), hop.within(8));
+    assert!(bytes < 58.0, "{bytes} bytes a frame");
+}
+
+#[test]
+fn a_lone_frame_leaves_at_once_and_survives_three_losses() {
+    let mut hop = Hop::new(Feed { spacing: Spacing::new(Duration::from_millis(1)), ..FIRST }, None);
+    hop.run(1, 1, 100);
+    assert_eq!(hop.packets.len(), 1);
+    hop.run(40, 0, 100);
+    hop.run(1000, 0, 0);
+    assert_eq!((hop.packets.len(), hop.within(60)), (4, 1.0));
+}
+
+#[test]
+fn a_link_with_room_for_twice_the_purges_takes_one_way_and_needs_few_pulls() {
+    let link = Some(2 * 1000 * (MAX_FRAME_PURGES * Purge::BYTES) as u32);
+    let (mut first, mut second) = (Hop::new(FIRST, link), Hop::new(SECOND, link));
+    let copies = first.run(5000, MAX_FRAME_PURGES, 10) + second.run(5000, MAX_FRAME_PURGES, 10);
+    assert!(copies < 1.7 && first.within(15) > 0.998, "{copies} copies bring {}", first.within(15));
+    assert!(second.child.frames.len() < 50, "the second way stops within 50 ms");
+    second.run(200, 1, 0);
+    assert!(second.child.frames.len() > 150, "and goes on after the burst");
+}
+
+#[test]
+fn a_link_with_no_room_gets_every_frame_and_no_sum() {
+    let mut hop = Hop::new(FIRST, Some(1000));
+    assert!(hop.run(2000, 100, 30) < 1.1);
+    assert_eq!(hop.packets.len(), 2000);
+}
+
+#[test]
+fn after_an_outage_of_any_length_frames_are_soon_read_again() {
+    for outage_ms in [40, 1000, 4095, 4096, 4097, 8192] {
+        let mut hop = Hop::new(FIRST, None);
+        hop.run(200, 1, 0);
+        hop.run(outage_ms, 1, 100);
+        hop.run(200, 1, 0);
+        assert!(hop.child.frames.len() >= 400 - 66, "after {outage_ms} ms");
+    }
+}
+
+#[test]
+fn no_damage_to_packets_upsets_a_receiver() {
+    let (mut hop, mut random) = (Hop::new(FIRST, None), fastrand::Rng::with_seed(1));
+    hop.run(20_000, 2, 100);
+    let mut malformed = 0;
+    for mut bytes in hop.packets {
+        for _ in 0..random.u8(..3) {
+            let at = random.usize(..bytes.len());
+            bytes[at] = random.u8(..);
+        }
+        let take = |packet| hop.receiver.take(Time::ZERO, PARENT, &packet, &mut hop.child);
+        malformed += u32::from(!Packet::decode(&bytes).is_some_and(take));
+    }
+    assert!((100..15_000).contains(&malformed), "{malformed}");
+}
