@@ -19,10 +19,10 @@
 | Absence | Log | The intake starts | The edge catches up | A new intake copies it |
 |---|---|---|---|---|
 | 1 hour | 0.44 GB | 0.3 s | 52 s, with 9 s of CPU and at most 95 MiB | 50 s, at most 133 MiB |
-| 6 hours | 2.7 GB | 0.3 s | Not yet measured | Not run |
+| 6 hours | 2.7 GB | 0.3 s | 340 s, with 50 s of CPU and at most 89 MiB | Not run |
 | 24 hours | 10.6 GB | 0.4 s, at most 95 MiB | Not measured: the paused edge had ended, for an unknown reason | Not run |
 
-After the hour, the unpurged page was a hit and the purged one was fetched.
+After both, the unpurged page was a hit and the purged one was fetched.
 
-**What remains.** Reading goes at about 600 chunks a second, far below the caps on its rate. So a day should take some 21 minutes, and an intake on an empty disk, which copies all before it votes, as long.
+**What remains.** Reading goes at about 600 chunks a second, far below the caps on its rate. So a day should take some 22 minutes, and an intake on an empty disk, which copies all before it votes, as long.
 It could vote once it has the last minutes, and copy the rest afterwards, but a log cannot yet hold frames below its discard mark.
