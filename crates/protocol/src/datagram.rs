@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 /// The largest UDP payload that a node sends. With its headers it fits the least MTU that IPv6 allows.
 pub const MAX_DATAGRAM_BYTES: usize = 1280 - 48;
-/// The host adds a tag this long to each datagram, to authenticate it.
-pub const TAG_BYTES: usize = 16;
+/// The host adds a tag this long to each datagram, to authenticate it. A forger gets one guess for each datagram.
+pub const TAG_BYTES: usize = 8;
 /// The longest message that fits one datagram.
 pub(crate) const MAX_WHOLE_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 
