@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_frame::trailer::{Link, Tip};
 use larkspur_frame::{Frame, FrameRef, Payload};
@@ -12,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::batch::{Name, Run, Start, runs, take_further};
 use crate::code::Decoder;
 use crate::packet::Packet;
-use crate::timing::{LINK_KEPT_FOR, UNLINKED_KEPT_FOR};
+use crate::timing::{LEAST_SPACING, LINK_KEPT_FOR, LONGEST_REST, UNLINKED_KEPT_FOR};
 
 /// Several times the parents that a node has. Further senders' packets are read one by one, without their sums.
 const MAX_LINKS: usize = 128;
@@ -37,6 +38,7 @@ pub trait Holder {
 struct Incoming {
     decoder: Decoder,
     heard: Time,
+    next_ms: u8,
     /// Where each stream last stood on this link. The newest frame that the node holds may be a false one, far ahead.
     positions: [Position; MAX_INTAKES],
     sent: u32,
@@ -52,6 +54,7 @@ impl Incoming {
         Self {
             decoder: Decoder::default(),
             heard: Time::ZERO,
+            next_ms: 0,
             positions: Default::default(),
             sent: 100,
             received,
@@ -122,7 +125,7 @@ impl Receiver {
         };
         let step = link.decoder.take(packet, &mut read);
         read(packet.batch);
-        link.heard = now;
+        (link.heard, link.next_ms) = (now, packet.next_ms);
         step.inspect(|&step| link.count(step));
         self.link_up(holder);
         is_well_formed
@@ -136,6 +139,13 @@ impl Receiver {
                 !read_after(run.stream, run.position, run.name, &run.rest, &mut self.payload, holder)
             });
         }
+    }
+
+    /// When the packet that this parent has announced is overdue. It is in the past if none has been.
+    pub fn overdue(&self, parent: SocketAddr) -> Time {
+        let link = self.links.get(&parent).filter(|link| link.next_ms > 0);
+        let wait = |next_ms: u8| LONGEST_REST.min(Duration::from_millis(next_ms.into()) + LEAST_SPACING);
+        link.map_or(Time::ZERO, |link| link.heard + wait(link.next_ms))
     }
 
     pub fn loss_percent(&self, parent: SocketAddr) -> u8 {

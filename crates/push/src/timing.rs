@@ -10,6 +10,8 @@ pub const BEAT: Duration = Duration::from_millis(4);
 pub const LEAST_SPACING: Duration = Duration::from_millis(1);
 /// The least lull after which a sum is sent alone. Further ones come at doubling intervals.
 pub(crate) const LULL: Duration = Duration::from_millis(8);
+/// No parent can make a member leave its other messages for longer.
+pub(crate) const LONGEST_REST: Duration = Duration::from_millis(28);
 /// A stream's rate is an average over about this long. A burst is then noticed before it has filled a link's queue.
 pub(crate) const RATE_AVERAGED_OVER: Duration = Duration::from_millis(40);
 /// A stream that has brought nothing for this long has no rate.

@@ -279,6 +279,11 @@ impl Edge {
         self.next_poll
     }
 
+    /// Until then a member's patient messages can wait, since its own way is to wake it. A feeder has its beat instead.
+    pub fn rests_until(&self) -> Option<Time> {
+        self.city.first_parent().map(|parent| self.node.multicast.receiver.overdue(parent))
+    }
+
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
         self.leave_fork(now, host);
         self.settle_start(now);

@@ -88,8 +88,12 @@ impl Membership {
         {
             self.strays.insert(from);
         }
-        !self.is_feeder()
-            && self.view.as_ref().is_some_and(|view| view.parents[usize::from(view.way.index)] == from)
+        self.first_parent() == Some(from)
+    }
+
+    /// The one on a member's own way.
+    pub fn first_parent(&self) -> Option<SocketAddr> {
+        self.view.as_ref().filter(|_| !self.is_feeder()).map(|view| view.parents[usize::from(view.way.index)])
     }
 
     /// The asks that are due.
