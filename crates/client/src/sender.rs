@@ -56,16 +56,16 @@ impl Sender {
         self.ask(|client, base| client.get(format!("{base}{path}?{query}")).timeout(QUESTION_TIMEOUT))
     }
 
-    /// All waits share one deadline. After it, this returns what is known.
-    pub fn wait(&mut self, id: &str) -> Result<Progress> {
+    /// `until` is a value of the API's `wait`. All waits share one deadline. After it, this returns what is known.
+    pub fn wait(&mut self, id: &str, until: &str) -> Result<Progress> {
         let deadline = *self.waiting_until.get_or_insert_with(|| Instant::now() + self.patience);
         loop {
             let began = Instant::now();
             let seconds = (deadline - began).as_secs().min(WAIT_S);
             let progress: Progress = self.ask(|client, base| {
-                client.get(format!("{base}/v1/purges/{id}?wait=applied&timeout_s={seconds}"))
+                client.get(format!("{base}/v1/purges/{id}?wait={until}&timeout_s={seconds}"))
             })?;
-            if progress.done || Instant::now() >= deadline {
+            if progress.done || progress.connected && until == "connected" || Instant::now() >= deadline {
                 return Ok(progress);
             }
             self.intakes.rotate_left(1);

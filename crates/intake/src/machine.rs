@@ -244,6 +244,7 @@ impl IntakeMachine {
     }
 
     fn free_waiters(&mut self, now: Time) {
+        self.waiters.connected.raise(self.intake.connected());
         let has_risen = self.announced_done != *self.intake.done();
         if has_risen {
             self.announced_done.clone_from(self.intake.done());

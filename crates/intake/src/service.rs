@@ -47,6 +47,19 @@ const HEADER_KEY_BYTES: usize = 512;
 /// When the protocol was last asked why it is not ready, and its answer.
 type Trouble = Option<(Time, Option<&'static str>)>;
 
+#[derive(Clone, Copy)]
+pub struct Wait {
+    /// Otherwise it waits only for the servers that are in touch.
+    pub for_all: bool,
+    pub timeout: Duration,
+}
+
+impl Wait {
+    pub fn is_met(self, receipt: &Receipt) -> bool {
+        if self.for_all { receipt.done } else { receipt.connected }
+    }
+}
+
 pub struct Acknowledged {
     pub id: PurgeId,
     /// The ID as publishers see it.
@@ -238,25 +251,27 @@ impl Service {
         Some(request.keys.understood(request.soft, BRIEF_KEY_BYTES))
     }
 
-    /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.
-    /// `None` if the protocol thread is too busy to be asked.
-    pub async fn receipt(&self, publisher: &Caller, id: PurgeId, wait: Option<Duration>) -> Option<Receipt> {
-        if let Some(wait) = wait
-            && let Some(_place) = self.admission.park(publisher)
+    /// What is known once `wait` is met or over. With no room to wait for all servers it waits for those in touch, and
+    /// with none for that it gives what is known now. `None` if the protocol thread is too busy to be asked.
+    pub async fn receipt(&self, publisher: &Caller, id: PurgeId, wait: Option<Wait>) -> Option<Receipt> {
+        let long = wait.filter(|wait| wait.for_all).and_then(|_| self.admission.park_for_long(publisher));
+        if let Some(wait) = wait.map(|wait| Wait { for_all: long.is_some(), ..wait })
+            && let Some(_place) = long.or_else(|| self.admission.park(publisher))
             && let Ok(Some(receipt)) =
-                timeout(wait, self.shutdown.run_until_cancelled(self.done(publisher, id))).await
+                timeout(wait.timeout, self.shutdown.run_until_cancelled(self.met(publisher, id, wait))).await
         {
             return receipt;
         }
         self.receipt_now(publisher, id).await
     }
 
-    async fn done(&self, publisher: &Caller, id: PurgeId) -> Option<Receipt> {
-        let queue = self.waiters.queue_of(publisher);
+    async fn met(&self, publisher: &Caller, id: PurgeId, wait: Wait) -> Option<Receipt> {
+        let queue =
+            if wait.for_all { self.waiters.queue_of(publisher) } else { Arc::clone(&self.waiters.connected) };
         loop {
             queue.done(id).await;
             let receipt = self.receipt_now(publisher, id).await?;
-            if receipt.done {
+            if wait.is_met(&receipt) {
                 return Some(receipt);
             }
             sleep(RECEIPT_RETRY_INTERVAL).await;

@@ -15,13 +15,17 @@ type Place = (u8, Position, u64);
 #[derive(Default)]
 pub struct Waiters {
     pub common: Arc<Queue>,
+    /// For those who wait only for the servers that are in touch.
+    pub connected: Arc<Queue>,
     /// The purges of a publisher with a bound of its own are done at other times than the rest.
     own: Mutex<FxHashMap<String, Arc<Queue>>>,
 }
 
 impl Waiters {
     pub fn count(&self) -> usize {
-        self.common.count() + self.own.lock().values().map(|queue| queue.count()).sum::<usize>()
+        self.common.count()
+            + self.connected.count()
+            + self.own.lock().values().map(|queue| queue.count()).sum::<usize>()
     }
 
     pub fn queue_of(&self, publisher: &Publisher) -> Arc<Queue> {
@@ -56,7 +60,9 @@ impl Queue {
 
     pub fn raise(&self, done: &Positions) {
         let table = &mut *self.0.lock();
-        table.done.clone_from(done);
+        if std::mem::replace(&mut table.done, done.clone()) == *done {
+            return;
+        }
         for (stream, &through) in (0..).zip(done.iter()) {
             let freed = (stream, Position(0), 0)..=(stream, through, u64::MAX);
             for (_, waiter) in table.waiting.extract_if(freed, |_, _| true) {

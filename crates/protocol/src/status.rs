@@ -252,6 +252,8 @@ pub struct CityStatus {
 pub struct Receipt {
     /// No server, present or future, can serve the old copy.
     pub done: bool,
+    /// Every server that is in touch has applied it.
+    pub connected: bool,
     pub applied: u32,
     pub barred: u32,
     pub pending: u32,

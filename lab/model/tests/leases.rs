@@ -193,6 +193,7 @@ fn each_rule_for_waiting_for_leaseholders_is_needed() {
 #[test]
 fn each_rule_for_ending_a_wait_early_is_needed() {
     assert_needed(Rule::SupersededByLater, DONE_IS_TRUE, lone_intake());
+    assert_needed(Rule::EndsOnlyWithProof, DONE_IS_TRUE, restarting(&[1], lone_intake()));
     assert_needed(Rule::SaysOnlyAdopted, DONE_IS_TRUE, brief(change_of_intake()));
     assert_needed(Rule::LeaveWithoutHolders, DONE_IS_TRUE, brief(restarting(&[0], line_of_intakes())));
 }

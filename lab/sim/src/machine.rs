@@ -31,6 +31,8 @@ pub struct Machine {
     /// Whether an edge's cache outlives its process.
     is_agent: bool,
     kept: Option<Kept>,
+    /// Of the last process since the machine booted.
+    incarnation: Option<u64>,
     backlog: Backlog,
     /// When the protocol thread's next turn is due.
     due_ns: u64,
@@ -66,6 +68,7 @@ impl Machine {
         Self {
             is_agent,
             kept: None,
+            incarnation: None,
             platform: Platform {
                 nic: Nic::new(node),
                 bulk_cpu: cpu.clone(),
@@ -321,7 +324,12 @@ impl Machine {
                 let is_read = shared.plan.readers.servers.binary_search(&node).is_ok();
                 let new = || Kept { cache: is_read.then(|| Cache::new(env.now_ns)), bookmark: None };
                 let kept = self.kept.take().unwrap_or_else(new);
-                Some(Process::edge(config, now, kept, self.is_agent, &self.platform.host(env)))
+                let ended = self.incarnation.replace(config.incarnation);
+                let mut process = Process::edge(config, now, kept, self.is_agent, &self.platform.host(env));
+                if let (Process::Edge(edge), Some(ended)) = (&mut process, ended) {
+                    edge.core.succeed(ended);
+                }
+                Some(process)
             }
             Role::Intake => {
                 let host = &mut self.platform.host(env);
@@ -372,6 +380,7 @@ impl Machine {
     fn shut_down(&mut self, action: NodeFault, env: &mut Environment) {
         self.is_leaving = false;
         self.stop(action == NodeFault::Leave, env);
+        self.incarnation.take_if(|_| action.reboots());
         // A gate that is kept has a time of its own, which goes on.
         if !(self.is_agent && action.spares_cache()) {
             self.kept = None;

@@ -26,7 +26,7 @@ pub enum Process {
 }
 
 pub struct EdgeProcess {
-    core: Edge,
+    pub core: Edge,
     server: Server,
     table: Arc<SharedTable>,
     /// Whether it has yet to be handed the first table.

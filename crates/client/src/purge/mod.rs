@@ -46,9 +46,9 @@ pub struct Args {
     /// Keep the copies, so that edges can revalidate them
     #[arg(long)]
     soft: bool,
-    /// Return only when no server can serve an old copy
-    #[arg(long)]
-    wait: bool,
+    /// Return only when no server can serve an old copy, or with =connected, when those in touch have applied it
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "applied", value_parser = ["applied", "connected"])]
+    wait: Option<String>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -97,8 +97,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         ids.push(id);
     }
     let mut all_done = true;
-    for id in ids.iter().filter(|_| args.wait) {
-        let progress = match sender.wait(id) {
+    for (id, until) in ids.iter().zip(args.wait.iter().cycle()) {
+        let progress = match sender.wait(id, until) {
             Ok(progress) => progress,
             Err(error) => {
                 _ = writeln!(stderr(), "{id} is saved, but no intake gave its receipt: {error:#}");
@@ -113,8 +113,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         } else {
             format!("; behind: {}", progress.lagging.join(", "))
         };
-        _ = writeln!(stdout(), "{} {id}: {counts}{lagging}", if progress.done { "done" } else { "not done" });
-        all_done &= progress.done;
+        let is_connected = progress.connected && until == "connected";
+        let state = if progress.done {
+            "done"
+        } else if is_connected {
+            "connected"
+        } else {
+            "not done"
+        };
+        _ = writeln!(stdout(), "{state} {id}: {counts}{lagging}");
+        all_done &= progress.done || is_connected;
     }
     Ok(if all_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

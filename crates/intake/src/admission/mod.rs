@@ -65,8 +65,10 @@ pub struct Admission {
     clock: Clock,
     default_purges_per_s: u32,
     rates: Mutex<Rates>,
-    /// Connections that are only being held: slowed, or waiting for a receipt.
+    /// Connections that are only being held: slowed, or waiting for the servers in touch.
     parked: Pool<String>,
+    /// Those that wait for `done`. One dead server holds them all for 9 s, so they must not crowd out the others.
+    long_waits: Pool<String>,
     body_bytes: Pool<String>,
 }
 
@@ -78,7 +80,8 @@ impl Admission {
             clock,
             default_purges_per_s: limits.publisher_purges_per_s,
             rates: Mutex::new(Rates::within(limits)),
-            parked: Pool::new(limits.connections / 2),
+            parked: Pool::new(limits.connections / 4),
+            long_waits: Pool::new(limits.connections / 2),
             body_bytes: Pool::new(limits.body_memory_mib << 20),
         }
     }
@@ -102,6 +105,10 @@ impl Admission {
 
     pub fn park(&self, publisher: &Caller) -> Option<Lease> {
         self.parked.lease(publisher.account().into(), 1)
+    }
+
+    pub fn park_for_long(&self, publisher: &Caller) -> Option<Lease> {
+        self.long_waits.lease(publisher.account().into(), 1)
     }
 
     pub fn reserve_body(&self, publisher: &Caller, bytes: usize) -> Result<Lease, Failure> {

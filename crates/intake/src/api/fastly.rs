@@ -99,9 +99,11 @@ pub async fn purge_head(
 ) -> Result<Reply, Failure> {
     let order = new_order(head)?;
     let (_, query) = split_once(&head.target, b'?');
-    if query.split(|&byte| byte == b'&').any(|parameter| parameter == b"wait=applied") {
-        let message =
-            "only /v1/purges takes wait=applied; if it is really part of the key, write wait=%61pplied";
+    if query
+        .split(|&byte| byte == b'&')
+        .any(|parameter| matches!(parameter, b"wait=applied" | b"wait=connected"))
+    {
+        let message = "only /v1/purges takes wait; if it is really part of the key, write wait=%61pplied or wait=%63onnected";
         return Err(Failure::BadRequest(message.into()));
     }
     let api = if head.method == Method::POST { Api::Fastly } else { Api::Varnish };

@@ -18,7 +18,7 @@ use crate::failure::{Failure, quote};
 use crate::head::Head;
 use crate::meaning::Kind;
 use crate::order::{Order, refuse_tag_pattern};
-use crate::service::{Acknowledged, Service};
+use crate::service::{Acknowledged, Service, Wait};
 
 /// Long enough for a cut-off server to be barred, which takes ten seconds.
 const DEFAULT_WAIT: Duration = Duration::from_secs(20);
@@ -48,6 +48,7 @@ pub struct Saved {
 pub struct Progress {
     pub id: String,
     pub done: bool,
+    pub connected: bool,
     pub servers: Servers,
     pub lagging: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -123,36 +124,36 @@ fn translate(body: &[u8]) -> Result<Order<'_>, Failure> {
 }
 
 /// A misspelt parameter is refused: ignoring it would pass off a saved purge as an applied one.
-fn parse_wait(query: &[u8]) -> Result<Option<Duration>, Failure> {
-    let (mut wait, mut timeout) = (false, None);
+fn parse_wait(query: &[u8]) -> Result<Option<Wait>, Failure> {
+    let (mut for_all, mut timeout) = (None, None);
     for parameter in query.split(|&byte| byte == b'&').filter(|parameter| !parameter.is_empty()) {
         let (name, value) = split_once(parameter, b'=');
         match (name, value, str::from_utf8(value).ok().and_then(|value| value.parse().ok())) {
-            (b"wait", b"applied", _) => wait = true,
+            (b"wait", b"applied" | b"connected", _) => for_all = for_all.max(Some(value == b"applied")),
             (b"timeout_s", _, Some(seconds @ 0..=MAX_WAIT_S)) => timeout = Some(Duration::from_secs(seconds)),
             _ => {
                 return Err(Failure::BadRequest(format!(
-                    "cannot use the parameter {}; there are wait=applied, and timeout_s from 0 to {MAX_WAIT_S}",
+                    "cannot use the parameter {}; there are wait=applied, wait=connected, and timeout_s from 0 to {MAX_WAIT_S}",
                     quote(parameter)
                 )));
             }
         }
     }
-    if timeout.is_some() && !wait {
-        return Err(Failure::BadRequest("timeout_s needs wait=applied".into()));
+    if timeout.is_some() && for_all.is_none() {
+        return Err(Failure::BadRequest("timeout_s needs wait=applied or wait=connected".into()));
     }
-    Ok(wait.then(|| timeout.unwrap_or(DEFAULT_WAIT)))
+    Ok(for_all.map(|for_all| Wait { for_all, timeout: timeout.unwrap_or(DEFAULT_WAIT) }))
 }
 
-fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: Option<Duration>) -> Reply {
-    let Receipt { done, applied, barred, pending, unguarded, lagging } = receipt;
+fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: Option<Wait>) -> Reply {
+    let gave_up = wait.is_some_and(|wait| !wait.is_met(&receipt));
+    let Receipt { done, connected, applied, barred, pending, unguarded, lagging } = receipt;
     let servers = Servers { applied, barred, pending, unguarded: NonZeroU32::new(unguarded) };
-    let gave_up = wait.is_some() && !done;
     let message = gave_up.then(|| {
         format!(
             "the purge is saved, but not yet known to be applied everywhere; ask again at /v1/purges/{id}"
         )
     });
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
-    json_reply(status, &Progress { id, done, servers, lagging, understood, message })
+    json_reply(status, &Progress { id, done, connected, servers, lagging, understood, message })
 }

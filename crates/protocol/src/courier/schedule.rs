@@ -10,14 +10,12 @@ use larkspur_types::Time;
 
 use crate::timing::{
     ABOUT_INTERVAL, COURIER_RETRIED_WITHIN, COURIER_TRUSTED_FOR, LEASE_HURRIED_FOR, LEASE_OVERDUE_AFTER,
-    LEASE_RENEWAL_INTERVAL, LEASE_RETRY, MARK_AWAITED_FOR, TICK,
+    LEASE_RENEWAL_INTERVAL, LEASE_RETRY, MARK_AWAITED_FOR, OUT_OF_TOUCH_AFTER, TICK,
 };
 use crate::wire::Poll;
 
 /// That takes a third of a second. At 10% loss, so many in a row go unanswered less than once in a million.
 const TRIES_BEFORE_ALONE: u32 = 16;
-/// How long a grant or a poll keeps an edge from asking unbidden.
-const PATIENCE: Duration = LEASE_RENEWAL_INTERVAL.saturating_add(LEASE_OVERDUE_AFTER);
 
 /// A poll that waits until the edge has reached its mark.
 pub(crate) struct OpenPoll {
@@ -99,7 +97,7 @@ impl Schedule {
             }
             if self.courier == Some(courier) || courier == appointed[0] || !self.is_served(now, appointed) {
                 (self.courier, self.turns) = (Some(courier), 0);
-                (self.granted, self.served_until) = (now, now + PATIENCE);
+                (self.granted, self.served_until) = (now, now + OUT_OF_TOUCH_AFTER);
             }
         }
     }
@@ -117,7 +115,7 @@ impl Schedule {
         if poll.was_heard {
             self.polled = now;
             self.served_until =
-                self.served_until.max((now + PATIENCE).min(self.granted + COURIER_TRUSTED_FOR));
+                self.served_until.max((now + OUT_OF_TOUCH_AFTER).min(self.granted + COURIER_TRUSTED_FOR));
         }
         // An intake whose grant was lost waits for this edge all the same.
         if std::mem::replace(&mut self.moves, poll.moves) != poll.moves {

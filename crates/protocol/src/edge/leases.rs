@@ -194,6 +194,7 @@ impl Edge {
             health: self.remarks.health,
             name: self.keys().name.clone(),
             wants_origin_lease: self.wants_origin_lease(now),
+            ended: self.past.ended,
             predecessor: self.origin_lease.as_ref().and_then(|lease| lease.predecessor),
         }
     }

@@ -297,6 +297,11 @@ impl Intake {
         } else if is_newest && let Some(key) = self.node.cx.key_of(asker.edge) {
             self.aliases.learn(now, asker, sighting.nonce.sent, ShortKey::of(&key));
         }
+        // No gate bars a cache that skips it, so that hold lasts until the new process has had time to report it.
+        let ended = sighting.about.ended.map(|incarnation| Asker { incarnation, ..asker });
+        if let Some(ended) = ended.filter(|&ended| !self.unguarded.holds(ended)) {
+            self.granter.end(now, ended);
+        }
         self.receipts.hear_aged(sighting.edge, sighting.about.aged_table);
         self.fleet.hear(now, sighting);
     }

@@ -47,6 +47,7 @@ pub struct Intake {
     receipts: Receipts,
     /// From the last process that stopped cleanly here, until this one has recovered.
     succession: Option<Succession>,
+    in_touch: receipts::InTouch,
     granter: Granter,
     aliases: Aliases,
     early_claims: EarlyClaims,
@@ -99,6 +100,7 @@ impl Intake {
             replication,
             receipts,
             succession: None,
+            in_touch: Default::default(),
             granter: Granter::new(intakes),
             aliases: Aliases::default(),
             early_claims: EarlyClaims::default(),
@@ -395,7 +397,7 @@ impl Intake {
         let (node, overlay) = (&mut self.node, &self.overlay);
         let table_due =
             self.table.poll(now, &self.replication, self.receipts.done().table, overlay, node, host);
-        let applied = (self.receipts.progress(), &settled, self.receipts.circle());
+        let applied = (self.receipts.progress(), &settled, self.receipts.circle(), &self.in_touch.own);
         self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
         seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
     }

@@ -8,7 +8,17 @@ use crate::host::IntakeHost;
 use crate::lease::{Succession, Terms};
 use crate::position::{Positions, Progress};
 use crate::status::Receipt;
-use crate::timing::next_beat;
+use crate::timing::{FROZEN_AFTER, OUT_OF_TOUCH_AFTER, next_beat};
+
+/// What the servers that are in touch have applied, and how many they are. No promise of safety rests on it.
+#[derive(Default)]
+pub(super) struct InTouch {
+    /// Of this intake's leaseholders, and of those of every intake that it hears.
+    pub own: (Progress, u32),
+    all: (Progress, u32),
+    /// Until then this intake is reading what came during a stall of its own, and takes nobody for silent.
+    excused_until: Time,
+}
 
 impl Intake {
     /// No lease lets a server serve a copy from before an acknowledged purge up to these positions. It only rises.
@@ -16,7 +26,12 @@ impl Intake {
         &self.receipts.done().positions
     }
 
-    /// The same for one publisher's purges, which is further if it has a bound of its own. It changes at each
+    /// Every server that is in touch has applied the purges up to these positions. It can fall back.
+    pub fn connected(&self) -> &Positions {
+        &self.in_touch.all.0.positions
+    }
+
+    /// What is done of one publisher's purges, which is further if it has a bound of its own. It changes at each
     /// tick, and can fall back while a change to the publisher's terms spreads.
     pub fn done_under(&self, terms: Terms) -> Positions {
         let is_current = terms.version >= self.node.table.installed();
@@ -55,8 +70,11 @@ impl Intake {
         // Servers whose leases have run out are barred, even while an unguarded one keeps the receipt open.
         let are_leases_done = is_done
             || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
+        let (applied, count) = &self.in_touch.all;
+        let is_connected = id.is_within(&applied.positions) && applied.table >= self.receipts.version_for(id);
         let mut receipt =
-            Receipt { done: is_done, ..self.fleet.receipt(now, id, are_leases_done, &self.receipts) };
+            self.fleet.receipt(now, id, are_leases_done, is_connected.then_some(*count), &self.receipts);
+        (receipt.done, receipt.connected) = (is_done, is_done || is_connected);
         let misrouting = self.misrouting(rerouted_at);
         receipt.lagging.retain(|city| !misrouting.contains(city));
         receipt.lagging.extend(misrouting);
@@ -73,14 +91,28 @@ impl Intake {
     /// Progress passes through three counts on its way to a receipt, so it does not wait for ticks.
     pub(super) fn count_progress(&mut self, now: Time) {
         if self.next_count <= now {
-            self.next_count = next_beat(now);
+            if now - std::mem::replace(&mut self.next_count, next_beat(now)) > FROZEN_AFTER {
+                self.in_touch.excused_until = now + OUT_OF_TOUCH_AFTER;
+            }
             self.early_claims
                 .review(now, &self.node.streams, |asker, progress| self.granter.record(asker, progress));
             let progress = self.granter.progress(self.node.progress());
             self.receipts.installed = self.node.table.installed();
             self.receipts.count(progress, self.replication.quorum());
             self.done_unheld = self.done_for_readers(now, None, 0);
+            self.count_in_touch(now);
         }
+    }
+
+    fn count_in_touch(&mut self, now: Time) {
+        let since = if now < self.in_touch.excused_until { Time::ZERO } else { now - OUT_OF_TOUCH_AFTER };
+        self.in_touch.own = self.granter.in_touch(self.node.progress(), since);
+        let (mut applied, mut count) = self.in_touch.own.clone();
+        for report in self.replication.quorum().in_touch(now).filter(|report| report.in_touch.1 > 0) {
+            applied.lower_to(&report.in_touch.0);
+            count = count.saturating_add(report.in_touch.1);
+        }
+        self.in_touch.all = if self.is_held(now) { Default::default() } else { (applied, count) };
     }
 
     /// Starts a confirmation from the quorum's answers, and works out what is done from the progress that came back.

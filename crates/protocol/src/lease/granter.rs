@@ -76,8 +76,7 @@ impl Granter {
 
     /// Takes an authentic ask, in which the asker says what it has applied and how its lease is `dated`.
     pub fn hear(&mut self, now: Time, asker: Asker, sent: Time, progress: &Progress, dated: Time) {
-        self.holders.record(&asker, progress);
-        self.holders.supersede(&asker, dated);
+        self.holders.hear(&asker, now, progress, dated);
         let arrival = Arrival { sent, came: now };
         let processes = self.processes.entry(asker.edge).or_default();
         if let Some(process) = processes.iter_mut().find(|it| it.incarnation == asker.incarnation) {
@@ -92,6 +91,16 @@ impl Granter {
         } else if processes.len() < MAX_PROCESSES {
             processes.push(Process { incarnation: asker.incarnation, arrivals: [arrival].into(), dated });
         }
+    }
+
+    /// Takes the word of a later process of the same edge that this one serves no more. It counts as a goodbye.
+    pub fn end(&mut self, now: Time, asker: Asker) {
+        self.hear(now, asker, Time::NEVER, &Progress::default(), Time::NEVER);
+    }
+
+    /// As [`LeaseTable::in_touch`].
+    pub fn in_touch(&self, own: Progress, since: Time) -> (Progress, u32) {
+        self.holders.in_touch(own, since)
     }
 
     /// The asker has applied this much, by an ask that has been heard.
@@ -114,7 +123,7 @@ impl Granter {
         let arrival = process.last_before(as_of).filter(|arrival| arrival.sent > process.dated)?;
         self.holders.enrol(asker, arrival.came, arrival.sent);
         // An edge that asks two intakes is dropped and enrolled here again and again, and must not lag for that.
-        self.holders.record(&asker, progress);
+        self.holders.hear(&asker, process.newest().came, progress, Time::ZERO);
         Some(arrival.sent)
     }
 

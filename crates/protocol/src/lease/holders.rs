@@ -13,6 +13,8 @@ struct Holder {
     began_by: Time,
     /// The latest date that it was granted, on its own clock.
     date: Time,
+    /// When it last asked.
+    heard: Time,
 }
 
 /// Everyone who may be serving on a lease that rests on this intake.
@@ -41,7 +43,7 @@ impl<Name: Hash + Eq> LeaseTable<Name> {
 
     /// Starts or renews a lease.
     pub fn enrol(&mut self, name: Name, began_by: Time, date: Time) {
-        let newcomer = || Holder { progress: self.reported.clone(), began_by, date };
+        let newcomer = || Holder { progress: Progress::default(), began_by, date, heard: began_by };
         let holder = self.holders.entry(name).or_insert_with(newcomer);
         holder.began_by = holder.began_by.max(began_by);
         holder.date = holder.date.max(date);
@@ -53,12 +55,22 @@ impl<Name: Hash + Eq> LeaseTable<Name> {
         }
     }
 
-    /// A holder whose lease is dated later than any that it was granted here has it from elsewhere, and will
-    /// never take one of those.
-    pub fn supersede(&mut self, name: &Name, dated: Time) {
-        if self.holders.get(name).is_some_and(|holder| holder.date < dated) {
+    /// Takes an ask. A holder whose lease is `dated` later than any that it was granted here has it from elsewhere, and
+    /// will never take one of those.
+    pub fn hear(&mut self, name: &Name, came: Time, progress: &Progress, dated: Time) {
+        let Some(holder) = self.holders.get_mut(name) else { return };
+        holder.progress.raise_to(progress);
+        holder.heard = came;
+        if holder.date < dated {
             self.holders.remove(name);
         }
+    }
+
+    /// What this intake and the holders that it has heard `since` then have applied, and how many those are.
+    pub fn in_touch(&self, mut own: Progress, since: Time) -> (Progress, u32) {
+        let holders = self.holders.values().filter(|holder| holder.heard >= since);
+        let count = holders.inspect(|holder| own.lower_to(&holder.progress)).count();
+        (own, count as u32)
     }
 
     /// Drops the leaseholders whose leases began before `horizon`.

@@ -21,6 +21,10 @@ impl Unguarded {
         !is_unguarded && self.0.remove(&asker).is_some()
     }
 
+    pub fn holds(&self, asker: Asker) -> bool {
+        self.0.contains_key(&asker)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

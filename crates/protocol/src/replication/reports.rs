@@ -75,11 +75,11 @@ impl Replication {
         }
     }
 
-    /// Sends the reports that are due. `progress`, `settled` and `circle` are what receipts have to tell.
+    /// Sends the reports that are due. The tuple is what receipts have to tell.
     pub fn send_reports(
         &mut self,
         now: Time,
-        (progress, settled, circle): (&Progress, &Progress, Option<u64>),
+        (progress, settled, circle, in_touch): (&Progress, &Progress, Option<u64>, &(Progress, u32)),
         overlay: &Overlay,
         streams: &Streams,
         cx: &mut Context,
@@ -129,6 +129,7 @@ impl Replication {
                 clocks: streams.clocks(now),
                 progress: progress.clone(),
                 settled: settled.clone(),
+                in_touch: in_touch.clone(),
                 circle,
                 roster: cx.roster().version,
                 is_stuck: self.quorum.is_stuck,

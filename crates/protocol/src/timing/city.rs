@@ -6,6 +6,10 @@ use super::units::{Cadence, fits, ms, secs};
 
 /// How a member asks its head and its parents.
 pub(crate) const ASK_IN_CITY: Cadence = Cadence { interval: ms(250), retry: ms(60) };
+/// Beyond the first squad, a member waits this long for each of the city's edges before it asks the head again. So
+/// they ask 250 times a second in all, until the wait reaches its limit.
+pub(crate) const HEAD_ASKED_PER_MEMBER: Duration = ms(4);
+pub(crate) const HEAD_ASKED_WITHIN: Duration = secs(8);
 /// The second feeder gives the head a whole second, since the city is fed meanwhile.
 pub(crate) const ASK_AS_FEEDER: Cadence = Cadence { interval: ms(100), retry: ms(100) };
 /// Those further down the line of succession act only when no feeder is left, and then every moment counts.

@@ -14,6 +14,8 @@ pub(crate) const LEASE_RENEWAL_INTERVAL: Duration = ms(100);
 /// When a grant is this late an edge asks unbidden, and a courier turns to another intake. It is longer than a stall
 /// on a busy machine.
 pub(crate) const LEASE_OVERDUE_AFTER: Duration = ms(240);
+/// A round and a stall. An edge and its intake are out of touch once they have not heard each other for this long.
+pub(crate) const OUT_OF_TOUCH_AFTER: Duration = LEASE_RENEWAL_INTERVAL.saturating_add(LEASE_OVERDUE_AFTER);
 pub(crate) const LEASE_RETRY: Duration = ms(40);
 /// An edge waits this long for a grant while its courier still polls it.
 pub(crate) const COURIER_TRUSTED_FOR: Duration = ms(600);

@@ -45,6 +45,8 @@ pub(crate) struct MemberReport {
     pub queue_ms: u8,
     /// It is a feeder, and hears other cities.
     pub is_connected: bool,
+    /// A parent that does not answer it.
+    pub suspect: Option<SocketAddr>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,6 +60,8 @@ pub(crate) enum Placement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CityView {
     pub term: u32,
+    /// When to ask again, if that is later than usual.
+    pub rest_ms: Option<u16>,
     /// One for each way. A feeder's are the feeders, itself among them.
     pub parents: ArrayVec<SocketAddr, WAYS>,
     /// The way that the member itself serves, if it has children.

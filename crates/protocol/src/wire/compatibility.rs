@@ -119,7 +119,13 @@ fn ask() -> Body {
             rank: Some(Rank { has_members: true, term: 6, incarnation: 7 }),
         }),
         wants_peers: true,
-        member: Some(MemberReport { machine: 12, lag_ms: 9, queue_ms: 2, is_connected: true }),
+        member: Some(MemberReport {
+            machine: 12,
+            lag_ms: 9,
+            queue_ms: 2,
+            suspect: Some(address(2)),
+            is_connected: true,
+        }),
     }))
 }
 
@@ -141,6 +147,7 @@ fn view() -> Placement {
         parents: [2, 3].map(address).into_iter().collect(),
         way: Way::new(1, 2),
         spacings: [spacing(), Spacing::NONE].into_iter().collect(),
+        rest_ms: Some(800),
         couriers: [address(8)].into_iter().collect(),
         line: [address(6)].into_iter().collect(),
         is_one_machine: true,
@@ -189,6 +196,7 @@ fn report(recovered: bool, is_held: bool) -> Body {
         clocks: [TIME, StreamTime::default()].into_iter().collect(),
         progress: progress(30),
         settled: progress(40),
+        in_touch: (progress(50), 9),
         circle: recovered.then_some(77),
     }))
 }
@@ -211,6 +219,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         repaired_frames_per_s: 12,
         wants_origin_lease: true,
         predecessor: Some(8),
+        ended: Some(9),
         health: 3,
         name: "oslo-1".into(),
     };

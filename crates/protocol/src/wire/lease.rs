@@ -70,6 +70,8 @@ pub(crate) struct About {
     pub wants_origin_lease: bool,
     /// From its last origin lease.
     pub predecessor: Option<u64>,
+    /// An earlier process of this edge, which this one has proven to serve no more.
+    pub ended: Option<u64>,
 }
 
 impl About {

@@ -108,7 +108,10 @@ fn a_dead_server_is_forgotten_with_no_operator() {
     net.run(secs(20));
     assert_eq!(receipt(&mut net, 0, id).lagging, ["north"]);
     net.run(secs(600));
-    assert_eq!(receipt(&mut net, 0, id), Receipt { done: true, applied: 1, ..Receipt::default() });
+    assert_eq!(
+        receipt(&mut net, 0, id),
+        Receipt { done: true, connected: true, applied: 1, ..Receipt::default() }
+    );
 }
 
 #[test]

@@ -32,3 +32,4 @@ mod starts;
 mod successions;
 mod table;
 mod trust;
+mod waits;

@@ -33,6 +33,8 @@ pub enum Rule {
     SupersededByLater,
     /// An edge names the date of the lease that it holds, and not of one whose demand it has yet to meet.
     SaysOnlyAdopted,
+    /// A new process ends the wait for the last only once it has withdrawn that one's confirmation from its cache.
+    EndsOnlyWithProof,
     /// An intake says goodbye only if nobody holds a lease from it.
     LeaveWithoutHolders,
     /// An intake waits as long as a lease lasts.
@@ -74,6 +76,8 @@ pub enum Action {
     Sync(Node),
     /// An edge asks for a lease and is answered, or an intake reports to another.
     Send(Node, Node),
+    /// As `Send`, with a short ask. That does not say how the edge's lease is dated.
+    SendShort(Node, Node),
     /// An ask reaches an intake that only takes note of it.
     Inform(Node, Node),
     /// As `Send`, but the message lingers in place of the oldest that does. An ask may reach any intake.
@@ -90,6 +94,8 @@ pub enum Action {
     Leave(Node),
     /// A crash and a new process. An intake recovers at once.
     Restart(Node),
+    /// An agent crashes, and the next cannot reach its gate. So its cache serves on until the lease runs out.
+    Abandon(Node),
 }
 
 #[derive(Clone, Debug)]

@@ -31,6 +31,8 @@ pub struct Ask {
     pub sent: Tick,
     pub progress: bool,
     pub dated: Option<Tick>,
+    /// An earlier process of the same edge, which serves no more.
+    pub ended: Option<Name>,
 }
 
 /// What another intake last said.

@@ -103,11 +103,12 @@ pub fn sample(bounds: &Bounds, steps: usize, seed: u64) -> Outcome {
             Action::Tick | Action::TickStopped => tick,
             Action::Receive(node) | Action::Sync(node) => receives[usize::from(node)],
             Action::Send(from, to) => link(from, to),
-            Action::Inform(from, to) | Action::Delay(from, to) | Action::DelayAnswer(from, to) => {
-                late * link(from, to)
-            }
+            Action::SendShort(from, to)
+            | Action::Inform(from, to)
+            | Action::Delay(from, to)
+            | Action::DelayAnswer(from, to) => late * link(from, to),
             Action::Deliver(..) | Action::ForgeAsk(..) | Action::ForgeGrant(_) => late,
-            Action::Leap | Action::Leave(_) | Action::Restart(_) => fault,
+            Action::Leap | Action::Leave(_) | Action::Restart(_) | Action::Abandon(_) => fault,
         };
         steps.next()?;
         actions.clear();

@@ -51,6 +51,9 @@ pub struct Machine {
     has_purge: bool,
     synced: bool,
     has_lease: bool,
+    ended: Option<Name>,
+    /// Until then a cache that an earlier process confirmed serves without the purge.
+    abandoned_until: Tick,
     standing: Standing,
     peers: [Peer; MAX_INTAKES],
 }
@@ -82,6 +85,7 @@ impl Facts {
 
     pub fn serves_old_copy(&self, bounds: &Bounds) -> bool {
         self.serving(bounds).any(|edge| !edge.has_purge && !edge.is_excused)
+            || self.machines.iter().any(|edge| edge.clock < edge.abandoned_until && !edge.is_excused)
     }
 
     pub fn is_past_the_bound(&self) -> bool {
@@ -102,6 +106,7 @@ impl Facts {
             );
             if bounds.victims.contains(&node) && self.restarts < bounds.restarts {
                 actions.push(Action::Restart(node));
+                actions.extend((is_edge && is_up).then_some(Action::Abandon(node)));
                 actions.extend(is_up.then_some(Action::Leave(node)));
             }
         }
@@ -116,6 +121,7 @@ impl Facts {
         for &(from, to) in bounds.links.iter().filter(|&&(from, _)| can_send(from)) {
             let (is_edge, may_linger) = (bounds.is_edge(from), bounds.lingering > 0);
             actions.push(Action::Send(from, to));
+            actions.extend(is_edge.then_some(Action::SendShort(from, to)));
             actions.extend(is_edge.then_some(Action::Inform(from, to)));
             actions.extend(may_linger.then_some(Action::Delay(from, to)));
             actions.extend((may_linger && is_edge).then_some(Action::DelayAnswer(from, to)));
@@ -154,7 +160,10 @@ impl<L: Leasing> World<L> {
 
     pub fn apply(&mut self, action: Action, bounds: &Bounds) {
         use Action::*;
-        let is_message = matches!(action, Send(..) | Inform(..) | Delay(..) | DelayAnswer(..) | Deliver(..));
+        let is_message = matches!(
+            action,
+            Send(..) | SendShort(..) | Inform(..) | Delay(..) | DelayAnswer(..) | Deliver(..)
+        );
         self.facts.messages += u8::from(is_message && bounds.messages.is_some());
         if let Send(edge, 0) | Inform(edge, 0) = action
             && bounds.intakes == 1
@@ -181,6 +190,12 @@ impl<L: Leasing> World<L> {
             }
             Sync(node) => self.at(node).0.synced = true,
             Send(from, to) => self.exchange(to, self.compose(from, to, bounds), bounds),
+            SendShort(from, to) => {
+                let ask = Ask { dated: None, ended: None, ..self.ask(from) };
+                if ask.sent != NEVER {
+                    self.exchange(to, Message::Ask(ask), bounds);
+                }
+            }
             Inform(from, to) => self.inform(to, self.ask(from)),
             Delay(from, to) => {
                 let message = self.compose(from, to, bounds);
@@ -215,6 +230,14 @@ impl<L: Leasing> World<L> {
                 }
             }
             Restart(node) => self.restart(node, bounds),
+            Abandon(node) => {
+                let (machine, process) = self.at(node);
+                let stale_from = process.dated().filter(|_| !machine.has_purge && !machine.is_excused);
+                self.restart(node, bounds);
+                let machine = self.at(node).0;
+                machine.abandoned_until = stale_from.map_or(0, |date| date + TERM);
+                machine.ended.take_if(|_| bounds.has(Rule::EndsOnlyWithProof));
+            }
         }
         (0..bounds.intakes + bounds.edges).for_each(|node| self.tick(node, bounds));
         let intakes = &self.facts.machines[..bounds.intakes.into()];
@@ -252,6 +275,7 @@ impl<L: Leasing> World<L> {
             sent: machine.clock,
             progress: machine.has_purge,
             dated: process.dated(),
+            ended: machine.ended,
         };
         if machine.has_left { Ask { sent: NEVER, dated: Some(NEVER), ..ask } } else { ask }
     }
@@ -259,6 +283,12 @@ impl<L: Leasing> World<L> {
     fn inform(&mut self, intake: Node, ask: Ask) {
         let (machine, process) = self.at(intake);
         process.hear_ask(machine.clock, ask);
+        if let Some(name) = ask.ended {
+            process.hear_ask(
+                machine.clock,
+                Ask { name, sent: NEVER, progress: false, dated: Some(NEVER), ended: None },
+            );
+        }
     }
 
     fn compose(&self, from: Node, to: Node, bounds: &Bounds) -> Message {
@@ -290,8 +320,8 @@ impl<L: Leasing> World<L> {
         match message {
             _ if machine.has_left => {}
             Message::Ask(ask) => {
-                process.hear_ask(now, ask);
-                return Some((ask.name.node, Message::Grant(ask.name, process.grant(now, ask)?)));
+                self.inform(to, ask);
+                return Some((ask.name.node, Message::Grant(ask.name, self.at(to).1.grant(now, ask)?)));
             }
             Message::Grant(name, _) if name != machine.name && bounds.has(Rule::OwnNonce) => {}
             Message::Grant(_, offer) if bounds.has(Rule::DatedByAsk) => process.offer(now, offer),
@@ -335,7 +365,8 @@ impl<L: Leasing> World<L> {
         }
         let (machine, process) = self.at(node);
         *process = L::start(name, Some(machine.clock), bounds);
-        *machine = Machine { has_purge: synced, synced, ..Machine::start(name, machine.clock) };
+        let ended = Some(machine.name).filter(|_| bounds.is_edge(node));
+        *machine = Machine { has_purge: synced, synced, ended, ..Machine::start(name, machine.clock) };
     }
 
     fn tick(&mut self, node: Node, bounds: &Bounds) {
@@ -375,6 +406,8 @@ impl Machine {
             has_purge: false,
             synced: false,
             has_lease: false,
+            ended: None,
+            abandoned_until: 0,
             standing: Standing::default(),
             peers: Default::default(),
         }

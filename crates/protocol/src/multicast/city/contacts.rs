@@ -1,6 +1,7 @@
 //! Those whom an edge asks inside its city: itself, its parents, its head, and the line of succession while the head is in doubt.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
@@ -8,15 +9,19 @@ use crate::contact::Contact;
 use crate::timing::Cadence;
 
 #[derive(Default)]
-pub(super) struct Contacts(Vec<Contact>);
+pub(super) struct Contacts {
+    all: Vec<Contact>,
+    /// The head, while it need be asked only at this interval.
+    pub spared: Option<(SocketAddr, Duration)>,
+}
 
 impl Contacts {
     pub fn get(&self, address: SocketAddr) -> Option<&Contact> {
-        self.0.iter().find(|contact| contact.address == address)
+        self.all.iter().find(|contact| contact.address == address)
     }
 
     pub fn get_mut(&mut self, address: SocketAddr) -> Option<&mut Contact> {
-        self.0.iter_mut().find(|contact| contact.address == address)
+        self.all.iter_mut().find(|contact| contact.address == address)
     }
 
     pub fn ask_soon(&mut self, address: SocketAddr) {
@@ -26,7 +31,7 @@ impl Contacts {
     }
 
     pub fn forget(&mut self, address: SocketAddr) {
-        self.0.retain(|contact| contact.address != address);
+        self.all.retain(|contact| contact.address != address);
     }
 
     pub fn is_lost(&self, now: Time, address: SocketAddr) -> bool {
@@ -35,15 +40,16 @@ impl Contacts {
 
     /// Keeps only the `wanted`, and returns those that are due to be asked.
     pub fn turns(&mut self, now: Time, wanted: &[SocketAddr], cadence: Cadence) -> Vec<SocketAddr> {
-        self.0.retain(|contact| wanted.contains(&contact.address));
+        self.all.retain(|contact| wanted.contains(&contact.address));
         for &address in wanted {
             if self.get(address).is_none() {
-                self.0.push(Contact::new(address));
+                self.all.push(Contact::new(address));
             }
         }
-        self.0
-            .iter_mut()
-            .filter_map(|contact| contact.take_turn(now, cadence).then_some(contact.address))
-            .collect()
+        let is_due = |contact: &mut Contact| {
+            let spared = self.spared.filter(|&(head, _)| head == contact.address);
+            contact.take_turn(now, spared.map_or(cadence, |(_, interval)| Cadence { interval, ..cadence }))
+        };
+        self.all.iter_mut().filter_map(|contact| is_due(contact).then_some(contact.address)).collect()
     }
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use super::overlay::Overlay;
+use crate::contact::Contact;
 use crate::context::Context;
 use crate::event::Event;
 use crate::status::Role;
@@ -156,12 +157,26 @@ impl Membership {
         self.contacts.get(self.address).map_or(Duration::ZERO, |own| own.round_trip() / 2)
     }
 
+    fn suspect(&self) -> Option<SocketAddr> {
+        let mut parents = self.view.iter().flat_map(|view| &view.parents).copied();
+        parents.find(|&parent| self.contacts.get(parent).is_some_and(Contact::is_doubtful))
+    }
+
+    /// A member of a large city asks its head seldom while all is well.
+    fn spared_head(&self) -> Option<(SocketAddr, Duration)> {
+        let (head, view) = self.head().zip(self.view.as_ref())?;
+        let is_well = !self.is_leaving && !self.doubts_head() && self.suspect().is_none();
+        let may_rest = is_well && view.line.first() == Some(&head) && !view.parents.contains(&head);
+        Some((head, Duration::from_millis(view.rest_ms.filter(|_| may_rest)?.into())))
+    }
+
     fn report(&self, now: Time) -> MemberReport {
         let is_isolated = self.overlay().is_some_and(Overlay::is_isolated);
         MemberReport {
             machine: self.machine,
             lag_ms: if self.is_leaving || is_isolated { u8::MAX } else { self.lag.millis(now) },
             queue_ms: self.queue().as_millis().try_into().unwrap_or(u8::MAX),
+            suspect: self.suspect(),
             is_connected: self.overlay().is_some_and(Overlay::is_connected),
         }
     }
@@ -176,6 +191,7 @@ impl Membership {
         let spacings = overlay.city_spacings().iter().map(|it| Spacing::new(it.duration().mul_f32(stretch)));
         Some(CityView {
             term: *term,
+            rest_ms: roster.rest(place).map(|rest| rest.as_millis() as u16),
             parents: roster.parents(place),
             way: roster.way(place),
             spacings: spacings.collect(),

@@ -12,17 +12,24 @@
 //!
 //! Edges that share a machine need its frames to cross the network only once for each way. So just one team of them,
 //! the *hosts*, has places in that tree, and feeds the rest, the *guests*.
+//!
+//! The head's work must not grow with its city. So most members of a large one *rest* between their asks, and each
+//! watches its own parents. The head *summons* a member whose view has changed or whose child suspects it, and then
+//! expects an ask as soon as from any other.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::config::Tuning;
-use crate::timing::{LAG_ALLOWANCE, MEMBER_SILENT_AFTER, TICK};
+use crate::timing::{
+    ASK_IN_CITY, HEAD_ASKED_PER_MEMBER, HEAD_ASKED_WITHIN, LAG_ALLOWANCE, MEMBER_SILENT_AFTER, TICK,
+};
 use crate::wire::{LINE, MemberReport, WAYS, Way};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
@@ -34,8 +41,10 @@ pub(super) const HEAD: usize = 0;
 struct Entry {
     address: SocketAddr,
     report: MemberReport,
-    /// The review after which it last asked. Counting reviews excuses the head's own stalls.
-    heard_after: u32,
+    /// The review from which its silence counts. Counting reviews excuses the head's own stalls.
+    awaited_from: u64,
+    /// While it rests, the hash of what it was told. It is zero once it has been summoned.
+    told: Option<u64>,
 }
 
 pub(super) struct Roster {
@@ -46,7 +55,7 @@ pub(super) struct Roster {
     entries: Vec<Entry>,
     tree_len: usize,
     places: FxHashMap<SocketAddr, usize>,
-    reviews: u32,
+    reviews: u64,
     /// An edge that lags more is unfit to feed others.
     most_lag_ms: u8,
 }
@@ -68,7 +77,7 @@ impl Roster {
 
     /// Returns the member's place. A newcomer is a guest, or the last leaf.
     pub fn hear(&mut self, address: SocketAddr, report: MemberReport) -> Option<usize> {
-        let entry = Entry { address, report, heard_after: self.reviews };
+        let entry = Entry { address, report, awaited_from: self.reviews, told: None };
         if let Some(&place) = self.places.get(&address) {
             self.entries[place] = entry;
         } else if self.entries.len() < MAX_MEMBERS {
@@ -77,7 +86,45 @@ impl Roster {
             self.fill_hosts(report.machine);
         }
         debug_assert_eq!(self.places.len(), self.entries.len());
-        self.places.get(&address).copied()
+        if let Some(&suspect) = report.suspect.and_then(|suspect| self.places.get(&suspect)) {
+            self.entries[suspect].told.iter_mut().for_each(|told| *told = 0);
+        }
+        let place = *self.places.get(&address)?;
+        if let Some(rest) = self.rest(place) {
+            self.entries[place].told = Some(self.view_hash(place));
+            self.entries[place].awaited_from += rest.div_duration_f32(TICK) as u64;
+        }
+        Some(place)
+    }
+
+    /// How long the member may wait before it asks again, if longer than usual.
+    pub fn rest(&self, place: usize) -> Option<Duration> {
+        let rest = HEAD_ASKED_WITHIN.min(HEAD_ASKED_PER_MEMBER * self.entries.len() as u32);
+        (place >= SQUAD && rest > ASK_IN_CITY.interval).then_some(rest)
+    }
+
+    /// Of the parts of a view that a member must learn of at once.
+    fn view_hash(&self, place: usize) -> u64 {
+        FxBuildHasher.hash_one((self.parents(place), self.couriers(place), self.couriers(HEAD), place % WAYS))
+    }
+
+    /// A large list is gone through only at every few ticks.
+    fn is_review_due(&self) -> bool {
+        self.reviews.is_multiple_of((1 + self.entries.len() as u64 / 256).min(6))
+    }
+
+    /// The resting members that should ask now.
+    pub fn summon(&mut self) -> Vec<SocketAddr> {
+        let places = (0..self.entries.len()).take_while(|_| self.is_review_due());
+        let is_stale =
+            |&place: &usize| self.entries[place].told.is_some_and(|it| it != self.view_hash(place));
+        let stale = Vec::from_iter(places.filter(is_stale));
+        let summon = |place: usize| {
+            let entry = &mut self.entries[place];
+            (entry.told, entry.awaited_from) = (Some(0), entry.awaited_from.min(self.reviews));
+            entry.address
+        };
+        stale.into_iter().map(summon).collect()
     }
 
     /// The last leaf takes the place, so that nobody else's changes.
@@ -103,14 +150,18 @@ impl Roster {
 
     /// Drops silent members, and moves unfit ones to where nobody depends on them. It is called on every tick.
     pub fn review(&mut self) {
-        self.reviews = self.reviews.wrapping_add(1);
+        self.reviews += 1;
+        if !self.is_review_due() {
+            return;
+        }
         let mut lags_ms = Vec::from_iter(self.entries.iter().map(|entry| entry.report.lag_ms));
         let usual_ms = *lags_ms.select_nth_unstable((self.entries.len() - 1) / 3).1;
         let allowance_ms = LAG_ALLOWANCE.as_millis() as u8;
         self.most_lag_ms = usual_ms.saturating_mul(3).saturating_add(allowance_ms).min(u8::MAX - 1);
 
-        let is_silent =
-            |entry: &&Entry| TICK * self.reviews.wrapping_sub(entry.heard_after) > MEMBER_SILENT_AFTER;
+        let is_silent = |entry: &&Entry| {
+            TICK * self.reviews.saturating_sub(entry.awaited_from) as u32 > MEMBER_SILENT_AFTER
+        };
         for address in Vec::from_iter(self.entries.iter().filter(is_silent).map(|entry| entry.address)) {
             self.remove(address);
         }

@@ -42,8 +42,9 @@ impl Membership {
     }
 
     pub fn handle_welcome(&mut self, now: Time, from: SocketAddr, head: SocketAddr, cx: &mut Context) {
+        // From its own head, that is a summons.
         if self.head().is_some() {
-            return;
+            return self.contacts.ask_soon(from);
         }
         if head != self.address {
             return self.follow(now, head, HeadCause::Joined, cx);
@@ -130,6 +131,13 @@ impl Membership {
         }
         self.review_roster(now, cx);
         self.review_parents(now);
+        self.contacts.spared = self.spared_head();
+        if let Standing::Head { roster, .. } = &mut self.standing {
+            roster
+                .summon()
+                .into_iter()
+                .for_each(|to| cx.outbox.send(to, &Body::Welcome(self.address), network));
+        }
         if let Standing::Joining { next_try, dead_head } = &mut self.standing
             && *next_try <= now
         {

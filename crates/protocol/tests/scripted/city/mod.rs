@@ -2,6 +2,7 @@
 
 mod failures;
 mod hand_over;
+mod large;
 mod stalls;
 
 use std::net::SocketAddr;

@@ -1,0 +1,64 @@
+//! Receipts while servers die: `connected`, and a new process that ends the wait for the last.
+
+use larkspur_protocol::Receipt;
+
+use crate::network::{Net, NodeId, Ticket, ms, secs};
+
+fn two_cities() -> (Net, [NodeId; 3], [NodeId; 3]) {
+    let mut net = Net::new(3);
+    let (north, south) = (net.add_city("north"), net.add_city("south"));
+    south.iter().for_each(|&edge| (0..2).for_each(|intake| net.set_delay(edge, intake, ms(30))));
+    net.run(secs(10));
+    (net, north, south)
+}
+
+fn receipt(net: &Net, intake: NodeId, purge: Ticket) -> Receipt {
+    net[intake].intake().unwrap().receipt(net[intake].now(), net.outcome(purge).unwrap().unwrap(), None, 0)
+}
+
+#[test]
+fn a_dead_server_is_soon_out_of_touch_and_is_counted_as_pending_at_every_intake() {
+    let (mut net, _, [.., dead]) = two_cities();
+    net.crash(dead);
+    let purge = net.acknowledged_purge(0);
+    net.run(ms(400));
+    for intake in 0..3 {
+        let Receipt { done, connected, applied, pending, .. } = receipt(&net, intake, purge);
+        assert_eq!((done, connected, applied, pending), (false, true, 5, 1));
+    }
+}
+
+#[test]
+fn a_server_that_is_in_touch_is_waited_for_through_stalls_of_itself_and_its_intake() {
+    let (mut net, _, [.., starved]) = two_cities();
+    net.drop_if(move |packet| packet.to == starved && packet.carries_frames());
+    let purge = net.acknowledged_purge(0);
+    let is_waiting = |net: &Net| (0..3).all(|intake| !receipt(net, intake, purge).connected);
+    for (stalled, stall) in [(starved, ms(100)), (2, ms(400))] {
+        net[stalled].is_paused = true;
+        net.run_while(stall, is_waiting);
+        net[stalled].is_paused = false;
+        net.run_while(ms(400), is_waiting);
+    }
+    net.heal();
+    net.run_until(secs(2), |net| receipt(net, 0, purge).connected);
+}
+
+#[test]
+fn a_new_process_ends_the_wait_for_the_last_only_with_proof_and_only_for_its_own_edge() {
+    for prover in [None, Some(1), Some(2)] {
+        let (mut net, _, south) = two_cities();
+        let incarnation = net[south[2]].config.incarnation;
+        net.crash(south[2]);
+        let purge = net.acknowledged_purge(0);
+        // The new process asks another intake than the one that waits.
+        south.iter().for_each(|&edge| net.cut(edge, 2));
+        net.run(secs(1));
+        net.restart(south[2]);
+        if let Some(prover) = prover {
+            net[south[prover]].edge_mut().unwrap().succeed(incarnation);
+        }
+        let took = net.run_until(secs(10), |net| net.is_done(purge));
+        assert!(if prover == Some(2) { took < ms(500) } else { took > secs(7) }, "{prover:?}: {took:?}");
+    }
+}
