@@ -9,13 +9,10 @@ use crate::home::Homes;
 use crate::position::{PerIntake, Position, Positions};
 use crate::roster::Roster;
 use crate::span::{Span, SpanSet};
-use crate::timing::{BEAT, LONGEST_COMMIT_SPACING, MARKS_INTERVAL, nearest_beat};
+use crate::timing::{BEAT, MARKS_INTERVAL, PATIENT_ROUND_TRIP, nearest_beat};
 
 /// Past this the intake takes no frames, from publishers or peers, until its disk has caught up.
 const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
-/// A commit costs the same whatever it holds, so commits are this many to a round trip, which every
-/// acknowledgement takes anyway.
-const COMMITS_IN_A_ROUND_TRIP: u32 = 6;
 
 fn weight(frame: &Frame) -> usize {
     frame.payload.len() + size_of::<Frame>()
@@ -27,7 +24,8 @@ pub(super) struct Writer {
     unwritten_bytes: usize,
     /// The spans of the commit in progress.
     writing: Option<Vec<(u8, Span)>>,
-    spacing: Duration,
+    /// A commit costs the same whatever it holds, so where a majority is far there is one for each beat.
+    is_spaced: bool,
     next_commit: Time,
     /// As last handed to the disk.
     marks: Marks,
@@ -42,7 +40,7 @@ impl Writer {
             unwritten: Vec::new(),
             unwritten_bytes: 0,
             writing: None,
-            spacing: Duration::ZERO,
+            is_spaced: false,
             next_commit: now,
             synced_mileages: stored.marks.mileages,
             marks: stored.marks,
@@ -71,7 +69,7 @@ impl Writer {
     }
 
     pub fn pace(&mut self, majority_round_trip: Duration) {
-        self.spacing = (majority_round_trip / COMMITS_IN_A_ROUND_TRIP).min(LONGEST_COMMIT_SPACING);
+        self.is_spaced = majority_round_trip >= PATIENT_ROUND_TRIP;
     }
 
     pub fn due(&self) -> Time {
@@ -104,7 +102,7 @@ impl Writer {
         let frames = std::mem::replace(&mut self.unwritten, rest);
         self.writing = Some(frames.iter().map(|frame| (frame.stream, frame.span())).collect());
         self.unwritten_bytes = self.unwritten.iter().map(weight).sum();
-        self.next_commit = if self.spacing < BEAT { now } else { nearest_beat(now + self.spacing) };
+        self.next_commit = if self.is_spaced { nearest_beat(now + BEAT) } else { now };
         Some(Batch { frames, marks })
     }
 
@@ -163,6 +161,6 @@ mod tests {
 
     #[test]
     fn commits_are_spaced_only_where_a_majority_is_far_away() {
-        assert_eq!([1, 48, 300].map(commits), [1000, 125, 84]);
+        assert_eq!([1, 48, 300].map(commits), [1000, 250, 250]);
     }
 }

@@ -4,14 +4,14 @@ use super::catch_up::GAP_NEEDS_CATCH_UP_AFTER;
 use super::lease::PEER_CLOCK_RESOLUTION;
 use super::node::{BEAT, TICK};
 use super::overlay::LATE_AFTER;
-use super::replication::{LONGEST_COMMIT_SPACING, PENDING_TIMEOUT, REPORT_INTERVAL, SAVE_TIMEOUT};
+use super::replication::{PENDING_TIMEOUT, REPORT_INTERVAL, SAVE_TIMEOUT};
 use super::streams::{FRAME_FRESH_FOR, SHORT_HISTORY};
 use super::units::{fits, secs};
 
 // Whatever was pushed can be repaired, until catch-up takes over.
 fits!(FRAME_FRESH_FOR, GAP_NEEDS_CATCH_UP_AFTER => SHORT_HISTORY);
 // Under load every report holds a new vote.
-fits!(LONGEST_COMMIT_SPACING, BEAT => REPORT_INTERVAL);
+fits!(BEAT, BEAT => REPORT_INTERVAL);
 // Every request is settled within three seconds, and before its frames are written off.
 fits!(PENDING_TIMEOUT, SAVE_TIMEOUT, TICK, TICK => secs(3));
 fits!(PEER_CLOCK_RESOLUTION => REPORT_INTERVAL);

@@ -10,8 +10,6 @@ use super::units::{fits, ms, secs};
 pub(crate) const REPORT_INTERVAL: Duration = ms(25);
 /// The least time before a report that holds a new vote. Far below a frame's spacing, or votes would fall behind.
 pub(crate) const VOTE_SPACING: Duration = Duration::from_micros(250);
-/// Commits are spaced by a share of the round trip to a majority, up to this.
-pub(crate) const LONGEST_COMMIT_SPACING: Duration = ms(12);
 /// Beside a round trip this long, a wait for the receiver's beat is small.
 pub(crate) const PATIENT_ROUND_TRIP: Duration = BEAT.saturating_mul(4);
 /// How often the streams' clocks are saved when nothing else in the marks has changed.
