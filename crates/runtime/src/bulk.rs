@@ -20,8 +20,6 @@ use crate::socket::Lane;
 
 /// Beside a thread that never sleeps it gets a third of a core. Catch-up is promised on a full machine too.
 const NICENESS: i32 = 3;
-/// Longer than the usual time slice. From Linux 6.12 on, a thread with a shorter one may take the core as it wakes.
-const SLICE_NS: u64 = 8_000_000;
 
 /// A turn empties the socket, since what stayed there would be taken for lost. Only a flood has more batches.
 const BATCHES_IN_A_TURN: usize = 128;
@@ -54,16 +52,11 @@ struct Desk {
 
 /// Makes the calling thread give way to the node's others.
 fn lower_priority() {
-    // SAFETY: all zeroes is valid for these numbers.
-    let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
-    attributes.size = size_of_val(&attributes) as u32;
-    // A batch thread never takes a core from another when it wakes. One of the idle class would be starved.
-    attributes.sched_policy = libc::SCHED_BATCH as u32;
     // Linux keeps this for each thread, and lets any process raise its own.
-    attributes.sched_nice = rustix::process::nice(NICENESS).unwrap_or(NICENESS);
-    attributes.sched_runtime = SLICE_NS;
-    // SAFETY: the kernel only reads the attributes.
-    _ = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) };
+    _ = rustix::process::nice(NICENESS);
+    // A batch thread never takes a core from another when it wakes. One of the idle class would be starved.
+    // SAFETY: the kernel only reads the parameters, for which all zeroes is valid.
+    _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
 
 impl BulkThread {
