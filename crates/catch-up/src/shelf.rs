@@ -19,7 +19,7 @@ pub(crate) const MEMORY_BYTES: usize = 16 << 20;
 const SPOOL_BYTES: u64 = 1 << 30;
 const SPOOL_CHUNKS: usize = 8192;
 /// No further read of a disk begins while so many are under way.
-const MOST_READS: usize = 16;
+pub(crate) const MOST_READS: usize = 16;
 
 /// What an edge asks of its spool: a scratch file for the chunks that it passes on. Jobs are done in order. Any write
 /// may fail or be left out, since what is read back is checked.

@@ -16,7 +16,7 @@ use crate::messages::{Ask, MOST_COPIES, Message, Neighbours, Offer, SPANS_IN_A_M
 use crate::peers::{Mask, Peers, Tier, slots};
 use crate::rank::hash;
 use crate::relays::Relays;
-use crate::shelf::{MEMORY_BYTES, Shelf, SpoolJob};
+use crate::shelf::{MEMORY_BYTES, MOST_READS, Shelf, SpoolJob};
 use crate::spans::PackedSpans;
 use crate::timing::{
     ALL_READ_WITHIN, ASK_INTERVAL, CHUNKS_KEPT_FOR, CITY_STALLED_AFTER, PLAN_INTERVAL, RARE_ASK_INTERVAL,
@@ -276,8 +276,6 @@ impl Swarm {
             }
             Message::Fetch(fetch) => {
                 self.last_used = Some(came);
-                // A read of the disk can begin while the request waits its turn.
-                self.shelf.find(fetch.name, &self.view);
                 self.uploads.handle_fetch(came, from, *fetch);
             }
             Message::Piece(header) => {
@@ -385,6 +383,10 @@ impl Swarm {
                 |to, _, piece, bytes| outlet.send(to, Message::Piece(piece), bytes),
             );
             if let Break(sending_due) = step {
+                // Reads of the disk can begin while their requests wait their turns.
+                self.uploads
+                    .next_names(4 * MOST_READS)
+                    .for_each(|&name| _ = self.shelf.find(name, &self.view));
                 return sending_due.min(reading_due);
             }
         }

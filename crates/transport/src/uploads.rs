@@ -63,6 +63,12 @@ impl<Name> Uploads<Name> {
         }
     }
 
+    /// The names of about so many requests, whose turns are next.
+    pub fn next_names(&self, count: usize) -> impl Iterator<Item = &Name> {
+        let each = count.div_ceil(self.readers.len().max(1));
+        self.readers.iter().flat_map(move |(_, requests)| requests.iter().take(each)).map(|(_, it)| &it.name)
+    }
+
     /// The push shares the link, and comes first. It can slow the uploads, but not stop them.
     pub fn make_way(&mut self, pushed_bytes_per_s: u64) {
         let left = self.most_bytes_per_s.saturating_sub(pushed_bytes_per_s);
