@@ -60,6 +60,8 @@ pub struct Neighbours {
     /// The members that read from the feeders. Only they are told of each other.
     pub seeders: Vec<SocketAddr>,
     pub logs: PerIntake<Log>,
+    /// For a seeder: feeders of cities nearby, from which it may fetch what its own have yet to begin.
+    pub region: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

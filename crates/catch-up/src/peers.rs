@@ -11,7 +11,7 @@ use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 
 use crate::messages::{Log, MOST_COPIES, Neighbours};
-use crate::rank::hash;
+use crate::rank::{hash, mix};
 use crate::timing::{
     ASK_INTERVAL, LEAST_HEAD_START, LONGEST_ROUND_TRIP, RARE_ASK_INTERVAL, REGION_ROUND_TRIP, SLOW_AFTER,
     SPARING_ASK_INTERVAL,
@@ -23,6 +23,7 @@ pub(crate) type Mask = u128;
 
 /// A region with more takes more than one copy from the logs.
 const MOST_IN_A_REGION: usize = 64;
+const SITES_FOR_A_SEEDER: usize = 6;
 /// So many of the remaining sites are asked for a chunk that no log has.
 const MOST_FAR_SITES: usize = 24;
 /// A reader fetches from so many at once on its host, in its city, in its region, and beyond.
@@ -185,6 +186,14 @@ impl Peers {
         around.intakes.iter().map(log).collect()
     }
 
+    /// A few of these peers in other cities. Each seeder gets its own, and the same from both feeders.
+    pub fn region_for(&self, seeder: SocketAddr, among: Mask) -> Vec<SocketAddr> {
+        let mut region =
+            Vec::from_iter(slots(among).map(|slot| self.get(slot)).filter(|it| it.tier == Tier::Region));
+        region.sort_by_key(|peer| mix(peer.hash ^ hash(seeder)));
+        region.iter().take(SITES_FOR_A_SEEDER).map(|peer| peer.address).collect()
+    }
+
     fn known_round_trip(&self, address: SocketAddr) -> Duration {
         self.round_trips.get(&address).map_or(LONGEST_ROUND_TRIP, |&it| it.min(LONGEST_ROUND_TRIP))
     }
@@ -293,6 +302,7 @@ impl Peers {
         all.extend(neighbours.host.iter().map(in_city(Tier::Host)));
         all.extend(neighbours.seeders.iter().chain(&neighbours.city).map(in_city(Tier::City)));
         all.extend(region.iter().copied().map(site(Tier::Region)));
+        all.extend(neighbours.region.iter().map(|&address| (address, Tier::Region, REGION_ROUND_TRIP)));
         all.extend(far.iter().copied().take(MOST_FAR_SITES).map(site(Tier::Far)));
         all
     }
@@ -441,6 +451,7 @@ impl Peers {
         match peer.tier {
             Tier::Feeder if self.duty == Duty::Member => RARE_ASK_INTERVAL,
             Tier::FeederOnHost | Tier::Feeder if self.duty < Duty::Feeder => SPARING_ASK_INTERVAL,
+            Tier::Region if self.duty < Duty::Feeder => 2 * SPARING_ASK_INTERVAL,
             Tier::Log => SPARING_ASK_INTERVAL,
             _ if peer.is_silent(now) => RARE_ASK_INTERVAL / 2,
             _ => ASK_INTERVAL.max(round_trip),

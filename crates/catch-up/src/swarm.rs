@@ -26,6 +26,9 @@ use crate::tracker::Tracker;
 use crate::view::View;
 use crate::wants::{Account, MOST_WANTS, Outlook, Wants};
 
+/// Two feeders fill a slower link by themselves, however busy they are. More readers would only lengthen its queue.
+const AMPLE_BYTES_PER_S: u64 = 15_000_000;
+
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub address: SocketAddr,
@@ -289,7 +292,10 @@ impl Swarm {
         if ask.wants_neighbours && self.view.around.sites.is_some() {
             self.tracker.hear(now, from);
             let logs = self.peers.logs(&self.view.around);
-            let neighbours = Neighbours { logs, ..self.tracker.neighbours(from, false) };
+            let mut neighbours = Neighbours { logs, ..self.tracker.neighbours(from, false) };
+            if !neighbours.seeders.is_empty() && self.downloads.link_bytes_per_s() > Some(AMPLE_BYTES_PER_S) {
+                neighbours.region = self.peers.region_for(from, self.wants.useful);
+            }
             outlet.send(from, Message::Neighbours(Box::new(neighbours)), &[]);
         }
         if let Some(relays) = ask.relays {

@@ -132,3 +132,14 @@ fn about_one_copy_enters_a_starved_host() {
     });
     assert!(copies.iter().all(|&copies| copies < 1.5), "{copies:?}");
 }
+
+#[test]
+fn a_city_does_not_wait_for_feeders_that_seldom_get_a_core() {
+    let [usual, starved] = [1, 200].map(|turn_ms| {
+        let mut region = Region::new(3, 5, 2);
+        let on_feeders_hosts = [2, 3, 4, 5];
+        on_feeders_hosts.into_iter().for_each(|node| region.nodes[node].turn_ms = turn_ms);
+        region.run(&on_feeders_hosts)
+    });
+    assert!(starved < usual + Duration::from_secs(4), "{starved:?} against {usual:?}");
+}

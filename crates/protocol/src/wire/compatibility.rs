@@ -321,8 +321,13 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let bundles = [("chunk_piece", Body::CatchUp(catch_up::Message::Piece(piece)), frame)];
     let logs = [Log { address: address(0), round_trip_ms: 80 }].into_iter().collect();
     let spans = || PackedSpans::new([(1, SPAN)]);
-    let neighbours =
-        Neighbours { host: vec![address(2)], city: vec![address(3)], seeders: vec![address(4)], logs };
+    let neighbours = Neighbours {
+        host: vec![address(2)],
+        city: vec![address(3)],
+        seeders: vec![address(4)],
+        logs,
+        region: vec![address(5)],
+    };
     let chunk_ask = catch_up::Ask {
         wanted: spans(),
         sent: Time::ZERO,

@@ -76,6 +76,7 @@ fn remark(random: &mut Rng) -> Vec<u8> {
             Message::Neighbours(Box::new(Neighbours {
                 host: nodes.clone(),
                 city: nodes.clone(),
+                region: nodes.clone(),
                 seeders: nodes,
                 logs,
             }))
