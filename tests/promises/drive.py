@@ -34,6 +34,8 @@ async def local_cluster(args: argparse.Namespace, origin_url: str) -> AsyncItera
     options += ["--dir", str(folder), "--origin", origin_url]
     options += ["--cache", args.cache] if args.cache else []
     options += ["--shield", args.shield] if args.shield else []
+    # With so little memory, many reads come from the disk.
+    options += ["--disk-mib", "256", "--memory-mib", "4"] if args.disk else []
     with (args.dir / "up.log").open("w") as log:
         up = await asyncio.create_subprocess_exec(
             args.binary, "up", *options, stdout=asyncio.subprocess.PIPE, stderr=log
@@ -183,6 +185,7 @@ def main() -> None:
     local = parser.add_argument_group("with --binary")
     local.add_argument("--cache", choices=["varnish", "nginx", "mixed"], help="in place of the built-in one")
     local.add_argument("--shield", metavar="CITIES", help="whose edges all others fetch through")
+    local.add_argument("--disk", action="store_true", help="give the built-in edges disks")
     local.add_argument("--servers", type=int, default=18)
     local.add_argument(
         "--topics", nargs="*", choices=TOPICS, default=TOPICS, help="load besides reads and purges"

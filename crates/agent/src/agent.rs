@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use larkspur_gate::Gate;
+use larkspur_gate::{Gate, Quota};
 use larkspur_keys::Fingerprinter;
 use larkspur_protocol::Edge;
 use larkspur_runtime::{Clock, FreezeWatch, Protocol, Seams};
@@ -92,9 +92,10 @@ impl Agent {
 
     /// Rebuilds the gate from this checkpoint and saves it there, so that stamps outlive the process as bytes. Call it
     /// before the gate is used. The node's clock must be the machine's.
-    pub fn keep_gate(&mut self, checkpoint: PathBuf) {
+    pub fn keep_gate(&mut self, checkpoint: PathBuf, quota: Quota) {
         let network = digest(&self.guard().fingerprinter, &[]);
-        let layout = Layout { quota: default_quota(), network, former_network: network };
+        let layout = Layout { quota, network, former_network: network };
+        self.gate.tables().set_quota(quota);
         self.kept = Some((Arc::new(KeptGate::restore(self.gate.clone(), &checkpoint, layout)), checkpoint));
     }
 

@@ -12,7 +12,8 @@ pub fn answer(node: &Node, look: Option<Look>) {
     let (own, keys) = (node.name.clone(), node.keys.clone());
     node.questions.answer_with(move |question| {
         let (own, look, enrolled_as) = (own.clone(), look.clone(), keys.borrow().node.enrolled_as.clone());
-        async move {
+        // The cache may have to read its disk.
+        let answer = tokio::task::spawn_blocking(move || {
             let answer = serde_json::from_slice(&question).and_then(|Inquiry { page, name }| {
                 let is_meant = name.is_none_or(|name| {
                     enrolled_as.iter().chain([&own]).any(|mine| name.eq_ignore_ascii_case(mine))
@@ -21,6 +22,7 @@ pub fn answer(node: &Node, look: Option<Look>) {
                 serde_json::to_vec(&view)
             });
             answer.unwrap_or_default()
-        }
+        });
+        async { answer.await.unwrap_or_default() }
     });
 }

@@ -9,7 +9,8 @@ use larkspur_keys::Fingerprinter;
 use larkspur_protocol::{Bookmark, Dates, FrameRef};
 use larkspur_publishers::Publishers;
 use larkspur_shm::{Checkpoints, Commit, Layout, Saved};
-use larkspur_types::Time;
+use larkspur_tier::Holdings;
+use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
 
 use crate::checkpoints::Keeper;
@@ -48,6 +49,9 @@ impl KeptGate {
 
 impl Sink for KeptGate {
     fn apply(&self, frame: &FrameRef<'_>, dates: Dates) {
+        if frame.skipped > 0 {
+            self.gate.apply([Purge::new(Holdings::WRITTEN_OFF, true)], dates.heard_by);
+        }
         Sink::apply(&self.gate, frame, dates);
     }
 

@@ -34,5 +34,5 @@ pub async fn admit(
             }
         }
     }
-    Ok(Child::new(demand, proxy.holdings.written_off(), request))
+    Ok(Child::new(demand, proxy.holdings.written_off(), request, &proxy.fingerprinter))
 }

@@ -23,7 +23,7 @@ use crate::shields::PassedOver;
 /// It holds no copy while it waits, since nothing would count one that was evicted meanwhile.
 #[derive(Clone, Copy)]
 pub struct Asker<'a> {
-    pub proxy: &'a Proxy,
+    pub proxy: &'a Arc<Proxy>,
     pub read: &'a Read,
     pub flight: &'a Flight,
 }
@@ -132,10 +132,13 @@ impl Asker<'_> {
         let Self { proxy, read, .. } = self;
         // A child's request goes no further than the origin, so no request can go round a circle of shields.
         let reply = if read.child.is_some() || proxy.shields.is_empty() {
-            self.ask_origin(headers).await?
+            self.ask_origin(headers).await
         } else {
-            Box::pin(self.ask_shield_or_origin(headers)).await?
+            Box::pin(self.ask_shield_or_origin(headers)).await
         };
+        // What the reply renews or replaces may have been evicted meanwhile.
+        proxy.recall(read).await;
+        let reply = reply?;
         if freshness::is_failure(reply.status) && proxy.fallback(read, proxy.clock.now()).is_some() {
             reply.discard();
             Err(Failure::BadReply)
@@ -193,7 +196,7 @@ impl Asker<'_> {
         let is_outdated = |held: &Arc<Object>| {
             held.stamp.check(proxy.clock.now()) != Verdict::Revalidate(Doubt::Unconfirmed)
         };
-        let last_had = proxy.held(read).filter(is_outdated).map(|held| held.stamp.began());
+        let last_had = proxy.held(read).filter(is_outdated).map(|held| held.dated);
         let last_had = last_had.max(proxy.shields.detours.last(read.page()));
         Terms {
             owners: vec![read.publisher.everything()],

@@ -8,7 +8,7 @@ use http::header::{AGE, DATE, EXPIRES, TE, TRAILER};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode, Version};
 use larkspur_gate::validators::Trust;
-use larkspur_keys::PublisherKeys;
+use larkspur_keys::{Fingerprinter, PublisherKeys};
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_tier::{Demand, LABEL_HEADER, Label, Provenance};
 use larkspur_types::Time;
@@ -43,13 +43,18 @@ pub fn sparing_origin(mut refusal: Response) -> Response {
 
 impl Child {
     /// It leaves the request's headers as the origin is to get them.
-    pub fn new(demand: Demand, written_off: Time, request: &mut Parts) -> Self {
+    pub fn new(
+        demand: Demand,
+        written_off: Time,
+        request: &mut Parts,
+        fingerprinter: &Fingerprinter,
+    ) -> Self {
         let is_http_10 = demand.terms().is_http_10 || request.version == Version::HTTP_10;
         let (version, request) =
             (if is_http_10 { Version::HTTP_10 } else { Version::HTTP_11 }, &mut request.headers);
         let reads_trailers = fields::has_member(request, &TE, "trailers");
         fields::remove_hop_by_hop(request, |_| false);
-        let partition = Partition::of(demand.terms().cache_key, version, request);
+        let partition = Partition::of(demand.terms().cache_key, version, request, fingerprinter);
         Self { demand, partition, version, written_off, reads_trailers }
     }
 

@@ -9,6 +9,8 @@ use larkspur_runtime::Seams;
 use larkspur_service::{Admin, Config, TlsFiles, workers};
 use tokio::runtime::Handle;
 
+use crate::disk::Disk;
+use crate::shares::Shares;
 use crate::{Proxy, Settings};
 
 /// Runs an edge until SIGINT or SIGTERM.
@@ -26,6 +28,9 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
         ports.push((workers::listen(address, &workers).context("for `plain_listen`")?, None));
     }
 
+    if let Some(data) = settings.data.as_ref().filter(|_| settings.disk_mib > 0) {
+        agent.keep_gate(data.join("checkpoint"), Shares::of(settings.memory_mib).disk_gate);
+    }
     let proxy = Proxy::new(settings, agent.guard())?;
     proxy.register(agent.registry());
     let seen = Arc::clone(&proxy);
@@ -45,5 +50,6 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     try_join_all(serving).await?;
     // Only now may receipts stop waiting for this edge: until here it could still serve a copy.
     agent.leave().await;
+    proxy.store.disk.clone().into_iter().for_each(Disk::close);
     Ok(())
 }

@@ -5,17 +5,20 @@ use std::time::Duration;
 use http::header::{ETAG, LAST_MODIFIED};
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_keys::{Host, Tag};
+use larkspur_publishers::Site;
 use larkspur_service::inquiry::{CopyState, CopyView, Holding, Page};
 use larkspur_types::Time;
 
-use crate::Proxy;
-use crate::cache::Object;
-use crate::read::store_key;
+use crate::cache::{Object, Objects};
+use crate::read::{origin_uri, store_key};
+use crate::rules::partition::Partition;
+use crate::{Proxy, disk};
 
 const MAX_TAG_BYTES: usize = 4 << 10;
 const MAX_VALIDATOR_BYTES: usize = 200;
 
 impl Proxy {
+    /// With a disk, it blocks.
     pub fn look(&self, page @ Page { authority, target, .. }: &Page) -> Holding {
         let publishers = self.publishers.current();
         let Some(site) = Host::parse(authority).ok().and_then(|host| page.site(&publishers, host.as_str()))
@@ -28,10 +31,11 @@ impl Proxy {
             spellings(authority).flat_map(|it| ways.map(|way| (it.clone(), way)))
         {
             let key = store_key(spelling.as_bytes(), is_https, is_authorised, site, target);
-            let own = self.store.peek(&key).map(|resource| (resource, false));
-            let childrens = self.store.peek_partitions(&key).into_iter().map(|resource| (resource, true));
-            for (resource, is_childs) in own.into_iter().chain(childrens) {
-                for object in resource.objects() {
+            let stem = [&key, Partition::MARK.as_bytes()].concat();
+            let own = (&key[..], Vec::from_iter(self.store.peek(&key)), false);
+            for (key, resources, is_childs) in [own, (&stem, self.store.peek_partitions(&stem), true)] {
+                let on_disk = resources.is_empty().then(|| self.look_on_disk(key, site)).flatten();
+                for object in resources.iter().flat_map(|it| it.objects()).chain(on_disk.iter().flatten()) {
                     let mut variant = vec![
                         if is_childs {
                             "children"
@@ -50,6 +54,12 @@ impl Proxy {
             }
         }
         Holding::Copies(copies)
+    }
+
+    fn look_on_disk(&self, key: &[u8], Site { publisher, .. }: Site<'_>) -> Option<Objects> {
+        let (disk, origin) = (self.store.disk.as_ref()?, origin_uri(&publisher.origin, "/")?);
+        let name = disk::name(key, &self.fingerprinter.publisher(&publisher.id), &origin);
+        tokio::runtime::Handle::current().block_on(disk.look(name))
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use http::header::{AGE, CONTENT_LENGTH, RANGE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
-use larkspur_tier::marks;
+use larkspur_tier::{Holdings, marks};
 use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -129,6 +129,9 @@ impl Job {
             Some((held, _)) => keys.extend(held.stamp.keys()),
             None => keys.extend(self.read.child.iter().flat_map(|child| &child.demand.terms().keys)),
         }
+        keys.extend(
+            (self.read.child.is_some() && self.proxy.store.disk.is_some()).then_some(Holdings::WRITTEN_OFF),
+        );
         keys.sort_unstable();
         keys.dedup();
         (keys.len() <= MAX_KEYS).then_some(keys)
@@ -185,7 +188,7 @@ impl Job {
         }
         // The 304 added a tag that was purged. The old copy lacks it, and would be renewed in vain for ever.
         if let Some(held) = renewed.filter(|held| held.stamp.may_store() && !stamp.may_store()) {
-            proxy.store.remove(&read.key, held);
+            proxy.store.remove(read, held);
         }
         let hidden = fields::take_hidden(&mut reply.headers);
         if let Some(length) = reply.length.filter(|_| reply.status != StatusCode::NO_CONTENT) {
@@ -194,8 +197,9 @@ impl Job {
         let new_fill = partial.map(|partial| Fill::new(partial, reply.has_late_headers));
         let fill = new_fill.clone().or_else(|| renewed?.fill.upgrade());
         let object = Arc::new(Object {
+            dated: stamp.began(),
             stamp,
-            held_by_shield: reply.shields_copy.as_ref().map_or(Duration::ZERO, |copy| copy.held),
+            held_before: reply.shields_copy.as_ref().map_or(Duration::ZERO, |copy| copy.held),
             trust: trust.min(own_trust),
             freshness: storable.freshness,
             variant,
@@ -205,7 +209,7 @@ impl Job {
             body: renewed.map_or_else(Arc::default, |held| Arc::clone(&held.body)),
             fill: fill.as_ref().map_or_else(Weak::new, Arc::downgrade),
         });
-        let stored = object.stamp.may_store() && proxy.store.insert(&read.key, &read.headers, &object);
+        let stored = object.stamp.may_store() && proxy.store.insert(read, &object);
         if !stored {
             let is_failure = freshness::is_failure(reply.status);
             proxy.metrics.unstored(if is_failure { Unstored::Rules } else { Unstored::Overtaken }).inc();
@@ -213,7 +217,7 @@ impl Job {
         if read.child.is_some() {
             reply.headers.extend(hidden);
         } else if reply.shields_copy.is_some() {
-            reply.headers.insert(AGE, object.freshness.age(object.held_by_shield).into());
+            reply.headers.insert(AGE, object.freshness.age(object.held_before).into());
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
@@ -245,7 +249,7 @@ impl Job {
                 return (Outcome::Void, None);
             }
             if is_marked {
-                proxy.store.mark_unshared(&read.key, Unshared { until, stamp, had_credentials });
+                proxy.store.mark_unshared(read, Unshared { until, stamp, had_credentials });
             }
         }
         // Reading up to the wanted part of a huge body could take minutes.
@@ -273,7 +277,9 @@ impl Job {
     fn drop_superseded(&self) {
         let Self { proxy, read, flight, .. } = self;
         if let Some(held) = proxy.held(read).filter(|held| held.stamp.began() <= flight.fetch().began()) {
-            proxy.store.remove(&read.key, &held);
+            proxy.store.remove(read, &held);
+        } else if proxy.store.disk.is_some() && proxy.store.peek(&read.key).is_none() {
+            proxy.store.reweigh(read);
         }
     }
 
@@ -289,19 +295,21 @@ impl Job {
 
 async fn receive(proxy: &Proxy, read: &Read, arriving: Arriving) {
     let Arriving { object, fill, mut source, stored } = arriving;
+    // Once the body is whole, it is served as a hit.
+    proxy.outlast_crash(read).await;
     let filled = fill.collect(&mut source, || stored && !object.stamp.is_dead()).await;
     let _ =
         object.body.set(if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None });
     match filled {
-        Filled::Complete(_) => proxy.store.reweigh(&read.key),
-        Filled::Broken => proxy.store.restore_displaced(&read.key, &object),
+        Filled::Complete(_) => proxy.store.reweigh(read),
+        Filled::Broken => proxy.store.restore_displaced(read, &object),
         Filled::LateHeaders => {
             proxy.metrics.unstored(Unstored::Tags).inc();
-            proxy.store.reweigh(&read.key);
+            proxy.store.reweigh(read);
         }
         Filled::Overflowed(chunk) => {
             proxy.metrics.unstored(Unstored::Size).inc();
-            proxy.store.reweigh(&read.key);
+            proxy.store.reweigh(read);
             fill.relay(chunk, source).await;
         }
     }

@@ -44,6 +44,15 @@ impl Proxy {
             figure("cache_refused", "Requests refused as invalid", Count(counts.refused.get())),
             figure("cache_urls", "URLs held", Level(self.store.urls() as u64)),
             figure("cache_bytes", "Memory counted for copies", Level(self.store.bytes() as u64)),
+            figure("disk_reads", "URLs read from the disk", Count(counts.disk.reads.get())),
+            figure("disk_writes", "URLs written to the disk", Count(counts.disk.writes.get())),
+            figure("disk_written_bytes", "Bytes of those", Count(counts.disk.written_bytes.get())),
+            figure("disk_skipped", "Writes that the disk was too busy for", Count(counts.disk.skipped.get())),
+            figure(
+                "disk_errors",
+                "Failed, damaged or late reads and writes",
+                Count(counts.disk.errors.get()),
+            ),
             figure(
                 "reader_connections",
                 "Open connections from readers",

@@ -1,6 +1,6 @@
 //! The built-in edge: a caching reverse proxy that obeys purges.
 //!
-//! `rules` is HTTP caching with no state, `cache` holds copies, and every decision about purges is the gate's.
+//! `rules` is HTTP caching with no state, `cache` and `disk` hold copies, and every decision about purges is the gate's.
 
 mod admission;
 mod ask;
@@ -9,6 +9,7 @@ mod cache;
 mod children;
 mod daemon;
 mod detours;
+mod disk;
 mod explain;
 mod fetch;
 mod figures;

@@ -2,6 +2,7 @@
 
 use prometheus_client::metrics::counter::Counter;
 
+use crate::disk::DiskCounts;
 use crate::reply::Reason;
 use crate::shields::PASSED_OVER_NAMES;
 
@@ -19,6 +20,7 @@ pub const UNSTORED_NAMES: [&str; 4] = ["http_rules", "size", "tags", "overtaken"
 #[derive(Default)]
 pub struct Metrics {
     pub hits: Counter,
+    pub disk: DiskCounts,
     pub stale: Counter,
     pub collapsed: Counter,
     pub refused: Counter,

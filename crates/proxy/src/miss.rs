@@ -53,8 +53,9 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
     let reader = proxy.gate.reader(came);
     let mut miss =
         Miss { proxy, read, reader, came, reason: None, place: None, variant: None, saw_failure: false };
+    let mut recalled = miss.proxy.recall(&miss.read).await;
     loop {
-        let response = match miss.next_step() {
+        let response = match miss.next_step(recalled.take()) {
             Step::Answer(response) => Some(response),
             Step::Gather(time) => {
                 sleep(time).await;
@@ -64,6 +65,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
             Step::Lead(flight, own) => miss.follow(&flight, Some(own)).await,
         };
         if let Some(response) = response {
+            miss.proxy.outlast_crash(&miss.read).await;
             return response;
         }
     }
@@ -94,12 +96,12 @@ impl Miss {
         }
     }
 
-    fn next_step(&mut self) -> Step {
+    fn next_step(&mut self, recalled: Option<Arc<Resource>>) -> Step {
         let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
         // A fetch stores its copy before it leaves this table, so a look under the lock finds one or the other.
         let mut flights = proxy.flights.lock();
         let now = proxy.clock.now();
-        let resource = proxy.store.get(&read.key).unwrap_or_default();
+        let resource = proxy.store.peek(&read.key).or(recalled).unwrap_or_default();
         let held = resource.select(&read.headers).filter(|held| read.allows_body(held));
         if self.place.is_none() {
             self.place = proxy.waiting.admit(&read);

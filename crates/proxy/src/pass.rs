@@ -43,7 +43,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
     match proxy.origins.send(&read, read.method.clone(), headers, body).await {
         Ok(mut reply) => {
             if !read.method.is_safe() && reply.status.as_u16() < 400 {
-                invalidate(&proxy, &read, &reply.headers);
+                invalidate(&proxy, &read, &reply.headers).await;
             }
             // A cache in front may keep what was passed, and no purge of these tags could reach that copy.
             if fields::take_hidden(&mut reply.headers).keys().any(|name| Tag::is_header(name.as_str())) {
@@ -65,16 +65,19 @@ fn fail(failure: Failure) -> Response {
 
 /// RFC 9111, section 4.4. It reaches this edge alone, since a reader must not be able to purge the world. This edge's
 /// next fetch takes no earlier copy from a shield either.
-fn invalidate(proxy: &Proxy, read: &Read, reply: &HeaderMap) {
+async fn invalidate(proxy: &Proxy, read: &Read, reply: &HeaderMap) {
     let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
     let base = url::Url::parse(&format!("http://{}{target}", read.url.host())).ok();
     let named = [LOCATION, CONTENT_LOCATION].into_iter().filter_map(|name| {
         let location = base.as_ref()?.join(&String::from_utf8_lossy(reply.get(name)?.as_bytes())).ok()?;
         Url::parse(location.as_str()).ok().filter(|url| url.host() == read.url.host())
     });
-    let purges: Vec<_> =
-        named.chain([read.url.clone()]).map(|url| Purge::new(read.publisher.url(&url), false)).collect();
+    let keys: Vec<_> = named.chain([read.url.clone()]).map(|url| read.publisher.url(&url)).collect();
     let now = proxy.clock.now();
-    purges.iter().for_each(|purge| proxy.shields.detours.note(purge.fingerprint(), now));
-    proxy.gate.apply(purges, now);
+    keys.iter().for_each(|&key| proxy.shields.detours.note(key, now));
+    proxy.gate.apply(keys.iter().map(|&key| Purge::new(key, false)), now);
+    if let Some(disk) = &proxy.store.disk {
+        keys.iter().for_each(|&key| disk.journal.note(key));
+        disk.journal.synced(|| keys).await;
+    }
 }

@@ -62,12 +62,12 @@ pub fn store_key(
     site: Site<'_>,
     target: &str,
 ) -> SmallVec<[u8; 256]> {
-    let mut key = SmallVec::from_slice(authority);
-    key.make_ascii_lowercase();
+    // A read that came under a former table may fetch again after the cache has been emptied.
+    let mut key = SmallVec::from_slice(&site.lineage.to_le_bytes());
+    key.extend_from_slice(authority);
+    key[size_of::<u64>()..].make_ascii_lowercase();
     key.extend_from_slice(&[b'\n', u8::from(is_https), u8::from(is_authorised)]);
     key.extend_from_slice(&site.generation.to_le_bytes());
-    // A read that came under a former table may fetch again after the cache has been emptied.
-    key.extend_from_slice(&site.lineage.to_le_bytes());
     key.extend_from_slice(target.as_bytes());
     key
 }
@@ -116,6 +116,10 @@ impl Read {
     /// The key of its URL.
     pub fn page(&self) -> Fingerprint {
         self.publisher.url(&self.url)
+    }
+
+    pub fn disk_name(&self) -> Key {
+        crate::disk::name(&self.key, &self.publisher, &self.origin_uri)
     }
 
     /// Whether it may have the copy's body. Any reader but a child has the very URL that the copy was fetched for.

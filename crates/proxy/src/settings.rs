@@ -36,8 +36,15 @@ pub struct Settings {
     /// A PEM file of authorities to trust for origins, besides the system's.
     pub origin_ca: Option<PathBuf>,
     pub tls: Option<TlsFiles>,
-    /// Where it remembers the addresses of intakes that have moved, and the packet key. Copies are only in memory.
+    /// Where it remembers the addresses of intakes that have moved, and the packet key.
     pub data: Option<PathBuf>,
+    /// For copies on disk, which outlive the process. With zero there are none, because only the operator knows what
+    /// room and wear a disk can spare. Set it on a shield, and wherever the pages outgrow memory. `journal/the-edges-disk.md`
+    /// has what it gains.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub disk_mib: u64,
+    /// The folder for those copies, if not `data`.
+    pub disk: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +70,8 @@ impl Default for Settings {
             listen: (Ipv4Addr::LOCALHOST, 8080).into(),
             plain_listen: None,
             data: None,
+            disk_mib: 0,
+            disk: None,
             trusted_proxies: Vec::new(),
             purge_intakes: Vec::new(),
             shields: Vec::new(),
@@ -85,6 +94,16 @@ impl RoleSettings for Settings {
 
     fn resolve(&mut self, folder: &Path) -> Result<()> {
         self.data = self.data.as_ref().map(|data| folder.join(data));
+        self.disk = self.disk.as_ref().map(|disk| folder.join(disk));
+        ensure!(self.disk_mib < 1 << 24, "`disk_mib` must be under 16777216");
+        ensure!(
+            self.disk_mib == 0 || self.data.is_some(),
+            "`disk_mib` needs `data`, a folder for what it knows of purges"
+        );
+        ensure!(
+            self.disk_mib > 0 || self.disk.is_none(),
+            "`disk` needs `disk_mib`, the room that copies may take"
+        );
         ensure!((1..=1 << 24).contains(&self.memory_mib), "`memory_mib` must be from 1 to 16777216");
         ensure!(
             (1..=3_600_000).contains(&self.origin_timeout_ms),
@@ -105,6 +124,10 @@ impl RoleSettings for Settings {
         }
         Ok(())
     }
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {

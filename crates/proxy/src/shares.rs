@@ -1,5 +1,6 @@
 //! How `memory_mib` and the limit on open files are divided.
 
+use larkspur_gate::Quota;
 use rustix::process::{Resource, getrlimit};
 
 /// With less, the process itself would leave no room for work.
@@ -22,6 +23,10 @@ pub struct Shares {
     pub fetches: usize,
     pub idle_origin_connections: usize,
     pub wide_buffers: usize,
+    /// For records that wait to be written, and as much for those being read.
+    pub disk_transfers: usize,
+    /// With a disk, the gate answers for more copies than memory has.
+    pub disk_gate: Quota,
     pub reader_files: usize,
     pub fetch_files: usize,
     pub idle_origin_files: usize,
@@ -36,7 +41,7 @@ impl Shares {
     fn within(memory_mib: usize, files: usize) -> Self {
         let origin_files = files / 2 - SPARE_FILES.min(files / 4);
         let cache = memory_mib << 20;
-        let process = cache.max(LEAST_PROCESS_BYTES);
+        let (process, most) = (cache.max(LEAST_PROCESS_BYTES), Quota::default());
         Self {
             process,
             copies: cache / 4 * 3,
@@ -48,6 +53,11 @@ impl Shares {
             fetches: process / 2,
             idle_origin_connections: process / 4,
             wide_buffers: process / 8,
+            disk_transfers: cache / 8,
+            disk_gate: Quota {
+                index_bytes: (process / 8).min(most.index_bytes),
+                ledger_bytes: (process / 4).min(most.ledger_bytes),
+            },
             reader_files: files / 2,
             fetch_files: origin_files / 4 * 3,
             idle_origin_files: origin_files / 4,

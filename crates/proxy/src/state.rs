@@ -16,6 +16,7 @@ use larkspur_types::Time;
 
 use crate::Settings;
 use crate::cache::{Budget, Object, Store};
+use crate::disk::Disk;
 use crate::flight::Flights;
 use crate::metrics::Metrics;
 use crate::origin::Origins;
@@ -58,9 +59,11 @@ impl Proxy {
         let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name } = guard;
         let shares = Shares::of(settings.memory_mib);
         let origins = Arc::new(Origins::new(settings, shares, clock.clone())?);
+        let metrics = Metrics::default();
+        let disk = Disk::open(settings, shares.disk_transfers, &gate, &clock, &metrics.disk)?;
         Ok(Arc::new(Self {
             // A quarter more than the largest body leaves room for its headers and keys.
-            store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
+            store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4, disk),
             budget: Budget::new(shares),
             shares,
             readers: Capacity::new(shares.reader_files, shares.readers),
@@ -72,7 +75,7 @@ impl Proxy {
             keys,
             origins,
             holdings,
-            metrics: Metrics::default(),
+            metrics,
             per_publisher: PerPublisher::new([
                 ("publisher_requests", "Requests, for the busiest publishers"),
                 ("publisher_hits", "Reads served at once from a fresh copy, for the busiest publishers"),

@@ -179,10 +179,10 @@ impl Demand {
     }
 
     /// The most that the child's clock can have counted from `at_origin`, when the origin was asked for a copy's
-    /// body, until it made this demand.
+    /// body, until it made this demand. Here and below, a time of zero is from before a restart, and may be of any age.
     pub fn age_of(&self, at_origin: Time) -> Duration {
         // Either clock may be slewed by a tenth.
-        (self.arrived - at_origin) * 11 / 9
+        if at_origin == Time::ZERO { Duration::MAX } else { (self.arrived - at_origin) * 11 / 9 }
     }
 
     /// Whether a body that the shield's own gate allows will do for this child. That gate has judged only the keys
@@ -193,6 +193,6 @@ impl Demand {
 
     /// Whether a copy will do unchecked, if the origin last vouched for it in a request that began then.
     pub fn allows_age(&self, validated: Time) -> bool {
-        self.terms.max_age.is_none_or(|most| self.arrived - validated <= most)
+        self.terms.max_age.is_none_or(|most| validated > Time::ZERO && self.arrived - validated <= most)
     }
 }

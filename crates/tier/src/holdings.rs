@@ -7,7 +7,7 @@ use std::iter::{empty, once};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use larkspur_types::Time;
+use larkspur_types::{Fingerprint, Time};
 
 pub const MAX_STREAMS: usize = 13;
 pub const MAX_RUNS: usize = 4;
@@ -186,6 +186,10 @@ fn network_link(network: u64) -> [u8; 12] {
 }
 
 impl Holdings {
+    /// [`Self::written_off`] ends with the process. So children's copies on a disk carry this key, and each write-off
+    /// soft purges it in the gate.
+    pub const WRITTEN_OFF: Fingerprint = Fingerprint::from_hash(u64::from_be_bytes(*b"writeoff"));
+
     /// Forgets all that it held in any other network.
     pub fn enter(&self, network: u64) {
         if self.network.load(SeqCst) != network {

@@ -206,7 +206,7 @@ impl Blueprint {
                     purge_intakes,
                     shields,
                     data: Some(paths.data.clone()),
-                    ..Default::default()
+                    ..self.edges.settings.clone()
                 };
                 self.config(node, udp, shared, settings)
             }

@@ -1,6 +1,7 @@
 //! Which cache each edge runs, and which edges are shields.
 
 use anyhow::{Result, ensure};
+use larkspur_proxy::Settings;
 use larkspur_world::{Role, World};
 
 use crate::cache::Cache;
@@ -13,6 +14,12 @@ pub struct EdgeArgs {
     /// Makes these edges, or those of these cities or continents, shields, through which all others fetch. Shields are built-in edges
     #[arg(long, value_name = "CITIES", value_delimiter = ',')]
     pub shield: Vec<String>,
+    /// Gives each built-in edge a disk of this size, in its data folder
+    #[arg(long, value_name = "MIB", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 24))]
+    pub disk_mib: u64,
+    /// Each built-in edge's memory_mib
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
+    pub memory_mib: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -28,6 +35,8 @@ pub struct Edges {
     caches: Vec<Option<Cache>>,
     pub shields: Vec<usize>,
     pub children: Vec<usize>,
+    /// What all built-in edges have in common.
+    pub settings: Settings,
 }
 
 impl Edges {
@@ -54,7 +63,10 @@ impl Edges {
                 CacheChoice::Mixed => [None, Some(Cache::Varnish), Some(Cache::Nginx)][turn % 3],
             });
         }
-        Ok(Self { caches, children: if shields.is_empty() { Vec::new() } else { others }, shields })
+        let usual = Settings::default();
+        let memory_mib = args.memory_mib.map_or(usual.memory_mib, |mib| mib as usize);
+        let settings = Settings { disk_mib: args.disk_mib, memory_mib, ..usual };
+        Ok(Self { caches, settings, children: if shields.is_empty() { Vec::new() } else { others }, shields })
     }
 
     pub fn cache(&self, node: usize) -> Option<Cache> {

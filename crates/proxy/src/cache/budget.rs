@@ -100,7 +100,7 @@ impl Partial {
 }
 
 /// A whole body. Clones of `bytes` that outlive every clone of this count as lingering.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Content {
     pub bytes: Bytes,
     _keeper: Option<Arc<Keeper>>,

@@ -11,10 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ahash::RandomState;
 use dashmap::DashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// How many turns of the main queue an entry can earn by being read.
 const MAX_READS: u8 = 3;
+
+/// How often one eviction may pass over a busy entry.
+const MAX_PASSES: usize = 64;
 
 pub type Key = Arc<[u8]>;
 
@@ -24,6 +27,8 @@ pub struct Fifo<V> {
     order: Mutex<Order>,
     /// Which keys [`Self::listed_under`] finds. Keeping all in order would slow every fill.
     is_listed: fn(&[u8]) -> bool,
+    /// Which values are passed over while others can be evicted.
+    is_busy: fn(&V) -> bool,
 }
 
 struct Entry<V> {
@@ -99,11 +104,12 @@ impl Order {
 }
 
 impl<V> Fifo<V> {
-    pub fn new(capacity: usize, is_listed: fn(&[u8]) -> bool) -> Self {
+    pub fn new(capacity: usize, is_listed: fn(&[u8]) -> bool, is_busy: fn(&V) -> bool) -> Self {
         Self {
             entries: DashMap::default(),
             order: Mutex::new(Order { capacity, ..Order::default() }),
             is_listed,
+            is_busy,
         }
     }
 
@@ -129,12 +135,31 @@ impl<V> Fifo<V> {
     }
 
     /// Replaces a value in one step, with one of so many bytes or with none. It does not count as a read.
-    pub fn update(&self, key: &Key, change: impl FnOnce(Option<&V>) -> Option<(V, usize)>) {
-        let (is_listed, mut order) = ((self.is_listed)(key), self.order.lock());
+    pub fn update(&self, key: &Key, change: impl FnOnce(Option<&Arc<V>>) -> Option<(Arc<V>, usize)>) {
+        self.replace(self.order.lock(), key, change);
+    }
+
+    /// The same, but only if the key has no value.
+    pub fn get_or_insert(&self, key: &Key, make: impl FnOnce() -> Option<(Arc<V>, usize)>) -> Option<Arc<V>> {
+        let order = self.order.lock();
+        self.peek(key).or_else(|| {
+            let (value, bytes) = make()?;
+            self.replace(order, key, |_| Some((Arc::clone(&value), bytes)));
+            Some(value)
+        })
+    }
+
+    fn replace(
+        &self,
+        mut order: MutexGuard<'_, Order>,
+        key: &Key,
+        change: impl FnOnce(Option<&Arc<V>>) -> Option<(Arc<V>, usize)>,
+    ) {
+        let is_listed = (self.is_listed)(key);
         let old =
             self.entries.get(key).map(|old| (Arc::clone(&old.value), old.reads.load(Relaxed), old.place));
         let key = &old.as_ref().map_or_else(|| Arc::clone(key), |&(.., place)| order.take(place).0);
-        let Some((value, bytes)) = change(old.as_ref().map(|(value, ..)| &**value)) else {
+        let Some((value, bytes)) = change(old.as_ref().map(|(value, ..)| value)) else {
             self.entries.remove(key);
             if is_listed {
                 order.listed.remove(key);
@@ -153,7 +178,7 @@ impl<V> Fifo<V> {
             None => (0, NEW),
         };
         let place = order.push(queue, Arc::clone(key), bytes);
-        self.entries.insert(Arc::clone(key), Entry { value: Arc::new(value), reads: reads.into(), place });
+        self.entries.insert(Arc::clone(key), Entry { value, reads: reads.into(), place });
         self.evict(order);
     }
 
@@ -171,8 +196,8 @@ impl<V> Fifo<V> {
         self.order.lock().bytes()
     }
 
-    fn evict(&self, mut order: parking_lot::MutexGuard<'_, Order>) {
-        let mut evicted = Vec::new();
+    fn evict(&self, mut order: MutexGuard<'_, Order>) {
+        let (mut evicted, mut passes) = (Vec::new(), 0..MAX_PASSES);
         while order.bytes() > order.capacity
             && let Some(place) = order.next_to_leave()
         {
@@ -182,6 +207,10 @@ impl<V> Fifo<V> {
                 *entry.reads.get_mut() = reads - 1;
                 order.is_main_growing |= place.queue == NEW;
                 entry.place = order.push(MAIN, key, bytes);
+                continue;
+            }
+            if (self.is_busy)(&entry.value) && passes.next().is_some() {
+                entry.place = order.push(place.queue, key, bytes);
                 continue;
             }
             drop(entry);
@@ -210,14 +239,14 @@ mod tests {
     fn read(cache: &Fifo<()>, number: u32, bytes: usize) -> bool {
         let is_hit = cache.get(&key(number)).is_some();
         if !is_hit {
-            cache.update(&key(number), |_| Some(((), bytes)));
+            cache.update(&key(number), |_| Some((Arc::new(()), bytes)));
         }
         is_hit
     }
 
     #[test]
     fn a_new_hot_set_displaces_an_old_one() {
-        let cache = Fifo::new(1000, |_| true);
+        let cache = Fifo::new(1000, |_| true, |()| false);
         for set in [0..80, 100..180] {
             let hits: Vec<_> =
                 (0..8).map(|_| set.clone().filter(|&page| read(&cache, page, 10)).count()).collect();
@@ -227,7 +256,7 @@ mod tests {
 
     #[test]
     fn a_cut_in_capacity_takes_the_pages_that_were_read_once_first() {
-        let cache = Fifo::new(1000, |_| true);
+        let cache = Fifo::new(1000, |_| true, |()| false);
         (0..160).for_each(|page| _ = read(&cache, page / 2, 10));
         (100..200).for_each(|page| _ = read(&cache, page, 10));
         let has_hot_pages = || (0..80).all(|page| cache.peek(&key(page)).is_some());
@@ -244,9 +273,9 @@ mod tests {
 
     #[test]
     fn the_count_follows_every_change_and_an_entry_over_the_capacity_evicts_no_hot_one() {
-        let cache = Fifo::new(1000, |_| true);
+        let cache = Fifo::new(1000, |_| true, |()| false);
         (0..40).for_each(|page| _ = read(&cache, page / 2, 10));
-        cache.update(&key(0), |_| Some(((), 110)));
+        cache.update(&key(0), |_| Some((Arc::new(()), 110)));
         cache.update(&key(1), |_| None);
         assert_eq!((cache.len(), cache.bytes()), (19, 290));
         read(&cache, 99, 2000);

@@ -10,4 +10,4 @@ pub use budget::{Budget, Content, Partial};
 pub use fifo::Key;
 pub use fill::{Fill, Filled};
 pub use object::Object;
-pub use store::{Resource, Store, Unshared};
+pub use store::{Objects, Resource, Store, Unshared};

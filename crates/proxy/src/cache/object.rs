@@ -16,8 +16,10 @@ use crate::rules::vary::Variant;
 /// One version of one variant. Its headers and body never change.
 pub struct Object {
     pub stamp: Stamp,
-    /// For how long a shield had the reply before this edge did.
-    pub held_by_shield: Duration,
+    /// When its last request began, or if that was another process's, when it was read from the disk.
+    pub dated: Time,
+    /// For how long a shield or the disk had it before that.
+    pub held_before: Duration,
     pub trust: Trust,
     pub freshness: Freshness,
     pub variant: Variant,
@@ -50,7 +52,7 @@ impl Object {
 
     /// Since the origin last sent or confirmed it.
     pub fn elapsed(&self, now: Time) -> Duration {
-        now - self.stamp.began() + self.held_by_shield
+        now - self.dated + self.held_before
     }
 
     pub fn is_hit(&self, now: Time) -> bool {

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::HeaderMap;
 use larkspur_gate::Stamp;
@@ -7,6 +8,8 @@ use smallvec::SmallVec;
 
 use super::Object;
 use super::fifo::{Fifo, Key};
+use crate::disk::Disk;
+use crate::read::Read;
 use crate::rules::partition::Partition;
 use crate::rules::{credentials, freshness};
 
@@ -16,14 +19,21 @@ const MAX_VARIANTS: usize = 32;
 /// The store's own tables, for each URL.
 const ENTRY_BYTES: usize = 256;
 
+/// A 304 is worth writing the body again only if it spares checks for this long, and only this often.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Newest first.
+pub type Objects = SmallVec<[Arc<Object>; 1]>;
+
 /// All that is held for one URL.
 #[derive(Clone, Default)]
 pub struct Resource {
-    /// Newest first.
-    objects: SmallVec<[Arc<Object>; 1]>,
+    objects: Objects,
     /// Copies whose bodies are arriving, each with the one to put back if its body breaks off.
     displaced: Vec<(Arc<Object>, Arc<Object>)>,
     unshared: Option<Arc<Unshared>>,
+    /// The disk lacks nothing that is worth writing.
+    is_saved: bool,
 }
 
 /// For a time, or until a purge, replies are expected to be of no use to other readers.
@@ -45,12 +55,47 @@ impl Resource {
 
     /// Readers who have had a purged copy must not go back to one that it hid.
     fn drop_hidden(&mut self) {
-        let mut purged: SmallVec<[Arc<Object>; 1]> = SmallVec::new();
+        let mut purged = Objects::new();
         self.objects.retain(|object| {
             let is_hidden = purged.iter().any(|newer| newer.variant.overlaps(&object.variant));
             purged.extend((!object.stamp.may_store()).then(|| Arc::clone(object)));
             !is_hidden
         });
+    }
+
+    fn is_arriving(&self) -> bool {
+        self.objects.iter().any(|object| object.content().is_none())
+    }
+
+    /// Keeps the disk in step with a change from `before`, which is `None` if what the disk has is not known.
+    fn write_through(&mut self, before: Option<&Self>, disk: &Disk, read: &Read) {
+        let (now, earlier) = (disk.clock.now(), before.map_or(&[][..], Self::objects));
+        let added = || self.objects.iter().filter(|new| !earlier.iter().any(|old| Arc::ptr_eq(old, new)));
+        let life_left = |object: &Object| object.freshness.seconds_of_use(object.elapsed(now));
+        // If the old one came back in the new one's place, it would be served to nobody whom the new one is not.
+        let renews = |new: &Object, old: &Object| {
+            Arc::ptr_eq(&new.body, &old.body)
+                && new.variant == old.variant
+                && new.stamp.keys().len() == old.stamp.keys().len()
+                && life_left(new) >= life_left(old)
+        };
+        let is_superseded = |old: &Object| {
+            !self.objects.iter().any(|new| renews(new, old))
+                || added().any(|new| !renews(new, old) && new.variant.overlaps(&old.variant))
+        };
+        let is_of_use = |old: &Object| old.content().is_some() && life_left(old) > 0 && !old.stamp.is_dead();
+        if before.is_none() || earlier.iter().any(|old| is_superseded(old) && is_of_use(old)) {
+            disk.revoke(&read.disk_name());
+            self.is_saved = false;
+        }
+        let adds_little = |new: &Object, old: &Object| {
+            let is_recent = old.elapsed(now) < RENEWAL_INTERVAL && old.stamp.may_store();
+            renews(new, old) && (is_recent || !new.freshness.is_fresh(RENEWAL_INTERVAL))
+        };
+        self.is_saved &= added().all(|new| earlier.iter().any(|old| adds_little(new, old)));
+        if !self.is_saved && !self.objects.is_empty() && !self.is_arriving() {
+            self.is_saved = disk.save(read.disk_name(), &self.objects);
+        }
     }
 
     pub fn objects(&self) -> &[Arc<Object>] {
@@ -72,14 +117,19 @@ impl Resource {
 
 /// Copies within a bound on memory. They are found by a request's exact spelling and never by fingerprint,
 /// so a collision cannot swap pages.
+///
+/// With a disk, the invariant is that a key's entry has every copy that a live record of that key could serve. So a key
+/// that has an entry, even an empty one, needs no look at the disk, and a change to one that has none revokes its records.
 pub struct Store {
+    pub disk: Option<Arc<Disk>>,
     cache: Fifo<Resource>,
     max_resource_bytes: usize,
 }
 
 impl Store {
-    pub fn new(bytes: usize, max_resource_bytes: usize) -> Self {
-        Self { cache: Fifo::new(bytes, Partition::ends), max_resource_bytes }
+    pub fn new(bytes: usize, max_resource_bytes: usize, disk: Option<Arc<Disk>>) -> Self {
+        let cache = Fifo::new(bytes, |key| Partition::stem(key).is_some(), Resource::is_arriving);
+        Self { disk, cache, max_resource_bytes }
     }
 
     pub fn set_capacity(&self, bytes: usize) {
@@ -95,17 +145,17 @@ impl Store {
         self.cache.peek(key)
     }
 
-    /// What is held under this key for children. It has no effect on eviction either.
-    pub fn peek_partitions(&self, key: &[u8]) -> Vec<Arc<Resource>> {
-        let keys = self.cache.listed_under(&[key, Partition::MARK.as_bytes()].concat(), MAX_VARIANTS);
+    /// What is held for children under a [`Partition::stem`]. It has no effect on eviction either.
+    pub fn peek_partitions(&self, stem: &[u8]) -> Vec<Arc<Resource>> {
+        let keys = self.cache.listed_under(stem, MAX_VARIANTS);
         keys.iter().filter_map(|key| self.cache.peek(key)).collect()
     }
 
-    /// Replaces the variants that `request` selects. It returns false and changes nothing if a later fetch
+    /// Replaces the variants that the read selects. It returns false and changes nothing if a later fetch
     /// has already answered, or if an origin's failure would take the place of a page.
-    pub fn insert(&self, key: &Key, request: &HeaderMap, object: &Arc<Object>) -> bool {
-        let mut is_stored = false;
-        self.update(key, |resource| {
+    pub fn insert(&self, read: &Read, object: &Arc<Object>) -> bool {
+        let (request, mut is_stored) = (&read.headers, false);
+        self.update(read, |resource| {
             let is_page = |held: &Arc<Object>| !freshness::is_failure(held.status) && !held.stamp.is_dead();
             is_stored = resource.select(request).is_none_or(|held| object.stamp.may_replace(&held.stamp))
                 && !(freshness::is_failure(object.status) && resource.objects.iter().any(is_page));
@@ -121,17 +171,17 @@ impl Store {
     }
 
     /// Counts a body that has finished arriving, or drops the copies that it was for.
-    pub fn reweigh(&self, key: &Key) {
-        self.update(key, |_| ());
+    pub fn reweigh(&self, read: &Read) {
+        self.update(read, |_| ());
     }
 
-    pub fn remove(&self, key: &Key, object: &Arc<Object>) {
-        self.update(key, |resource| resource.objects.retain(|held| !Arc::ptr_eq(held, object)));
+    pub fn remove(&self, read: &Read, object: &Arc<Object>) {
+        self.update(read, |resource| resource.objects.retain(|held| !Arc::ptr_eq(held, object)));
     }
 
     /// Removes a copy whose body broke off. The one before it returns, unless a purge has named the new one.
-    pub fn restore_displaced(&self, key: &Key, object: &Arc<Object>) {
-        self.update(key, |resource| {
+    pub fn restore_displaced(&self, read: &Read, object: &Arc<Object>) {
+        self.update(read, |resource| {
             let old = resource.displaced_by(object).filter(|_| object.stamp.may_store()).cloned();
             if let Some(place) = resource.objects.iter().position(|held| Arc::ptr_eq(held, object)) {
                 resource.objects.remove(place);
@@ -140,8 +190,21 @@ impl Store {
         });
     }
 
-    pub fn mark_unshared(&self, key: &Key, mark: Unshared) {
-        self.update(key, |resource| resource.unshared = Some(Arc::new(mark)));
+    pub fn mark_unshared(&self, read: &Read, mark: Unshared) {
+        self.update(read, |resource| resource.unshared = Some(Arc::new(mark)));
+    }
+
+    /// Returns the key's entry. If it has none, `from_disk` may give its copies, and whether they are saved.
+    pub fn install(
+        &self,
+        key: &Key,
+        from_disk: impl FnOnce() -> Option<(Objects, bool)>,
+    ) -> Option<Arc<Resource>> {
+        self.cache.get_or_insert(key, || {
+            let (objects, is_saved) = from_disk()?;
+            let bytes = ENTRY_BYTES + key.len() + objects.iter().map(|object| object.bytes()).sum::<usize>();
+            Some((Resource { objects, is_saved, ..Resource::default() }.into(), bytes))
+        })
     }
 
     pub fn urls(&self) -> usize {
@@ -152,8 +215,9 @@ impl Store {
         self.cache.bytes()
     }
 
-    fn update(&self, key: &Key, change: impl FnOnce(&mut Resource)) {
-        self.cache.update(key, |held| {
+    fn update(&self, read: &Read, change: impl FnOnce(&mut Resource)) {
+        self.cache.update(&read.key, |held| {
+            let held = held.map(Arc::as_ref);
             let mut resource = held.cloned().unwrap_or_default();
             resource.drop_hidden();
             change(&mut resource);
@@ -172,8 +236,12 @@ impl Store {
                 is_arriving && old.content().is_some() && !old.stamp.is_dead()
             });
             bytes += displaced.iter().map(|(_, old)| old.bytes()).sum::<usize>();
-            let is_empty = resource.objects.is_empty() && resource.unshared.is_none();
-            (!is_empty).then_some((resource, ENTRY_BYTES + key.len() + bytes))
+            match &self.disk {
+                Some(disk) => resource.write_through(held, disk, read),
+                None if resource.objects.is_empty() && resource.unshared.is_none() => return None,
+                None => {}
+            }
+            Some((resource.into(), ENTRY_BYTES + read.key.len() + bytes))
         });
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use http::header::{AGE, AUTHORIZATION, DATE, EXPIRES, LAST_MODIFIED, PRAGMA, SET_COOKIE};
 use http::{HeaderMap, HeaderName, StatusCode};
 use larkspur_gate::validators::Trust;
+use serde::{Deserialize, Serialize};
 
 use super::directives::Directives;
 use super::{conditional, credentials, fields};
@@ -12,7 +13,7 @@ use super::{conditional, credentials, fields};
 const MAX_HEURISTIC_S: u64 = 24 * 3600;
 
 /// In seconds. Ages run on the monotonic clock, so a wrong wall clock cannot expire or extend a copy.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Freshness {
     initial_age: u64,
     lifetime: u64,
@@ -43,6 +44,12 @@ impl Freshness {
 
     pub fn serves_on_error(&self, elapsed: Duration) -> bool {
         self.age(elapsed) < self.lifetime.saturating_add(self.stale_if_error)
+    }
+
+    /// For how much longer it may be served unchecked, fresh or stale.
+    pub fn seconds_of_use(&self, elapsed: Duration) -> u64 {
+        let stale = self.stale_while_revalidate.max(self.stale_if_error);
+        self.lifetime.saturating_add(stale).saturating_sub(self.age(elapsed))
     }
 
     /// For a shield's copy. Whether a stale one will do is for each child's own rules to say.

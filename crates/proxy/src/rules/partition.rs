@@ -5,10 +5,9 @@
 //! the same but for the headers below, which differ from one guest to the next. For those, `Vary` decides.
 
 use std::fmt;
-use std::hash::{BuildHasher, RandomState};
-use std::sync::LazyLock;
 
 use http::{HeaderMap, Version};
+use larkspur_keys::Fingerprinter;
 
 const OF_ANY_GUEST: &str = "accept accept-charset accept-encoding accept-language cache-control dnt if-modified-since \
     if-none-match pragma priority purpose referer upgrade-insecure-requests user-agent";
@@ -35,19 +34,28 @@ impl Partition {
     pub const MARK: &str = " child=";
     const DIGITS: usize = 32;
 
-    pub fn of(cache_key: u64, version: Version, request: &HeaderMap) -> Self {
-        // The digest is keyed, so that no reader can find a collision.
-        static HASHERS: LazyLock<[RandomState; 2]> = LazyLock::new(Default::default);
+    pub fn of(cache_key: u64, version: Version, request: &HeaderMap, fingerprinter: &Fingerprinter) -> Self {
         let lines = request.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
         let mut lines = Vec::from_iter(lines.filter(|(name, _)| !may_differ(name)));
         // The sort is stable, so the lines of one header keep their order.
         lines.sort_by_key(|&(name, _)| name);
-        Self(HASHERS.each_ref().map(|hasher| hasher.hash_one((cache_key, version, &lines))))
+        // The digest is keyed, so that no reader can find a collision. No publisher has such an id.
+        Self(["\npartition 0", "\npartition 1"].map(|id| {
+            let mut digest = fingerprinter.publisher(id).digest();
+            digest.add(&cache_key.to_le_bytes());
+            digest.add(&[u8::from(version == Version::HTTP_10)]);
+            lines
+                .iter()
+                .flat_map(|&(name, value)| [name.as_bytes(), value])
+                .for_each(|text| digest.add(text));
+            digest.finish()
+        }))
     }
 
-    /// Whether a copy's key ends with the text of one.
-    pub fn ends(key: &[u8]) -> bool {
-        key[..key.len().saturating_sub(Self::DIGITS)].ends_with(Self::MARK.as_bytes())
+    /// The key of a child's copy up to the digits. `None` for any other key.
+    pub fn stem(key: &[u8]) -> Option<&[u8]> {
+        Some(&key[..key.len().saturating_sub(Self::DIGITS)])
+            .filter(|stem| stem.ends_with(Self::MARK.as_bytes()))
     }
 }
 

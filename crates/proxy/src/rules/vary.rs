@@ -4,6 +4,7 @@ use http::header::{
     ACCEPT_ENCODING, ACCEPT_LANGUAGE, ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_ENCODING, ORIGIN, VARY,
 };
 use http::{HeaderMap, HeaderName};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
 use super::credentials;
@@ -13,11 +14,13 @@ use super::fields::{self, X_FORWARDED_FOR};
 const MAX_NAMES: usize = 64;
 
 type Text = SmallVec<[u8; 64]>;
+type Selectors = Box<[(HeaderName, Option<Text>)]>;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Variant {
     /// The request headers that a reply varies on, with the values that selected it.
-    selectors: Box<[(HeaderName, Option<Text>)]>,
+    #[serde(serialize_with = "write_selectors", deserialize_with = "read_selectors")]
+    selectors: Selectors,
     /// No request with credentials selects it.
     is_for_guests: bool,
 }
@@ -96,11 +99,17 @@ impl Variant {
     }
 }
 
-fn selectors<'a>(
-    names: impl Iterator<Item = &'a HeaderName>,
-    request: &HeaderMap,
-) -> Box<[(HeaderName, Option<Text>)]> {
+fn selectors<'a>(names: impl Iterator<Item = &'a HeaderName>, request: &HeaderMap) -> Selectors {
     names.map(|name| (name.clone(), value(request, name))).collect()
+}
+
+fn write_selectors<S: Serializer>(selectors: &Selectors, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(selectors.iter().map(|(name, value)| (name.as_str(), value)))
+}
+
+fn read_selectors<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Selectors, D::Error> {
+    let parse = |(name, value): (&str, _)| Ok((name.parse().map_err(de::Error::custom)?, value));
+    Vec::deserialize(deserializer)?.into_iter().map(parse).collect()
 }
 
 fn value(request: &HeaderMap, name: &HeaderName) -> Option<Text> {

@@ -1,0 +1,151 @@
+//! All the copies under one key, as bytes: a description in postcard, and then their bodies. These types, with
+//! `Freshness` and `Variant`, are a disk format.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use larkspur_gate::validators::Trust;
+use larkspur_gate::{Gate, Stamp};
+use larkspur_types::Time;
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+use tokio::sync::SetOnce;
+
+use crate::cache::{Content, Object, Objects};
+use crate::rules::freshness::Freshness;
+use crate::rules::vary::Variant;
+
+/// The age of a copy from the wall clock's future, as RFC 9111 has it for an age that cannot be counted.
+const UNKNOWN_AGE: Duration = Duration::from_secs(1 << 31);
+
+pub struct Record {
+    /// Dead once any of the copies has been superseded.
+    pub stamp: Stamp,
+    /// Each has its whole body.
+    pub objects: Objects,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Description<'a> {
+    #[serde(borrow)]
+    name: &'a Bytes,
+    stamp: &'a Bytes,
+    written: (Time, SystemTime),
+    objects: Vec<Described<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Described<'a> {
+    #[serde(with = "serde_bytes")]
+    stamp: Vec<u8>,
+    elapsed: Duration,
+    trust: usize,
+    freshness: Freshness,
+    variant: Variant,
+    status: u16,
+    #[serde(borrow)]
+    headers: [Vec<(&'a str, &'a Bytes)>; 2],
+    body_bytes: usize,
+}
+
+fn bodies(objects: &Objects) -> impl Iterator<Item = &[u8]> {
+    objects.iter().map(|object| &object.content().expect("a record has whole bodies").bytes[..])
+}
+
+fn header_map(lines: &[(&str, &Bytes)]) -> Option<HeaderMap> {
+    let mut map = HeaderMap::try_with_capacity(lines.len()).ok()?;
+    for &(name, value) in lines {
+        map.append(HeaderName::try_from(name).ok()?, HeaderValue::from_bytes(value).ok()?);
+    }
+    Some(map)
+}
+
+/// How long ago an earlier process wrote a record. The machine's clock gives too little after a reboot, and never too much.
+fn time_since((then, wall_then): (Time, SystemTime), (now, wall_now): (Time, SystemTime)) -> Duration {
+    wall_now.duration_since(wall_then).unwrap_or(UNKNOWN_AGE).max(now - then)
+}
+
+impl Record {
+    pub fn live_objects(&self) -> Objects {
+        if self.stamp.is_dead() { Objects::new() } else { self.objects.clone() }
+    }
+
+    pub fn encode<T>(&self, name: &[u8], now: Time, write: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let objects = self.objects.iter().zip(bodies(&self.objects)).map(|(object, body)| Described {
+            stamp: object.stamp.to_bytes(),
+            elapsed: object.elapsed(now),
+            trust: object.trust as usize,
+            freshness: object.freshness,
+            variant: object.variant.clone(),
+            status: object.status.as_u16(),
+            headers: [&object.headers, &object.hidden].map(|map| {
+                map.iter().map(|(name, value)| (name.as_str(), Bytes::new(value.as_bytes()))).collect()
+            }),
+            body_bytes: body.len(),
+        });
+        let stamp = self.stamp.to_bytes();
+        let description = Description {
+            name: Bytes::new(name),
+            stamp: Bytes::new(&stamp),
+            written: (now, SystemTime::now()),
+            objects: objects.collect(),
+        };
+        let description = postcard::to_stdvec(&description).unwrap_or_default();
+        write(&Vec::from_iter([&description[..]].into_iter().chain(bodies(&self.objects))))
+    }
+
+    /// The name that it was written under.
+    pub fn name_in(bytes: &[u8]) -> &[u8] {
+        postcard::from_bytes(bytes).unwrap_or_default()
+    }
+
+    /// `keep` finds room for a body. It gives `Some(None)` if the gate knows the record to be dead.
+    pub fn decode(
+        bytes: &[u8],
+        gate: &Gate,
+        now: Time,
+        keep: impl Fn(&[u8]) -> Option<Content>,
+    ) -> Option<Option<Self>> {
+        let (description, mut rest) = postcard::take_from_bytes::<Description<'_>>(bytes).ok()?;
+        let Some(stamp) = gate.stamp_from(description.stamp).filter(|stamp| !stamp.is_dead()) else {
+            return Some(None);
+        };
+        let on_disk = match stamp.began() {
+            Time::ZERO => time_since(description.written, (now, SystemTime::now())),
+            _ => now - description.written.0,
+        };
+        let objects = description.objects.into_iter().map(|it| {
+            let stamp = gate.stamp_from(&it.stamp)?;
+            let dated = if stamp.began() == Time::ZERO { now } else { stamp.began() };
+            Some(Arc::new(Object {
+                stamp,
+                dated,
+                held_before: it.elapsed.saturating_add(on_disk).saturating_sub(now - dated),
+                trust: *[Trust::None, Trust::Weak, Trust::Strong].get(it.trust)?,
+                freshness: it.freshness,
+                variant: it.variant,
+                status: StatusCode::from_u16(it.status).ok()?,
+                headers: header_map(&it.headers[0])?,
+                hidden: header_map(&it.headers[1])?,
+                body: Arc::new(SetOnce::new_with(Some(Some(keep(rest.split_off(..it.body_bytes)?)?)))),
+                fill: Weak::new(),
+            }))
+        });
+        Some(Some(Self { stamp, objects: objects.collect::<Option<_>>()? }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_ages_by_whichever_clock_has_counted_more() {
+        let seconds = Duration::from_secs;
+        let at = |uptime, wall| (Time::ZERO + seconds(uptime), SystemTime::UNIX_EPOCH + seconds(wall));
+        assert_eq!(time_since(at(900, 5000), at(20, 5600)), seconds(600), "a reboot");
+        assert_eq!(time_since(at(900, 5000), at(1500, 5001)), seconds(600), "a step back");
+        assert_eq!(time_since(at(900, 5000), at(20, 20)), UNKNOWN_AGE, "a boot with no date");
+    }
+}
