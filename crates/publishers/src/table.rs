@@ -166,8 +166,8 @@ impl Publishers {
     /// Each publisher whose bound has changed since `old`, even if it changed back. One that had a
     /// bound and is gone comes with no entry.
     pub fn bounds_since<'a>(&'a self, old: &'a Self) -> Vec<(&'a str, Option<&'a Entry>)> {
-        let changed =
-            |entry: &&Entry| old.entry(entry.key()).map_or(0, |old| old.bound_since) != entry.bound_since;
+        let was = |entry: &Entry| if old.is_empty() { None } else { old.entry(entry.key()) };
+        let changed = |entry: &&Entry| was(entry).map_or(0, |old| old.bound_since) != entry.bound_since;
         let kept = self.ids.unshared(&old.ids).filter(changed).map(|entry| (entry.key(), Some(entry)));
         let removed = self.removed_since(old).into_iter().filter(|entry| entry.bound_since > 0);
         kept.chain(removed.map(|entry| (entry.key(), None))).collect()

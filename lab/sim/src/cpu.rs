@@ -17,6 +17,10 @@ const BYTE_NS: u64 = 1;
 /// Taking one request from an intake's HTTP threads.
 pub const REQUEST_NS: u64 = 5_000;
 
+/// An intake's checking of one edge's ask for a lease, and its share of the grant.
+pub const LEASE_ASK_NS: u64 = 3_400;
+pub const SHORT_LEASE_ASK_NS: u64 = 400;
+
 /// Putting a chunk together, and checking it.
 pub const CHECKSUM_BYTES_PER_NS: u64 = 4;
 /// Dating and hashing a frame of a chunk.

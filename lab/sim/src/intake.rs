@@ -16,6 +16,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
 use crate::Bug;
 use crate::admission::Admission;
+use crate::cpu::{LEASE_ASK_NS, SHORT_LEASE_ASK_NS};
 use crate::disk::{Disk, READ_NS};
 use crate::environment::{Host, Notice};
 use crate::event::{Input, Submission};
@@ -117,7 +118,13 @@ impl IntakeProcess {
         }
         match input {
             Input::Message(message) => {
-                core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon })
+                let leases_ns = |core: &Intake| {
+                    core.counters().lease_asks * LEASE_ASK_NS
+                        + core.counters().short_lease_asks * SHORT_LEASE_ASK_NS
+                };
+                let before_ns = leases_ns(core);
+                core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon });
+                host.cpu.charge(host.env.now_ns, leases_ns(core).saturating_sub(before_ns));
             }
             Input::Submit(submission) => daemon.admission.admit(now, submission, core, host),
             Input::Reply { ticket, id } => daemon.admission.reply(now, ticket, id, host),

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::{AddAssign, Sub};
 use std::sync::Arc;
 
-use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
+use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES, message_kind};
 use larkspur_world::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
 use rustc_hash::FxHashMap;
 
@@ -154,6 +154,8 @@ pub struct CityNetwork<'run> {
     places: &'run [Place],
     /// What it has put on its city's wide-area link, with UDP and IP headers.
     pub wide_area_bytes: u64,
+    /// The same by kind of message, of what its own machines offered to that link.
+    pub wide_area_kinds: FxHashMap<&'static str, u64>,
     /// Datagrams that met that link's queues full.
     pub queue_drops: u64,
     pub links: Links,
@@ -178,6 +180,7 @@ impl<'run> CityNetwork<'run> {
             place: places[node],
             places,
             wide_area_bytes: 0,
+            wide_area_kinds: FxHashMap::default(),
             queue_drops: 0,
             links,
             faults_start_ns: 0,
@@ -206,6 +209,7 @@ impl<'run> CityNetwork<'run> {
         let (bytes, fault_time_ns) = (message.len() + TAG_BYTES, self.fault_time_ns(now_ns));
         assert!(bytes <= MAX_DATAGRAM_BYTES, "the protocol sent a datagram of {bytes} bytes");
         let message: Arc<[u8]> = message.into();
+        let kind = std::cell::LazyCell::new(|| message_kind(&message).unwrap_or("Fragment"));
         for &address in to {
             let ready_ns = cpu.send(now_ns, address, bytes);
             nic.traffic.datagrams_sent += 1;
@@ -220,6 +224,9 @@ impl<'run> CityNetwork<'run> {
                 nic.traffic.queue_drops += 1;
                 continue;
             };
+            if neighbour.is_none() {
+                *self.wide_area_kinds.entry(*kind).or_default() += (bytes + HEADER_BYTES) as u64;
+            }
             let transit_ns =
                 self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random);
             let (sender, message) = (nic.node as u32, message.clone());

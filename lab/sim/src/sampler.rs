@@ -172,6 +172,9 @@ fn counters(simulation: &Simulation) -> Counters {
             }
         }
     }
+    for (kind, bytes) in simulation.wide_area_kinds() {
+        *sums.entry(format!("wide_area_{kind}")).or_default() += bytes;
+    }
     sums
 }
 

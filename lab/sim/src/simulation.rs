@@ -187,6 +187,11 @@ impl<'run> Simulation<'run> {
         networks.map(|network| (network.city, [network.wide_area_bytes, network.queue_drops]))
     }
 
+    /// Each shard's bytes of each kind of message.
+    pub fn wide_area_kinds(&self) -> impl Iterator<Item = (&&'static str, &u64)> {
+        self.cities.iter().flat_map(|city| &city.env.network.wide_area_kinds)
+    }
+
     pub fn audit(&self) -> Verdict {
         self.cities.iter().map(|city| city.env.audit.clone()).fold(Verdict::default(), Verdict::and)
     }

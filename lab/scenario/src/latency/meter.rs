@@ -232,7 +232,7 @@ impl Meter {
                 server.tally.before_fault.add_to(latency_us.map(bin), arrival.purges.into());
             }
         }
-        if reach == Reach::Both {
+        if reach == Reach::Both || is_before_fault {
             server
                 .tally
                 .add_floor(self.physics.floor_us(intake, server.node, entry.first_us), entry.purges());

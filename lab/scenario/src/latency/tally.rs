@@ -33,7 +33,7 @@ impl Zone {
 pub(crate) struct ServerTally {
     /// Purges that could have met both limits of the speed promise.
     pub fair: Histogram,
-    /// How many of those had each floor, under the faults in force.
+    /// How many of those, and of `before_fault`, had each floor, under the faults in force.
     pub floors_us: Vec<(Micros, u64)>,
     /// Those whose fastest path allowed only the limit on p99.9.
     pub distant: Histogram,
@@ -63,7 +63,7 @@ impl ServerTally {
         }
     }
 
-    /// The least p95 that any system could have given its fair purges.
+    /// The least p95 that any system could have given the purges that were due promptly.
     pub fn floor_ms(&self) -> f64 {
         Percentiles::weighted(self.floors_us.iter().map(|&(us, purges)| (us as f64 / 1e3, purges as f64))).p95
     }
