@@ -99,10 +99,11 @@ impl Members {
         awaited.map(|member| member.handout(Some(Poll::new(call, moves, true)))).collect()
     }
 
-    /// Returns the grants that are too late to wait for a poll.
+    /// Returns the grants that are too late to wait for a poll, and the courier's `own`, which costs no datagram.
     pub fn hear_grants(
         &mut self,
         now: Time,
+        own: SocketAddr,
         confirmation: Confirmation,
         grants: Vec<CarriedGrant>,
     ) -> Vec<(SocketAddr, Handout)> {
@@ -110,7 +111,7 @@ impl Members {
         for grant in grants {
             let Some(member) = self.all.get_mut(&grant.alias()) else { continue };
             let is_late = now - std::mem::replace(&mut member.granted, now) > LEASE_OVERDUE_AFTER;
-            if is_late {
+            if is_late || member.address == own {
                 // Only this grant may make it answer polls, however long that has taken.
                 member.heard = now;
                 let grant = Some((Confirmation::clone(&confirmation), grant.clone()));

@@ -282,7 +282,7 @@ impl Courier {
         }
         batch.strangers.iter().for_each(|&alias| self.members.hear_stranger(alias));
         let Some((confirmation, grants)) = batch.grants else { return Vec::new() };
-        self.members.hear_grants(now, confirmation, grants)
+        self.members.hear_grants(now, cx.address(), confirmation, grants)
     }
 }
 

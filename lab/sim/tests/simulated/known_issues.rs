@@ -44,14 +44,20 @@ fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
     }
 }
 
-/// The wiped intakes' stream clocks go on from their peers' estimates. With no slow clock it passes.
+/// The wiped intakes' stream clocks go on from their peers' estimates. With no slow clock it passes, and with one
+/// about a quarter of all seeds fail.
 #[test]
 #[should_panic(expected = "a body that was fetched after its purge is dropped")]
 fn known_issue_a_third_intakes_slow_clock_dates_the_purges_of_wiped_ones_late() {
-    let args = Args { seed: 5500139, ..Args::scenario("tests/simulated/slow-third-clock.toml") };
-    let checks = Run::of(Plan::new(&args).unwrap(), 1).report.checks;
-    assert_eq!(checks["bounded-staleness"].violations, 0);
-    assert_eq!(checks["no-over-purge"].violations, 0, "a body that was fetched after its purge is dropped");
+    for seed in 5500130..5500160 {
+        let args = Args { seed, ..Args::scenario("tests/simulated/slow-third-clock.toml") };
+        let checks = Run::of(Plan::new(&args).unwrap(), 1).report.checks;
+        assert_eq!(checks["bounded-staleness"].violations, 0);
+        assert_eq!(
+            checks["no-over-purge"].violations, 0,
+            "a body that was fetched after its purge is dropped"
+        );
+    }
 }
 
 /// The wait of 1.58 s then takes 1.72 s, which leaves too little for the asks that show it on a second clock.
