@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +67,7 @@ pub struct Agent {
     origin_lease: OriginLease,
     spool_folder: PathBuf,
     look: Option<Look>,
+    ended: Option<u64>,
 }
 
 impl Agent {
@@ -87,6 +88,7 @@ impl Agent {
             holdings: Arc::default(),
             spool_folder: config.spool.clone(),
             look: None,
+            ended: None,
         })
     }
 
@@ -97,6 +99,22 @@ impl Agent {
         let layout = Layout { quota, network, former_network: network };
         self.gate.tables().set_quota(quota);
         self.kept = Some((Arc::new(KeptGate::restore(self.gate.clone(), &checkpoint, layout)), checkpoint));
+    }
+
+    /// Lets receipts stop waiting for the last process, if the `lock` file proves that it has ended. Call it once that
+    /// process's `gate` is unconfirmed, if it had one in shared memory.
+    pub fn succeed(&mut self, lock: &Path, gate: Option<&Path>) {
+        // `machine` is a hash of the boot's ID.
+        match crate::tenure::take(lock, gate, self.node.protocol.machine, self.node.protocol.incarnation) {
+            Ok((lock, ended)) => {
+                // Only the end of the process may release it.
+                std::mem::forget(lock);
+                self.ended = ended;
+            }
+            Err(error) => {
+                tracing::warn!(%error, file = %lock.display(), "after a crash, receipts will wait for a lease")
+            }
+        }
     }
 
     pub fn guard(&self) -> Guard {
@@ -176,6 +194,7 @@ impl Agent {
         if effects.origin_lease.is_some() {
             core.use_origins();
         }
+        self.ended.into_iter().for_each(|ended| core.succeed(ended));
         if let Some(claim) = self.node.remembered_table {
             core.recall_table(claim);
         }

@@ -100,6 +100,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     let mut agent = Agent::open(config, seams)?;
     let fingerprinter = agent.guard().fingerprinter;
     let writer = open_gate(config, &fingerprinter)?;
+    agent.succeed(&config.role.gate.with_added_extension("process"), Some(&config.role.gate));
     writer.set_name(&agent.guard().name);
     let gate = Arc::new(Shared::new(writer, fingerprinter));
     let lasting = config.role.checkpoint().unwrap_or(&config.role.gate);

@@ -41,6 +41,7 @@ mod quota;
 mod shared;
 mod sink;
 mod spool;
+mod tenure;
 mod vitals;
 
 pub use agent::{Agent, Guard, Running};

@@ -21,6 +21,9 @@ pub fn run(config: &Config<Settings>, seams: Seams) -> Result<()> {
 async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     let settings = &config.role;
     let mut agent = Agent::open(config, seams)?;
+    if let Some(data) = &settings.data {
+        agent.succeed(&data.join("edge.process"), None);
+    }
     let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
     let workers = [vec![Handle::current()], workers::start(config.http_threads()? - 1)?].concat();
     let mut ports = vec![(workers::listen(settings.listen, &workers).context("for `listen`")?, tls)];

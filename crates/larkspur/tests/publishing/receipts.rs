@@ -55,6 +55,26 @@ fn a_head_that_is_told_to_stop_hands_over_and_holds_up_no_receipt() {
 }
 
 #[test]
+fn a_crash_holds_up_no_wait_for_the_connected_and_others_only_until_the_server_is_back() {
+    let site = Site::with_servers("16");
+    let (victim, purge) = (&site.manifest.edges().last().unwrap().name, json!({"urls": ["p0.example/a"]}));
+    let is_down =
+        || site.testbed.manifest().unwrap().edges().any(|it| it.name == *victim && it.pid.is_none());
+    site.testbed.fault(&json!({"fault": "crash", "where": victim, "for_ms": 3000}).to_string()).unwrap();
+    eventually("the edge has died", is_down);
+    let (status, receipt) = site.post("wait=connected&timeout_s=2", &purge);
+    assert_eq!(
+        (status, &receipt["connected"], &receipt["done"]),
+        (200, &json!(true), &json!(false)),
+        "{receipt}"
+    );
+    assert!(receipt["servers"]["pending"].as_u64() >= Some(1), "{receipt}");
+    // Its lease would run out 8.7 s after the crash.
+    let (status, receipt) = site.post("wait=applied&timeout_s=5", &purge);
+    assert_eq!((status, &receipt["done"]), (200, &json!(true)), "{receipt}");
+}
+
+#[test]
 fn an_intake_on_a_detour_finishes_receipts_after_a_change_of_origin() {
     let site = Site::with_servers("16");
     let sides = json!([["london"], ["frankfurt", "chicago"]]);
