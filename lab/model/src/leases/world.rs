@@ -121,7 +121,8 @@ impl Facts {
         for &(from, to) in bounds.links.iter().filter(|&&(from, _)| can_send(from)) {
             let (is_edge, may_linger) = (bounds.is_edge(from), bounds.lingering > 0);
             actions.push(Action::Send(from, to));
-            actions.extend(is_edge.then_some(Action::SendShort(from, to)));
+            // One edge is enough, and a second would multiply the states by four.
+            actions.extend((from == bounds.intakes).then_some(Action::SendShort(from, to)));
             actions.extend(is_edge.then_some(Action::Inform(from, to)));
             actions.extend(may_linger.then_some(Action::Delay(from, to)));
             actions.extend((may_linger && is_edge).then_some(Action::DelayAnswer(from, to)));
