@@ -5,14 +5,13 @@ use std::time::Duration;
 use http::header::{ETAG, LAST_MODIFIED};
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_keys::{Host, Tag};
-use larkspur_publishers::Site;
 use larkspur_service::inquiry::{CopyState, CopyView, Holding, Page};
 use larkspur_types::Time;
 
-use crate::cache::{Object, Objects};
-use crate::read::{origin_uri, store_key};
+use crate::Proxy;
+use crate::cache::Object;
+use crate::read::store_key;
 use crate::rules::partition::Partition;
-use crate::{Proxy, disk};
 
 const MAX_TAG_BYTES: usize = 4 << 10;
 const MAX_VALIDATOR_BYTES: usize = 200;
@@ -34,7 +33,7 @@ impl Proxy {
             let stem = [&key, Partition::MARK.as_bytes()].concat();
             let own = (&key[..], Vec::from_iter(self.store.peek(&key)), false);
             for (key, resources, is_childs) in [own, (&stem, self.store.peek_partitions(&stem), true)] {
-                let on_disk = resources.is_empty().then(|| self.look_on_disk(key, site)).flatten();
+                let on_disk = resources.is_empty().then(|| self.look_on_disk(key, site.publisher)).flatten();
                 for object in resources.iter().flat_map(|it| it.objects()).chain(on_disk.iter().flatten()) {
                     let mut variant = vec![
                         if is_childs {
@@ -54,12 +53,6 @@ impl Proxy {
             }
         }
         Holding::Copies(copies)
-    }
-
-    fn look_on_disk(&self, key: &[u8], Site { publisher, .. }: Site<'_>) -> Option<Objects> {
-        let (disk, origin) = (self.store.disk.as_ref()?, origin_uri(&publisher.origin, "/")?);
-        let name = disk::name(key, &self.fingerprinter.publisher(&publisher.id), &origin);
-        tokio::runtime::Handle::current().block_on(disk.look(name))
     }
 }
 

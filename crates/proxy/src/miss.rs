@@ -54,6 +54,9 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
     let mut miss =
         Miss { proxy, read, reader, came, reason: None, place: None, variant: None, saw_failure: false };
     let mut recalled = miss.proxy.recall(&miss.read).await;
+    if let Some(response) = recalled.as_ref().and_then(|resource| miss.hit_from_disk(resource)) {
+        return response;
+    }
     loop {
         let response = match miss.next_step(recalled.take()) {
             Step::Answer(response) => Some(response),
@@ -94,6 +97,15 @@ impl Miss {
             Some(own) => self.take_own(outcome, own.await.ok()),
             None => self.take_shared(outcome),
         }
+    }
+
+    /// It needs neither the lock on the flights nor a place to wait in.
+    fn hit_from_disk(&mut self, resource: &Resource) -> Option<Response> {
+        let proxy = Arc::clone(&self.proxy);
+        let held = resource
+            .select(&self.read.headers)
+            .filter(|it| it.content().is_some() && self.read.allows_body(it));
+        self.unchecked(held, Object::is_hit, proxy.clock.now(), reply::HIT, &proxy.metrics.hits)
     }
 
     fn next_step(&mut self, recalled: Option<Arc<Resource>>) -> Step {

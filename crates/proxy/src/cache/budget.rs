@@ -1,6 +1,7 @@
 //! The memory of bodies outside the store: those still arriving, and those that readers hold after eviction.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_service::pool::{Lease, Pool};
@@ -11,6 +12,8 @@ use crate::shares::Shares;
 
 /// Up to this size a body costs a slow reader's connection no more than its buffers do.
 const SMALL_BYTES: usize = 64 << 10;
+const LENDING_POLL: Duration = Duration::from_millis(5);
+const LENDING_POLLS: u32 = 100;
 
 /// Each pool is shared out by publisher, so that one's slow downloads leave room for another's.
 pub struct Budget {
@@ -36,6 +39,21 @@ impl Budget {
             leases: Some((self.arriving.open(publisher), self.lingering.open(publisher))),
         };
         partial.reserve(length.unwrap_or(0).try_into().ok()?).then_some(partial)
+    }
+
+    /// For a body that is whole already.
+    pub fn adopt(&self, publisher: Fingerprint, bytes: Vec<u8>) -> Content {
+        Content::new(bytes, || Some(self.lingering.open(publisher)))
+    }
+
+    /// Gives the publisher's readers a moment to let go of evicted bodies. `None` if there is still no room for another.
+    pub async fn until_room_to_lend(&self, publisher: Fingerprint, size: usize) -> Option<()> {
+        let mut polls = 0..LENDING_POLLS;
+        while size > SMALL_BYTES && !self.lingering.open(publisher).has_room(size) {
+            polls.next()?;
+            tokio::time::sleep(LENDING_POLL).await;
+        }
+        Some(())
     }
 }
 
@@ -76,12 +94,8 @@ impl Partial {
         if bytes.len() < bytes.capacity() {
             bytes = bytes.clone();
         }
-        let Some((_, lingering)) = self.leases.take().filter(|_| bytes.len() > SMALL_BYTES) else {
-            return Content { bytes: bytes.into(), _keeper: None };
-        };
-        let allocation = Arc::new(Allocation { bytes, lingering: Mutex::new(lingering) });
-        let keeper = Arc::new(Keeper(Arc::clone(&allocation)));
-        Content { bytes: Bytes::from_owner(Lent(allocation)), _keeper: Some(keeper) }
+        let lingering = self.leases.take().map(|(_, lingering)| lingering);
+        Content::new(bytes, || lingering)
     }
 
     fn granted_bytes(&self) -> usize {
@@ -100,10 +114,26 @@ impl Partial {
 }
 
 /// A whole body. Clones of `bytes` that outlive every clone of this count as lingering.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Content {
     pub bytes: Bytes,
-    _keeper: Option<Arc<Keeper>>,
+    keeper: Option<Arc<Keeper>>,
+}
+
+impl Content {
+    fn new(bytes: Vec<u8>, lingering: impl FnOnce() -> Option<Lease<Fingerprint>>) -> Self {
+        let Some(lingering) = (bytes.len() > SMALL_BYTES).then(lingering).flatten() else {
+            return Self { bytes: bytes.into(), keeper: None };
+        };
+        let allocation = Arc::new(Allocation { bytes, lingering: Mutex::new(lingering) });
+        let keeper = Arc::new(Keeper(Arc::clone(&allocation)));
+        Self { bytes: Bytes::from_owner(Lent(allocation)), keeper: Some(keeper) }
+    }
+
+    /// `bytes` lie within its own.
+    pub fn part(&self, bytes: &[u8]) -> Self {
+        Self { bytes: self.bytes.slice_ref(bytes), keeper: self.keeper.clone() }
+    }
 }
 
 struct Allocation {

@@ -32,7 +32,7 @@ use self::journal::Journal;
 use self::record::Record;
 use self::ring::{Ring, Wait};
 use crate::Settings;
-use crate::cache::{Content, Key, Objects, Resource};
+use crate::cache::{Budget, Key, Objects, Resource};
 use crate::rules::partition::Partition;
 
 /// How long a reader waits for the disk.
@@ -78,6 +78,7 @@ pub struct DiskCounts {
 /// Set to `None` if the disk could not say what it has.
 type Recalled = SetOnce<Option<Arc<Resource>>>;
 
+#[derive(Clone)]
 enum Transfer {
     Reading(Arc<Recalled>),
     Writing(Arc<Record>),
@@ -256,7 +257,8 @@ impl Disk {
         &self,
         name: &[u8],
         is_wanted: impl Fn(&[u8]) -> bool,
-        keep: impl Fn(&[u8]) -> Option<Content>,
+        budget: &Budget,
+        publisher: Fingerprint,
     ) -> Option<(Option<Record>, bool)> {
         let hash = self.key_of(name).to_bits();
         let entry = match self.ring.find(hash, Wait::No) {
@@ -264,6 +266,7 @@ impl Disk {
             Err(_) => self.on_read_thread(move |ring| ring.find(hash, Wait::Yes)).await?,
         };
         let Some(entry) = entry else { return Some((None, false)) };
+        budget.until_room_to_lend(publisher, entry.length as usize).await?;
         let _room = (entry.length <= self.room).then(|| self.read_room.acquire_many(entry.length))?.await;
         // This thread allocates it, since the allocator gives a thread's memory back only when that thread asks.
         let mut bytes = vec![0; entry.length as usize];
@@ -275,19 +278,10 @@ impl Disk {
         if !is_wanted(Record::name_in(&bytes)) {
             return Some((None, false));
         }
-        Some((Record::decode(&bytes, &self.gate, self.clock.now(), keep)?, self.ring.is_near_its_end(entry)))
-    }
-
-    /// The copies under a name, or those of the latest partition under its stem, without their bodies.
-    pub async fn look(self: &Arc<Self>, name: Key) -> Option<Objects> {
-        let (disk, turn) = (Arc::clone(self), Arc::clone(&self.read_turns).try_acquire_owned().ok()?);
-        let reading = tokio::spawn(async move {
-            let is_wanted = |own: &[u8]| own == &*name || Partition::stem(own) == Some(&name);
-            let found = disk.read(&name, is_wanted, |_| Some(Content::default())).await;
-            drop(turn);
-            Some(found?.0?.objects)
-        });
-        self.in_time(reading).await?.ok()?
+        Some((
+            Record::decode(bytes, &self.gate, self.clock.now(), |bytes| budget.adopt(publisher, bytes))?,
+            self.ring.is_near_its_end(entry),
+        ))
     }
 
     async fn in_time<T>(&self, reading: impl Future<Output = T>) -> Option<T> {

@@ -1,14 +1,19 @@
 //! A read's part in the disk.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use larkspur_publishers::Publisher;
+use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::record::Record;
 use super::{Recalled, Transfer};
 use crate::Proxy;
-use crate::cache::{Key, Resource};
-use crate::read::Read;
+use crate::cache::{Key, Objects, Resource};
+use crate::read::{Read, origin_uri};
+use crate::rules::partition::Partition;
 
 impl Proxy {
     /// Brings what the disk has for a read into memory, and returns it, since it may be evicted again at once. Readers
@@ -18,43 +23,36 @@ impl Proxy {
         if let Some(resource) = self.store.peek(&read.key) {
             return Some(resource);
         }
-        let (name, mut recalled) = (read.disk_name(), None);
-        let resource = self.store.install(&read.key, || {
-            let mut transfers = disk.transfers.lock();
-            match transfers.get(&name) {
-                Some(Transfer::Writing(record)) => return Some((record.live_objects(), true)),
-                Some(Transfer::Reading(shared)) => recalled = Some(Arc::clone(shared)),
-                None => {
+        let name = read.disk_name();
+        loop {
+            let transfer = match disk.transfers.lock().entry(Arc::clone(&name)) {
+                Entry::Occupied(entry) => entry.get().clone(),
+                Entry::Vacant(entry) => {
                     let turn = Arc::clone(&disk.read_turns).try_acquire_owned().ok()?;
-                    let own = recalled.insert(Arc::<Recalled>::default());
-                    transfers.insert(Arc::clone(&name), Transfer::Reading(Arc::clone(own)));
-                    self.begin_recall(read, name, Arc::clone(own), turn);
+                    entry.insert(Transfer::Reading(self.begin_recall(read, Arc::clone(&name), turn))).clone()
                 }
+            };
+            if let Transfer::Reading(recalled) = transfer {
+                return disk.in_time(recalled.wait()).await?.clone();
             }
-            None
-        });
-        match recalled {
-            Some(recalled) => disk.in_time(recalled.wait()).await?.clone(),
-            None => resource,
+            let queued = || match disk.transfers.lock().get(&name)? {
+                Transfer::Writing(record) => Some((record.live_objects(), true)),
+                Transfer::Reading(_) => None,
+            };
+            if let Some(resource) = self.store.install(&read.key, queued) {
+                return Some(resource);
+            }
         }
     }
 
     /// It has its own task, so it goes on for the others if this reader hangs up.
-    fn begin_recall(
-        self: &Arc<Self>,
-        read: &Read,
-        name: Key,
-        recalled: Arc<Recalled>,
-        turn: OwnedSemaphorePermit,
-    ) {
+    fn begin_recall(self: &Arc<Self>, read: &Read, name: Key, turn: OwnedSemaphorePermit) -> Arc<Recalled> {
         let (proxy, key, publisher) = (Arc::clone(self), Arc::clone(&read.key), read.publisher.everything());
+        let shared = Arc::<Recalled>::default();
+        let recalled = Arc::clone(&shared);
         tokio::spawn(async move {
             let Some(disk) = &proxy.store.disk else { return };
-            let keep = |body: &[u8]| {
-                let mut partial = proxy.budget.admit(publisher, Some(body.len() as u64))?;
-                partial.push(body).then(|| partial.finish())
-            };
-            let found = disk.read(&name, |own| own == &*name, keep).await;
+            let found = disk.read(&name, |own| own == &*name, &proxy.budget, publisher).await;
             let end = || {
                 disk.end_transfer(
                     &name,
@@ -73,6 +71,18 @@ impl Proxy {
             _ = recalled.set(resource);
             drop(turn);
         });
+        shared
+    }
+
+    /// The disk's copies under a key, or those of the latest partition under a stem. It blocks.
+    pub(crate) fn look_on_disk(&self, key: &[u8], publisher: &Publisher) -> Option<Objects> {
+        let (disk, keys) = (self.store.disk.as_ref()?, self.fingerprinter.publisher(&publisher.id));
+        let name = super::name(key, &keys, &origin_uri(&publisher.origin, "/")?);
+        let is_wanted = |own: &[u8]| own == &*name || Partition::stem(own) == Some(&name);
+        let reading = disk.in_time(disk.read(&name, is_wanted, &self.budget, keys.everything()));
+        let found =
+            (!disk.is_stalled.load(Relaxed)).then(|| Handle::current().block_on(reading).flatten())??;
+        Some(found.0?.objects)
     }
 
     /// Waits until no crash can bring back a copy that this read's reply has superseded.

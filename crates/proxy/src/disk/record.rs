@@ -100,14 +100,18 @@ impl Record {
         postcard::from_bytes(bytes).unwrap_or_default()
     }
 
-    /// `keep` finds room for a body. It gives `Some(None)` if the gate knows the record to be dead.
+    /// It gives `Some(None)` if the gate knows the record to be dead.
     pub fn decode(
-        bytes: &[u8],
+        bytes: Vec<u8>,
         gate: &Gate,
         now: Time,
-        keep: impl Fn(&[u8]) -> Option<Content>,
+        adopt: impl Fn(Vec<u8>) -> Content,
     ) -> Option<Option<Self>> {
-        let (description, mut rest) = postcard::take_from_bytes::<Description<'_>>(bytes).ok()?;
+        let whole = adopt(bytes);
+        let (description, mut rest) = postcard::take_from_bytes::<Description<'_>>(&whole.bytes).ok()?;
+        // One body stays where it is. Several are copied, so that each can be freed by itself.
+        let is_alone = description.objects.len() == 1;
+        let keep = |body: &[u8]| if is_alone { whole.part(body) } else { adopt(body.into()) };
         let Some(stamp) = gate.stamp_from(description.stamp).filter(|stamp| !stamp.is_dead()) else {
             return Some(None);
         };
@@ -128,7 +132,7 @@ impl Record {
                 status: StatusCode::from_u16(it.status).ok()?,
                 headers: header_map(&it.headers[0])?,
                 hidden: header_map(&it.headers[1])?,
-                body: Arc::new(SetOnce::new_with(Some(Some(keep(rest.split_off(..it.body_bytes)?)?)))),
+                body: Arc::new(SetOnce::new_with(Some(Some(keep(rest.split_off(..it.body_bytes)?))))),
                 fill: Weak::new(),
             }))
         });
