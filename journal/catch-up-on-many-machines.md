@@ -45,3 +45,6 @@ It is no longer an idle network. The slowest machines are in Frankfurt and Londo
 
 `benchmarks/catch-up/machines.py` shows a tail of 27.5 s on five one-core namespaces, and 11 s since 947c358d. Its load is a guess at what the real machines had.
 So: does that mend hold on the same 56 real machines' kind, and what really takes their cores at the heal? Only the real tunnel and hypervisor can say. If it holds, the second question follows.
+
+The run of 6b296e10 could not answer it, since 42 edges emptied their caches by [a false fork](branches.md#wrong-guesses) and so read nothing. That is mended, and the push, its routes and the couriers have been replaced since.
+None of those has met a real link. So the same question is asked again of 1,000 servers, before four times as many machines are taken.
