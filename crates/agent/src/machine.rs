@@ -92,6 +92,10 @@ impl Machine for EdgeMachine {
         due
     }
 
+    fn rests_until(&self) -> Option<Time> {
+        self.core.rests_until()
+    }
+
     fn events(&self) -> Option<&Events> {
         Some(self.core.events())
     }

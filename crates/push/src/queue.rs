@@ -23,6 +23,8 @@ pub(crate) struct Conditions {
     pub packet_bytes: usize,
     /// It leads to another city, where bytes are dear.
     pub is_far: bool,
+    /// It is a member's own way, and the member may not read the other until the next packet on this one.
+    pub wakes_member: bool,
     pub loss: Loss,
     pub room: Room,
 }
@@ -150,7 +152,9 @@ impl SendQueue {
             self.owed += sums;
         }
         // A long sum would not fit beside the next batch, so it gains nothing by waiting.
-        if self.owed >= 1.0 && self.encoder.sum_bytes() > most_bytes / 2 {
+        let at_once =
+            link.wakes_member && self.spacing.duration().as_millis() as f32 <= crate::knob!("K_TWIN", -1.0);
+        if self.owed >= 1.0 && (at_once || self.encoder.sum_bytes() > most_bytes / 2) {
             packets.push(self.packet(next_ms, true, Vec::new()));
         }
         form_train(&mut packets, link);
@@ -163,6 +167,8 @@ impl SendQueue {
             link.loss.sums_in_a_hurry()
         } else if !link.room.has_second_ways {
             link.loss.sums_on_the_only_way()
+        } else if link.is_far && is_cheap {
+            link.loss.sums_for_small_frames()
         } else if link.is_far {
             link.loss.sums_beside_another_way()
         } else {

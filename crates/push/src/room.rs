@@ -88,7 +88,12 @@ impl Loss {
 
     /// The other way mends most losses sooner, so these only have to keep up while it stalls.
     pub fn sums_beside_another_way(self) -> f32 {
-        (5.0 * self.0).min(0.5)
+        (3.0 * self.0).min(0.5)
+    }
+
+    /// Small frames wait for a lost one before them, and their sums reach less far back.
+    pub fn sums_for_small_frames(self) -> f32 {
+        (5.0 * self.0).min(1.0)
     }
 
     /// What these leave has to be pulled.

@@ -166,7 +166,8 @@ impl Sender {
             if let Some(feed) = group.wants.feed(frame.stream)
                 && (group.room.has_second_ways || !feed.is_second)
             {
-                group.queue.push(now, frame, link, feed.spacing);
+                let k = if group.has_beat { 1.0 } else if feed.is_second { crate::knob!("K_SECOND", 1.0) } else if feed.spacing.duration().as_millis() as f32 <= crate::knob!("K_UPTO", 12.0) { crate::knob!("K_OWN", 1.0) } else { 1.0 };
+                group.queue.push(now, frame, link, Spacing::new(feed.spacing.duration().mul_f32(k) + std::time::Duration::from_micros(500)));
                 self.due = self.due.min(group.queue.due());
             }
         }
@@ -224,9 +225,24 @@ impl Sender {
         self.due = Time::NEVER;
         for group in &mut self.groups {
             if group.queue.due() <= now {
-                let is_patient = group.has_beat && group.queue.urgency() != Some(Spacing::NONE);
+                let is_second = group.wants.feeds.iter().flatten().all(|feed| feed.is_second);
+                let lazy = crate::knob!("K_LAZY", 4.0);
+                let is_patient = match (group.has_beat, group.queue.urgency()) {
+                    (true, spacing) => spacing != Some(Spacing::NONE),
+                    (false, spacing) => {
+                        is_second
+                            && lazy < 99.0
+                            && spacing.is_none_or(|it| it.duration().as_millis() as f32 >= lazy)
+                    }
+                };
                 let loss = Loss::from_percent(group.loss_percent());
-                let link = Conditions { packet_bytes, is_far: group.is_far, loss, room: group.room };
+                let link = Conditions {
+                    packet_bytes,
+                    wakes_member: !group.has_beat && !is_second,
+                    is_far: group.is_far,
+                    loss,
+                    room: group.room,
+                };
                 for packet in &group.queue.take_packets(now, &link) {
                     send(Outgoing { to: &group.addresses, is_patient, packet });
                 }

@@ -27,6 +27,11 @@ pub trait Machine: Send + Sized + 'static {
     /// Called after each batch of input, and at the time that it last returned.
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time;
 
+    /// Until when patient messages need not wake it. Without that they wait for its beat.
+    fn rests_until(&self) -> Option<Time> {
+        None
+    }
+
     /// What the protocol thread should log.
     fn events(&self) -> Option<&Events> {
         None

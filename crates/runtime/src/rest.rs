@@ -31,6 +31,12 @@ impl Rest {
         self.datagrams_wait_until = real + (next_beat(now) - now);
     }
 
+    /// For a node that has no beat, and names the time itself.
+    #[inline]
+    pub fn rest_until(&mut self, real: Time, now: Time, until: Time) {
+        self.datagrams_wait_until = real + (until - now);
+    }
+
     #[inline]
     pub fn took_command(&mut self, real: Time) {
         if real - std::mem::replace(&mut self.last_command, real) < RUSH_GAP {

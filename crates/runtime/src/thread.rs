@@ -116,6 +116,9 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         if let Some(events) = driver.machine.events() {
             event_log.write_new(now, events);
         }
+        if let Some(until) = driver.machine.rests_until() {
+            driver.rest.rest_until(real, now, until);
+        }
         ready = wait(&driver, protocol, if has_more { now } else { deadline });
     }
 }

@@ -250,6 +250,11 @@ impl Machine {
             }
         }
         let deadline = process.poll(now, &self.disk, host);
+        if let Process::Edge(edge) = process
+            && let Some(until) = edge.core.rests_until()
+        {
+            self.rest.rest_until(Time::from_nanos(now_ns), now, until);
+        }
         end_turn(Thread::Protocol, began_ns, host);
         let is_removed = matches!(process, Process::Intake(intake) if intake.is_removed(now));
         self.is_leaving |= is_removed;
