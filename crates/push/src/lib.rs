@@ -26,11 +26,3 @@ pub use pull::{LONG_GAP_FRAMES, Need, Puller, Pulls, Source, Stock};
 pub use receiver::{Holder, Receiver};
 pub use sender::{Outgoing, Sender, Subscriber};
 pub use subscription::{Feed, Spacing, Subscription};
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static K: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        *K.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

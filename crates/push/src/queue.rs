@@ -23,8 +23,6 @@ pub(crate) struct Conditions {
     pub packet_bytes: usize,
     /// It leads to another city, where bytes are dear.
     pub is_far: bool,
-    /// It is a member's own way, and the member may not read the other until the next packet on this one.
-    pub wakes_member: bool,
     pub loss: Loss,
     pub room: Room,
 }
@@ -152,9 +150,7 @@ impl SendQueue {
             self.owed += sums;
         }
         // A long sum would not fit beside the next batch, so it gains nothing by waiting.
-        let at_once =
-            link.wakes_member && self.spacing.duration().as_millis() as f32 <= crate::knob!("K_TWIN", -1.0);
-        if self.owed >= 1.0 && (at_once || self.encoder.sum_bytes() > most_bytes / 2) {
+        if self.owed >= 1.0 && self.encoder.sum_bytes() > most_bytes / 2 {
             packets.push(self.packet(next_ms, true, Vec::new()));
         }
         form_train(&mut packets, link);

@@ -8,8 +8,8 @@ use larkspur_types::Time;
 
 use crate::queue::{Conditions, SendQueue};
 use crate::room::{Load, Loss, Rates, Room};
-use crate::subscription::{Spacing, Subscription};
-use crate::timing::BEAT;
+use crate::subscription::{Feed, Spacing, Subscription};
+use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 /// What a server's link is taken to carry, and a site's unless it is known to be less: 1 Gbit/s.
@@ -52,6 +52,24 @@ impl Group {
     fn remove(&mut self, index: usize) {
         self.addresses.swap_remove(index);
         self.members.swap_remove(index);
+    }
+
+    /// A member that leaves its second way unread no longer has the sooner of two. Where time is short, its first makes up for that.
+    fn spacing(&self, Feed { spacing, is_second }: Feed) -> Spacing {
+        let is_quickened = !self.has_beat && !is_second && QUICKENED_SPACINGS.contains(&spacing.duration());
+        if is_quickened { Spacing::new(spacing.duration() * 5 / 8) } else { spacing }
+    }
+
+    /// Whether the next packets can wait until something else wakes their receivers.
+    fn is_patient(&self) -> bool {
+        let can_wait = |least| self.queue.urgency().is_none_or(|spacing| spacing.duration() >= least);
+        match self.has_beat {
+            true => can_wait(LEAST_SPACING),
+            false => {
+                self.wants.feeds.iter().flatten().all(|feed| feed.is_second)
+                    && can_wait(*QUICKENED_SPACINGS.start())
+            }
+        }
     }
 
     fn loss_percent(&self) -> u8 {
@@ -166,8 +184,7 @@ impl Sender {
             if let Some(feed) = group.wants.feed(frame.stream)
                 && (group.room.has_second_ways || !feed.is_second)
             {
-                let k = if group.has_beat { 1.0 } else if feed.is_second { crate::knob!("K_SECOND", 1.0) } else if feed.spacing.duration().as_millis() as f32 <= crate::knob!("K_UPTO", 12.0) { crate::knob!("K_OWN", 1.0) } else { 1.0 };
-                group.queue.push(now, frame, link, Spacing::new(feed.spacing.duration().mul_f32(k) + std::time::Duration::from_micros(500)));
+                group.queue.push(now, frame, link, group.spacing(feed));
                 self.due = self.due.min(group.queue.due());
             }
         }
@@ -225,24 +242,9 @@ impl Sender {
         self.due = Time::NEVER;
         for group in &mut self.groups {
             if group.queue.due() <= now {
-                let is_second = group.wants.feeds.iter().flatten().all(|feed| feed.is_second);
-                let lazy = crate::knob!("K_LAZY", 4.0);
-                let is_patient = match (group.has_beat, group.queue.urgency()) {
-                    (true, spacing) => spacing != Some(Spacing::NONE),
-                    (false, spacing) => {
-                        is_second
-                            && lazy < 99.0
-                            && spacing.is_none_or(|it| it.duration().as_millis() as f32 >= lazy)
-                    }
-                };
+                let is_patient = group.is_patient();
                 let loss = Loss::from_percent(group.loss_percent());
-                let link = Conditions {
-                    packet_bytes,
-                    wakes_member: !group.has_beat && !is_second,
-                    is_far: group.is_far,
-                    loss,
-                    room: group.room,
-                };
+                let link = Conditions { packet_bytes, is_far: group.is_far, loss, room: group.room };
                 for packet in &group.queue.take_packets(now, &link) {
                     send(Outgoing { to: &group.addresses, is_patient, packet });
                 }

@@ -181,3 +181,19 @@ fn no_damage_to_packets_upsets_a_receiver() {
     }
     assert!((100..15_000).contains(&malformed), "{malformed}");
 }
+
+#[test]
+fn a_second_way_wakes_a_member_only_for_the_most_urgent_frames() {
+    let wakes = |feed: Feed, spacing_ms, has_beat| {
+        let feed = Feed { spacing: Spacing::new(Duration::from_millis(spacing_ms)), ..feed };
+        let Hop { mut sender, wants, .. } = Hop::new(feed, None);
+        sender.subscribe(Subscriber { address: PARENT, until: Time::NEVER, has_beat, is_far: false }, &wants);
+        let frame = Frame { stream: 0, position: Position(1), skipped: 0, stamp_us: 0, payload: [].into() };
+        sender.enqueue(Time::ZERO, &frame, Link::default(), None);
+        let mut is_prompt = None;
+        sender.send(sender.due(), PACKET_BYTES, |sent| is_prompt = Some(!sent.is_patient));
+        is_prompt.unwrap()
+    };
+    assert!(wakes(FIRST, 24, false) && wakes(SECOND, 1, false) && !wakes(SECOND, 6, false));
+    assert!(wakes(SECOND, 0, true) && !wakes(FIRST, 4, true));
+}

@@ -1,5 +1,6 @@
 //! What the push keeps time by.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use larkspur_types::Time;
@@ -8,6 +9,9 @@ use larkspur_types::Time;
 pub const BEAT: Duration = Duration::from_millis(4);
 /// Between datagrams inside the farthest cities, and inside any in a flood.
 pub const LEAST_SPACING: Duration = Duration::from_millis(1);
+/// Inside a city, frames with less spacing than these wake a member on both ways, and those with more have time to spare.
+pub(crate) const QUICKENED_SPACINGS: RangeInclusive<Duration> =
+    Duration::from_millis(3)..=Duration::from_millis(8);
 /// The least lull after which a sum is sent alone. Further ones come at doubling intervals.
 pub(crate) const LULL: Duration = Duration::from_millis(8);
 /// No parent can make a member leave its other messages for longer.
