@@ -1,6 +1,6 @@
 # Copies, repeats or erasure codes
 
-Mostly replaced by [Two ways to every server](two-ways.md), except that small frames are still repeated.
+Replaced by [Two ways to every server](two-ways.md) and [One code for the push](one-code-for-the-push.md).
 
 **Problem.** There is no time to ask again across an ocean. Datagrams cost CPU at normal load, and bytes cost bandwidth in a burst.
 

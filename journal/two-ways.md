@@ -1,5 +1,7 @@
 # Two ways through every city
 
+Its repeats, parity and turn-taking were replaced by [One code for the push](one-code-for-the-push.md).
+
 ## The problem
 
 In 0.2.0 every copy of a frame entered a city through one head and reached a leaf through one relay. Repeats and parity guarded against lost datagrams, but they
