@@ -67,7 +67,13 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "A gate in {{ $labels.city }} is short of memory, so old copies are fetched again; raise `ledger_mib`"
+          summary: "A gate in {{ $labels.city }} is short of memory, so old copies are fetched again; raise `ledger_mib`, or a built-in edge's `memory_mib`"
+      - alert: LarkspurEdgeDiskFailing
+        expr: increase(larkspur_disk_errors_total[10m]) > 0 or (larkspur_disk_errors_total > 0 and larkspur_disk_writes_total == 0)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, slow or damaged, so copies are fetched again"
       - alert: LarkspurHeavyLoss
         expr: max by (city) (larkspur_city_heavy_loss) == 1
         for: 1m

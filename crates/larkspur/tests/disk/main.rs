@@ -56,6 +56,25 @@ fn copies_outlive_eviction_a_stop_and_a_crash_and_obey_the_purges_in_between() {
 }
 
 #[test]
+fn copies_and_their_ages_outlive_a_reboot_in_which_the_clock_starts_again() {
+    let mut rig = Rig::new(200);
+    let long_up = r#"exec unshare -rT --monotonic 9000000 --boottime 9000000 "$@""#;
+    let just_up = std::mem::replace(&mut rig.launcher, long_up.into());
+    rig.crash_and_start();
+    rig.fill(0..200);
+    rig.post(true, "/100000/0");
+    rig.stop(Signal::KILL);
+    rig.purge("1-1");
+    sleep(Duration::from_secs(3));
+    rig.launcher = just_up;
+    rig.start();
+    assert_eq!((rig.scan(0..2), rig.scan(0..200)), (2, 0));
+    assert!((3..600).contains(&rig.read_as(true, "en", "/100000/2").1));
+    rig.purge("2-1");
+    assert_eq!(rig.scan(0..200), 1);
+}
+
+#[test]
 fn variants_ages_and_childrens_copies_outlive_a_crash_and_explain_sees_them() {
     let mut rig = Rig::new(200);
     rig.set_cache_control("/9/brief", "max-age=2");

@@ -144,6 +144,18 @@ impl Record {
 mod tests {
     use super::*;
 
+    /// If it fails, an upgrade would lose every disk. Keep the format, or raise its number and say so in the changelog.
+    #[test]
+    fn the_format_of_a_copy_stays_as_it_is() {
+        let bytes =
+            b"\x02st\x05\x00\x02\x01\x3c\x03\x04\x01\x01v\x01\x02de\x01\xc8\x01\x01\x01a\x01b\x00\x09";
+        let copy: Described<'_> = postcard::from_bytes(bytes).unwrap();
+        assert_eq!((copy.freshness.age(copy.elapsed), copy.freshness.seconds_of_use(copy.elapsed)), (6, 58));
+        assert_eq!((copy.trust, copy.status, copy.body_bytes), (Trust::Strong as usize, 200, 9));
+        assert!(copy.variant.matches(&header_map(&[("v", Bytes::new(b"de"))]).unwrap()));
+        assert_eq!(postcard::to_stdvec(&copy).unwrap(), bytes);
+    }
+
     #[test]
     fn a_record_ages_by_whichever_clock_has_counted_more() {
         let seconds = Duration::from_secs;
