@@ -34,7 +34,19 @@ fn apply(gate: &Gate, name: &str, kind: u64, issued_by: Time) {
     println!("{name}: {:.1} million purges/s, {:.1} MiB remembered", rate / 1e6, kept as f64 / 1048576.0);
 }
 
+/// Five minutes of a burst, in frames of the usual size.
+fn catch_up() {
+    let gate = Gate::new();
+    let _stamps =
+        Vec::from_iter((0..OBJECTS).map(|url| gate.begin_fetch(at(0), [key(0, url)]).finish([], None)));
+    let purges = Vec::from_iter((0..12_000_000).map(|number| Purge::new(key(7, number), false)));
+    let started = Instant::now();
+    purges.chunks(25).for_each(|frame| gate.apply_late(frame.iter().copied(), at(1), at(2)));
+    println!("12 million late purges against a million keys: {:.0?}", started.elapsed());
+}
+
 fn main() {
+    catch_up();
     let gate = Gate::new();
     gate.confirm(at(0));
     let (started, mut longest) = (Instant::now(), Duration::ZERO);
@@ -46,10 +58,17 @@ fn main() {
     };
     let stamps: Vec<_> = (0..OBJECTS).map(timed).collect();
     println!("store: {:?} each, longest {longest:?}", started.elapsed() / OBJECTS as u32);
+    assert!(stamps.iter().all(Stamp::may_store));
 
     let started = Instant::now();
     let served = (0..OBJECTS).filter(|_| black_box(&stamps[7]).check(at(20)) == Verdict::Serve).count();
     println!("hit on a hot object: {:?}", started.elapsed() / served as u32);
+
+    let started = Instant::now();
+    let served = (0..stamps.len())
+        .filter(|read| stamps[read * 7919 % stamps.len()].check(at(20)) == Verdict::Serve)
+        .count();
+    println!("hit on a cold object: {:?}", started.elapsed() / served as u32);
 
     let slow = gate.begin_fetch(at(100), [key(0, OBJECTS)]);
     for frame in 0..2_500 {

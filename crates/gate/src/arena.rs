@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU64;
 pub const PARTS: usize = 64;
 
 const LINE_BYTES: usize = 64;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// The heap, or a file that processes share.
 pub trait Arena: Send + Sync {
@@ -18,7 +19,10 @@ pub trait Arena: Send + Sync {
     fn open(&self, number: usize, words: usize) -> bool;
 }
 
-pub(crate) struct Heap([OnceLock<Box<[AtomicU64]>>; PARTS]);
+/// An allocation, and the aligned part of it.
+type Allocation = (Box<[AtomicU64]>, std::ops::Range<usize>);
+
+pub(crate) struct Heap([OnceLock<Allocation>; PARTS]);
 
 impl Default for Heap {
     fn default() -> Self {
@@ -28,14 +32,24 @@ impl Default for Heap {
 
 impl Arena for Heap {
     fn part(&self, number: usize) -> &[AtomicU64] {
-        let Some(words) = self.0[number].get() else { return &[] };
-        &words[words.as_ptr().align_offset(LINE_BYTES)..][..words.len() - LINE_BYTES / 8]
+        let Some((words, range)) = self.0[number].get() else { return &[] };
+        &words[range.clone()]
     }
 
     fn open(&self, number: usize, words: usize) -> bool {
         // An allocator that is asked for alignment too writes every page, where the kernel would zero each on first use.
-        // SAFETY: zeros are a valid atomic.
-        self.0[number].get_or_init(|| unsafe { Box::new_zeroed_slice(words + LINE_BYTES / 8).assume_init() });
+        self.0[number].get_or_init(|| {
+            let is_large = words * 8 > HUGE_PAGE_BYTES;
+            let unit = if is_large { HUGE_PAGE_BYTES } else { LINE_BYTES };
+            // SAFETY: zeros are a valid atomic.
+            let all: Box<[AtomicU64]> = unsafe { Box::new_zeroed_slice(words + unit / 8).assume_init() };
+            let start = all.as_ptr().align_offset(unit);
+            if is_large {
+                // SAFETY: it changes nothing that the range holds. With small pages, every look would miss the TLB too.
+                unsafe { libc::madvise(all[start].as_ptr().cast(), words * 8, libc::MADV_HUGEPAGE) };
+            }
+            (all, start..start + words)
+        });
         true
     }
 }

@@ -4,6 +4,7 @@ use larkspur_types::{Fingerprint, Time};
 
 use crate::recent::overtaking;
 use crate::rule::{Fetched, Verdict};
+use crate::stamp::no_slots;
 use crate::{Gate, Stamp};
 
 /// The least time between two fetches of a page, while the cache is unconfirmed. Readers
@@ -27,7 +28,15 @@ impl Gate {
         let remembered_from = began.max(self.latest_purge());
         let keys = self.acquire(keys.into_iter().collect(), remembered_from);
         let fetched = Fetched::at(began);
-        let stamp = Stamp { gate: self.clone(), epoch, began: now, fetched, fetch_number, keys };
+        let stamp = Stamp {
+            gate: self.clone(),
+            epoch,
+            began: now,
+            fetched,
+            fetch_number,
+            slots: no_slots(keys.len()),
+            keys,
+        };
         Fetch { stamp, remembered_from }
     }
 }
@@ -69,6 +78,7 @@ impl Fetch {
             began: self.stamp.began,
             fetched: renewed.map_or(self.stamp.fetched, revalidated),
             fetch_number,
+            slots: no_slots(keys.len()),
             keys,
         }
     }

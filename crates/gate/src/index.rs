@@ -17,10 +17,12 @@ use larkspur_types::{Fingerprint, Purge, Time};
 
 use crate::arena::{Directory, prefetch};
 use crate::rule::{Purged, scatter};
-use crate::slot::{SLOT_WORDS, Slot, Tenancy};
+use crate::slot::{SLOT_WORDS, Slot, SlotWords, Tenancy};
 
 /// So many purges are looked up together.
 pub const BATCH: usize = 160;
+/// And so many of a copy's keys.
+pub(crate) const KEYS_AT_ONCE: usize = 16;
 /// Each but the first has as many groups as all before it.
 pub(crate) const SEGMENTS: usize = 23;
 /// The header is the first part.
@@ -117,23 +119,22 @@ type Seat = (usize, usize);
 /// A segment has the bytes of all its buckets first, so that purges read little memory.
 #[derive(Clone, Copy)]
 struct BucketGroup<'a> {
-    segment: &'a [AtomicU64],
-    groups: usize,
-    place: usize,
+    tags: &'a [AtomicU64; BUCKETS],
+    slots: &'a [SlotWords; GROUP_SLOTS],
+    earlier_softs: &'a [AtomicU64; GROUP_SLOTS],
 }
 
 impl<'a> BucketGroup<'a> {
     #[inline]
     fn tags(self, bucket: usize) -> &'a AtomicU64 {
-        &self.segment[self.place * BUCKETS + bucket]
+        &self.tags[bucket]
     }
 
     #[inline]
     fn slot(self, (bucket, way): Seat) -> Slot<'a> {
-        let (number, slots) = (self.place * GROUP_SLOTS + bucket * WAYS + way, self.groups * BUCKETS);
         Slot {
-            words: self.segment[slots + number * SLOT_WORDS..].first_chunk().expect("it is in the segment"),
-            earlier_soft: &self.segment[slots + self.groups * GROUP_SLOTS * SLOT_WORDS + number],
+            words: &self.slots[bucket * WAYS + way],
+            earlier_soft: &self.earlier_softs[bucket * WAYS + way],
         }
     }
 
@@ -177,6 +178,7 @@ impl<'a> BucketGroup<'a> {
 
     fn unlink(self, address: Address, (bucket, way): Seat) {
         self.change_tags(bucket, |tags| tags & !(0xff << (8 * way)));
+        self.slot((bucket, way)).vacate();
         for passed in address.buckets().take_while(|&passed| passed != bucket) {
             self.change_tags(passed, |tags| tags - SPILL);
         }
@@ -193,10 +195,21 @@ impl<'a> Index<'a> {
         self.header.groups.load(Acquire) as usize
     }
 
-    #[inline]
+    #[inline(always)]
     fn group(self, number: usize) -> BucketGroup<'a> {
         let (segment, groups, place) = segment_of(number);
-        BucketGroup { segment: self.parts.part(FIRST_SEGMENT + segment), groups, place }
+        let words = self.parts.part(FIRST_SEGMENT + segment)[..groups * GROUP_WORDS].as_ptr();
+        // SAFETY: `place` is below `groups`, so each of the three lies in those words.
+        unsafe {
+            let tags = words.cast::<[AtomicU64; BUCKETS]>();
+            let slots = tags.add(groups).cast::<[SlotWords; GROUP_SLOTS]>();
+            let earlier_softs = slots.add(groups).cast::<[AtomicU64; GROUP_SLOTS]>();
+            BucketGroup {
+                tags: &*tags.add(place),
+                slots: &*slots.add(place),
+                earlier_softs: &*earlier_softs.add(place),
+            }
+        }
     }
 
     #[inline]
@@ -212,15 +225,31 @@ impl<'a> Index<'a> {
         self.groups() * GROUP_WORDS * 8
     }
 
-    #[inline]
-    pub fn prefetch(self, keys: &[Fingerprint]) {
-        let groups = self.groups();
-        for &key in keys {
-            self.home(key, groups).inspect(|group| prefetch(group.tags(Address::of(key).bucket())));
+    /// As [`Self::get`] for each of at most [`KEYS_AT_ONCE`], in passes whose waits for memory overlap.
+    #[inline(always)]
+    pub fn get_each(
+        self,
+        keys: &[Fingerprint],
+        mut take: impl FnMut(Fingerprint, Option<(Slot<'a>, Purged)>),
+    ) {
+        let groups @ 1.. = self.groups() else { return keys.iter().for_each(|&key| take(key, None)) };
+        let mut likely = [None; KEYS_AT_ONCE];
+        for (&key, slot) in keys.iter().zip(&mut likely) {
+            let address = Address::of(key);
+            let group = self.group(address.group(groups));
+            let way = ways(matches(group.tags(address.bucket()).load(Acquire), address.tag())).next();
+            *slot =
+                way.map(|way| group.slot((address.bucket(), way))).inspect(|slot| prefetch(&slot.words[0]));
+        }
+        for (&key, slot) in keys.iter().zip(&likely) {
+            match slot.and_then(|slot| Some((slot, slot.read().filter(|found| found.0 == key)?.1))) {
+                Some(found) => take(key, Some(found)),
+                None => take(key, self.get(key)),
+            }
         }
     }
 
-    #[inline]
+    #[inline(never)]
     pub fn get(self, key: Fingerprint) -> Option<(Slot<'a>, Purged)> {
         loop {
             let groups = self.groups();
@@ -237,24 +266,28 @@ impl<'a> Index<'a> {
     pub fn record(self, purges: &[Purge], drop_by: Time, heard_by: Time) {
         let groups @ 1.. = self.groups() else { return };
         // Loops that do little else have the most reads under way at once.
-        let mut buckets = ArrayVec::<_, BATCH>::new();
-        for purge in purges {
+        let bucket_of = |purge: &Purge| {
             let address = Address::of(purge.fingerprint());
             let tags = self.group(address.group(groups)).tags(address.bucket());
             prefetch(tags);
-            buckets.push((tags, address));
-        }
-        let mut suspects = ArrayVec::<_, BATCH>::new();
-        for (&(tags, address), &purge) in buckets.iter().zip(purges) {
+            (tags, address.tag())
+        };
+        let mut buckets = ArrayVec::<_, BATCH>::new();
+        buckets.extend(purges.iter().map(bucket_of));
+        let (mut suspects, mut count) = ([0_u8; BATCH], 0);
+        for (place, &(tags, tag)) in buckets.iter().enumerate() {
             let tags = tags.load(Relaxed);
-            let found = matches(tags, address.tag());
-            if found | (tags / SPILL) != 0 {
-                let group = self.group(address.group(groups));
-                ways(found).for_each(|way| prefetch(&group.slot((address.bucket(), way)).words[0]));
-                suspects.push((group, purge));
-            }
+            suspects[count] = place as u8;
+            count += usize::from(matches(tags, tag) | (tags / SPILL) != 0);
         }
-        for &(group, purge) in &suspects {
+        for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
+            let address = Address::of(purge.fingerprint());
+            let (group, bucket) = (self.group(address.group(groups)), address.bucket());
+            let found = matches(group.tags(bucket).load(Relaxed), address.tag());
+            ways(found).for_each(|way| prefetch(&group.slot((bucket, way)).words[0]));
+        }
+        for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
+            let group = self.group(Address::of(purge.fingerprint()).group(groups));
             let Some((seat, _)) = group.find(purge.fingerprint()) else { continue };
             group.slot(seat).record(purge, drop_by);
             if drop_by < heard_by {

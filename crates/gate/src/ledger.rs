@@ -290,10 +290,10 @@ impl<'a> Ledger<'a> {
         spare.store(added.or(oldest).map_or(0, |number| number as u64 + 1), Release);
     }
 
-    /// It trebles until its volumes are of the largest size.
+    /// It doubles until its volumes are of the largest size.
     fn next_bytes(self) -> Option<usize> {
         let (bytes, most) = (self.bytes(), self.header.max_bytes.load(Relaxed) as usize);
-        let wanted = (2 * bytes).max(FIRST_BYTES).min(most / SHARES).max(LEAST_BYTES);
+        let wanted = bytes.max(FIRST_BYTES).min(most / SHARES).max(LEAST_BYTES);
         Some(wanted.min(most.saturating_sub(bytes)) / LEAST_BYTES * LEAST_BYTES).filter(|&it| it > wanted / 4)
     }
 

@@ -8,8 +8,9 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use crate::rule::Purged;
 
 pub(crate) const SLOT_WORDS: usize = 4;
+pub(crate) type SlotWords = [AtomicU64; SLOT_WORDS];
 
-// The state has the last read, the count of holders, and a version that is odd while the slot changes hands.
+// The state has the last read, the count of holders, and a version that is odd from when a key leaves until the next is in.
 const FIELD: u64 = (1 << 24) - 1;
 const HOLDER: u64 = 1 << 24;
 const VERSION: u64 = 1 << 48;
@@ -26,9 +27,18 @@ pub enum Tenancy {
 #[derive(Clone, Copy)]
 pub(crate) struct Slot<'a> {
     /// The key, the hard date, the soft date and the state.
-    pub words: &'a [AtomicU64; SLOT_WORDS],
+    pub words: &'a SlotWords,
     /// The last soft date but one. It lies apart, since no hit reads it.
     pub earlier_soft: &'a AtomicU64,
+}
+
+/// A slot's key and dates. `None` while it is free, or changes hands.
+#[inline(always)]
+pub(crate) fn read_slot([key, hard, soft, state]: &SlotWords) -> Option<(Fingerprint, Purged)> {
+    let version = state.load(Acquire) / VERSION;
+    let (key, dates) = (key.load(Acquire), [hard.load(Acquire), soft.load(Acquire)]);
+    (state.load(Acquire) / VERSION == version & !1)
+        .then(|| (Fingerprint::from_hash(key), Purged::from_words(dates)))
 }
 
 fn hard_word(before: Time, is_dated: bool) -> u64 {
@@ -49,14 +59,13 @@ impl Purged {
 }
 
 impl Slot<'_> {
-    /// `None` while it changes hands.
-    #[inline]
+    #[inline(always)]
     pub fn read(self) -> Option<(Fingerprint, Purged)> {
-        let [key, hard, soft, state] = self.words;
-        let version = state.load(Acquire) / VERSION;
-        let (key, dates) = (key.load(Acquire), [hard.load(Acquire), soft.load(Acquire)]);
-        (state.load(Acquire) / VERSION == version & !1)
-            .then(|| (Fingerprint::from_hash(key), Purged::from_words(dates)))
+        read_slot(self.words)
+    }
+
+    pub fn vacate(self) {
+        self.words[3].store(self.words[3].load(Relaxed) | VERSION, Release);
     }
 
     /// Gives it to a key. `use_of` is that key's [`Self::use_of`].

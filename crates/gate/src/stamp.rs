@@ -1,11 +1,13 @@
 use std::iter::once_with;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use larkspur_types::{Fingerprint, Time};
 
 use crate::Gate;
 use crate::rule::{self, Fetched, Verdict};
-use crate::slot::Tenancy;
+use crate::slot::{SlotWords, Tenancy, read_slot};
 
 /// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
 pub struct Stamp {
@@ -21,6 +23,12 @@ pub struct Stamp {
     pub(crate) fetch_number: u64,
     /// In order.
     pub(crate) keys: Box<[Fingerprint]>,
+    /// Where each key was last found in the index, or null. A hit goes straight there.
+    pub(crate) slots: Box<[AtomicPtr<SlotWords>]>,
+}
+
+pub(crate) fn no_slots(count: usize) -> Box<[AtomicPtr<SlotWords>]> {
+    (0..count).map(|_| AtomicPtr::default()).collect()
 }
 
 impl Gate {
@@ -39,6 +47,7 @@ impl Gate {
             began: if end == Time::NEVER { began } else { Time::ZERO },
             fetched: Fetched { at_origin, body_began, validated }.no_later_than(end),
             fetch_number: 0,
+            slots: no_slots(keys.len()),
             keys: self.acquire(keys.collect(), Time::NEVER),
         })
     }
@@ -98,8 +107,8 @@ impl Stamp {
 
     /// The memory that its keys take in the gate, if no other copy shares them.
     pub fn bytes(&self) -> usize {
-        // Its place here, and a slot in an index that is about half empty.
-        const KEY_BYTES: usize = 8 + 88;
+        // Its two words here, and a slot in an index that is about half empty.
+        const KEY_BYTES: usize = 16 + 80;
         self.keys.len() * KEY_BYTES
     }
 
@@ -140,8 +149,29 @@ impl Stamp {
     /// What the purges would say if it had these times.
     pub(crate) fn judge(&self, fetched: Fetched) -> Verdict {
         let tables = self.gate.tables();
-        let is_known = tables.lineage().end_of(self.epoch).is_some();
-        if is_known { tables.judge(fetched, &self.keys, None, |_, purged| purged) } else { Verdict::Refetch }
+        if tables.lineage().end_of(self.epoch).is_none() {
+            return Verdict::Refetch;
+        }
+        // SAFETY: it points into the gate's tables, whose parts never move.
+        let read = |slot: &AtomicPtr<SlotWords>| unsafe { slot.load(Acquire).as_ref() }.and_then(read_slot);
+        let is_clean = |(&key, slot)| {
+            read(slot).is_some_and(|(found, purged)| {
+                found == key
+                    && purged.hard_before <= fetched.body_began
+                    && purged.soft_before <= fetched.body_began
+            })
+        };
+        if self.keys.iter().zip(&self.slots).all(is_clean) && tables.checked_before() <= fetched.validated {
+            return Verdict::Serve;
+        }
+        for (&key, slot) in self.keys.iter().zip(&self.slots) {
+            if read(slot).is_none_or(|found| found.0 != key)
+                && let Some((found, _)) = tables.index().get(key)
+            {
+                slot.store(std::ptr::from_ref(found.words).cast_mut(), Release);
+            }
+        }
+        tables.judge(fetched, &self.keys, None, |_, purged| purged)
     }
 }
 

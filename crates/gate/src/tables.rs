@@ -14,7 +14,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::arena::{Arena, Directory};
-use crate::index::{BATCH, Index, IndexHeader};
+use crate::index::{BATCH, Index, IndexHeader, KEYS_AT_ONCE};
 use crate::ledger::{Ledger, LedgerHeader, Volume, raise};
 use crate::lineage::Lineage;
 use crate::rule::{Fetched, Purged, Verdict};
@@ -22,8 +22,6 @@ use crate::slot::Tenancy;
 
 /// The ledger reaches back this far, for readers who spell a copy's URL in another way.
 const REACH: Duration = Duration::from_hours(26);
-/// So many of a copy's keys are looked up together.
-const KEYS_AT_ONCE: usize = 16;
 
 /// The most memory that the tables may grow to.
 #[derive(Clone, Copy, Debug)]
@@ -109,7 +107,7 @@ impl Tables {
     }
 
     #[inline]
-    fn index(&self) -> Index<'_> {
+    pub(crate) fn index(&self) -> Index<'_> {
         Index { header: &self.header().index, parts: &self.parts }
     }
 
@@ -234,14 +232,18 @@ impl Tables {
         let everything = Purged { soft_before: self.checked_before(), ..Purged::default() };
         let mut verdict = self.judge_key(copy, everything);
         for keys in keys.chunks(KEYS_AT_ONCE) {
-            self.index().prefetch(keys);
             let mut lacking = ArrayVec::<_, KEYS_AT_ONCE>::new();
-            for &key in keys {
-                match self.indexed(key, tenancy) {
-                    Some(purged) => verdict = verdict.or_worse(self.judge_key(copy, purged)),
-                    None => lacking.push(key),
-                }
-            }
+            self.index().get_each(
+                keys,
+                #[inline(always)]
+                |key, found| {
+                    let Some((slot, purged)) = found else { return lacking.push(key) };
+                    tenancy.inspect(|&tenancy| slot.enter(tenancy));
+                    if copy.body_began < purged.last() {
+                        verdict = verdict.or_worse(self.judge_key(copy, purged));
+                    }
+                },
+            );
             if !lacking.is_empty() && verdict != Verdict::Refetch {
                 self.ledger().prefetch(&lacking, copy.body_began);
                 for &key in &lacking {
