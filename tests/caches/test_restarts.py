@@ -433,17 +433,18 @@ class Nginx(AgentRestarts):
         eventually("the server is ready again", lambda: readiness().status == 200)
 
     def test_a_gate_that_runs_short_says_so_and_stays_in_service(self) -> None:
-        old, readiness = self.pages("old", 100), lambda: send(self.admin, "GET", "/readyz", {})
-        for batch in range(900):
-            self.purge(f"{batch}-{number}" for number in range(1000))
-        self.assertEqual(self.hits(old), len(old))
-        self.assertNotIn(b"gate_short", readiness().body)
+        def readiness() -> Reply:
+            return send(self.admin, "GET", "/readyz", {})
+
         crowd = [f"/{self.id()}/crowd/{number}" for number in range(400)]
         for page, path in enumerate(crowd):
             PAGES[path].headers["Surrogate-Key"] = " ".join(f"{page}.{number}" for number in range(100))
         self.read(crowd)
         self.assertEqual(self.hits(crowd), len(crowd))
-        self.assertLess(self.hits(old), len(old))
+        self.assertNotIn(b"gate_short", readiness().body)
+        for batch in range(1000):
+            self.purge(f"{batch}-{number}" for number in range(1000))
+        self.assertLess(self.hits(crowd), len(crowd))
         eventually("the agent says so", lambda: b"gate_short" in readiness().body)
         self.assertEqual(readiness().status, 200)
         eventually("so does the intake", lambda: b"gate_short" in send(7401, "GET", "/readyz", {}).body)

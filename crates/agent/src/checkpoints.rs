@@ -15,8 +15,8 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const BYTES_PER_S: f64 = (1 << 20) as f64;
 /// Unused writes are saved up for this long, so that filling a cache or rewriting the file delays no checkpoint.
 const CREDIT: Duration = Duration::from_secs(300);
-/// Reading a large index takes at most a hundredth of a core.
-const REST_PER_WORK: u32 = 100;
+/// Reading a large index takes at most a quarter of a percent of a core.
+const REST_PER_WORK: u32 = 400;
 
 /// How the checkpoints are going.
 #[derive(Clone, Default)]
@@ -101,6 +101,6 @@ mod tests {
             now = now + budget.spend(now, 100 << 20, Duration::ZERO);
         }
         assert_eq!(now - Time::ZERO + CREDIT, Duration::from_secs(100 * 100));
-        assert_eq!(Budget::new(now).spend(now, 0, Duration::from_secs(1)), Duration::from_secs(100));
+        assert_eq!(Budget::new(now).spend(now, 0, Duration::from_secs(1)), Duration::from_secs(400));
     }
 }

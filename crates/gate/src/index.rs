@@ -237,6 +237,8 @@ impl<'a> Index<'a> {
         for (&key, slot) in keys.iter().zip(&mut likely) {
             let address = Address::of(key);
             let group = self.group(address.group(groups));
+            // The first ways are taken first, so it is most likely in these lines. Then the two waits overlap.
+            [0, 2, 4].into_iter().for_each(|way| prefetch(&group.slot((address.bucket(), way)).words[0]));
             let way = ways(matches(group.tags(address.bucket()).load(Acquire), address.tag())).next();
             *slot =
                 way.map(|way| group.slot((address.bucket(), way))).inspect(|slot| prefetch(&slot.words[0]));

@@ -28,7 +28,7 @@ const LEAST_BYTES: usize = 4 << 10;
 
 const PERIODS: usize = 128;
 const BUCKET_WORDS: usize = 8;
-/// Of a bucket's sixteen. A look then reads 1.5 buckets, and meets another key's entry once in a million.
+/// Of a bucket's sixteen. A look then reads about two buckets, and meets another key's entry once in a million.
 const BUCKET_ENTRIES: usize = 13;
 const KEY_MASK: u64 = (1 << 24) - 1;
 const SOFT: u64 = 1 << 24;
@@ -219,9 +219,17 @@ impl<'a> Ledger<'a> {
 
     /// For [`Self::look_up`] with the same time.
     pub(crate) fn prefetch(self, keys: &[Fingerprint], since: Time) {
-        for number in self.numbers().filter(|&number| time(&self.header.dates[number]) > since) {
-            let pages = self.pages(number);
+        let numbers = self.numbers().filter(|&number| time(&self.header.dates[number]) > since);
+        let volumes = numbers.map(|number| self.pages(number));
+        for pages in volumes.clone() {
             keys.iter().for_each(|&key| prefetch(&pages.buckets[pages.home(scatter(key))][0]));
+        }
+        // A third of the looks go on to further buckets, and would wait for each in turn.
+        for pages in volumes {
+            for home in keys.iter().map(|&key| pages.home(scatter(key))) {
+                let step = usize::from(pages.buckets[home][BUCKET_WORDS - 1].load(Relaxed) >> 32 != 0);
+                (1..5).filter_map(|far| pages.buckets.get(home + far * step)).for_each(|it| prefetch(&it[0]));
+            }
         }
     }
 

@@ -213,6 +213,12 @@ impl Tables {
         self.ledger().look_up(key, since)
     }
 
+    /// Whether the ledger's date for the key is past `time`, or may yet rise past it.
+    pub fn may_round_past(&self, key: Fingerprint, time: Time) -> bool {
+        let since = time.min(self.ledger().latest()) - Duration::from_nanos(1);
+        self.unindexed(key, since).last() > since
+    }
+
     /// Call it when the ledger has ruled out a copy of this age.
     pub fn count_any_shortfall(&self, body_began: Time) {
         if body_began < self.ledger().floor() && self.ledger().is_cramped() {

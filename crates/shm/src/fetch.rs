@@ -301,8 +301,11 @@ impl Fetch {
 
 fn add_keys(region: &Region, stamp: &mut Stamp, keys: Vec<Fingerprint>) {
     stamp.stamped = region.now();
+    let tables = &region.tables;
     for &key in &keys {
-        if region.tables.indexed(key, Some(Tenancy::Read(stamp.stamped))).is_none() {
+        // A crowded index waits to see which copies are read, unless only it can tell this one from a purge just before.
+        let is_wanted = || !tables.is_crowded() || tables.may_round_past(key, stamp.body_began);
+        if tables.indexed(key, Some(Tenancy::Read(stamp.stamped))).is_none() && is_wanted() {
             region.inbox().post(Errand::Index(key));
         }
     }

@@ -1,9 +1,8 @@
-//! Filling a new gate from a checkpoint, or from the gate of release 0.3.0 or 0.4.0.
+//! Filling a new gate from a checkpoint.
 
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io::{self, Seek};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +15,7 @@ use larkspur_types::{Fingerprint, Time};
 use crate::chunks;
 use crate::commit::{Chunk, Closing, Commit, FORMAT, FormerBlock, Sheet};
 use crate::inherited::shortened;
-use crate::region::{CLOCK_ID, Layout, Region};
+use crate::region::{Layout, Region};
 use crate::volumes::Shelf;
 
 /// A gate as it was saved.
@@ -110,48 +109,6 @@ impl Saved {
             sheets.upgrade(&commit);
         }
         Ok(Self { commit, closing, sheets, shelf: Shelf::beside(path) })
-    }
-
-    /// The gate that release 0.3.0 or 0.4.0 has left on this boot, which is newer than any checkpoint. It withdraws that
-    /// gate's confirmation.
-    pub(crate) fn former_gate(path: &Path) -> Option<Self> {
-        // Places in that release's header, in words.
-        const CONFIRMED_UNTIL: u64 = 6;
-        const ANCESTORS: std::ops::Range<usize> = 11..139;
-        const BOOKMARK: usize = 160;
-        let file = File::options().read(true).write(true).open(path).ok()?;
-        let read = |offset: u64, count: u64| {
-            (offset.checked_add(count.checked_mul(8)?)? <= file.metadata().ok()?.len()).then_some(())?;
-            let mut bytes = vec![[0; 8]; count as usize];
-            file.read_exact_at(bytes.as_flattened_mut(), offset).ok()?;
-            Some(Vec::from_iter(bytes.into_iter().map(u64::from_ne_bytes)))
-        };
-        let header = read(0, 512)?;
-        let [magic, clock_id, slots, network, low, high, _, epoch, offset, _, heir] =
-            *header.first_chunk()?;
-        (magic.to_le_bytes() == *b"larkspr3" && clock_id == *CLOCK_ID && slots < 1 << 32).then_some(())?;
-        file.write_all_at(&[0; 8], 8 * CONFIRMED_UNTIL).ok()?;
-        let now = || Time::from_nanos(boot_time().as_nanos().wrapping_add(offset));
-        let earlier =
-            header[ANCESTORS].as_chunks().0.iter().take_while(|[known, _]| heir == epoch && *known != 0);
-        let earlier = earlier.map(|&[epoch, until]| (epoch, Time::from_nanos(until)));
-        let commit = Commit {
-            format: 1,
-            former_slots: slots,
-            network,
-            nobody: [low, high],
-            positions: header[BOOKMARK + 1..][..header[BOOKMARK].min(32) as usize].to_vec(),
-            table: header[BOOKMARK + 33],
-            ancestors: [(epoch, now())].into_iter().chain(earlier).collect(),
-        };
-        let hosts_offset = 4096 + 16 * (slots * 4).next_power_of_two().min(1 << 20);
-        let (hosts, slots) =
-            (read(hosts_offset, slots / 8 * 5)?, read(hosts_offset + slots / 8 * 40, slots * 4)?);
-        // No checkpoint has the last word of a row.
-        let saved = |words: Vec<u64>, row| words.chunks(row).flat_map(|it| &it[..row - 1]).copied().collect();
-        let mut sheets = Sheets([saved(hosts, 5), saved(slots, 4), Vec::new(), Vec::new()]);
-        sheets.upgrade(&commit);
-        Some(Self { commit, closing: former_closing(now()), sheets, shelf: Shelf::beside(path) })
     }
 
     pub fn fitting(self, layout: Layout) -> io::Result<Self> {

@@ -75,7 +75,7 @@ impl Writer {
             file.set_len(0)?;
             file.set_permissions(Permissions::from_mode(0o660))?;
             let region = Region::create(file, layout)?;
-            let inheritance = inherit(&region, layout, path, checkpoint)?;
+            let inheritance = inherit(&region, layout, checkpoint)?;
             region.recent().begin(region.now());
             region.tables.open_ledger().then_some(()).ok_or_else(no_room)?;
             fs::rename(draft, path)?;
@@ -270,16 +270,8 @@ impl Writer {
     }
 }
 
-/// Fills a new gate from the one that an earlier release left at `path`, or else from the checkpoint.
-fn inherit(
-    region: &Region,
-    layout: Layout,
-    path: &Path,
-    checkpoint: Option<&Path>,
-) -> io::Result<Inheritance> {
-    if let Some(Ok(saved)) = Saved::former_gate(path).map(|saved| saved.fitting(layout)) {
-        return saved.restore(region, layout).map(|()| Inheritance::Gate);
-    }
+/// Fills a new gate from the checkpoint.
+fn inherit(region: &Region, layout: Layout, checkpoint: Option<&Path>) -> io::Result<Inheritance> {
     let checkpoint = checkpoint.ok_or_else(|| io::Error::other("none is configured"));
     match checkpoint.and_then(Saved::open).and_then(|saved| saved.fitting(layout)) {
         Ok(saved) => saved.restore(region, layout).map(|()| Inheritance::Checkpoint),

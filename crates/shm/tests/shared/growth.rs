@@ -40,7 +40,8 @@ fn a_gate_that_runs_short_says_so_and_stays_within_its_quota() {
     let stamps = fill(&site, 0..30_000);
     site.flood(600_000);
     let (lost, usage) = (stamps.len() - served(&site, &stamps), site.agent.usage().tables);
-    assert!((15_000..16_000).contains(&lost) && usage.shortfalls == lost as u64, "{lost}, {usage:?}");
+    // The index has the keys of the first 8,500.
+    assert!((21_000..21_500).contains(&lost) && usage.shortfalls == lost as u64, "{lost}, {usage:?}");
     assert!(usage.bytes <= 2 * ROOMY);
 }
 

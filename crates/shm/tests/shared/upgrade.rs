@@ -67,3 +67,26 @@ fn a_checkpoint_from_0_4_0_keeps_every_copy_but_those_that_came_through_a_shield
     site.purge("a", false);
     assert_eq!(verdicts(&site), [Verdict::Refetch; 5]);
 }
+
+/// That release's cache went on after its last checkpoint. It renewed the copy with the tag `a` by a 304, and fetched
+/// one with the tag `b`, whose slot the checkpoint lacks.
+#[test]
+fn a_copy_that_0_4_0_checked_after_its_checkpoint_is_kept_through_a_304_and_a_reboot_and_obeys_purges() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("checkpoint"), include_bytes!("0.4.0/later-checkpoint")).unwrap();
+    let (mut site, (checked, unsaved)) =
+        (take_over(folder).0, include_str!("0.4.0/later-stamps").split_once('\n').unwrap());
+    assert_eq!(
+        [checked, unsaved.trim()].map(|it| site.cache.verdict(it)),
+        [Verdict::Serve, Verdict::Refetch]
+    );
+    site.purge("a", true);
+    let renewed = site.cache.begin().stamp(Some(Renewal { stamp: checked.as_bytes(), by_etag: true }));
+    site.agent.checkpoints(site.checkpoint_path()).save(site.agent.commit()).unwrap();
+    drop(site.agent);
+    fs::remove_file(&site.path).unwrap();
+    let mut site = take_over(site._folder).0;
+    assert_eq!([checked, &renewed].map(|it| site.cache.verdict(it)), [SOFT_PURGED, Verdict::Serve]);
+    site.purge("a", false);
+    assert_eq!([checked, &renewed].map(|it| site.cache.verdict(it)), [Verdict::Refetch; 2]);
+}
