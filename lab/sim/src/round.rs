@@ -4,6 +4,9 @@
 //! to its horizon: the earliest that anything not yet simulated could reach it. Only near neighbours hold
 //! each other up, and a thread that loses its core stops one region and not the world.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use larkspur_world::World;
 use parking_lot::Mutex;
 use rayon::ScopeFifo;
@@ -42,6 +45,7 @@ pub struct Round<'a, 'run, Finish> {
     /// Called for each city when it gets there.
     finish: Finish,
     slots: Mutex<Vec<Slot<'a, 'run>>>,
+    ready: Mutex<BTreeMap<(Reverse<u64>, usize), &'a mut City<'run>>>,
 }
 
 struct Slot<'a, 'run> {
@@ -67,7 +71,14 @@ impl<'a, 'run, Finish: Fn(&mut City) + Sync> Round<'a, 'run, Finish> {
             waits_for: (0, 0),
             inbox,
         });
-        Self { shared, neighbours, end_ns: span_ns.end, finish, slots: Mutex::new(slots.collect()) }
+        Self {
+            shared,
+            neighbours,
+            end_ns: span_ns.end,
+            finish,
+            slots: Mutex::new(slots.collect()),
+            ready: Mutex::default(),
+        }
     }
 
     pub fn run_in_parallel(&self) {
@@ -85,8 +96,12 @@ impl<'a, 'run, Finish: Fn(&mut City) + Sync> Round<'a, 'run, Finish> {
         }
     }
 
+    /// A thread takes whichever shard has the most strides left, since those must come one after another.
     fn spawn<'scope>(&'scope self, scope: &ScopeFifo<'scope>, (shard, city): (usize, &'a mut City<'run>)) {
+        let strides = self.end_ns.saturating_sub(city.env.now_ns) / self.neighbours.strides_ns[shard];
+        self.ready.lock().insert((Reverse(strides), shard), city);
         scope.spawn_fifo(move |scope| {
+            let ((_, shard), city) = self.ready.lock().pop_first().expect("each task was given a shard");
             self.advance(shard, city).into_iter().for_each(|next| self.spawn(scope, next))
         });
     }

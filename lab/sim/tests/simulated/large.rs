@@ -24,3 +24,19 @@ fn a_city_in_several_shards_replays_exactly_and_fares_as_a_whole_one_does() {
     let bytes = cut.wide_area_bytes_per_purge_per_city.0 / whole.wide_area_bytes_per_purge_per_city.0;
     assert!((0.85..1.15).contains(&bytes), "{cut}{whole}");
 }
+
+/// Sites on thin links miss during and after the burst, and those behind the cable cut while it is new.
+#[test]
+#[should_panic(expected = "servers of the large world miss")]
+fn known_issue_some_servers_of_the_large_world_miss_the_speed_promise() {
+    for seed in 1..=3 {
+        let (servers, seconds, settle) = (Some(100), Some(8.0), Some(0.0));
+        let report = Run::of(
+            Plan::new(&Args { seed, servers, seconds, settle, ..Args::scenario("large") }).unwrap(),
+            2,
+        )
+        .report;
+        assert!(report.is_safe(), "{report}");
+        assert_eq!(report.servers_missing_promise, 0, "servers of the large world miss:\n{report}");
+    }
+}
