@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use larkspur_types::Time;
 
-use crate::timing::{LEASE_HURRIED_FOR, LEASE_OVERDUE_AFTER};
+use crate::timing::{LEASE_HURRIED_FOR, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL, TICK};
 use crate::wire::{Alias, CarriedGrant, Confirmation, Consignment, Handout, Poll, RollCall};
 
 /// Of members, and of asks that wait. Further ones are dropped, and their edges turn elsewhere.
@@ -18,7 +18,7 @@ struct Member {
     heard: Time,
     /// When its last grant came, unless it has since asked unbidden.
     granted: Time,
-    /// It was heard in the last round, and has yet to answer this one.
+    /// It has yet to answer this round.
     is_awaited: bool,
     /// The one that waits for the next round, and the one that goes with each poll of this round.
     next_grant: Option<(Arc<Confirmation>, CarriedGrant)>,
@@ -28,18 +28,19 @@ struct Member {
 }
 
 impl Member {
-    fn handout(&self, poll: Option<Poll>) -> (SocketAddr, Handout) {
+    fn handout(&self, now: Time, poll: Poll) -> (SocketAddr, Handout) {
         let grant = self.grant.as_ref().map(|(it, grant)| (Confirmation::clone(it), grant.clone()));
-        let poll =
-            poll.map(|poll| Poll { was_heard: self.is_awaited, is_stranger: self.is_stranger, ..poll });
-        (self.address, Handout { grant, poll })
+        let was_heard = now - self.heard <= LEASE_RENEWAL_INTERVAL + TICK;
+        (
+            self.address,
+            Handout { grant, poll: Some(Poll { was_heard, is_stranger: self.is_stranger, ..poll }) },
+        )
     }
 }
 
 #[derive(Default)]
 pub(super) struct Members {
     all: BTreeMap<Alias, Member>,
-    round_began: Time,
 }
 
 impl Members {
@@ -56,7 +57,14 @@ impl Members {
         self.all.values().any(|member| member.address != own && now - member.heard < LEASE_OVERDUE_AFTER)
     }
 
-    pub fn hear(&mut self, now: Time, address: SocketAddr, Consignment { ask, is_polled }: &Consignment) {
+    /// An ask `is_current` if it answers this round's poll.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        Consignment { ask, is_polled }: &Consignment,
+        is_current: bool,
+    ) {
         if ask.is_goodbye() {
             self.all.remove(&ask.alias());
         } else if self.all.len() < MAX_CARRIED {
@@ -71,32 +79,31 @@ impl Members {
             });
             (member.address, member.heard) = (address, now);
             member.is_stranger &= !ask.has_about();
-            if *is_polled {
+            if is_current {
                 (member.is_awaited, member.grant) = (false, None);
-            } else {
+            } else if !is_polled {
                 member.granted = Time::ZERO;
             }
         }
     }
 
     pub fn begin_round(&mut self, now: Time, call: &RollCall, moves: u8) -> Vec<(SocketAddr, Handout)> {
-        let last_round = std::mem::replace(&mut self.round_began, now);
         // A grant may still be on its way to one that is no longer polled.
         self.all.retain(|_, member| now - member.heard < LEASE_HURRIED_FOR);
         let mut polls = Vec::new();
         for member in self.all.values_mut() {
-            member.is_awaited = member.heard >= last_round && now - member.heard < LEASE_OVERDUE_AFTER;
+            member.is_awaited = now - member.heard < LEASE_OVERDUE_AFTER;
             member.grant = member.next_grant.take().or(member.grant.take());
-            if now - member.heard < LEASE_OVERDUE_AFTER {
-                polls.push(member.handout(Some(Poll::new(call, moves, false))));
+            if member.is_awaited {
+                polls.push(member.handout(now, Poll::new(call, moves, false)));
             }
         }
         polls
     }
 
-    pub fn poll_again(&self, call: &RollCall, moves: u8) -> Vec<(SocketAddr, Handout)> {
+    pub fn poll_again(&self, now: Time, call: &RollCall, moves: u8) -> Vec<(SocketAddr, Handout)> {
         let awaited = self.all.values().filter(|member| member.is_awaited);
-        awaited.map(|member| member.handout(Some(Poll::new(call, moves, true)))).collect()
+        awaited.map(|member| member.handout(now, Poll::new(call, moves, true))).collect()
     }
 
     /// Returns the grants that are too late to wait for a poll, and the courier's `own`, which costs no datagram.

@@ -104,14 +104,18 @@ impl Courier {
     }
 
     pub fn take(&mut self, now: Time, from: SocketAddr, consignment: Consignment) {
-        self.members.hear(now, from, &consignment);
+        let is_current = match consignment.ask {
+            CarriedAsk::Short { round, .. } => self.calls.last().is_some_and(|call| call.round == round),
+            CarriedAsk::Full(_) => consignment.is_polled,
+        };
+        self.members.hear(now, from, &consignment, is_current);
         let Consignment { ask, is_polled } = consignment;
         let parcel = Parcel { is_repeated: is_polled || ask.is_goodbye(), ask, datagrams: ArrayVec::new() };
         let is_copy = self.gathered.iter().chain(&self.parcels).any(|it| it.ask.is_copy_of(&parcel.ask));
         if is_copy || self.gathered.len() + self.parcels.len() >= MAX_CARRIED {
             return;
         }
-        if is_polled && self.next_repeat != Time::NEVER {
+        if is_current && self.next_repeat != Time::NEVER {
             self.gathered.push(parcel);
             if !self.members.is_any_awaited() {
                 self.end_gathering(now);
@@ -190,13 +194,13 @@ impl Courier {
                 if has_room && !self.is_quiet { self.interval(cx) } else { LEASE_RENEWAL_INTERVAL };
             self.next_round = nearest_beat(now + interval);
             // Members answer once the next push has brought them as far as this edge.
-            self.next_repeat = nearest_beat(now + EXCHANGE_WAIT + city.push_spacing());
+            self.next_repeat = nearest_beat(now + EXCHANGE_WAIT + city.push_spacing().min(interval / 4));
             self.repeats_left = MAX_POLL_REPEATS;
             return self.begin_round(now, mark, table);
         }
         let Some(call) = self.calls.last().filter(|_| self.next_repeat <= now) else { return Vec::new() };
         (self.next_repeat, self.repeats_left) = (nearest_beat(now + EXCHANGE_WAIT), self.repeats_left - 1);
-        self.members.poll_again(call, self.moves)
+        self.members.poll_again(now, call, self.moves)
     }
 
     fn begin_round(&mut self, now: Time, mark: Mark, table: u64) -> Vec<(SocketAddr, Handout)> {
