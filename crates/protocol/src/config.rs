@@ -120,8 +120,6 @@ pub struct Tuning {
     pub parents: u8,
     /// How many cities one node feeds with this intake's stream, unless more have no other way to get it.
     pub wide_fan_out: u8,
-    /// Whether an intake also sends its stream straight to every city while that is small.
-    pub direct_push: bool,
     /// The least time between an intake's frames, or half of it while they hold few purges.
     pub frame_spacing_us: u64,
     /// The longest time between a parent's datagrams inside a city. It sets most of an edge's protocol CPU.
@@ -146,7 +144,6 @@ impl Default for Tuning {
             fan_out: 12,
             parents: 2,
             wide_fan_out: 6,
-            direct_push: true,
             frame_spacing_us: 2000,
             city_spacing_us: 24_000,
             gossip_ms: 100,

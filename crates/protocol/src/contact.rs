@@ -2,7 +2,6 @@
 //!
 //! It counts asks and not time, so a node that was stalled itself blames nobody for the silence.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -17,8 +16,6 @@ use crate::wire::Pulse;
 const TRIES_BEFORE_LOST: u32 = 10;
 /// Any one round trip may include a stall, so the least of this many is taken, however old they are.
 const SAMPLES_KEPT: usize = 3;
-/// About as many as wait in a queue of two seconds.
-const ASKS_KEPT: usize = 32;
 
 /// A node that this one asks again and again. Only answers show that both directions work.
 pub(crate) struct Contact {
@@ -26,8 +23,6 @@ pub(crate) struct Contact {
     last_asked: Option<Time>,
     /// When the first ask since the last answer was sent.
     waiting_since: Option<Time>,
-    /// When the latest asks were sent that no answer has passed, the oldest first.
-    unanswered: VecDeque<Time>,
     /// Asks since the last sign of life.
     tries: u32,
     /// When the last of the tries that it is allowed will be overdue.
@@ -45,7 +40,6 @@ impl Contact {
             address,
             last_asked: None,
             waiting_since: None,
-            unanswered: VecDeque::new(),
             tries: 0,
             lost_at: Time::NEVER,
             samples: ArrayVec::new(),
@@ -109,11 +103,6 @@ impl Contact {
         self.waiting_since.filter(|&since| since <= asked).map(|since| since < asked)
     }
 
-    /// How many earlier asks the answer to this one has passed. With many under way, only this shows their loss.
-    pub fn asks_passed(&self, asked: Time) -> usize {
-        self.unanswered.partition_point(|&earlier| earlier < asked)
-    }
-
     pub fn ask_soon(&mut self) {
         self.last_asked = None;
     }
@@ -127,8 +116,6 @@ impl Contact {
         if is_turn {
             self.last_asked = Some(now);
             self.waiting_since.get_or_insert(now);
-            self.unanswered.drain(..self.unanswered.len().saturating_sub(ASKS_KEPT - 1));
-            self.unanswered.push_back(now);
             self.tries = self.tries.saturating_add(1);
             if self.tries == TRIES_BEFORE_LOST {
                 self.lost_at = now + self.allowance() + cadence.retry;
@@ -139,7 +126,6 @@ impl Contact {
 
     /// A node whose clock has stopped still answers, but does nothing that needs a timer. That is no sign of life.
     pub fn answered(&mut self, now: Time, asked: Time, pulse: Pulse) {
-        self.unanswered.retain(|&later| later > asked);
         if self.pulse.replace(pulse) == Some(pulse) {
             return;
         }

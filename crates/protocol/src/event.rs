@@ -11,7 +11,6 @@ use crate::host::Skip;
 use crate::network_id::NetworkId;
 use crate::position::Position;
 use crate::status::IntakeState;
-use crate::wire::LinkState;
 
 /// A reader that falls further behind than this is told how many it has missed.
 const KEPT_EVENTS: usize = 128;
@@ -39,7 +38,8 @@ pub enum Event {
         cause: RouteCause,
     },
     LinkChanged {
-        link: LinkState,
+        /// Absent if it is too wide to measure.
+        kbit_s: Option<u32>,
     },
     /// The edge takes asks for leases to this intake from now on.
     IntakeChosen {

@@ -62,7 +62,7 @@ impl Liar {
                     network.send(to, outbox.encode(&body, &Packet { batch: &batch, ..packet }.encode()));
                 }
             }
-            Body::DirectPush | Body::Repair => {
+            Body::Repair => {
                 let mut packer = outbox.pack(to, &body, network);
                 for frame in whole_frames(tail, self.intakes).flatten() {
                     packer.add(&self.falsify(frame));

@@ -80,4 +80,4 @@ pub use table::{
 };
 pub use timing::{BEAT, BULK_BURST, next_beat};
 pub use trailer::{Link, Tip};
-pub use wire::{FormerTable, LinkState, message_kind};
+pub use wire::{FormerTable, message_kind};

@@ -277,9 +277,6 @@ impl Node {
             table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),
             placement,
-            advice: overlay
-                .zip(ask.profile.as_ref())
-                .and_then(|(overlay, asker)| overlay.advice_for(asker.site())),
         };
         self.send_digest(from, &Body::Answer(Box::new(answer)), network);
         if let Some((overlay, asker)) = overlay.zip(ask.profile.as_ref()).filter(|_| ask.wants_peers) {

@@ -96,7 +96,9 @@ fn write((event, skipped): (Event, u64)) {
             info!(topic, is_feeder, skipped, "the city's feeders have changed")
         }
         Event::EdgeJoined { edge } => info!(topic, %edge, skipped, "an edge has joined through this node"),
-        Event::LinkChanged { link } => info!(topic, skipped, ?link, "the link to other cities has changed"),
+        Event::LinkChanged { kbit_s } => {
+            info!(topic, skipped, kbit_s, "the link to other cities has changed")
+        }
         Event::RouteChanged { stream, parent, cause } => {
             info!(
                 topic,

@@ -78,7 +78,7 @@ impl Capacity {
     }
 
     /// Whether all streams together bring more than the network always has room for.
-    pub fn is_flood(&self) -> bool {
+    fn is_flood(&self) -> bool {
         self.mean_rate > LEAST_CAPACITY
     }
 
@@ -101,7 +101,7 @@ mod tests {
             for port in (0..complaints).chain(0..complaints) {
                 capacity.hear(([127, 0, 0, 1], port).into(), QUEUEING_SEVERE);
             }
-            let load = Load { purges_per_s: [rate].into_iter().collect(), bytes_per_s: 0, delay: None };
+            let load = Load { purges_per_s: [rate].into_iter().collect(), delay: None };
             capacity.review(Time::ZERO + BACKPRESSURE_LAG, &load, 10);
         }
         capacity.allowance(600_000)

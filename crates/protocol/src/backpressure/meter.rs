@@ -5,33 +5,15 @@ use larkspur_types::Time;
 use super::LEAST_CAPACITY;
 use crate::position::{PerIntake, Position};
 use crate::streams::{Arrival, Streams};
-use crate::timing::{BASE_DELAY_WINDOW, LATE_AFTER, LOAD_INTERVAL, LONGEST_QUEUE, QUEUEING_SEVERE};
-
-/// About what the IP, UDP and our own headers and the tag add to the frames in a datagram.
-const DATAGRAM_OVERHEAD_BYTES: u64 = 64;
+use crate::timing::{BASE_DELAY_WINDOW, LOAD_INTERVAL, QUEUEING_SEVERE};
 
 /// What the streams brought in one interval.
 pub(crate) struct Load {
     pub purges_per_s: PerIntake<u32>,
-    /// All that the push and repair brought, with copies and headers.
-    pub bytes_per_s: u32,
     /// For each stream, the shortest time that a frame spent in queues, averaged over the purges. Jitter and
     /// repaired losses let some frames through promptly, so only a standing queue raises it. `None` if the load
     /// was too light to matter.
     pub delay: Option<Duration>,
-}
-
-/// A run of frames that have all been late, whatever their stream. Streams come by different routes, so only a queue
-/// at this node makes one.
-#[derive(Clone, Copy)]
-pub(crate) struct Queue {
-    /// When the first and the last of them came.
-    pub began: Time,
-    pub ended: Time,
-    /// How late the last one was.
-    pub delay: Duration,
-    /// The most gaps that any stream has had at once meanwhile.
-    pub gaps: usize,
 }
 
 /// A frame's transit is its arrival on this node's clock less its stamp on the stream's. Only differences between
@@ -39,8 +21,6 @@ pub(crate) struct Queue {
 #[derive(Clone, Copy)]
 struct StreamMeter {
     purges: u64,
-    /// In the last interval. Then the ways take turns, and gaps are usual.
-    is_flood: bool,
     transit_us: i64,
     /// In this window and the last, so that a longer route or a drifting clock is soon forgiven.
     base_us: [i64; 2],
@@ -52,29 +32,20 @@ struct StreamMeter {
 
 pub(crate) struct Meter {
     streams: PerIntake<StreamMeter>,
-    bytes: u64,
     interval_began: Time,
     window_began: Time,
-    queue: Option<Queue>,
 }
 
 impl Meter {
     pub fn new(now: Time, intakes: usize) -> Self {
         let idle = StreamMeter {
             purges: 0,
-            is_flood: false,
             transit_us: i64::MAX,
             base_us: [i64::MAX; 2],
             mark: (Position(0), now),
             heard_at: now,
         };
-        Self {
-            streams: (0..intakes).map(|_| idle).collect(),
-            bytes: 0,
-            interval_began: now,
-            window_began: now,
-            queue: None,
-        }
+        Self { streams: (0..intakes).map(|_| idle).collect(), interval_began: now, window_began: now }
     }
 
     /// Makes room for intakes that have been added.
@@ -91,15 +62,7 @@ impl Meter {
         let transit_us = (now.as_nanos() / 1_000).wrapping_sub(frame.stamp_us) as i64;
         meter.purges += frame.borrowed().purges().len() as u64;
         meter.base_us[0] = meter.base_us[0].min(transit_us);
-        let delay = Duration::from_micros(transit_us.abs_diff(meter.base_us[0].min(meter.base_us[1])));
         let held = &streams.get(frame.stream).held;
-        if delay < LATE_AFTER {
-            self.queue = None;
-        } else if delay < LONGEST_QUEUE {
-            let queue = self.queue.get_or_insert(Queue { began: now, ended: now, delay, gaps: 0 });
-            (queue.ended, queue.delay) = (now, delay);
-            queue.gaps = queue.gaps.max(if meter.is_flood { 0 } else { held.above().len() });
-        }
         // A full link lets some frames through. The gap after a long silence is a split's, and repair has yet to try it.
         let was_silent = now - std::mem::replace(&mut meter.heard_at, now) > BASE_DELAY_WINDOW / 4;
         if was_silent || held.prefix() >= meter.mark.0 {
@@ -110,14 +73,6 @@ impl Meter {
         if now - meter.mark.1 < BASE_DELAY_WINDOW / 2 {
             meter.transit_us = meter.transit_us.min(transit_us);
         }
-    }
-
-    pub fn count_datagram(&mut self, frame_bytes: usize) {
-        self.bytes += frame_bytes as u64 + DATAGRAM_OVERHEAD_BYTES;
-    }
-
-    pub fn queue(&self) -> Option<Queue> {
-        self.queue
     }
 
     /// Ends the interval, if it is due.
@@ -136,14 +91,13 @@ impl Meter {
             let delay_us = meter.transit_us.abs_diff(base_us.min(last_base_us));
             waited_us += meter.purges * delay_us.min(QUEUEING_SEVERE.as_micros() as u64);
             purges += meter.purges;
-            meter.is_flood = rate(meter.purges) > LEAST_CAPACITY;
             (meter.purges, meter.transit_us) = (0, i64::MAX);
             if ends_window {
                 meter.base_us = [i64::MAX, base_us];
             }
         }
         let delay = (rate(purges) >= LEAST_CAPACITY).then(|| Duration::from_micros(waited_us / purges));
-        Some(Load { purges_per_s, bytes_per_s: rate(std::mem::take(&mut self.bytes)), delay })
+        Some(Load { purges_per_s, delay })
     }
 }
 

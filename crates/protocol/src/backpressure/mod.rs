@@ -7,7 +7,7 @@ mod capacity;
 mod meter;
 
 pub(crate) use capacity::Capacity;
-pub(crate) use meter::{Meter, Queue};
+pub(crate) use meter::Meter;
 
 /// The network is never held below this many purges a second, so nothing is reported below it either. It is a
 /// quarter above the burst that intakes promise to accept.

@@ -57,7 +57,6 @@ pub(super) struct Tally {
     /// It wants a view for each round.
     pub is_busy: bool,
     pub state_bytes: usize,
-    pub link_bytes_per_s: Option<u64>,
     /// An intake has said that no log has any frame up to here.
     pub gone: Option<Positions>,
     pub bytes_sent: u64,

@@ -51,7 +51,6 @@ pub(crate) struct CatchUp {
     /// While the worker wants chunks: when it last gave an account or began, and whether it has given one.
     accounted: Option<(Time, bool)>,
     is_reading: bool,
-    link_bytes_per_s: Option<u64>,
     /// How far the last view let the worker apply each stream, and how far it may be doing so.
     allowed: [Position; MAX_INTAKES],
     applying: [Position; MAX_INTAKES],
@@ -80,7 +79,6 @@ impl CatchUp {
             worker_bytes: 0,
             accounted: None,
             is_reading: false,
-            link_bytes_per_s: None,
             allowed: Default::default(),
             applying: Default::default(),
             log_reads: VecDeque::new(),
@@ -103,11 +101,6 @@ impl CatchUp {
         self.is_reading
     }
 
-    /// The capacity of its link to other cities, as last measured while it is reading.
-    pub fn link_bytes_per_s(&self) -> Option<u64> {
-        self.link_bytes_per_s.filter(|_| self.is_reading)
-    }
-
     /// Some intake's log held these positions after `asked`.
     pub fn set_goal(&mut self, now: Time, asked: Time, goal: Positions) {
         self.backlog.set_goal(now, asked, goal);
@@ -124,7 +117,7 @@ impl CatchUp {
             events.emit(now, event);
         }
         if self.backlog.target().is_none() || self.backlog.keeps_up() {
-            (self.is_reading, self.link_bytes_per_s) = (false, None);
+            self.is_reading = false;
         } else if self.backlog.is_long() {
             self.is_reading = true;
         }
@@ -210,7 +203,6 @@ impl CatchUp {
     fn handle_tally(&mut self, now: Time, tally: Tally, cx: &mut Context) {
         (self.awaits_tally, self.applying) = (false, self.allowed);
         (self.is_worker_busy, self.worker_bytes) = (tally.is_busy, tally.state_bytes);
-        self.link_bytes_per_s = tally.link_bytes_per_s.or(self.link_bytes_per_s);
         if let Some(gone) = tally.gone {
             self.gone.raise_to(&gone);
         }

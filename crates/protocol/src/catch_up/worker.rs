@@ -204,7 +204,6 @@ impl ChunkWorker {
         let tally = Tally {
             is_busy: self.swarm.is_busy() || self.last_heard.is_some() || !self.parked.is_empty(),
             state_bytes: self.swarm.bytes(),
-            link_bytes_per_s: self.swarm.downloads().link_bytes_per_s(),
             gone: self.swarm.take_gone(),
             account: self.swarm.account(now),
             ..std::mem::take(&mut self.tally)

@@ -18,7 +18,7 @@ impl Edge {
         }
     }
 
-    /// A feeder judges its own link by how long frames queue, and a head tells the intakes.
+    /// A feeder measures the load, and a head tells the intakes how long frames queue.
     pub(super) fn review_queueing(&mut self, now: Time, network: &mut impl Network) {
         let is_head = self.city.is_head();
         let Some(overlay) = self.city.overlay_mut() else {
@@ -26,10 +26,8 @@ impl Edge {
             return;
         };
         let meter = self.node.meter.get_or_insert_with(|| Meter::new(now, self.node.streams.count()));
-        overlay.hear_queue(now, meter.queue());
         let Some(load) = meter.take_load(now) else { return };
-        overlay.hear_rate(now, load.purges_per_s.iter().fold(0, |all: u32, &rate| all.saturating_add(rate)));
-        overlay.hear_capacity(now, self.node.catch_up.link_bytes_per_s(), load.bytes_per_s);
+        overlay.hear_load(now, &load.purges_per_s);
         // The gap and the queue of a city that is back from a split say nothing of what the push can carry.
         let is_returning = self.node.catch_up.backlog().is_long() && !self.node.lease.is_valid(now);
         if let Some(delay) = load.delay.filter(|&delay| delay > QUEUEING_TARGET && is_head && !is_returning) {

@@ -126,11 +126,6 @@ impl Edge {
                     overlay.handle(now, from, message, &mut node.cx, host);
                 }
             }
-            Body::Advice(advice) => {
-                if let Some(overlay) = city.overlay_mut() {
-                    overlay.handle_advice(advice);
-                }
-            }
             Body::Forward { intake, hops_left } => {
                 if let Some(overlay) = city.overlay() {
                     forward(now, overlay, intake, hops_left, tail, &mut node.cx.outbox, host);
@@ -296,7 +291,7 @@ impl Edge {
         self.node.multicast.follow_link(self.city.overlay());
         if let Some(overlay) = self.city.overlay_mut() {
             overlay.revise(now, |stream| self.node.multicast.is_urgent(stream), &mut self.node.cx);
-            overlay.send_links(now, &mut self.node.cx, host);
+            overlay.tick(now, &mut self.node.cx, host);
         }
         self.send_asks(now, host);
         self.ask_for_lease(now, host);

@@ -25,7 +25,7 @@ use crate::fleet::Fleet;
 use crate::frame::Frame;
 use crate::host::IntakeHost;
 use crate::lease::{Aliases, EarlyClaims, Granter, Receipts, Succession, Unguarded};
-use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
+use crate::multicast::{Overlay, Turn, forward, send_to_intake};
 use crate::node::{Decoded, Node, Via};
 use crate::origins::OriginLeases;
 use crate::position::Positions;
@@ -41,7 +41,6 @@ use table::TableDuties;
 pub struct Intake {
     node: Node,
     overlay: Overlay,
-    direct: DirectPush,
     replication: Replication,
     table: TableDuties,
     receipts: Receipts,
@@ -119,7 +118,6 @@ impl Intake {
             leaves_by: None,
             node,
             overlay,
-            direct: DirectPush::default(),
             table,
         };
         intake.replication.follow_roster(intake.node.cx.config());
@@ -171,8 +169,6 @@ impl Intake {
             Body::Origins(message) => self.hear_of_origins(now, *message),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Overlay(message) => overlay.handle(now, from, message, &mut node.cx, host),
-            Body::Links(links) => overlay.handle_links(&links),
-            Body::Advice(advice) => overlay.handle_advice(advice),
             Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
             Body::Forward { intake, hops_left } => {
                 forward(now, overlay, intake, hops_left, tail, &mut node.cx.outbox, host)
@@ -194,7 +190,7 @@ impl Intake {
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
             Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
             Body::TableOffer => self.table.hear_offer(now, tail),
-            Body::Push | Body::DirectPush | Body::Repair if self.replication.is_full() => {}
+            Body::Push | Body::Repair if self.replication.is_full() => {}
             body => node.handle_transfer(now, Message { from, body, tail }, host),
         }
     }
@@ -246,9 +242,6 @@ impl Intake {
     fn publish_sealed(&mut self, now: Time) {
         for frame in self.replication.take_sealed() {
             self.node.accept(now, frame.borrowed(), Via::Push);
-            if self.node.cx.tuning().push && self.node.cx.tuning().direct_push {
-                self.direct.enqueue(&frame);
-            }
         }
     }
 
@@ -381,9 +374,6 @@ impl Intake {
         let seal_due = self.replication.seal(now);
         self.publish_sealed(now);
         let node_due = self.node.poll(now, |need, tries| self.overlay.repair_source(now, need, tries), host);
-        let direct_due =
-            self.direct.send(now, || self.overlay.direct_sites(), &mut self.node.cx.outbox, host);
-        let node_due = node_due.min(direct_due);
         self.replication.settle(now, host);
         if self.next_tick <= now {
             self.next_tick = nearest_beat(now + TICK);
@@ -451,15 +441,15 @@ impl Intake {
             |stream| near.contains(&stream) || node.multicast.is_urgent(stream),
             &mut node.cx,
         );
-        self.overlay.plan(now, self.capacity.is_flood(), &mut node.cx, host);
-        self.overlay.send_links(now, &mut node.cx, host);
+        node.multicast.follow_link(Some(&self.overlay));
+        self.overlay.tick(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_sightings(now, host);
         self.tick_origins(now);
         self.unguarded.expire(now);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
-            self.overlay.hear_rate(now, load.purges_per_s.iter().fold(0, |all, &it| it.saturating_add(all)));
+            self.overlay.hear_load(now, &load.purges_per_s);
             self.capacity.review(now, &load, self.fleet.cities_in_touch(now));
         }
         if self.node.keep_house(now, LONG_HISTORY) {

@@ -7,7 +7,7 @@ use crate::datagram::Network;
 use crate::timing::PATIENT_ROUND_TRIP;
 use crate::wire::{Body, MAX_TRANSIT_CITIES, Outbox};
 
-/// Sends directly, and through other cities as well if the direct path does not answer. On a long path the
+/// Sends directly, and through other cities as well if the direct path is slower or does not answer. On a long path the
 /// message is patient.
 pub(crate) fn send_to_intake(
     now: Time,
@@ -22,7 +22,7 @@ pub(crate) fn send_to_intake(
     let round_trip = overlay.source(now, address).map(|source| source.round_trip);
     let message = outbox.encode_as(round_trip >= Some(PATIENT_ROUND_TRIP), body, tail);
     network.send(&[address], message);
-    if round_trip.is_none() {
+    if round_trip.is_none_or(|round_trip| overlay.has_shortcut(intake, round_trip)) {
         let message = message.to_vec();
         forward(now, overlay, intake, MAX_TRANSIT_CITIES as u8, &message, outbox, network);
     }

@@ -4,7 +4,6 @@
 //! frames along those links, and pulls the ones that were lost.
 
 mod city;
-mod direct;
 mod forwarding;
 mod overlay;
 mod responder;
@@ -17,7 +16,6 @@ use larkspur_push::{Outgoing, Puller, Receiver, Sender, Stock, Subscriber};
 use larkspur_types::Time;
 
 pub(crate) use city::Membership;
-pub(crate) use direct::DirectPush;
 pub(crate) use forwarding::{forward, send_to_intake};
 pub(crate) use overlay::{Overlay, Turn};
 
@@ -95,10 +93,11 @@ impl Multicast {
 
     /// Spares a feeder's link to other cities if that is full.
     pub fn follow_link(&mut self, overlay: Option<&Overlay>) {
-        self.push.site_bytes_per_s = overlay.is_some_and(Overlay::is_thin).then_some(0);
+        self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
         self.puller.is_in_overlay = overlay.is_some();
         // Elsewhere the delay is more likely a path that has grown.
-        let is_full = |overlay: &&Overlay| overlay.is_thin() || self.puller.leaves_backlog;
+        let is_full =
+            |overlay: &&Overlay| overlay.link_share_bytes_per_s().is_some() || self.puller.leaves_backlog;
         self.puller.queue = overlay.filter(is_full).map_or(Duration::ZERO, Overlay::standing_queue);
         if overlay.is_some_and(Overlay::is_overflowing) {
             self.puller.back_off();

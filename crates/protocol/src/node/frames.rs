@@ -20,11 +20,6 @@ impl Node {
     /// Ignores a message that neither brings frames nor asks for any.
     pub(super) fn handle_frames(&mut self, now: Time, message: Message, network: &mut impl Network) {
         let (from, tail, first) = (message.from, message.tail, self.arrivals.len());
-        if let Some(meter) = &mut self.meter
-            && matches!(message.body, Body::Push | Body::DirectPush | Body::Repair)
-        {
-            meter.count_datagram(tail.len());
-        }
         match message.body {
             Body::Push => {
                 let Some(packet) = Packet::decode(tail) else {
@@ -34,9 +29,6 @@ impl Node {
                     self.receive(now, from, |receiver, door| receiver.take(now, from, &packet, door));
                 self.cx.counters.malformed_messages += u64::from(!is_well_formed);
                 self.multicast.notice_push(now, from, &self.arrivals[first..], packet.next_ms, &self.streams);
-            }
-            Body::DirectPush => {
-                self.cx.counters.frames_pushed += self.accept_all(now, from, tail, Via::Push);
             }
             Body::Repair => {
                 self.cx.counters.frames_repaired += self.accept_all(now, from, tail, Via::Repair);

@@ -22,7 +22,6 @@ use super::lease::{
 use super::message::{Body, DiskStanding, Message, Pull, Report};
 use super::outbox::Outbox;
 use super::overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
-use super::plan::{Advice, Distance, Links, Site};
 use super::short_lease::{Alias, ShortAsk, ShortGrant};
 use super::sightings::{FleetNews, Glimpse, Sighting, Sightings};
 use super::subscription::{Feed, Spacing, Subscription, Way};
@@ -88,12 +87,20 @@ fn digest() -> Digest {
 }
 
 fn profile(role: OverlayRole) -> Option<Profile> {
-    let route = Route { cost_us: 40_000, transit: [[1, 2], [3, 4]].into_iter().collect() };
+    let route = Route {
+        cost_us: 40_000,
+        transit: [[1, 2], [3, 4]].into_iter().collect(),
+        children: 5,
+        places_x8: 48,
+        weight: 300,
+        is_borrowed: true,
+    };
     Some(Profile {
         city: CityId::of(&city()),
         role,
         routes: [Some(route), None].into_iter().collect(),
-        link: crate::LinkState::Impaired,
+        link_bytes_per_s: Some(3_000_000),
+        is_lossy: true,
         is_one_machine: false,
     })
 }
@@ -137,7 +144,6 @@ fn answer(placement: Placement) -> Body {
         table: 21,
         profile: profile(OverlayRole::Intake { index: 1, epoch: 4 }),
         placement: Some(placement),
-        advice: Some(Advice { stream: 1, parents: Default::default() }),
     }))
 }
 
@@ -348,8 +354,6 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         indexes: fetch.indexes.clone(),
     };
     let ipv6 = (std::net::Ipv6Addr::LOCALHOST, 7400).into();
-    let site = Site { city: CityId::of(&city()), is_intake: true };
-    let distances = vec![(site, Distance::new(Duration::from_millis(30))), (site, Distance::UNREACHABLE)];
 
     let signature = larkspur_credentials::Signature([6; 64]);
     let plain = [
@@ -399,13 +403,13 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("former_table", Body::FormerTable(super::FormerTable { version: 5, voucher: crate::Mac([3; _]) })),
         ("seat_wanted", Body::SeatWanted),
         ("seat", Body::Seat(Box::new(crate::seats::Seat { index: 1, epoch: 4, signature }))),
+        ("rival", Body::Overlay(OverlayMessage::Rival(address(2)))),
+        ("train_wanted", Body::Overlay(OverlayMessage::TrainWanted { cars: 20 })),
+        ("car", Body::Overlay(OverlayMessage::Car { is_last: true })),
         ("queueing", Body::Queueing { delay_us: 4_500 }),
-        ("links", Body::Links(Links { site, distances })),
-        ("advice", Body::Advice(Advice { stream: 1, parents: [site].into_iter().collect() })),
     ];
     let with_tails = [
         ("push", Body::Push, packet.encode()),
-        ("direct_push", Body::DirectPush, entry.clone()),
         ("repair", Body::Repair, entry),
         ("forward", Body::Forward { intake: 1, hops_left: 6 }, b"a message".to_vec()),
         ("table_parcel", Body::TableParcel(table_parcel), b"entries".to_vec()),

@@ -6,10 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::city::{MemberReport, Placement};
 use super::digest::Digest;
 use super::overlay::Profile;
-use super::plan::Advice;
 use super::subscription::Subscription;
-
-pub(crate) const MAX_TRANSIT_CITIES: usize = 10;
 
 /// Ties a reply to a request without the asker keeping any state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,8 +54,6 @@ pub(crate) struct Answer {
     pub table: u64,
     pub profile: Option<Profile>,
     pub placement: Option<Placement>,
-    /// From an intake to a feeder or another intake.
-    pub advice: Option<Advice>,
 }
 
 impl Ask {
@@ -71,7 +66,6 @@ impl Answer {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
-            && self.advice.as_ref().is_none_or(|advice| usize::from(advice.stream) < intakes)
             && !matches!(&self.placement, Some(Placement::View(view)) if !view.fits(intakes))
     }
 }

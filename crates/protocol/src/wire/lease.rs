@@ -12,7 +12,8 @@ use larkspur_credentials::{EdgeId, Mac, MacKey, ShortKey, Subject};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use super::exchange::{MAX_TRANSIT_CITIES, Nonce, Pulse};
+use super::exchange::{Nonce, Pulse};
+use super::overlay::MAX_TRANSIT_CITIES;
 use super::short_lease::{Alias, ShortAsk, ShortGrant};
 use super::vouch::{Mark, Vouch};
 use crate::config::{City, MAX_CITY_NAME_BYTES};

@@ -11,7 +11,6 @@ use super::exchange::{Answer, Ask, Nonce};
 use super::lease::{Consignment, GrantBatch, Handout};
 use super::network::{Blank, FormerTable, Introduction};
 use super::overlay::OverlayMessage;
-use super::plan::{Advice, Links};
 use super::sightings::Sightings;
 use super::vouch::StreamTime;
 use crate::bulk::Fetch;
@@ -53,8 +52,6 @@ pub(crate) enum Body {
     },
     /// For the chunk worker. A piece's bytes follow.
     CatchUp(larkspur_catch_up::Message),
-    Links(Links),
-    Advice(Advice),
     TableRequest(Box<TableRequest>),
     TableParcel(TableParcel),
     /// Under heavy load, a head tells the intakes how long frames queue on their way to it.
@@ -70,8 +67,6 @@ pub(crate) enum Body {
     IntakeLeave {
         incarnation: u64,
     },
-    /// Frames follow, from an intake that is no parent of the receiver's.
-    DirectPush,
     /// For a sender that has claimed to be an intake, at a new address.
     SeatWanted,
     Seat(Box<Seat>),
@@ -236,7 +231,7 @@ impl Body {
                     && lengths == [intakes; 5]
                     && progress.positions.len().max(settled.positions.len()) <= intakes
             }
-            Self::Advice(Advice { stream, .. }) | Self::Forward { intake: stream, .. } => exists(*stream),
+            Self::Forward { intake: stream, .. } => exists(*stream),
             _ => true,
         }
     }

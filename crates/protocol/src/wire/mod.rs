@@ -15,7 +15,6 @@ mod network;
 mod outbox;
 mod overlay;
 mod packer;
-mod plan;
 mod short_lease;
 mod sightings;
 mod subscription;
@@ -25,7 +24,7 @@ pub(crate) use ask_batch::{AskBatch, AskTally, PackedAsks};
 pub(crate) use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, Neighbours, Placement};
 pub(crate) use digest::{Digest, StreamDigest};
 pub(crate) use envelope::{Undecodable, append};
-pub(crate) use exchange::{Answer, Ask, MAX_TRANSIT_CITIES, Nonce, Pulse};
+pub(crate) use exchange::{Answer, Ask, Nonce, Pulse};
 pub(crate) use frames::chunk_frames;
 pub(crate) use intakes_only::proven_tail;
 pub(crate) use lease::{
@@ -37,9 +36,9 @@ pub(crate) use message::{Body, DiskStanding, Message, Pull, Report};
 pub use network::FormerTable;
 pub(crate) use network::{Blank, Introduction};
 pub(crate) use outbox::Outbox;
-pub use overlay::LinkState;
-pub(crate) use overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
-pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, MAX_SITES, Site};
+pub(crate) use overlay::{
+    MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, Profile, Rank, Route, Site,
+};
 pub(crate) use short_lease::{Alias, ShortAsk, ShortGrant};
 pub(crate) use sightings::{FleetNews, Glimpse, Sighting, Sightings};
 pub(crate) use subscription::{Feed, Spacing, Subscription, WAYS, Way};

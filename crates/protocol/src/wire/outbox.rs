@@ -36,13 +36,7 @@ impl Outbox {
         // No purge waits for these, and no route is chosen by their times.
         let is_patient = matches!(
             body,
-            Body::Links(_)
-                | Body::Advice(_)
-                | Body::DirectPush
-                | Body::LeaseAsk(_)
-                | Body::LeaseAsks(_)
-                | Body::LeaseGrants(_)
-                | Body::LeaseGrant(_)
+            Body::LeaseAsk(_) | Body::LeaseAsks(_) | Body::LeaseGrants(_) | Body::LeaseGrant(_)
         );
         self.encode_as(is_patient, body, tail)
     }

@@ -6,15 +6,30 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use super::city::CityId;
-use super::exchange::MAX_TRANSIT_CITIES;
-use super::plan::Site;
 use super::subscription::Way;
 use crate::position::PerIntake;
+
+pub(crate) const MAX_TRANSIT_CITIES: usize = 10;
+/// The most sites that one node feeds, knows the heads of, or takes reports of queues from.
+pub(crate) const MAX_SITES: usize = 1024;
+
+/// A place in the overlay: a city's feeders or its intake, whichever processes those are at present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Site {
+    pub city: CityId,
+    pub is_intake: bool,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum OverlayMessage {
     /// Feeders and intakes that the sender can reach.
     Peers(Vec<SocketAddr>),
+    /// From an intake to a head: this edge was head of the same city when it was last heard.
+    Rival(SocketAddr),
+    /// Asks for so many cars, back to back.
+    TrainWanted { cars: u8 },
+    /// One datagram of a train. Padding follows.
+    Car { is_last: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,21 +37,12 @@ pub(crate) struct Profile {
     pub city: CityId,
     pub role: OverlayRole,
     pub routes: PerIntake<Option<Route>>,
-    pub link: LinkState,
+    /// The capacity of its site's link, unless that is too wide to measure. It is zero for a node that is stopping.
+    pub link_bytes_per_s: Option<u32>,
+    /// Many of its asks go unanswered.
+    pub is_lossy: bool,
     /// One stalled machine would stop all that passes through its site.
     pub is_one_machine: bool,
-}
-
-/// What a feeder or an intake makes of its own link to other cities, from best to worst.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LinkState {
-    #[default]
-    Sound,
-    /// Many answers are lost or late, so other cities route round it.
-    Impaired,
-    /// It has room for each frame only once. An intake's is never called so, since acknowledgements wait for it.
-    Thin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,10 +66,24 @@ pub(crate) struct Rank {
 }
 
 /// How a stream reaches the sender.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub cost_us: u32,
     pub transit: ArrayVec<[u8; 2], MAX_TRANSIT_CITIES>,
+    /// How many the sender feeds with the stream, and eight times how many it has places for.
+    pub children: u16,
+    pub places_x8: u16,
+    /// What a delay on this route costs the sender and all that it feeds. A near city weighs one.
+    pub weight: u16,
+    /// It is the other feeder's, since the sender has none.
+    pub is_borrowed: bool,
+}
+
+impl Route {
+    /// The share of its places that would be taken with so many more children.
+    pub fn fullness(&self, newcomers: u16) -> f32 {
+        8.0 * f32::from(self.children.saturating_add(newcomers)) / f32::from(self.places_x8.max(1))
+    }
 }
 
 impl Profile {

@@ -19,19 +19,15 @@ pub mod kind {
     pub const REPORT: u8 = 10;
     pub const FORWARD: u8 = 11;
     pub const CATCH_UP: u8 = 12;
-    pub const PARITY: u8 = 199;
-    pub const LINKS: u8 = 13;
-    pub const ADVICE: u8 = 14;
-    pub const TABLE_REQUEST: u8 = 15;
-    pub const TABLE_PARCEL: u8 = 16;
-    pub const LEASE_ASKS: u8 = 18;
-    pub const LEASE_GRANTS: u8 = 20;
-    pub const LEASE_GRANT: u8 = 21;
-    pub const DIRECT_PUSH: u8 = 23;
-    pub const TABLE_FETCH: u8 = 26;
-    pub const TABLE_PIECE: u8 = 27;
-    pub const BLANK: u8 = 31;
-    pub const ORIGINS: u8 = 33;
+    pub const TABLE_REQUEST: u8 = 13;
+    pub const TABLE_PARCEL: u8 = 14;
+    pub const LEASE_ASKS: u8 = 16;
+    pub const LEASE_GRANTS: u8 = 18;
+    pub const LEASE_GRANT: u8 = 19;
+    pub const TABLE_FETCH: u8 = 23;
+    pub const TABLE_PIECE: u8 = 24;
+    pub const BLANK: u8 = 28;
+    pub const ORIGINS: u8 = 30;
     /// Catch-up has kinds of its own, which are counted from here.
     pub const CHUNK_ASK: u8 = 200;
     pub const CHUNK_PIECE: u8 = CHUNK_ASK + 4;
@@ -84,7 +80,7 @@ impl Packet {
     }
 
     pub fn carries_frames(&self) -> bool {
-        matches!(self.kind(), kind::PUSH | kind::DIRECT_PUSH | kind::REPAIR | kind::CHUNK_PIECE)
+        matches!(self.kind(), kind::PUSH | kind::REPAIR | kind::CHUNK_PIECE)
     }
 
     pub fn involves(&self, node: NodeId) -> bool {

@@ -244,11 +244,15 @@ fn a_gap_of_many_epochs_takes_only_a_few_round_trips() {
     (0..3).for_each(|intake| net.set_delay(edge, intake, ms(140)));
     net.run(secs(3));
     net.isolate(&[edge]);
+    let accepts = |net: &Net| {
+        net.takes_tokens(0)
+            && net[0].intake().is_some_and(|it| it.state() == larkspur_protocol::IntakeState::Accepting)
+    };
     for restart in 0..100 {
         net.restart(0);
         // Some epochs are claimed and never opened.
-        net.time_until(if restart % 7 == 3 { ms(4) } else { secs(3) }, |net| net.takes_tokens(0));
-        if net.takes_tokens(0) {
+        net.time_until(if restart % 7 == 3 { ms(4) } else { secs(3) }, accepts);
+        if accepts(&net) {
             net.acknowledged_purge(0);
         }
     }

@@ -385,7 +385,7 @@ fn a_frame_above_a_dead_intakes_hole_keeps_its_first_dates_however_often_it_come
     net.submit(0, 1);
     net.run(ms(400));
     net.heal();
-    net.drop_if(|packet| packet.from == 0 && !matches!(packet.kind(), kind::PUSH | kind::DIRECT_PUSH));
+    net.drop_if(|packet| packet.from == 0 && !matches!(packet.kind(), kind::PUSH));
     let stray = net.submit(0, 1);
     net.run(ms(2));
     net.crash(0);

@@ -57,7 +57,7 @@ fn members_get_a_purge_that_their_restarted_head_has_skipped() {
     let [head, member] = net.add_city("north");
     (0..3).for_each(|intake| net.set_delay(head, intake, ms(25)));
     net.run(secs(2));
-    net.drop_if(|packet| matches!(packet.kind(), kind::PUSH | kind::DIRECT_PUSH));
+    net.drop_if(|packet| matches!(packet.kind(), kind::PUSH));
     net.crash(head);
     let purge = net.acknowledged_purge(0);
     net.restart(head);

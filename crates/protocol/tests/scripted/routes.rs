@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{Event, EventCursor, LinkState, Tuning};
+use larkspur_protocol::{Event, EventCursor, Tuning};
 
 use crate::network::{Fate, Net, NodeId, Packet, address, kind, ms, secs};
 
@@ -16,7 +16,7 @@ struct World {
 
 impl World {
     fn new(parents: u8) -> Self {
-        Self::tuned(Tuning { parents, direct_push: false, ..Tuning::default() })
+        Self::tuned(Tuning { parents, wide_fan_out: 12, ..Tuning::default() })
     }
 
     fn tuned(tuning: Tuning) -> Self {
@@ -87,17 +87,18 @@ fn a_lossy_transit_city_is_avoided_until_it_mends() {
 }
 
 #[test]
-fn a_jittery_transit_city_is_avoided() {
-    let mut world = World::new(2);
-    let hub = world.hub;
+fn a_jittery_transit_city_delays_nobody() {
+    let World { mut net, hub, far, .. } = World::new(2);
     let mut random = fastrand::Rng::with_seed(1);
-    // The least round trips stay as they were.
-    world.net.filter(move |packet| match packet.involves(hub) && random.u8(..5) < 2 {
+    net.filter(move |packet| match packet.involves(hub) && random.u8(..5) < 2 {
         true => Fate::Delay(ms(random.u64(20..200))),
         false => Fate::Deliver,
     });
-    world.net.run_with_purges(secs(5), 0, ms(10));
-    assert_eq!(world.fed_by(hub), 0);
+    for _ in 0..100 {
+        let purge = net.submit(0, 1);
+        net.run(ms(50));
+        assert!(far.iter().all(|&head| !net.lacks(head, purge)));
+    }
 }
 
 #[test]
@@ -133,7 +134,7 @@ fn a_far_longer_path_is_not_taken_for_a_queue_even_with_loss() {
     net.run(secs(3));
     for head in far {
         let mut events = net[head].edge().unwrap().events().read(&mut EventCursor::default()).1;
-        assert!(!events.any(|(_, it)| matches!(it, Event::LinkChanged { link: LinkState::Thin })));
+        assert!(!events.any(|(_, it)| matches!(it, Event::LinkChanged { .. })));
     }
 }
 
@@ -143,25 +144,20 @@ fn a_thin_transit_city_is_soon_rid_of_its_children() {
     let hub = world.hub;
     world.burst(ms(500));
     world.net.throttle(hub, 3.5);
-    world.burst_until(|world| world.net.status(hub).parents.len() == 1);
     let took = world.burst_until(|world| world.net.status(hub).subscribers == 0);
     assert!(took < secs(1), "{took:?}");
 }
 
 #[test]
-fn a_city_that_has_room_only_for_the_purges_keeps_up_and_seldom_tries_for_more() {
+fn a_city_that_has_room_only_for_the_purges_keeps_up() {
     let mut world = World::new(2);
     let thin = world.far[0];
     world.net.throttle(thin, 3.4);
     world.burst(secs(2));
-    let mut tries = 0;
-    for _ in 0..100 {
-        let sent = world.record_burst(ms(250));
-        tries += usize::from(sent.iter().any(|packet| packet.to == thin && packet.kind() == kind::PARITY));
+    for _ in 0..10 {
+        let purges = world.burst(secs(1));
+        assert!(purges[..250].iter().all(|&purge| !world.net.lacks(thin, purge)));
     }
-    assert!(tries <= 45, "parity in {tries} quarters of a second");
-    let purges = world.burst(secs(1));
-    assert!(purges[..250].iter().all(|&purge| !world.net.lacks(thin, purge)));
 }
 
 #[test]
@@ -173,9 +169,8 @@ fn a_city_without_room_even_for_the_purges_adds_nothing_to_its_trouble() {
     let sent = world.record_burst(secs(5));
     let bytes =
         |kind| sent.iter().filter(move |it| it.to == thin && it.kind() == kind).map(|it| it.bytes.len());
-    let [pushed, parity, repaired] =
-        [kind::PUSH, kind::PARITY, kind::REPAIR].map(|kind| bytes(kind).sum::<usize>());
-    assert!(parity < pushed / 5 && repaired < pushed, "{pushed}, {parity} and {repaired} bytes");
+    let [pushed, repaired] = [kind::PUSH, kind::REPAIR].map(|kind| bytes(kind).sum::<usize>());
+    assert!(pushed < 5 * 320_000 * 3 / 2 && repaired < pushed, "{pushed} and {repaired} bytes");
 }
 
 #[test]
@@ -184,19 +179,24 @@ fn an_intake_on_a_thin_link_feeds_fewer_cities() {
     let far = Vec::from_iter((0..9).map(|city| net.add_city::<1>(&format!("city-{city}"))[0]));
     net.run(secs(3));
     let mut world = World { net, hub: far[0], bypass: far[1], far };
-    assert_eq!(world.fed_by(0), 6);
+    assert!(world.fed_by(0) >= 6);
     world.net.throttle(0, 16.0);
-    world.burst_until(|world| world.fed_by(0) == 3);
+    world.burst_until(|world| world.fed_by(0) <= 3);
 }
 
 #[test]
-fn a_thin_city_takes_its_second_parent_back_once_there_is_room() {
+fn a_link_is_measured_when_it_shrinks_and_when_it_grows() {
     let mut world = World::new(2);
     let thin = world.far[0];
+    let measured = |net: &Net| {
+        let events = net[thin].edge().unwrap().events().read(&mut EventCursor::default()).1;
+        events.fold(None, |last, (_, it)| if let Event::LinkChanged { kbit_s } = it { kbit_s } else { last })
+    };
     world.net.throttle(thin, 4.5);
     world.burst(ms(1000));
-    assert_eq!(world.net.status(thin).parents.len(), 1);
-    world.net.run_until(secs(4), |net| net.status(thin).parents.len() == 2);
+    assert!(matches!(measured(&world.net), Some(3000..7000)), "{:?}", measured(&world.net));
+    world.net.heal();
+    world.net.run_until(secs(6), |net| measured(net).is_none());
 }
 
 #[test]
@@ -223,12 +223,10 @@ fn a_lone_parent_that_falls_silent_is_stood_in_for_at_once_and_soon_replaced() {
 }
 
 #[test]
-fn a_parent_that_is_in_doubt_keeps_its_place_while_another_feeds_too() {
+fn a_parent_that_stalls_for_long_is_stood_in_for_until_it_is_back() {
     let mut world = World::new(1);
     let World { hub, bypass, .. } = world;
-    let changes = |world: &World| world.net.status(world.far[0]).counters.route_changes;
     world.burst(ms(500));
-    let before = changes(&world);
     world.net[hub].is_paused = true;
     world.burst(ms(200));
     assert_eq!(world.fed_by(bypass), 0, "a common stall changes nothing");
@@ -236,40 +234,7 @@ fn a_parent_that_is_in_doubt_keeps_its_place_while_another_feeds_too() {
     assert_eq!((world.fed_by(hub), world.fed_by(bypass)), (5, 5));
     world.net[hub].is_paused = false;
     world.burst_until(|world| world.fed_by(bypass) == 0);
-    assert_eq!(changes(&world), before);
-}
-
-#[test]
-fn sparse_traffic_survives_the_loss_of_both_usual_parents() {
-    let mut world = World::tuned(Tuning::default());
-    let World { hub, bypass, .. } = world;
-    let head = world.far[0];
-    world.net.cut(hub, head);
-    world.net.cut(bypass, head);
-    world.net.drop_if(|packet| packet.kind() == kind::PULL);
-    let purge = world.net.submit(0, 1);
-    world.net.run_until(ms(70), |net| !net.lacks(head, purge));
-}
-
-#[test]
-fn a_small_stream_pays_a_sudden_delay_only_once() {
-    let World { mut net, far, .. } = World::tuned(Tuning::default());
-    net.filter(|_| Fate::Delay(ms(600)));
-    let purge = net.submit(0, 1);
-    net.run_until(ms(700), |net| far.iter().all(|&head| !net.lacks(head, purge)));
-}
-
-#[test]
-fn a_large_stream_goes_only_down_the_tree() {
-    let mut world = World::tuned(Tuning::default());
-    let sent = world.net.record(|net| {
-        for _ in 0..500 {
-            net.submit(0, 160);
-            net.run(ms(2));
-        }
-    });
-    let sent = &sent[sent.len() / 2..];
-    assert!(!sent.iter().any(|it| it.from == 0 && world.far.contains(&it.to) && it.carries_frames()));
+    assert_eq!(world.fed_by(hub), 5);
 }
 
 #[test]
@@ -294,13 +259,13 @@ fn a_heads_gossip_does_not_grow_with_the_number_of_cities() {
         let sent = net.record(|net| drop(net.run_with_purges(secs(2), 0, ms(10))));
         sent.iter().filter(|it| heads.contains(&it.from) && it.kind() == kind::ASK).count() / cities
     };
-    let (few, many) = (asks(15), asks(60));
+    let (few, many) = (asks(40), asks(160));
     assert!(many <= few * 11 / 10, "{few} and {many} asks");
 }
 
 #[test]
-fn the_direct_push_does_not_put_off_the_probe_of_a_silent_parent() {
-    let World { mut net, hub, far, .. } = World::tuned(Tuning { parents: 1, ..Tuning::default() });
+fn a_silent_parent_is_probed_at_once() {
+    let World { mut net, hub, far, .. } = World::new(1);
     net.run_with_purges(secs(1), 0, ms(2));
     net.drop_if(|packet| matches!(packet.kind(), kind::ASK | kind::ANSWER));
     net.crash(hub);

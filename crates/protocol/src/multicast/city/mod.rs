@@ -20,7 +20,7 @@ use crate::contact::Contact;
 use crate::context::Context;
 use crate::event::Event;
 use crate::status::Role;
-use crate::wire::{CityView, LinkState, MemberReport, OverlayRole, Profile, Rank, Spacing};
+use crate::wire::{CityView, MemberReport, OverlayRole, Profile, Rank, Spacing};
 use contacts::Contacts;
 use lag::Lag;
 use roster::{HEAD, Roster};
@@ -138,13 +138,7 @@ impl Membership {
     pub fn profile(&self, cx: &Context) -> Option<Profile> {
         let (overlay, view) = self.overlay().zip(self.view.as_ref())?;
         let role = OverlayRole::Feeder { way: view.way, rank: self.rank(cx) };
-        let mut profile = overlay.profile(role);
-        // Other cities turn elsewhere at once, and need not wait until another has taken over.
-        if self.is_leaving {
-            profile.routes.fill(None);
-            profile.link = profile.link.max(LinkState::Impaired);
-        }
-        Some(profile)
+        Some(overlay.profile(role))
     }
 
     fn rank(&self, cx: &Context) -> Option<Rank> {
@@ -254,7 +248,7 @@ impl Membership {
             return;
         }
         if let Some(overlay) = &mut self.overlay {
-            overlay.tell_children(now);
+            overlay.begin_leaving(now);
         }
         if let Some(head) = self.head() {
             self.contacts.ask_soon(head);

@@ -2,35 +2,35 @@
 //!
 //! Each feeder keeps its own view of it, and takes its parents from the same way through other cities.
 
-mod advice;
-mod builder;
 mod gossip;
-mod health;
+mod heads;
+mod link;
+mod lookups;
+mod parents;
 mod peers;
-mod planner;
 mod routes;
-mod sources;
-mod subscriptions;
-mod tree;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{Time, TokenBucket};
 
-use crate::backpressure::Queue;
 use crate::config::Config;
 use crate::contact::Source;
 use crate::position::{PerIntake, widen};
-use crate::timing::{BEAT, PEER_STALE_AFTER, TICK};
-use crate::wire::{
-    Advice, CityId, CityView, LinkState, MemberReport, Neighbours, Profile, Site, Spacing, Subscription, Way,
+use crate::timing::{
+    BEAT, GOSSIP_BURST, LATE_AFTER, LOAD_INTERVAL, PEAK_LOAD_FADES_OVER, PEER_STALE_AFTER, TICK,
 };
-use health::Health;
+use crate::wire::{
+    CityId, CityView, MemberReport, Neighbours, Profile, Route, Spacing, Subscription, WAYS, Way,
+};
+use heads::Heads;
+use link::Link;
+use parents::Choice;
 use peers::Peers;
-use planner::Planner;
-use routes::Choice;
+
+/// The most that a node sends for all who ask.
+const TRAINS_PER_S: u64 = 10;
 
 /// An ask that is due.
 pub(crate) struct Turn {
@@ -58,21 +58,29 @@ pub(crate) struct Overlay {
     way: Way,
     is_one_machine: bool,
     peers: Peers,
-    health: Health,
-    /// As last announced.
-    link: LinkState,
-    choices: PerIntake<Choice>,
-    /// For each stream, the last first parent that was at the advised site.
-    planned_parents: PerIntake<Option<SocketAddr>>,
+    /// The city's other feeder.
+    fellow: Option<SocketAddr>,
+    link: Link,
+    /// Of each stream. It falls slowly, since bursts come again.
+    peak_purges_per_s: PerIntake<f32>,
+    fan_out: u8,
+    is_leaving: bool,
+    choices: PerIntake<[Choice; WAYS]>,
+    /// For each stream, how many of its places are taken.
+    children: PerIntake<u16>,
     city_spacings: PerIntake<Spacing>,
-    /// Only an intake has one.
-    planner: Option<Planner>,
-    advice: PerIntake<Advice>,
-    links_sent_at: Time,
-    /// How many peers the last message of links went past.
-    links_sent: usize,
-    /// Joiners that were told to be head, so that later ones are sent to them until they are heard as heads.
-    designated: BTreeMap<CityId, (SocketAddr, Time)>,
+    /// As of the last choice of parents.
+    announced: PerIntake<Option<Route>>,
+    heads: Heads,
+    /// Pairs that an intake has heard as heads of one city since its last tick.
+    rival_heads: Vec<[SocketAddr; 2]>,
+    asks_sent: TokenBucket,
+    trains_sent: TokenBucket,
+    began: Time,
+    rounds: usize,
+    /// For each stream, what a delay costs this site and all that it feeds.
+    weights: PerIntake<f32>,
+    last_choice: Time,
     next_choice: Time,
     next_round: Time,
     /// Whether to ask the next peer whom it knows.
@@ -91,16 +99,23 @@ impl Overlay {
             way: Way::ONLY,
             is_one_machine: true,
             peers: Peers::new(now, config),
-            health: Health::default(),
-            link: LinkState::Sound,
-            choices: config.intakes.iter().map(|_| Choice::default()).collect(),
-            planned_parents: config.intakes.iter().map(|_| None).collect(),
+            fellow: None,
+            link: Link::new(now),
+            peak_purges_per_s: config.intakes.iter().map(|_| 0.0).collect(),
+            fan_out: config.tuning.wide_fan_out.max(1),
+            is_leaving: false,
+            choices: config.intakes.iter().map(|_| Default::default()).collect(),
+            children: config.intakes.iter().map(|_| 0).collect(),
             city_spacings: config.intakes.iter().map(|_| Spacing::new(BEAT)).collect(),
-            planner: own_stream.map(|stream| Planner::new(now, stream, Site { city, is_intake: true })),
-            advice: config.intakes.iter().map(|_| Advice::default()).collect(),
-            links_sent_at: Time::ZERO,
-            links_sent: 0,
-            designated: BTreeMap::new(),
+            announced: PerIntake::new(),
+            heads: Heads::default(),
+            rival_heads: Vec::new(),
+            asks_sent: TokenBucket::default(),
+            trains_sent: TokenBucket::new(TRAINS_PER_S, GOSSIP_BURST),
+            began: now,
+            rounds: 0,
+            weights: config.intakes.iter().map(|_| 1.0).collect(),
+            last_choice: now,
             next_choice: now,
             next_round: now,
             wants_list: true,
@@ -113,10 +128,11 @@ impl Overlay {
     pub fn follow_roster(&mut self, now: Time, config: &Config, moved: &[u8]) {
         let intakes = config.intakes.len();
         self.peers.follow_roster(now, config, moved);
-        widen(&mut self.choices, intakes, Choice::default);
-        widen(&mut self.planned_parents, intakes, || None);
+        widen(&mut self.choices, intakes, Default::default);
+        widen(&mut self.peak_purges_per_s, intakes, || 0.0);
+        widen(&mut self.weights, intakes, || 1.0);
+        widen(&mut self.children, intakes, || 0);
         widen(&mut self.city_spacings, intakes, || Spacing::new(BEAT));
-        widen(&mut self.advice, intakes, Advice::default);
     }
 
     /// Takes a feeder's place in its city. A new feeder starts from the head's neighbours.
@@ -130,7 +146,7 @@ impl Overlay {
 
     /// Those two pass each other frames inside their city, and have no route through each other.
     fn is_fellow_feeder(&self, profile: &Profile) -> bool {
-        self.own_stream.is_none() && profile.site() == Site { city: self.city, is_intake: false }
+        self.own_stream.is_none() && profile.city == self.city && profile.intake().is_none()
     }
 
     pub fn learn(&mut self, now: Time, address: SocketAddr) {
@@ -173,7 +189,8 @@ impl Overlay {
 
     /// Whether an intake finds its link worse than this node finds its own. Two nodes cannot both say so.
     pub fn has_worse_link(&self, now: Time, intake: u8) -> bool {
-        self.reach(now, self.intake_address(intake)).is_some_and(|(_, it)| it.link > self.link)
+        self.reach(now, self.intake_address(intake))
+            .is_some_and(|(_, it)| (it.is_lossy || it.link_bytes_per_s.is_some()) && self.is_sound())
     }
 
     /// Whether no other site has answered for long. It then lets another edge try, in case the fault is its own.
@@ -185,40 +202,54 @@ impl Overlay {
         self.has_heard_others && TICK * self.silent_ticks < PEER_STALE_AFTER / 2
     }
 
-    pub fn hear_queue(&mut self, now: Time, queue: Option<Queue>) {
-        self.health.hear_queue(now, queue);
+    /// Takes what each stream has brought in the last [`LOAD_INTERVAL`].
+    pub fn hear_load(&mut self, now: Time, purges_per_s: &[u32]) {
+        let kept = 1.0 - LOAD_INTERVAL.div_duration_f32(PEAK_LOAD_FADES_OVER);
+        for (peak, &rate) in self.peak_purges_per_s.iter_mut().zip(purges_per_s) {
+            if rate as f32 > 2.0 * *peak && self.link.bytes_per_s().is_some() {
+                self.next_choice = now;
+            }
+            *peak = (*peak * kept).max(rate as f32);
+        }
     }
 
-    pub fn hear_capacity(&mut self, now: Time, link_bytes_per_s: Option<u64>, pushed_bytes_per_s: u32) {
-        self.health.hear_capacity(now, link_bytes_per_s, pushed_bytes_per_s);
+    /// This node's share of the site's link to other cities, unless that is too wide to measure.
+    pub fn link_share_bytes_per_s(&self) -> Option<u32> {
+        self.push_bytes_per_s().map(|link| link / u32::from(self.way.of))
     }
 
-    pub fn hear_rate(&mut self, now: Time, purges_per_s: u32) {
-        self.health.hear_rate(now, purges_per_s);
+    /// What the site's link has for the push. A fifth is left for the rest, or half where an intake's reports and leases need it.
+    fn push_bytes_per_s(&self) -> Option<u32> {
+        let link = self.link.bytes_per_s()?;
+        let city = |intake| Some(self.peers.all.get(&self.intake_address(intake))?.profile.as_ref()?.city);
+        let has_intake =
+            self.own_stream.is_some() || self.other_intakes().any(|it| city(it) == Some(self.city));
+        Some(if has_intake { link / 2 } else { link / 5 * 4 })
+    }
+
+    /// How long datagrams wait at that link. On an ample one, a delay is more likely a path that has grown.
+    fn queue(&self) -> Duration {
+        self.link.bytes_per_s().map_or(Duration::ZERO, |_| self.link.standing_queue())
     }
 
     pub fn is_overflowing(&self) -> bool {
-        !self.health.queue().is_zero()
+        self.queue() > LATE_AFTER
     }
 
     pub fn standing_queue(&self) -> Duration {
-        self.health.standing_queue()
+        self.link.standing_queue()
     }
 
     pub fn is_sound(&self) -> bool {
-        self.link == LinkState::Sound
-    }
-
-    pub fn is_thin(&self) -> bool {
-        self.link == LinkState::Thin
+        !self.link.is_lossy && self.link.bytes_per_s().is_none()
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.health.is_lossy()
+        self.link.is_lossy
     }
 
     pub fn loss_percent(&self) -> f32 {
-        self.health.loss_percent()
+        self.link.loss_percent()
     }
 
     pub fn neighbours(&self) -> &Neighbours {

@@ -1,6 +1,8 @@
-//! The other feeders and intakes: where they are, how far away, and whether they still answer.
+//! Some of the other feeders and all the intakes: where they are, how far away, and whether they still answer.
+//!
+//! A node keeps only those that come nearest to being its parents, so nothing here grows with the number of sites.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use larkspur_types::Time;
@@ -8,29 +10,32 @@ use larkspur_types::Time;
 use crate::config::Config;
 use crate::contact::Contact;
 use crate::position::{MAX_INTAKES, PerIntake, widen};
-use crate::timing::{PARENT_LINGERS_FOR, PEER_STALE_AFTER, TREE_OUTLASTS_SPLIT_FOR};
-use crate::wire::{CityId, LinkState, NEIGHBOURS, Neighbours, Profile, Site, Subscription};
+use crate::timing::{LONGEST_QUEUE, PEER_STALE_AFTER, TREE_OUTLASTS_SPLIT_FOR, WIDE_RETRY};
+use crate::wire::{CityId, MAX_SITES, NEIGHBOURS, Neighbours, Profile, Subscription, WAYS};
 
-/// Further addresses are ignored until some are forgotten.
-pub(super) const MAX_PEERS: usize = 4096;
+/// Besides intakes, seeds, neighbours, parents and children.
+const PEERS_KEPT: usize = 64;
+/// Further askers are answered, but not remembered.
+const MAX_PEERS: usize = WAYS * MAX_SITES;
 
 pub(super) struct Peer {
     pub contact: Contact,
     /// Absent for a node that is not, or is no longer, a feeder or an intake.
     pub profile: Option<Profile>,
+    /// For each stream, whether this node is among the children in that profile.
+    pub counts_us: [bool; MAX_INTAKES],
     /// When its profile or a push last came.
     pub heard: Time,
+    pub answered: Time,
     pub pushed: Time,
-    /// When it was last chosen as a parent for each stream.
-    pub chosen: [Option<Time>; MAX_INTAKES],
-    /// What it is being asked to push.
-    pub subscription: Subscription,
-    /// It takes a stream from this node.
-    pub is_child: bool,
+    /// What it is being asked to push, once it has been a parent.
+    pub subscription: Option<Subscription>,
+    /// What it has asked this node to push.
+    pub wants: Subscription,
     /// When this node's subscription or routes changed, if the peer has not yet answered an ask that says so.
     pub news_since: Option<Time>,
-    /// It has not been heard since this node lost a parent, and may have gone with it.
-    pub is_suspect: bool,
+    /// How much worse it is than the present parent, in the stream where that is least.
+    pub shortfall_us: f32,
 }
 
 impl Peer {
@@ -43,22 +48,32 @@ impl Peer {
         if now - self.heard < PEER_STALE_AFTER { self.known_profile(now) } else { None }
     }
 
-    /// A dropped parent lingers, so that the change leaves no gap, unless either end's link is in trouble.
-    pub fn is_wanted(&self, now: Time, stream: u8, is_own_link_thin: bool) -> bool {
-        let lingers = !is_own_link_thin && self.link() == LinkState::Sound;
-        self.chosen[usize::from(stream)]
-            .is_some_and(|at| at == now || lingers && now - at < PARENT_LINGERS_FOR)
+    /// Whether it has stopped both pushing and answering, for longer than a common stall.
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.contact.is_lost(now)
+            || self.contact.is_doubtful()
+                && self.contact.is_overdue(now, 2 * WIDE_RETRY)
+                && now - self.heard > LONGEST_QUEUE
     }
 
-    pub fn link(&self) -> LinkState {
-        self.profile.as_ref().map_or(LinkState::Sound, |profile| profile.link)
+    pub fn is_parent(&self) -> bool {
+        self.subscription.as_ref().is_some_and(|it| !it.is_empty())
     }
 
-    /// A thin peer hears the news with the next ask, or all who turn from it at once would fill its link again.
+    /// One that has fallen silent is still pushed to, in case it is only cut off, but takes up no place.
+    pub fn is_child(&self, now: Time) -> bool {
+        now - self.heard < PEER_STALE_AFTER && !self.wants.is_empty()
+    }
+
     pub fn tell(&mut self, now: Time) {
         self.news_since = Some(now);
-        if self.link() != LinkState::Thin {
-            self.contact.ask_soon();
+        self.contact.ask_soon();
+    }
+
+    /// Asks it, unless an answer is on its way.
+    pub fn refresh(&mut self, now: Time) {
+        if self.news_since.is_none() {
+            self.tell(now);
         }
     }
 }
@@ -66,6 +81,8 @@ impl Peer {
 pub(super) struct Peers {
     own: SocketAddr,
     pub all: BTreeMap<SocketAddr, Peer>,
+    /// Those that others have named, and that have yet to be asked. The newest is last.
+    pub strangers: VecDeque<SocketAddr>,
     /// Each intake's address and the epoch in which it was seen there. These are never forgotten.
     pub intakes: PerIntake<(SocketAddr, u32)>,
     /// The indexes of those that have not been removed.
@@ -79,6 +96,7 @@ impl Peers {
         let mut peers = Self {
             own: config.address,
             all: BTreeMap::new(),
+            strangers: VecDeque::new(),
             intakes: PerIntake::new(),
             present: PerIntake::new(),
             seeds: Vec::new(),
@@ -107,19 +125,29 @@ impl Peers {
         self.present.iter().map(|&index| self.intakes[usize::from(index)].0).collect()
     }
 
+    /// It is asked at the next tick.
     pub fn learn(&mut self, now: Time, address: SocketAddr) {
         if address != self.own && self.all.len() < MAX_PEERS {
             self.all.entry(address).or_insert_with(|| Peer {
                 contact: Contact::new(address),
                 profile: None,
+                counts_us: [false; _],
                 heard: now,
+                answered: Time::ZERO,
                 pushed: Time::ZERO,
-                chosen: [None; MAX_INTAKES],
-                subscription: Subscription::default(),
-                is_child: false,
+                subscription: None,
+                wants: Subscription::default(),
                 news_since: None,
-                is_suspect: false,
+                shortfall_us: f32::INFINITY,
             });
+        }
+    }
+
+    /// It is asked when its turn comes, unless too many newer ones are named first.
+    pub fn hear_of(&mut self, address: SocketAddr) {
+        if address != self.own && !self.all.contains_key(&address) && !self.strangers.contains(&address) {
+            self.strangers.drain(..self.strangers.len().saturating_sub(PEERS_KEPT));
+            self.strangers.push_back(address);
         }
     }
 
@@ -130,47 +158,43 @@ impl Peers {
         }
     }
 
-    /// A parent is seldom lost alone, and each further dead one would take as long to find out. So all are asked at
-    /// once, but for those that are being watched anyway.
-    pub fn call_roll(&mut self, now: Time, is_watched: impl Fn(SocketAddr) -> bool) {
-        for (&address, peer) in &mut self.all {
-            if !peer.is_suspect && !is_watched(address) && peer.known_profile(now).is_some() {
-                peer.is_suspect = true;
-                peer.contact.ask_soon();
-            }
-        }
-    }
-
     pub fn live(&self, now: Time) -> impl Iterator<Item = (&Contact, &Profile)> {
         self.all.values().filter_map(move |peer| Some((&peer.contact, peer.live_profile(now)?)))
     }
 
-    /// Forgets those that are long gone, and finds the nearest. One that `is_cut_off` cannot tell who is gone, and any
-    /// of them may be its way back.
+    pub fn known(&self, now: Time) -> impl Iterator<Item = (&Contact, &Profile)> {
+        self.all.values().filter_map(move |peer| Some((&peer.contact, peer.known_profile(now)?)))
+    }
+
+    /// Forgets those that are long gone or of least use, and finds the nearest. One that `is_cut_off` cannot tell who
+    /// is gone, and any of them may be its way back.
     pub fn review(&mut self, now: Time, city: CityId, is_cut_off: bool) {
         let intakes = self.intake_addresses();
-        let is_pinned = |address: &SocketAddr| {
-            intakes.contains(address) || self.seeds.contains(address) || self.neighbours.contains(address)
+        let is_spare = |(address, peer): &(&SocketAddr, &Peer)| {
+            let is_pinned =
+                [&intakes[..], &self.seeds, &self.neighbours].iter().any(|it| it.contains(address));
+            let is_awaited =
+                !peer.contact.is_lost(now) && (peer.news_since.is_some() || !peer.contact.has_answered());
+            !(is_pinned || is_awaited || peer.is_parent() || peer.is_child(now))
         };
-        self.all.retain(|address, peer| {
-            is_cut_off && peer.profile.is_some()
-                || now - peer.heard < TREE_OUTLASTS_SPLIT_FOR
-                || peer.known_profile(now).is_some()
-                || !peer.subscription.is_empty()
-                || is_pinned(address)
-        });
-
-        let own_site = Site { city, is_intake: false };
-        let known = self.all.values().filter_map(|peer| Some((&peer.contact, peer.known_profile(now)?)));
-        let others = known.filter(|(_, profile)| profile.site() != own_site);
-        let mut nearest = Vec::from_iter(others.map(|(contact, _)| (contact.round_trip(), contact.address)));
-        if nearest.len() > NEIGHBOURS {
-            nearest.select_nth_unstable(NEIGHBOURS);
-            nearest.truncate(NEIGHBOURS);
+        let is_gone =
+            |peer: &Peer| peer.profile.is_none() || !is_cut_off && now - peer.heard > TREE_OUTLASTS_SPLIT_FOR;
+        let spare = self.all.iter().filter(is_spare);
+        let mut spare =
+            Vec::from_iter(spare.map(|(&address, it)| (is_gone(it), it.shortfall_us as u64, address)));
+        spare.sort_unstable();
+        for (rank, (is_gone, _, address)) in spare.into_iter().enumerate() {
+            if is_gone || rank >= PEERS_KEPT {
+                self.all.remove(&address);
+            }
         }
+
+        let others =
+            self.known(now).filter(|(_, profile)| profile.city != city || profile.intake().is_some());
+        let mut nearest = Vec::from_iter(others.map(|(contact, _)| (contact.round_trip(), contact.address)));
         nearest.sort_unstable();
         // Silent neighbours keep any spare places, or a city that was long cut off would know nobody.
-        let nearest: Neighbours = nearest.into_iter().map(|(_, address)| address).collect();
+        let nearest: Neighbours = nearest.into_iter().take(NEIGHBOURS).map(|(_, address)| address).collect();
         let silent = self.neighbours.iter().filter(|address| !nearest.contains(address));
         self.neighbours = nearest.iter().chain(silent).copied().take(NEIGHBOURS).collect();
     }

@@ -1,151 +1,125 @@
-//! Path-vector routing. Each city picks its own parents for each stream, from round trips that it measured
-//! and the advice of the stream's intake.
+//! What each parent would cost a feeder: the delay of its route, and a *toll* for a place among its children.
+//!
+//! A feeder's *weight* is what a delay costs it and all that it feeds. The toll is the same for each child, and rises
+//! steeply as the parent's places fill. So a full parent keeps those who gain most by it, and the others leave of their
+//! own accord. Each move lowers the sum of all weighted delays and tolls (Rosenthal's potential, 1973), so moves end.
 
 use std::net::SocketAddr;
 
-use arrayvec::ArrayVec;
-
-use crate::wire::{CityId, LinkState, Profile, Route, Site, Way};
-
-pub(super) const MAX_PARENTS: usize = 4;
+use super::peers::Peer;
+use crate::timing::AIM;
+use crate::wire::{CityId, Profile, Route, Way};
 
 /// What a hop costs beyond the wire, in batching and risk.
-pub(super) const HOP_US: u32 = 1000;
-/// Added to the cost of a route through a site at which one stalled machine would stop both ways.
-pub(super) const ONE_MACHINE_US: u32 = 5000;
+const HOP_US: u32 = 1000;
+/// Added to a hop from a site where one stalled machine would stop both ways, or whose link a burst could fill.
+const FRAIL_US: u32 = 5000;
+/// Counts against a second way that shares a city with the first, and twice if that is the parent's.
+const SHARED_US: u32 = 3000;
+/// The toll for a child of weight one when all places are taken. It goes by this power of their share.
+const FULL_TOLL_US: f32 = 30_000.0;
+const TOLL_POWER: i32 = 8;
 /// A feeder stays on its own way unless the other is this much faster. Otherwise both would follow the same parent.
 const OTHER_WAY_US: u32 = 10_000;
-/// The parent that the stream's intake advises may be this much slower than another. So a plan that is out of
-/// date, or wrong, can cost no more than this on a hop. A further parent may be thrice as slow.
-const ADVICE_US: u32 = 20_000;
+/// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
+const LOSSY_US: u32 = 20_000;
 
-/// Added to the cost of a hop from an impaired city. It outweighs any advice.
-const IMPAIRED_US: u32 = 4 * ADVICE_US;
-
-/// What it costs to be fed over a link that is worse than the child's own. A child's own link may be what ails its
-/// peers, and then all routes are alike. A thin parent feeds nobody who is better off.
-pub(super) fn toll_us(parent: LinkState, child: LinkState) -> Option<u32> {
-    match parent {
-        _ if parent <= child => Some(0),
-        LinkState::Thin => None,
-        _ => Some(IMPAIRED_US),
-    }
+/// One way of one stream at this node, for which a parent is sought.
+pub(super) struct Seeker<'a> {
+    pub stream: u8,
+    pub city: CityId,
+    pub way: Way,
+    pub is_intake: bool,
+    pub is_lossy: bool,
+    /// Its own link is full. That lengthens every round trip, and shows first in the present parent's.
+    pub is_queued: bool,
+    pub weight: f32,
+    /// What a move must gain at least.
+    pub gain_us: f32,
+    /// The route of the site's first way, if this is the second.
+    pub beside: Option<&'a Route>,
 }
 
-pub(super) fn handicap_us(own: Way, parent: &Profile, is_suspect: bool) -> u32 {
-    let way_us = if own.continues(parent.way()) { 0 } else { OTHER_WAY_US };
-    // A suspect comes after all that are known to answer.
-    if is_suspect { u32::MAX } else { way_us }
-}
-
-pub(super) struct Candidate<'a> {
+pub(super) struct Offer<'a> {
     pub address: SocketAddr,
-    pub profile: &'a Profile,
-    pub one_way_us: u32,
-    pub toll_us: u32,
-    /// It counts in choosing, and is no part of the route's cost.
-    pub handicap_us: u32,
-    /// It may be dead or only stalled. It keeps its place, and a further parent feeds until that is known.
-    pub is_doubtful: bool,
+    pub peer: &'a Peer,
+    route: &'a Route,
+    is_in_city: bool,
+    pub cost_us: u32,
+    /// The cost, and all else that counts in choosing.
+    pub score_us: f32,
+    /// The score that another offer must be under, to take this one's place.
+    bar_us: f32,
 }
 
-/// A peer's route for a stream, unless it is too long to extend or passes through `city` already.
-pub(super) fn usable_route(profile: &Profile, stream: u8, city: CityId) -> Option<&Route> {
-    let route = profile.routes[usize::from(stream)].as_ref()?;
-    (!route.transit.is_full() && !route.transit.contains(&city.tag())).then_some(route)
-}
+impl Seeker<'_> {
+    /// A peer's route, unless it is too long to extend or passes through this city already. An intake may take that
+    /// of its city's feeders, since they never take another stream than its own from it.
+    pub fn usable_route<'a>(&self, profile: &'a Profile) -> Option<&'a Route> {
+        let route = profile.routes[usize::from(self.stream)].as_ref()?;
+        let is_loop = match profile.city == self.city && profile.intake().is_none() {
+            true => !self.is_intake,
+            false => route.transit.contains(&self.city.tag()),
+        };
+        (!route.transit.is_full() && !is_loop).then_some(route)
+    }
 
-/// How one stream reaches this node.
-#[derive(Default)]
-pub(super) struct Choice {
-    /// The fastest first.
-    pub parents: ArrayVec<SocketAddr, MAX_PARENTS>,
-    pub route: Option<Route>,
-}
+    /// By what the peer said last, however long ago.
+    pub fn offer<'a>(&self, peer: &'a Peer) -> Option<Offer<'a>> {
+        let profile = peer.profile.as_ref().filter(|_| peer.contact.has_answered())?;
+        let (route, is_in_city) = (self.usable_route(profile)?, profile.city == self.city);
+        let risk_us = FRAIL_US * u32::from(profile.is_one_machine || profile.link_bytes_per_s.is_some())
+            + LOSSY_US * u32::from(profile.is_lossy && !self.is_lossy);
+        // No route avoids the stream's own city.
+        let hop_us = HOP_US + if route.transit.is_empty() { 0 } else { risk_us };
+        let round_trip =
+            if self.is_queued { peer.contact.shortest_round_trip() } else { peer.contact.round_trip() };
+        let one_way_us = u32::try_from(round_trip.as_micros() / 2).unwrap_or(u32::MAX);
+        let cost_us = route.cost_us.saturating_add(one_way_us).saturating_add(hop_us);
 
-impl Choice {
-    pub fn new(stream: u8, city: CityId, parents: usize, advised: &[Site], candidates: &[Candidate]) -> Self {
-        let mut offers: Vec<(&Candidate, &Route, u32)> = candidates
-            .iter()
-            .filter_map(|candidate| {
-                let route = usable_route(candidate.profile, stream, city)?;
-                // No route avoids the stream's own city.
-                let toll_us = if route.transit.is_empty() { 0 } else { candidate.toll_us };
-                let cost_us =
-                    route.cost_us.saturating_add(candidate.one_way_us).saturating_add(HOP_US + toll_us);
-                Some((candidate, route, cost_us))
-            })
-            .collect();
-        let mut choice = Self::default();
-        let mut wanted = parents;
-        while choice.parents.len() < wanted.min(MAX_PARENTS) {
-            let advised = advised.get(choice.parents.len());
-            let is_first = choice.parents.is_empty();
-            let advice_us = if is_first { ADVICE_US } else { 3 * ADVICE_US };
-            let score = |&(candidate, _, cost_us): &(&Candidate, &Route, u32)| {
-                u64::from(cost_us)
-                    + u64::from(candidate.handicap_us)
-                    + u64::from(advice_us) * u64::from(advised != Some(&candidate.profile.site()))
-            };
-            let Some((best, route, cost_us)) = offers.iter().copied().min_by_key(score) else { break };
-            if is_first {
-                let mut own = Route { cost_us, ..route.clone() };
-                // A stream's own city is on every route, so there is no need to name it.
-                if best.profile.intake() != Some(stream) || best.profile.city != city {
-                    own.transit.push(city.tag());
-                }
-                choice.route = Some(own);
-                // With a sound first parent, a further one is not worth the load on an impaired city.
-                offers.retain(|(other, route, _)| other.toll_us <= best.toll_us || route.transit.is_empty());
-            }
-            choice.parents.push(best.address);
-            wanted += usize::from(best.is_doubtful);
-            // Loss comes in spells that a pair of cities share.
-            offers.retain(|(candidate, ..)| candidate.profile.city != best.profile.city);
+        let is_shared = |city| self.beside.is_some_and(|first| first.transit.contains(city));
+        let shared = if is_in_city {
+            0
+        } else {
+            u32::from(route.transit.iter().any(is_shared))
+                + u32::from(route.transit.last().is_some_and(is_shared))
+        };
+        let handicap_us = OTHER_WAY_US
+            * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
+            + SHARED_US * shared;
+        let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
+        let toll_us = if is_in_city { 0.0 } else { toll_us(route.fullness(newcomers)) };
+        let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
+        // Tolls and handicaps change as others move, so only half of them drives a child away.
+        let bar_us = score_us - self.gain_us - (toll_us / self.weight + handicap_us as f32) / 2.0;
+        Some(Offer { address: peer.contact.address, peer, route, is_in_city, cost_us, score_us, bar_us })
+    }
+
+    pub fn route_by(&self, offer: &Offer) -> Route {
+        let mut transit = offer.route.transit.clone();
+        // A stream's own city is on every route, so there is no need to name it.
+        if !(offer.is_in_city && transit.is_empty()) {
+            transit.push(self.city.tag());
         }
-        choice
+        Route { cost_us: offer.cost_us, transit, weight: self.weight.ceil() as u16, ..Route::default() }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::config::City;
-    use crate::wire::OverlayRole;
-
-    fn city(name: &str) -> CityId {
-        CityId::of(&City { name: name.into(), location: None })
+impl Offer<'_> {
+    /// A move must gain more than round trips vary, or noise would keep every route changing.
+    pub fn beats(&self, present: &Self) -> bool {
+        self.score_us < present.bar_us
     }
+}
 
-    fn head(name: &str, cost_ms: u32, transit: &[&str]) -> Profile {
-        let transit = transit.iter().chain([&name]).map(|name| city(name).tag()).collect();
-        let routes = [Some(Route { cost_us: cost_ms * 1000, transit })].into_iter().collect();
-        Profile {
-            city: city(name),
-            role: OverlayRole::Feeder { way: Way::ONLY, rank: None },
-            routes,
-            link: LinkState::Sound,
-            is_one_machine: false,
-        }
-    }
+/// For a child of weight one, when this share of the parent's places is taken.
+fn toll_us(fullness: f32) -> f32 {
+    FULL_TOLL_US * fullness.min(1000.0).powi(TOLL_POWER)
+}
 
-    fn parents(heads: &[(Profile, u32)]) -> Vec<u16> {
-        let candidates: Vec<_> = (0..)
-            .zip(heads)
-            .map(|(port, (profile, ms))| Candidate {
-                address: ([127, 0, 0, 1], port).into(),
-                profile,
-                one_way_us: ms * 1000,
-                toll_us: 0,
-                handicap_us: 0,
-                is_doubtful: false,
-            })
-            .collect();
-        Choice::new(0, city("here"), 2, &[], &candidates).parents.iter().map(SocketAddr::port).collect()
-    }
-
-    #[test]
-    fn a_route_through_this_city_is_never_taken() {
-        assert_eq!(parents(&[(head("a", 5, &["here"]), 1), (head("b", 90, &[]), 50)]), [1]);
-    }
+/// A site's own weight, if its fastest route has this cost. One at the aim weighs seven times as much as a near one.
+/// Near the promise, one outweighs a continent.
+pub(super) fn weight(cost_us: u32) -> f32 {
+    let (cost_ms, aim_ms) = (cost_us as f32 / 1000.0, AIM.as_millis() as f32);
+    1.0 + 6.0 * (cost_ms / aim_ms).min(1.0).powi(6) + (cost_ms - aim_ms).clamp(0.0, 30.0).powi(3) / 160.0
 }

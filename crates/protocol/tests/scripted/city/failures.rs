@@ -174,7 +174,7 @@ fn a_former_feeder_is_soon_sent_nothing_from_other_cities() {
     let sent = net.record(|net| drop(net.run_with_purges(ms(200), 0, ms(4))));
     assert_eq!(net.status(former).role, Role::Leaf);
     let mut from_intake = sent.iter().filter(|it| (it.from, it.to) == (0, former));
-    assert!(!from_intake.any(|it| matches!(it.kind(), kind::PUSH | kind::DIRECT_PUSH)));
+    assert!(!from_intake.any(|it| matches!(it.kind(), kind::PUSH)));
 }
 
 #[test]

@@ -6,11 +6,11 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use super::Overlay;
-use super::peers::{MAX_PEERS, Peer};
+use super::peers::Peer;
 use crate::contact::{Contact, Need, Source};
 use crate::position::PerIntake;
-use crate::timing::PEER_STALE_AFTER;
-use crate::wire::{CityId, Join, LinkState, OverlayRole, Rank};
+use crate::timing::BEAT;
+use crate::wire::{CityId, Join, NEIGHBOURS, OverlayRole, Rank};
 
 impl Overlay {
     /// The other heads of a city.
@@ -22,29 +22,14 @@ impl Overlay {
         })
     }
 
-    /// Every head and intake with room for the direct push, silent or not. One that has never answered may hear
-    /// this node all the same.
-    pub fn direct_sites(&self) -> Vec<SocketAddr> {
-        let takes_it = |peer: &&Peer| match &peer.profile {
-            Some(profile) => {
-                profile.link != LinkState::Thin
-                    && !matches!(profile.role, OverlayRole::Feeder { rank: None, .. })
-            }
-            None => !peer.contact.has_answered(),
-        };
-        self.peers.all.values().filter(takes_it).map(|peer| peer.contact.address).collect()
+    /// The head that a joiner should follow, which is the joiner itself if its city has none.
+    pub fn welcome(&mut self, now: Time, join: Join, joiner: SocketAddr) -> SocketAddr {
+        self.heads.welcome(now, join, joiner)
     }
 
-    /// The head that a joiner should follow, which is the joiner itself if its city has none.
-    pub fn welcome(&mut self, now: Time, Join { city, dead_head }: Join, joiner: SocketAddr) -> SocketAddr {
-        if let Some((_, head)) = self.heads_of(now, city).filter(|&(_, head)| Some(head) != dead_head).max() {
-            return head;
-        }
-        self.designated.retain(|_, (head, until)| *until > now && Some(*head) != dead_head);
-        if self.designated.len() >= MAX_PEERS {
-            return joiner;
-        }
-        self.designated.entry(city).or_insert((joiner, now + PEER_STALE_AFTER)).0
+    /// A few of the peers that answer.
+    pub fn list(&self, now: Time, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {
+        rng.choose_multiple(self.peers.live(now).map(|(contact, _)| contact.address), NEIGHBOURS)
     }
 
     pub fn known_sites(&self) -> impl Iterator<Item = SocketAddr> {
@@ -72,11 +57,17 @@ impl Overlay {
         self.parents(intake).first().or_else(|| self.neighbours().iter().find(has_route)).copied()
     }
 
+    /// Whether the way through [`Self::upstream`] is faster than a direct path with this round trip.
+    pub fn has_shortcut(&self, intake: u8, round_trip: Duration) -> bool {
+        let route = self.choices[usize::from(intake)][0].route();
+        route.is_some_and(|route| Duration::from_micros(route.cost_us.into()) + BEAT < round_trip / 2)
+    }
+
     /// The next hops towards the other intakes, the nearest intake's first. Each first one is nearer to an intake than
     /// this node is, so following those leads in no circle.
     pub fn upstreams(&self, now: Time) -> PerIntake<SocketAddr> {
         let mut intakes = PerIntake::from_iter(self.other_intakes());
-        let route = |intake: u8| self.choices[usize::from(intake)].route.as_ref();
+        let route = |intake: u8| self.choices[usize::from(intake)][0].route();
         intakes.sort_by_key(|&intake| route(intake).map_or(u32::MAX, |route| route.cost_us));
         intakes.into_iter().filter_map(|intake| self.upstream(now, intake)).collect()
     }
@@ -84,13 +75,18 @@ impl Overlay {
     /// Whom to ask on each try: for a gap a parent, then a neighbour, and so on.
     pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
         let turn = usize::from(tries);
-        let pool = match need {
-            Need::Gap { stream, .. } if turn % 2 == 0 => self.parents(stream),
-            _ => &self.peers.neighbours,
+        let (Need::Gap { stream, .. } | Need::News { stream }) = need;
+        // One that is fed through this city lacks the same frames.
+        let is_beside = |address: &SocketAddr| {
+            let route = self.reach(now, *address).and_then(|(_, it)| it.routes[usize::from(stream)].as_ref());
+            route.is_some_and(|route| !route.transit.contains(&self.city.tag()))
         };
-        let address = pool.get(turn / 2).or(self.peers.neighbours.first())?;
+        let (parents, mut neighbours) = (self.parents(stream), self.peers.neighbours.clone());
+        neighbours.sort_by_key(|address| !is_beside(address));
+        let pool = if matches!(need, Need::Gap { .. }) && turn % 2 == 0 { &parents[..] } else { &neighbours };
+        let address = pool.get(turn / 2).or(neighbours.first())?;
         // A pull that is repeated before its answer is through the queue only lengthens the queue.
         let source = self.source(now, *address)?;
-        Some(Source { round_trip: source.round_trip + 2 * self.health.queue(), ..source })
+        Some(Source { round_trip: source.round_trip + self.queue(), ..source })
     }
 }

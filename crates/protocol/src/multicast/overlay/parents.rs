@@ -1,0 +1,364 @@
+//! Chooses each stream's parents, subscribes to them, and shows other cities the routes that result.
+//!
+//! A site takes each stream by two ways. Each of two feeders has one parent, and a node that is alone has both. A
+//! feeder on which far cities wait has a spare as well.
+//!
+//! There is one rule for every change: a parent is taken only on an answer that has just come. Whoever looks better
+//! on older news is asked first. So a cut that takes many parents at once costs one round trip, and not one for each.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_types::Time;
+
+use super::Overlay;
+use super::peers::Peer;
+use super::routes::{Offer, Seeker, weight};
+use crate::config::Tuning;
+use crate::context::Context;
+use crate::event::{Event, RouteCause};
+use crate::position::PerIntake;
+use crate::timing::{
+    BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, OFFER_STANDS_FOR,
+    ROUTE_PROVEN_AFTER, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
+};
+use crate::wire::{Feed, OverlayRole, Profile, Route, Spacing, Subscription, WAYS, Way};
+
+/// Acknowledgements wait for an intake, so it weighs as much as this many near cities.
+const INTAKE_WEIGHT: f32 = 20.0;
+/// How many of the best offers are checked at once for a way that has a parent, and for one that has none.
+const OFFERS_CHECKED: [usize; 2] = [2, 12];
+/// What a move must gain at least, for the first parent and the second. Round trips vary by less.
+const GAINS_US: [f32; WAYS] = [700.0, 3000.0];
+/// The chance of taking a better offer at each look. All who see it would otherwise move at once.
+const MOVE_CHANCE: f32 = 0.4;
+/// One of two feeders takes a spare parent from the first of these weights until it is under the second. Lighter ones
+/// have time to pull what a stall keeps from them.
+const SPARE_FROM_WEIGHTS: [f32; 2] = [4.0, 3.0];
+/// A spare is so seldom needed that a delay on it costs this share.
+const SPARE_SHARE: f32 = 1.0 / 16.0;
+/// Children are told of a change in cost from this size on.
+const NEWS_US: u32 = 3000;
+/// The share of a link that the push may fill.
+const PUSH_SHARE: f32 = 0.7;
+
+/// How one way of a stream reaches this node.
+#[derive(Clone, Default)]
+pub(super) struct Choice {
+    pub parent: Option<(SocketAddr, Route)>,
+    since: Time,
+    /// It stays subscribed until its successor has taken over. If it failed, that is when the successor's route has
+    /// lasted. None does in a split, so the tree outlasts that, and carries the first frames after the heal.
+    former: Option<SocketAddr>,
+}
+
+impl Choice {
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.parent.as_ref().map(|(address, _)| *address)
+    }
+
+    pub fn route(&self) -> Option<&Route> {
+        self.parent.as_ref().map(|(_, route)| route)
+    }
+}
+
+impl Overlay {
+    /// The first way's is first.
+    pub fn parents(&self, stream: u8) -> ArrayVec<SocketAddr, WAYS> {
+        self.choices[usize::from(stream)].iter().filter_map(Choice::address).collect()
+    }
+
+    pub fn all_parents(&self) -> impl Iterator<Item = SocketAddr> {
+        self.peers.all.values().filter(|peer| peer.is_parent()).map(|peer| peer.contact.address)
+    }
+
+    pub fn profile(&self, role: OverlayRole) -> Profile {
+        let link_bytes_per_s = if self.is_leaving { Some(0) } else { self.link.bytes_per_s() };
+        let (city, is_lossy, is_one_machine) = (self.city, self.link.is_lossy, self.is_one_machine);
+        Profile { city, role, routes: self.routes(), link_bytes_per_s, is_lossy, is_one_machine }
+    }
+
+    fn routes(&self) -> PerIntake<Option<Route>> {
+        let route = |(stream, ways): (u8, &[Choice; WAYS])| {
+            let own = ways.iter().find_map(Choice::route).cloned();
+            // While a feeder seeks a parent, its fellow passes it every frame, and its children need not move.
+            let borrowed = || Some(Route { is_borrowed: true, ..self.fellows_route(stream)?.clone() });
+            let route =
+                if self.own_stream == Some(stream) { Route::default() } else { own.or_else(borrowed)? };
+            let (children, places_x8) = (self.children[usize::from(stream)], self.places_x8(stream));
+            (!self.is_leaving).then_some(Route { children, places_x8, ..route })
+        };
+        (0..).zip(&self.choices).map(route).collect()
+    }
+
+    fn fellows_route(&self, stream: u8) -> Option<&Route> {
+        let profile = self.peers.all.get(&self.fellow?)?.profile.as_ref()?;
+        profile.routes[usize::from(stream)].as_ref().filter(|route| !route.is_borrowed)
+    }
+
+    /// For each stream, the time between a parent's datagrams inside this city.
+    pub fn city_spacings(&self) -> &[Spacing] {
+        &self.city_spacings
+    }
+
+    /// Weighs its parents if it is time, and works out what to ask of each. `is_urgent` says whether a city that
+    /// this node feeds wants a stream at once.
+    pub fn revise(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool, cx: &mut Context) {
+        let mut parents = self.choices.iter().flatten().filter_map(Choice::address);
+        let has_silent_parent = parents.any(|it| self.peers.all.get(&it).is_none_or(|it| it.is_silent(now)));
+        if now < self.next_choice && !has_silent_parent {
+            return;
+        }
+        self.next_choice = now + HOUSEKEEPING_INTERVAL;
+        let is_fellow =
+            |(_, it): &(_, &Profile)| self.is_fellow_feeder(it) && it.way().index != self.way.index;
+        self.fellow = self
+            .peers
+            .live(now)
+            .find(is_fellow)
+            .map(|(contact, _)| contact.address)
+            .filter(|_| self.way != Way::ONLY);
+        self.count_children(now);
+
+        let mut shortfalls = vec![None; self.peers.all.len()];
+        for stream in 0..self.choices.len() as u8 {
+            if Some(stream) != self.own_stream {
+                self.choose(now, stream, &mut shortfalls, cx);
+            }
+        }
+        self.last_choice = now;
+        for (peer, shortfall_us) in self.peers.all.values_mut().zip(shortfalls) {
+            peer.shortfall_us = shortfall_us.unwrap_or(peer.shortfall_us);
+        }
+        let routeless = self.other_intakes().filter(|&intake| self.parents(intake).is_empty()).count();
+        self.announce(now);
+        self.city_spacings = self.choices.iter().map(|[first, _]| city_spacing(first, cx.tuning())).collect();
+        if cx.tuning().push {
+            self.renew_subscriptions(now, is_urgent);
+        }
+        self.peers.review(now, self.city, 2 * routeless >= self.peers.present.len());
+    }
+
+    /// How many children it can feed with a stream, in eighths. A thin link is divided by the square roots of the
+    /// streams' loads. So a burst takes most of it, and yet moves few children of the other streams.
+    fn places_x8(&self, stream: u8) -> u16 {
+        let ways = if self.own_stream == Some(stream) { WAYS as u16 } else { 1 };
+        let affordable = self.link_share_bytes_per_s().map_or(f32::INFINITY, |link| {
+            let root = |&purges_per_s: &f32| way_bytes_per_s(purges_per_s).sqrt();
+            let roots: f32 = self.peak_purges_per_s.iter().map(root).sum();
+            link as f32 * PUSH_SHARE / (roots * root(&self.peak_purges_per_s[usize::from(stream)]))
+        });
+        ((8.0 * affordable) as u16).min(8 * ways * u16::from(self.fan_out)).max(1)
+    }
+
+    /// A feeder shares its link with the intake in its city, and so counts half of that one's children as its own.
+    pub(super) fn count_children(&mut self, now: Time) {
+        self.children.fill(0);
+        for peer in self.peers.all.values() {
+            let Some(profile) = &peer.profile else { continue };
+            if profile.city != self.city && peer.is_child(now) {
+                (0..).zip(&mut self.children).for_each(|(it, count)| {
+                    *count = count.saturating_add(peer.wants.feed(it).is_some().into())
+                });
+            } else if let Some(stream) =
+                profile.intake().filter(|_| profile.city == self.city).map(usize::from)
+            {
+                let shared = profile.routes[stream].as_ref().map_or(0, |it| it.children / WAYS as u16);
+                self.children[stream] = self.children[stream].saturating_add(shared);
+            }
+        }
+    }
+
+    /// What a delay on one way costs this site and all that it feeds.
+    fn weigh(&self, now: Time, seeker: &Seeker) -> f32 {
+        let (mut fastest_us, mut total) = (u32::MAX, INTAKE_WEIGHT * f32::from(seeker.is_intake));
+        for peer in self.peers.all.values().filter(|peer| !peer.is_silent(now)) {
+            fastest_us = seeker.offer(peer).map_or(fastest_us, |offer| offer.cost_us.min(fastest_us));
+            if peer.wants.feed(seeker.stream).is_some() && peer.is_child(now) {
+                // Only the route that a child shows counts. Two may be each other's second parents.
+                let is_next =
+                    |route: &&Route| route.transit.iter().nth_back(1).is_none_or(|&it| it == self.city.tag());
+                let route =
+                    peer.profile.as_ref().and_then(|it| it.routes[usize::from(seeker.stream)].as_ref());
+                total += route.filter(is_next).map_or(0.0, |route| route.weight.into());
+            }
+        }
+        (total + weight(fastest_us)) * f32::from(self.way.of) / WAYS as f32
+    }
+
+    /// Lowers each peer's place in `shortfalls` to what it is in this stream.
+    fn choose(&mut self, now: Time, stream: u8, shortfalls: &mut [Option<f32>], cx: &mut Context) {
+        let (city, way, is_lossy, is_intake) =
+            (self.city, self.way, self.link.is_lossy, self.own_stream.is_some());
+        let seeker = Seeker {
+            stream,
+            city,
+            way,
+            is_intake,
+            is_lossy,
+            is_queued: self.is_overflowing(),
+            weight: 1.0,
+            gain_us: 0.0,
+            beside: None,
+        };
+        // It follows slowly, or children that come and go would move their parent too.
+        let (weight, smoothed) = (self.weigh(now, &seeker), &mut self.weights[usize::from(stream)]);
+        let share =
+            (now - self.last_choice).div_duration_f32(WEIGHT_FOLLOWS_OVER[usize::from(weight < *smoothed)]);
+        *smoothed += (weight - *smoothed) * share.min(1.0);
+        let weight = *smoothed;
+        let mut beside = self.fellows_route(stream).filter(|_| way.index > 0).cloned();
+        let mut taken = None;
+        for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
+            let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
+            let is_spare = slot > 0 && way != Way::ONLY;
+            let least_weight = SPARE_FROM_WEIGHTS[usize::from(old.parent.is_some())];
+            let is_worthwhile = weight >= least_weight && self.link.bytes_per_s().is_none();
+            if slot >= cx.tuning().parents.max(1).into() || is_spare && !is_worthwhile {
+                break;
+            }
+            let weight = if is_spare { weight * SPARE_SHARE } else { weight };
+            let seeker = Seeker { weight, beside: beside.as_ref(), gain_us, ..seeker };
+            let peers =
+                self.peers.all.values().enumerate().filter(|(_, it)| Some(it.contact.address) != taken);
+            let offers = Vec::from_iter(peers.filter_map(|(index, peer)| Some((index, seeker.offer(peer)?))));
+            let (best, to_ask) = pick(now, &old, offers.iter().map(|(_, offer)| offer), &mut cx.rng);
+            for ((index, offer), best) in offers.iter().zip(best.iter().cycle()) {
+                let shortfall_us = offer.score_us - best.score_us;
+                shortfalls[*index] = Some(shortfalls[*index].map_or(shortfall_us, |it| it.min(shortfall_us)));
+            }
+            let mut new = Choice { parent: best.map(|it| (it.address, seeker.route_by(it))), ..old };
+            let may_be_cut_off = |address| {
+                let has_left =
+                    |it: &Peer| it.profile.as_ref().is_none_or(|it| it.link_bytes_per_s == Some(0));
+                let peer = self.peers.all.get(&address).filter(|it| !has_left(it));
+                peer.is_some_and(|it| it.is_silent(now) || seeker.offer(it).is_none())
+            };
+            if new.address() != old.address() {
+                (new.since, new.former) = (now, old.former.or(old.address()));
+                if slot == 0 {
+                    let cause = self.route_cause(now, &seeker, old.address());
+                    cx.counters.route_changes += 1;
+                    cx.events.emit(now, Event::RouteChanged { stream, parent: new.address(), cause });
+                }
+            } else if best.is_some_and(|best| best.peer.counts_us[usize::from(stream)]) {
+                let is_proven = now - new.since > ROUTE_PROVEN_AFTER;
+                let is_best = best.is_some_and(|best| {
+                    !offers.iter().any(|(_, it)| it.beats(best) && !it.peer.is_silent(now))
+                });
+                new.former.take_if(|&mut it| is_proven || is_best && !may_be_cut_off(it));
+            }
+            for address in to_ask {
+                self.peers.all.entry(address).and_modify(|peer| peer.refresh(now));
+            }
+            (beside, taken) = (new.route().cloned(), new.address());
+            self.choices[usize::from(stream)][slot] = new;
+        }
+    }
+
+    /// Why `former` is no longer the parent.
+    fn route_cause(&self, now: Time, seeker: &Seeker, former: Option<SocketAddr>) -> RouteCause {
+        let Some(former) = former else { return RouteCause::Found };
+        match self.peers.all.get(&former).filter(|it| !it.is_silent(now)).and_then(|it| it.profile.as_ref()) {
+            None => RouteCause::ParentGone,
+            Some(profile) if seeker.usable_route(profile).is_none() => RouteCause::Withdrawn,
+            Some(_) => RouteCause::Faster,
+        }
+    }
+
+    /// Children seldom ask, so each is told when a stream that it takes has another route, or fewer places.
+    fn announce(&mut self, now: Time) {
+        let new = self.routes();
+        let old = std::mem::replace(&mut self.announced, new.clone());
+        for (stream, routes) in (0..).zip(new.iter().zip(&old)) {
+            let is_news = match routes {
+                (Some(new), Some(old)) => {
+                    new.transit != old.transit
+                        || new.cost_us.abs_diff(old.cost_us) > NEWS_US
+                        || new.fullness(0) > 1.0 && new.places_x8 < old.places_x8 - old.places_x8 / 4
+                }
+                (new, old) => new.is_some() != old.is_some(),
+            };
+            if is_news {
+                self.peers
+                    .all
+                    .values_mut()
+                    .filter(|it| it.wants.feed(stream).is_some())
+                    .for_each(|it| it.tell(now));
+            }
+        }
+    }
+
+    /// Other cities turn elsewhere at once, and need not wait until another feeder has taken over.
+    pub fn begin_leaving(&mut self, now: Time) {
+        self.is_leaving = true;
+        self.peers.all.values_mut().filter(|peer| peer.is_child(now)).for_each(|child| child.tell(now));
+    }
+
+    fn renew_subscriptions(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool) {
+        let subscription = |peer: &Peer| {
+            let address = Some(peer.contact.address);
+            let is_in_city = peer.profile.as_ref().is_some_and(|it| it.city == self.city);
+            let feed = |(stream, ways): (u8, &[Choice; WAYS])| {
+                let slot = ways.iter().position(|it| it.address() == address);
+                let slot = slot.or_else(|| ways.iter().position(|it| it.former == address))?;
+                let is_far = self.city_spacings[usize::from(stream)].duration() <= URGENT_SPACING;
+                let is_urgent = is_far || is_urgent(stream) || is_in_city && self.own_stream.is_some();
+                let is_second = slot > 0
+                    || !self.way.leads(self.city.tag(), stream) && self.fellows_route(stream).is_some();
+                let is_spare = slot > 0 && self.way != Way::ONLY;
+                let spacing = if is_spare { BACKUP_SPACING } else { BEAT * u32::from(!is_urgent) };
+                Some(Feed { spacing: Spacing::new(spacing), is_second })
+            };
+            let new =
+                Subscription::new((0..).zip(&self.choices).map(feed).collect(), self.push_bytes_per_s());
+            let is_news = (peer.is_parent() || !new.is_empty()) && peer.subscription.as_ref() != Some(&new);
+            is_news.then_some((peer.contact.address, new))
+        };
+        for (address, new) in Vec::from_iter(self.peers.all.values().filter_map(subscription)) {
+            self.peers.all.entry(address).and_modify(|peer| {
+                peer.subscription = Some(new);
+                peer.tell(now);
+            });
+        }
+    }
+}
+
+/// About what the push sends on one way. Few purges have a frame each, and many share theirs.
+fn way_bytes_per_s(purges_per_s: f32) -> f32 {
+    14.0 * purges_per_s + 40.0 * purges_per_s.clamp(100.0, 500.0)
+}
+
+/// A quarter of the time that is left, since the last of thousands of servers has lost a few datagrams in a row.
+fn city_spacing(choice: &Choice, tuning: &Tuning) -> Spacing {
+    let Some(route) = choice.route() else { return Spacing::new(BEAT) };
+    let left = DEADLINE.saturating_sub(Duration::from_micros(route.cost_us.into()));
+    Spacing::new((left / 4).min(Duration::from_micros(tuning.city_spacing_us)).max(LEAST_SPACING))
+}
+
+/// The offer to take now, and the peers to ask because theirs may be better.
+fn pick<'a>(
+    now: Time,
+    old: &Choice,
+    offers: impl Iterator<Item = &'a Offer<'a>>,
+    rng: &mut fastrand::Rng,
+) -> (Option<&'a Offer<'a>>, Vec<SocketAddr>) {
+    let mut offers = Vec::from_iter(offers.filter(|offer| !offer.peer.is_silent(now)));
+    let find = |address| offers.iter().copied().find(|offer| Some(offer.address) == address);
+    let present = find(old.address()).or_else(|| find(old.former));
+    offers.retain(|offer| present.is_none_or(|present| offer.beats(present)));
+    offers.sort_by(|a, b| a.score_us.total_cmp(&b.score_us));
+    let stands = |offer: &&Offer| now - offer.peer.answered < OFFER_STANDS_FOR;
+    let Some(present) = present else {
+        let unasked = offers.iter().filter(|it| !stands(it) && it.peer.news_since.is_none());
+        return (
+            offers.iter().copied().find(stands),
+            unasked.take(OFFERS_CHECKED[1]).map(|it| it.address).collect(),
+        );
+    };
+    offers.truncate(OFFERS_CHECKED[0]);
+    let best = offers.iter().copied().find(stands).filter(|_| stands(&present) && rng.f32() < MOVE_CHANCE);
+    let doubted = offers.iter().copied().chain(offers.first().map(|_| present));
+    (best.or(Some(present)), doubted.filter(|it| !stands(it)).map(|it| it.address).collect())
+}
