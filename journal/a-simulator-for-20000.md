@@ -24,3 +24,19 @@ A test shows that a cut city replays exactly on any number of threads, and fares
 
 I had expected a few hot spots. There are none: no function has over 5% of the profile outside a burst, and the simulator's own code has about an eighth. The rest is the product's, probably run on cold caches, since a leaf wakes 2,300 times a second at this load and thousands of other nodes run in between.
 So a server costs 30 to 40 ms for each second of load, and only fewer wake-ups or fewer frames will change that.
+
+Threads now take first the shard with the most steps left in its round. On 2,500 servers and eight threads that took a run from 24 s to 18, in one run each.
+
+## What a run takes
+
+Single runs of a test build, on 32 cores that other work kept at a load of 30 to 50.
+
+| `larkspur sim large` with | Threads | Time | CPU | Memory |
+|---|---|---|---|---|
+| `--servers 400 --settle 2`, before, with no table | 4 | 82 s | 241 s | 5.0 GiB |
+| `--servers 600 --settle 2` | 8 | 149 s | 467 s | 2.5 GiB |
+| `--seconds 1 --rate 50000 --settle 0` | 16 | 160 s | 1,247 s | 13.8 GiB |
+| `--seconds 1 --settle 0` | 28 | 271 s | 2,278 s | 25.0 GiB |
+
+About two minutes of each full-size run were the warm-up, which has since been [lengthened](the-large-world.md#a-false-alarm-at-full-size).
+The whole 20 s have not been run at full size. They should take five or six hours of CPU, and their memory is not known.

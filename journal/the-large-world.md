@@ -31,3 +31,17 @@ One seed each, simulated, 20 s.
 | The intakes' busiest thread | 53% | 47% |
 
 In both, a site on 25 to 29 Mbit/s fell about 10 s behind in a burst of 4 s. The burst alone is 32 Mbit/s, so some of that is physics.
+
+## A false alarm at full size
+
+In one second of load on 20,000 servers, every server missed, with a pooled p95 of 462 ms. I suspected the probing of new paths, since a third of the bytes were fragments and probes.
+Three runs of 1,400 servers at all 330 sites, with no cut or waves, pointed elsewhere.
+
+| The edges boot | The load begins | Servers that miss | The intakes' busiest thread |
+|---|---|---|---|
+| After the table is made | 3 to 4 s after they are confirmed | 226 | Saturated |
+| With the intakes, and there is no table | The same, and it lasts 3 s | 16 | 86% |
+| After the table is made | 7 s later | 18 | 50% |
+
+So routes among 330 sites had not settled. The warm-up now allows 30 ms for each city, which changes nothing up to 100 cities.
+That is fair to a network that has run for months, but it is a real limit of one that boots all at once under load. The full size has not been run since.

@@ -20,6 +20,8 @@ const STEP_US: Micros = 50 * MILLISECOND;
 const LONGEST_WARM_UP_US: Micros = 20 * SECOND;
 /// From the last node's confirmation to the load, for routes to settle.
 const ROUTING_US: Micros = 3 * SECOND;
+/// Routes among hundreds of cities take longer.
+const ROUTING_US_PER_CITY: Micros = 30 * MILLISECOND;
 /// With fewer, a thread spends its time on waiting for the others.
 const SERVERS_PER_THREAD: usize = 60;
 
@@ -79,8 +81,10 @@ fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcom
     };
 
     let confirmed_after_ms = run.warm_up()?;
+    let cities = plan.world.cities().iter().filter(|city| city.has_nodes()).count();
+    let routing_us = ROUTING_US.max(cities as Micros * ROUTING_US_PER_CITY);
     // On a whole second, so that steps and the watch line up with the load.
-    let earliest_ns = run.simulation.now_ns + nanos(ROUTING_US.max(-plan.start_us));
+    let earliest_ns = run.simulation.now_ns + nanos(routing_us.max(-plan.start_us));
     run.simulation.schedule(earliest_ns.next_multiple_of(nanos(SECOND)));
     run.advance_to(0)?;
 
