@@ -1,5 +1,7 @@
 # The gate's index
 
+Partly replaced by [A hundred million objects](a-hundred-million-objects.md): the gate's tables.
+
 **Problem.** The protocol thread must apply millions of purges a second during a catch-up while HTTP threads serve hits,
 and neither may wait for the other. The simulator also runs thousands of gates, most of them empty.
 

@@ -1,5 +1,7 @@
 # One copy, many spellings
 
+Partly replaced by [A hundred million objects](a-hundred-million-objects.md): the gate's tables.
+
 **Problem.** A copy had only the keys of the request that filled it. Where a config folds hosts or queries, a purge of another reader's URL matched
 nothing, and its receipt said `done`. A copy that a monitor had filled by IP address survived even `all`. Of 14 tests in `tests/caches/test_varnish.py`
 that were new or changed with this, 13 fail on 0.2.0.

@@ -1,5 +1,7 @@
 # Keeping the cache through a restart
 
+Partly replaced by [A hundred million objects](a-hundred-million-objects.md): the gate's tables.
+
 Partly replaced by [Late purges: clocks choose, and never decide](two-dates.md): the dating of what was missed.
 
 **Problem.** A new agent made a new gate, so a deploy or a crash cost every copy, and so did a reboot with nginx's files intact.

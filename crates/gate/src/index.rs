@@ -160,6 +160,14 @@ impl<'a> BucketGroup<'a> {
         (tag != 0).then(|| self.slot(seat).read())?.filter(|&(key, _)| Address::of(key).tag() == tag)
     }
 
+    /// The ledger would round a purge up past the copies that followed it, so such a key counts as read an hour later.
+    fn worth(self, seat: Seat) -> u64 {
+        const HOUR_IN_STEPS: u64 = 52;
+        let is_exact =
+            self.tenant(seat).is_some_and(|(_, purged)| purged.is_dated || purged.soft_before > Time::ZERO);
+        self.slot(seat).use_of() + u64::from(is_exact) * HOUR_IN_STEPS
+    }
+
     fn free_seat(self, bucket: usize) -> Option<Seat> {
         ways(matches(self.tags(bucket).load(Relaxed), 0)).next().map(|way| (bucket, way))
     }
@@ -270,17 +278,17 @@ impl<'a> Index<'a> {
         // Loops that do little else have the most reads under way at once.
         let bucket_of = |purge: &Purge| {
             let address = Address::of(purge.fingerprint());
-            let tags = self.group(address.group(groups)).tags(address.bucket());
-            prefetch(tags);
-            (tags, address.tag())
+            let tags = self.group(address.group(groups)).tags;
+            prefetch(&tags[address.bucket()]);
+            (tags, address)
         };
         let mut buckets = ArrayVec::<_, BATCH>::new();
         buckets.extend(purges.iter().map(bucket_of));
         let (mut suspects, mut count) = ([0_u8; BATCH], 0);
-        for (place, &(tags, tag)) in buckets.iter().enumerate() {
-            let tags = tags.load(Relaxed);
+        for (place, &(tags, address)) in buckets.iter().enumerate() {
+            let tags = tags[address.bucket()].load(Relaxed);
             suspects[count] = place as u8;
-            count += usize::from(matches(tags, tag) | (tags / SPILL) != 0);
+            count += usize::from(matches(tags, address.tag()) | (tags / SPILL) != 0);
         }
         for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
             let address = Address::of(purge.fingerprint());
@@ -390,7 +398,7 @@ impl<'a> Index<'a> {
         let (address, is_crowded) = (Address::of(key), self.is_crowded());
         let victim = |bucket, spares: bool| {
             let may_go = |&seat: &Seat| !spares || !group.tenant(seat).is_some_and(|it| is_precious(it.1));
-            (0..WAYS).map(|way| (bucket, way)).filter(may_go).min_by_key(|&seat| group.slot(seat).use_of())
+            (0..WAYS).map(|way| (bucket, way)).filter(may_go).min_by_key(|&seat| group.worth(seat))
         };
         let seat = (address.buckets())
             .find_map(|bucket| {
@@ -402,11 +410,11 @@ impl<'a> Index<'a> {
     }
 
     /// Adds a key of a checkpoint, if there is a free slot. One that is there twice gets the later dates.
-    pub fn restore(self, key: Fingerprint, purged: Purged) {
+    pub fn restore(self, key: Fingerprint, purged: Purged, now: Time) {
         let Some(group) = self.home(key, self.groups()) else { return };
         let free = || Some((Address::of(key).buckets().find_map(|bucket| group.free_seat(bucket))?, purged));
         if let Some((seat, other)) = group.find(key).or_else(free) {
-            self.seat(group, seat, key, purged.and(other)).enter(Tenancy::Read(Time::ZERO));
+            self.seat(group, seat, key, purged.and(other)).enter(Tenancy::Read(now));
         }
     }
 

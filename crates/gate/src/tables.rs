@@ -319,7 +319,7 @@ impl Tables {
         let (_editor, taken) = (self.edit(), slots.iter().filter(|slot| slot[0] != 0));
         self.index().reserve(taken.clone().count(), slots.len());
         for &[key, hard, soft] in taken {
-            self.index().restore(Fingerprint::from_hash(key), Purged::from_words([hard, soft]));
+            self.index().restore(Fingerprint::from_hash(key), Purged::from_words([hard, soft]), ended);
         }
     }
 }

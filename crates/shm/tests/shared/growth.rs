@@ -122,3 +122,18 @@ fn the_stamps_of_a_gate_in_one_process_outlive_it_as_bytes() {
     assert_eq!(Vec::from_iter(verdicts), [serve, SOFT_PURGED, refetch, serve, refetch]);
     assert!((0..saved[0].len()).all(|length| gate.stamp_from(&saved[0][..length]).is_none()));
 }
+
+/// The host's own key was purged when the host was added, in the same period of the ledger as the copy's fetch.
+#[test]
+fn a_crowded_index_keeps_a_key_whose_purge_the_ledger_would_round_past_its_copies() {
+    let mut site = Site::new(ROOMY);
+    let first = site.cache.fill("first");
+    site.flood(10_000);
+    site.agent.apply(std::iter::repeat_n(tag_purge("past the ring", false), 600_000), boot_time());
+    let others = fill(&site, 0..60_000);
+    for stamps in others.chunks(1000).cycle().take(2400) {
+        served(&site, stamps);
+        site.agent.purger().keep_up();
+    }
+    assert_eq!(site.cache.verdict(&first), Verdict::Serve);
+}
