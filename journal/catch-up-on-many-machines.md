@@ -48,3 +48,10 @@ So: does that mend hold on the same 56 real machines' kind, and what really take
 
 The run of 6b296e10 could not answer it, since 42 edges emptied their caches by [a false fork](branches.md#wrong-guesses) and so read nothing. That is mended, and the push, its routes and the couriers have been replaced since.
 None of those has met a real link. So the same question is asked again of 1,000 servers, before four times as many machines are taken.
+
+| Build, with thin link-time optimisation | Seed | The last edge | Readers' own times, p50 / p90 | Miss `fast` (on starved machines) | Europe's p95 / p99.9 in the first 10 s, ms |
+|---|---|---|---|---|---|
+| 6b296e10 | 203 | Void: 42 emptied their caches. The rest of Europe took 13.7 s | 7.2 / 11.5 s | 70 (37) | 109 / never |
+| 7d01a60d | 204 | **12.7 s** | 7.8 / 11.0 s | 1 (1) | 108 / 341 |
+
+It holds. At 40,000 purges a second an edge takes 6 to 15% of a core, and each machine's tunnel over half of one. So the second question is now asked of the same build: 4,000 servers on 200 machines, and a second seed only if the first holds.
