@@ -26,7 +26,7 @@ So the aim has one exception. With no shield that reader would have had a token 
 Before the operator's `vcl_deliver` it puts them back, runs `vcl_hit`, and gives `X-Varnish` its second number. I had assumed that only Varnish can run a subroutine. It exports the call, and in 7.1 and 8.0 alike a new context takes the return back.
 
 - A `synth` or `restart` from `vcl_hit` holds. Before, a rule there that barred some readers from stored copies was skipped.
-- A `pass` cannot be made from `vcl_deliver`, so it becomes a restart, after which the hit is real.
+- A `pass` cannot be made from `vcl_deliver`, so it becomes a restart that passes before the operator's `vcl_recv`. At first that ran again, and a config that puts `/app` before each URL served `/app/app/…`. A rollback would instead break configs that rewrite only while `req.restarts` is 0.
 - A mark in another module, such as `var`, cannot be undone. The reader of VCL already looks for a module that two subroutines share. If `vcl_miss` and `vcl_deliver` do, the child asks no shield and revalidates nothing on the module's account. Such a site fetches bodies again that another would keep.
 - A rollback in `vcl_miss` had made the module forget the lookup, so even `obj.hits` said miss there. The stamp alone now decides.
 

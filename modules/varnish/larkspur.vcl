@@ -9,6 +9,9 @@ sub larkspur_answer {
 
 sub vcl_recv {
     larkspur.arrive();
+    if (req.restarts > 0 && larkspur.owes_pass()) {
+        return (pass);
+    }
     call larkspur_answer;
     if (larkspur.takes_purge()) {
         set req.http.Larkspur-Sender = larkspur.sender(client.ip);

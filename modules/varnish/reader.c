@@ -30,6 +30,8 @@ struct reader {
     /* What the module itself answers, if anything. It is decided once. */
     larkspur_answer answer;
     bool has_decided;
+    /* The request was restarted only so that it can pass. */
+    bool owes_pass;
 };
 
 static void unset_handover(struct http *request) {
@@ -206,6 +208,14 @@ VCL_VOID vmod_arrive(VRT_CTX) {
         unset_handover(ctx->http_req);
 }
 
+VCL_BOOL vmod_owes_pass(VRT_CTX) {
+    struct reader *reader = reader_of(ctx, VCL_MET_RECV, "owes_pass");
+    if (!reader || !reader->owes_pass)
+        return false;
+    reader->owes_pass = false;
+    return true;
+}
+
 VCL_VOID vmod_share_across_publishers(VRT_CTX) {
     struct reader *reader = reader_of(ctx, VCL_MET_RECV, "share_across_publishers");
     if (reader)
@@ -348,11 +358,11 @@ static void turn_into_hit(VRT_CTX, struct reader *reader) {
     VCL_hit_method(req->vcl, req->wrk, req, NULL, NULL);
     if (VRT_handled(ctx) != VCL_RET_DELIVER && VRT_handled(ctx) != VCL_RET_PASS)
         return;
-    bool passes = VRT_handled(ctx) == VCL_RET_PASS;
+    reader->owes_pass = VRT_handled(ctx) == VCL_RET_PASS;
     /* Only this takes a return back, so that vcl_deliver goes on. */
     VCL_Req2Ctx(&(struct vrt_ctx){.magic = VRT_CTX_MAGIC}, req);
-    /* vcl_deliver cannot pass. After a restart the read is a true hit, and vcl_hit can. */
-    if (passes)
+    /* vcl_deliver cannot pass. The start of vcl_recv can, before the operator's has rewritten the request again. */
+    if (reader->owes_pass)
         VRT_handling(ctx, VCL_RET_RESTART);
 }
 

@@ -213,6 +213,8 @@ class Varnish(Children):
                 if (req.http.User-Agent == "barred") { return (synth(403)); }
                 if (req.http.User-Agent == "passes") { return (pass); }
             }""",
+        "rewrites_and_passes": """sub vcl_recv { set req.http.Trail = req.http.Trail + "x"; }
+            sub vcl_hit { if (req.http.User-Agent == "passes") { return (pass); } }""",
         "no_grace": "sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }",
         "four_seconds": "sub vcl_backend_response { set beresp.ttl = 4s; set beresp.grace = 0s; set beresp.keep = 1h; }",
         "stale": """sub vcl_backend_response {
@@ -287,6 +289,11 @@ class Varnish(Children):
             reply = self.child("guards_hits").get(self.path, **{"User-Agent": agent})
             self.assertEqual((reply.status, len(self.page.requests)), (status, requests), agent)
 
+    def test_a_pass_from_vcl_hit_does_not_rewrite_the_request_twice(self) -> None:
+        self.child("rewrites_and_passes").get(self.path)
+        self.child("rewrites_and_passes").get(self.path, **{"User-Agent": "passes"})
+        self.assertEqual([request["Trail"] for request in self.page.requests], ["x", "x"])
+
     def test_a_shields_copy_comes_whole_only_if_its_headers_have_changed(self) -> None:
         first, second, got = self.child(), self.child("shows_304"), []
         for edition in "112":
@@ -335,6 +342,8 @@ class Nginx(Children):
         "insists": "proxy_next_upstream http_503;",
         "sliced": "slice 4; proxy_cache_key $host$uri$slice_range; proxy_set_header Range $slice_range;",
         "own_token": "proxy_hide_header Token; add_header Token $own_token;",
+        "rewrites_and_passes": """sub vcl_recv { set req.http.Trail = req.http.Trail + "x"; }
+            sub vcl_hit { if (req.http.User-Agent == "passes") { return (pass); } }""",
         "no_grace": "proxy_cache_revalidate on;",
         "four_seconds": "proxy_cache_revalidate on; proxy_ignore_headers Cache-Control; proxy_cache_valid 4s;",
     }
