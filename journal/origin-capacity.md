@@ -70,7 +70,8 @@ recovery went from over 8 s to 1 s, and errors' median time from 1.5 to 2.7 s to
 ## Whose fault
 
 One page that always fails, a dead backend for `/search`, and a scraper that gets 429 all look like overload in a count of refusals. So a refusal slows the narrowest
-of those that explains it, each with a pace of its own. That replaces the 50 ms for which readers gathered after a failure.
+of those that explains it, each with a pace of its own. That replaces the 50 ms for which readers gathered after a failure. The first rule for that
+[took healthy sites down](bugs/healthy-origins-were-throttled.md).
 
 At first every 5xx counted. `tests/caches/compare.py` then failed 7 of 40 cases, each with a page that always gives 500. A 500 is a fault, which any reader may be able to provoke. It now only holds its page to 20 requests a second.
 

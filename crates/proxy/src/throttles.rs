@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use http::StatusCode;
 use http::header::{DATE, RETRY_AFTER};
 use http::uri::Authority;
 use larkspur_gate::Fetch;
@@ -107,6 +106,7 @@ impl Throttles {
     fn traits(&self, read: &Read) -> Traits {
         Traits {
             page: self.hasher.hash_one(read.page()),
+            path: self.hasher.hash_one((read.url.host().as_str(), read.origin_uri.path())),
             section: self
                 .hasher
                 .hash_one((read.url.host().as_str(), read.origin_uri.path().split('/').nth(1))),
@@ -136,10 +136,7 @@ fn feedback(outcome: &Result<Reply, Failure>) -> Option<Feedback> {
         Err(Failure::Unreachable) => Feedback::Broken,
         Err(Failure::Timeout) => Feedback::TimedOut,
         Err(Failure::BadReply) => Feedback::Failed { retry_after: Duration::ZERO },
-        Ok(reply) if reply.status == StatusCode::TOO_MANY_REQUESTS => {
-            Feedback::Limited { retry_after: retry_after(reply) }
-        }
-        Ok(reply) if matches!(reply.status.as_u16(), 408 | 502..=504) => {
+        Ok(reply) if matches!(reply.status.as_u16(), 408 | 429 | 502..=504) => {
             Feedback::Failed { retry_after: retry_after(reply) }
         }
         Ok(reply) if freshness::is_failure(reply.status) => Feedback::Broken,

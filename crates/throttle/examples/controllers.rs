@@ -81,7 +81,7 @@ fn main() {
     );
     for origin in [Refuses, Limits, Queues, Down, Silent, Slow, Uneven, Flaky] {
         for (edges, demand) in [(1, 3000.0), (5, 3000.0), (100, 3000.0), (4000, 3000.0), (4000, 30_000.0)] {
-            let fleet = Fleet { edges, demand, origin, trouble_s: TROUBLE_S };
+            let fleet = Fleet { edges, demand, addresses: u64::MAX, origin, trouble_s: TROUBLE_S };
             row::<Throttle<()>>("pace", fleet, seed);
             row::<Window>("window", fleet, seed);
             row::<Ratio>("ratio", fleet, seed);

@@ -38,12 +38,8 @@ pub struct Turn {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Feedback {
     Served,
-    /// A 408, 502, 503 or 504, or a connection that broke. `retry_after` is zero if the origin gave none.
+    /// A 408, 429, 502, 503 or 504, or a connection that broke. `retry_after` is zero if the origin gave none.
     Failed {
-        retry_after: Duration,
-    },
-    /// A 429, which may be meant for one reader.
-    Limited {
         retry_after: Duration,
     },
     TimedOut,
@@ -106,22 +102,16 @@ impl<R> Throttle<R> {
     }
 
     pub fn settle(&mut self, now: Time, Turn { traits, sent }: Turn, feedback: Feedback) {
-        let Traits { section, reader, .. } = traits;
         if feedback != Feedback::TimedOut {
             self.silence.heard(now);
         }
         match feedback {
             Feedback::TimedOut if self.limits.is_outdated(sent) => {}
             Feedback::TimedOut => {
-                self.limits.refused(now, traits, [section, reader], Duration::ZERO);
+                self.limits.refused(now, traits, Duration::ZERO);
                 self.silence.timed_out(sent);
             }
-            Feedback::Failed { retry_after } => {
-                self.limits.refused(now, traits, [section, reader], retry_after)
-            }
-            Feedback::Limited { retry_after } => {
-                self.limits.refused(now, traits, [reader, section], retry_after)
-            }
+            Feedback::Failed { retry_after } => self.limits.refused(now, traits, retry_after),
             Feedback::Broken => self.limits.broken(now, traits),
             Feedback::Served => {
                 self.limits.served(now, sent, traits);

@@ -1,4 +1,4 @@
-//! Which pace a refusal slows: that of one page, of one reader or section, or of the whole site.
+//! Which pace a refusal slows: that of one reader, page, path or section, or of the whole site.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,24 +15,33 @@ const REFUSALS_KEPT: usize = 16;
 const BROKEN_PAGE_GAP: Duration = Duration::from_millis(50);
 /// `Retry-After` holds once nothing has been served for this long. To obey it sooner would leave a busy origin idle.
 const RETRY_AFTER_DELAY: Duration = Duration::from_secs(2);
+/// A page or path that was served this lately is not why a request failed. It may be the whole site's one path.
+const SOUND_TIME: Duration = Duration::from_secs(2);
 
 /// Hashes of what an origin may refuse a request for, other than its load.
 #[derive(Clone, Copy, Debug)]
 pub struct Traits {
     pub page: u64,
+    /// The page without its query.
+    pub path: u64,
     /// The first segment of the path, which may have a backend of its own.
     pub section: u64,
     pub reader: u64,
 }
 
 impl Traits {
-    /// The page as this reader gets it, and as anyone does. Their paces last only until it is served.
-    fn pages(self) -> [u64; 2] {
-        [self.page ^ self.reader, self.page]
+    /// The page and its path, for this reader and for anyone. Their paces last only until it is served.
+    fn pages(self) -> [u64; 4] {
+        [self.page ^ self.reader, self.path ^ self.reader, self.page, self.path]
+    }
+
+    /// Those of the reader come first, so that one reader cannot spoil a page for the others.
+    fn suspects(self) -> [u64; 5] {
+        [self.page ^ self.reader, self.path ^ self.reader, self.reader, self.page, self.path]
     }
 
     fn all(self) -> impl Iterator<Item = u64> {
-        self.pages().into_iter().chain([self.section, self.reader])
+        self.suspects().into_iter().chain([self.section])
     }
 }
 
@@ -41,8 +50,8 @@ impl Traits {
 pub struct Limits {
     site: Pace,
     narrow: FxHashMap<u64, Pace>,
-    /// The reader and section of each of the latest refusals.
-    suspects: VecDeque<[u64; 2]>,
+    /// The section of each of the latest refusals.
+    sections: VecDeque<u64>,
     backlog: Backlog,
     last_success: Time,
 }
@@ -68,30 +77,33 @@ impl Limits {
             Some(gap) => self.site.slow_to(now, gap),
         }
         for page in traits.pages() {
-            self.narrow.remove(&page);
+            self.narrow.entry(page).and_modify(|pace| *pace = Pace::default());
         }
         self.for_narrow(traits, |pace| pace.served(now, latency));
     }
 
-    /// The narrowest cause that explains a refusal takes the blame: a page that has failed this reader before, or
-    /// anyone, and then the first of the `suspects` that has had most of the refusals. Otherwise the site does.
-    pub fn refused(&mut self, now: Time, traits: Traits, suspects: [u64; 2], retry_after: Duration) {
+    /// The first trait that was in trouble already takes the blame. So a reader or a path that always fails counts
+    /// only once against the section, which is blamed if it has had most of the refusals, or else against the site.
+    pub fn refused(&mut self, now: Time, traits: Traits, retry_after: Duration) {
         let latency = self.backlog.latency;
         let retry_after =
             if now - self.last_success > RETRY_AFTER_DELAY { retry_after } else { Duration::ZERO };
-        let slow = |pace: &mut Pace| pace.refused(now, latency, retry_after);
-        for page in traits.pages() {
-            let has_failed_before = self.narrow.contains_key(&page);
-            slow(self.pace_of(page));
-            if has_failed_before {
+        for key in traits.suspects() {
+            let pace = self.pace_of(key);
+            let was_in_trouble = pace.is_in_trouble();
+            if key != traits.reader && !was_in_trouble && now - pace.last_reply() < SOUND_TIME {
+                continue;
+            }
+            pace.refused(now, latency, retry_after);
+            if was_in_trouble {
                 return;
             }
         }
-        let known = suspects.into_iter().find(|key| self.narrow.get(key).is_some_and(Pace::is_limiting));
-        match known.or_else(|| self.standing_out(suspects)) {
-            Some(key) => slow(self.pace_of(key)),
-            None => slow(&mut self.site),
-        }
+        let is_known = self.narrow.get(&traits.section).is_some_and(Pace::is_limiting);
+        let is_sections = is_known || self.stands_out(traits.section);
+        let pace = if is_sections { self.pace_of(traits.section) } else { &mut self.site };
+        // `Retry-After` may have been meant for this reader alone.
+        pace.refused(now, latency, Duration::ZERO);
     }
 
     pub fn broken(&mut self, now: Time, traits: Traits) {
@@ -103,11 +115,10 @@ impl Limits {
         self.backlog.sent - sent > self.backlog.latency + Duration::from_secs(1)
     }
 
-    fn standing_out(&mut self, suspects: [u64; 2]) -> Option<u64> {
-        self.suspects.truncate(REFUSALS_KEPT - 1);
-        self.suspects.push_front(suspects);
-        let refusals = |key: &u64| self.suspects.iter().filter(|pair| pair.contains(key)).count();
-        suspects.into_iter().find(|key| 4 * refusals(key) >= 3 * self.suspects.len())
+    fn stands_out(&mut self, section: u64) -> bool {
+        self.sections.truncate(REFUSALS_KEPT - 1);
+        self.sections.push_front(section);
+        4 * self.sections.iter().filter(|&&other| other == section).count() >= 3 * self.sections.len()
     }
 
     fn for_narrow(&mut self, traits: Traits, change: impl Fn(&mut Pace)) {
@@ -119,7 +130,7 @@ impl Limits {
     fn pace_of(&mut self, key: u64) -> &mut Pace {
         if self.narrow.len() == MOST_NARROW_PACES
             && !self.narrow.contains_key(&key)
-            && let Some((&idlest, _)) = self.narrow.iter().min_by_key(|(_, pace)| pace.last_reply())
+            && let Some((&idlest, _)) = self.narrow.iter().min_by_key(|(_, pace)| pace.useful_until())
         {
             self.narrow.remove(&idlest);
         }

@@ -56,6 +56,15 @@ impl Pace {
         !self.gap.is_zero()
     }
 
+    pub fn is_in_trouble(&self) -> bool {
+        self.debt > 0 || self.is_limiting()
+    }
+
+    /// One that limits is worth more than the many that have seen a single refusal.
+    pub fn useful_until(&self) -> Time {
+        self.last_reply() + LONGEST_GAP * u32::from(self.is_limiting())
+    }
+
     pub fn last_reply(&self) -> Time {
         self.replies.back().copied().unwrap_or_default()
     }

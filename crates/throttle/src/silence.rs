@@ -10,8 +10,8 @@ use crate::pace::probe_gap;
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
 /// For an origin that has never served this edge.
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
-/// Fewer may just be slow pages.
-const PAGES: usize = 4;
+/// Fewer may just be slow, such as the images of one page.
+const PAGES: usize = 64;
 /// In this time a slow reply is half forgotten.
 const HALF_LIFE: Duration = Duration::from_secs(60);
 

@@ -8,10 +8,10 @@ use larkspur_types::Time;
 
 const START: Time = Time::from_nanos(1 << 40);
 const FAILED: Feedback = Feedback::Failed { retry_after: Duration::from_secs(1) };
-const LIMITED: Feedback = Feedback::Limited { retry_after: Duration::from_secs(60) };
+const LIMITED: Feedback = Feedback::Failed { retry_after: Duration::from_secs(60) };
 
 fn any(rng: &mut Rng) -> Traits {
-    Traits { page: rng.u64(..), section: rng.u64(..), reader: rng.u64(..) }
+    Traits { page: rng.u64(..), path: rng.u64(..), section: rng.u64(..), reader: rng.u64(..) }
 }
 
 /// For a minute, 100 requests a second fail. Now and then one comes that the origin would serve.
@@ -45,7 +45,11 @@ fn only_the_failing_are_held_back(
 fn pages_that_always_fail_slow_no_other_even_of_their_section_and_reader() {
     let sound = |it| Traits { section: 100, reader: 200, ..it };
     for feedback in [FAILED, LIMITED] {
-        only_the_failing_are_held_back(feedback, |_| Traits { page: 1, section: 100, reader: 200 }, sound);
+        only_the_failing_are_held_back(
+            feedback,
+            |_| Traits { page: 1, path: 8, section: 100, reader: 200 },
+            sound,
+        );
         only_the_failing_are_held_back(
             feedback,
             |it| Traits { page: 1 + it.page % 2, section: 100, ..it },
@@ -61,9 +65,13 @@ fn a_section_that_is_down_slows_no_other() {
 
 #[test]
 fn a_reader_who_is_rate_limited_or_causes_errors_slows_no_other() {
-    let same_page = |it| Traits { page: 2, section: 4, ..it };
+    let same_page = |it| Traits { page: 2, path: 8, section: 4, ..it };
     only_the_failing_are_held_back(LIMITED, |it| Traits { section: 4, reader: 1, ..it }, same_page);
-    only_the_failing_are_held_back(LIMITED, |_| Traits { page: 2, section: 4, reader: 1 }, same_page);
+    only_the_failing_are_held_back(
+        LIMITED,
+        |_| Traits { page: 2, path: 8, section: 4, reader: 1 },
+        same_page,
+    );
     only_the_failing_are_held_back(FAILED, |it| Traits { reader: 1, ..it }, same_page);
 }
 

@@ -11,6 +11,8 @@ use crate::rig::{FRESH, Rig, tag, until};
 
 /// Far short of the origin's timeout, and with room for a busy machine.
 const SOON: Duration = Duration::from_secs(5);
+/// An origin that leaves so many pages unanswered is silent.
+const MANY: usize = 64;
 
 #[tokio::test]
 async fn retry_after_holds_at_a_shield_and_its_child_and_for_no_other_publisher() {
@@ -35,13 +37,13 @@ async fn retry_after_holds_at_a_shield_and_its_child_and_for_no_other_publisher(
 async fn readers_soon_leave_a_silent_origin_and_its_late_replies_are_kept() {
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "page").await;
-    let (began, readers) = (Instant::now(), try_join_all((0..4).map(|page| rig.get(&format!("/{page}")))));
+    let (began, readers) = (Instant::now(), try_join_all((0..MANY).map(|page| rig.get(&format!("/{page}")))));
     assert!(readers.await.unwrap().iter().all(|got| got.status == 503));
     assert!(began.elapsed() < SOON);
-    for _ in 0..4 {
+    for _ in 0..MANY {
         rig.asked().await.reply(200, FRESH, "late").await;
     }
-    until(|| rig.metric("cache_urls") == 5).await;
+    until(|| rig.metric("cache_urls") as usize == MANY + 1).await;
     assert_eq!(rig.hit("/3").await.body, "late");
     rig.miss("/next", FRESH, "page").await;
 }
@@ -50,9 +52,9 @@ async fn readers_soon_leave_a_silent_origin_and_its_late_replies_are_kept() {
 async fn requests_that_were_lost_in_a_silence_hold_up_no_reader_after_it() {
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "page").await;
-    try_join_all((0..4).map(|page| rig.get(&format!("/{page}")))).await.unwrap();
+    try_join_all((0..MANY).map(|page| rig.get(&format!("/{page}")))).await.unwrap();
     let (began, probe, mut lost) = (Instant::now(), rig.get("/probe"), Vec::new());
-    for _ in 0..5 {
+    for _ in 0..=MANY {
         lost.push(rig.asked().await);
     }
     rig.miss("/0", FRESH, "page").await;
@@ -71,10 +73,10 @@ async fn an_unconfirmed_edge_soon_refuses_even_one_reader_of_a_warm_page() {
 }
 
 #[tokio::test]
-async fn readers_wait_for_one_slow_page_and_then_for_any_number() {
+async fn readers_wait_for_a_gallery_of_slow_images_and_then_for_any_number() {
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "page").await;
-    for pages in [1, 20] {
+    for pages in [30, MANY + 1] {
         let readers = try_join_all((0..pages).map(|page| rig.get(&format!("/{pages}/{page}"))));
         sleep(Duration::from_millis(2500)).await;
         for _ in 0..pages {

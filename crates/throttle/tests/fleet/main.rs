@@ -8,7 +8,11 @@ use larkspur_throttle::Throttle;
 use model::{CAPACITY, Fleet, Origin, Run};
 
 fn run(edges: usize, origin: Origin, trouble_s: usize) -> Run {
-    let (fleet, seed) = (Fleet { edges, demand: 6.0 * CAPACITY, origin, trouble_s }, fastrand::u64(..));
+    run_fleet(Fleet { edges, demand: 6.0 * CAPACITY, addresses: u64::MAX, origin, trouble_s })
+}
+
+fn run_fleet(fleet: Fleet) -> Run {
+    let seed = fastrand::u64(..);
     println!("{fleet:?}, seed {seed}");
     fleet.run::<Throttle<()>>(seed)
 }

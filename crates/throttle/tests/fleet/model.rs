@@ -72,6 +72,8 @@ pub enum Origin {
 pub struct Fleet {
     pub edges: usize,
     pub demand: f64,
+    /// How many addresses the readers have.
+    pub addresses: u64,
     pub origin: Origin,
     pub trouble_s: usize,
 }
@@ -118,7 +120,7 @@ impl Origin {
             Self::Queues if begins - now > TIMEOUT_S => (Feedback::TimedOut, TIMEOUT_S),
             Self::Refuses if begins - now > 0.1 => (FAILED, 0.0),
             Self::Limits if begins >= now.floor() + 1.0 => {
-                (Feedback::Limited { retry_after: Duration::from_secs(1) }, 0.0)
+                (Feedback::Failed { retry_after: Duration::from_secs(1) }, 0.0)
             }
             Self::Refuses | Self::Limits | Self::Queues => {
                 *busy_until = begins + 1.0 / CAPACITY;
@@ -151,7 +153,12 @@ impl Fleet {
                 Event::Read => {
                     second.wanted += 1.0;
                     after(-(1.0 - rng.f64()).ln() / self.demand, Event::Read);
-                    let traits = Traits { page: rng.u64(..), section: rng.u64(..8), reader: rng.u64(..) };
+                    let traits = Traits {
+                        page: rng.u64(..),
+                        path: rng.u64(..),
+                        section: rng.u64(..8),
+                        reader: !rng.u64(..self.addresses),
+                    };
                     let edge = rng.usize(..self.edges);
                     let is_polled = edges[edge].0.has_waiting();
                     (edge, Vec::from_iter(edges[edge].0.ask(now, traits)), is_polled)
