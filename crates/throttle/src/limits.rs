@@ -63,9 +63,19 @@ impl Limits {
         narrow.map(time).fold(time(&self.site), Time::max)
     }
 
+    /// A request whose refusal would not be blamed on the section or site leaves their turns to others.
     pub fn take_turn(&mut self, now: Time, traits: Traits) {
-        self.site.take_turn(now);
-        self.for_narrow(traits, |pace| pace.take_turn(now));
+        let mut is_suspect = false;
+        for key in traits.suspects() {
+            if let Some(pace) = self.narrow.get_mut(&key) {
+                pace.take_turn(now);
+                is_suspect |= pace.is_in_trouble();
+            }
+        }
+        if !is_suspect {
+            self.site.take_turn(now);
+            self.narrow.entry(traits.section).and_modify(|pace| pace.take_turn(now));
+        }
     }
 
     pub fn served(&mut self, now: Time, sent: Time, traits: Traits) {
