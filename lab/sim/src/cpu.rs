@@ -19,7 +19,8 @@ pub const REQUEST_NS: u64 = 5_000;
 
 /// An intake's checking of one edge's ask for a lease, and its share of the grant.
 pub const LEASE_ASK_NS: u64 = 3_400;
-pub const SHORT_LEASE_ASK_NS: u64 = 400;
+/// This one is from a profile of the simulator, and is probably too high.
+pub const SHORT_LEASE_ASK_NS: u64 = 1_900;
 
 /// Putting a chunk together, and checking it.
 pub const CHECKSUM_BYTES_PER_NS: u64 = 4;
