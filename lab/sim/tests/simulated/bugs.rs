@@ -21,8 +21,9 @@ fn trial_for(bug: Bug) -> (Trial, &'static str) {
             (trial.intakes("kill", 5.5..6.5, &["all"]), "never-lost")
         }
         Bug::TrustDelayedConfirmation => {
-            // A round trip takes 26 s, and only after that do late confirmations keep coming.
+            // The first delay has many asks under way when the second begins, and their grants come 13 s late.
             let trial = Trial::lasting(60).args(|args| args.servers = Some(16));
+            let trial = trial.fault("delay", 1.0..2.0, "where = 'oc', ms = 400");
             (trial.fault("delay", 2.0..60.0, "where = 'oc', ms = 13000"), "bounded-staleness")
         }
         Bug::IgnoreFetchInFlight => (trial, "no-going-back"),
