@@ -88,3 +88,16 @@ fn known_issue_an_origin_that_fails_a_third_of_all_requests_at_any_load_is_throt
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "sound requests are refused")]
+fn known_issue_two_dead_sections_throttle_the_others() {
+    // Now and then chance has one of them stand out.
+    for _ in 0..10 {
+        assert_loses_at_most(0.1, |request, _| {
+            if request.traits.section < 2 {
+                request.reply = FAILED;
+            }
+        });
+    }
+}
