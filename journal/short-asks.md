@@ -56,7 +56,7 @@ Members beyond the first squad ask the head 250 times a second in all. Each watc
 Quicker rounds at first made receipts slower, which showed the second defect. They now gain nothing at p95, so the goal of 400 is not a matter of asking more often.
 By estimate, the 90 ms over the floor of 331 are a far city's round (40), its repeats (20), the push's lateness, and the wait for a report between intakes.
 
-In the run with 560, Copenhagen still had two heads from the start, and they merged under the load. Its edges then changed couriers, which probably made the one stall. In a run of 3 s, one stall decides the p95.
+In the run with 560, several cities still had two heads from the start, which merged under the load. Their edges then changed couriers, which is the likely cause. In a run of 3 s, one stall decides the p95.
 
 ## Bytes
 

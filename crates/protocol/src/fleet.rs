@@ -55,6 +55,16 @@ impl Server {
     }
 }
 
+/// What the servers that are in touch have applied, and how many they are. No promise of safety rests on it.
+#[derive(Default)]
+pub(crate) struct InTouch {
+    /// Of this intake's leaseholders, and of those of every intake that it hears.
+    pub own: (Progress, u32),
+    pub all: (Progress, u32),
+    /// Until then this intake is reading what came during a stall of its own, and takes nobody for silent.
+    pub excused_until: Time,
+}
+
 /// Never empty.
 #[derive(Default)]
 struct City {

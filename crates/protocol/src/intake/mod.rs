@@ -21,7 +21,7 @@ use crate::courier::{self, GOODBYES};
 use crate::datagram::Network;
 use crate::disk::{Read, Stored};
 use crate::event::{Event, Events};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, InTouch};
 use crate::frame::Frame;
 use crate::host::IntakeHost;
 use crate::lease::{Aliases, EarlyClaims, Granter, Receipts, Succession, Unguarded};
@@ -46,7 +46,7 @@ pub struct Intake {
     receipts: Receipts,
     /// From the last process that stopped cleanly here, until this one has recovered.
     succession: Option<Succession>,
-    in_touch: receipts::InTouch,
+    in_touch: InTouch,
     granter: Granter,
     aliases: Aliases,
     early_claims: EarlyClaims,

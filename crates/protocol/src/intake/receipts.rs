@@ -10,16 +10,6 @@ use crate::position::{Positions, Progress};
 use crate::status::Receipt;
 use crate::timing::{FROZEN_AFTER, OUT_OF_TOUCH_AFTER, next_beat};
 
-/// What the servers that are in touch have applied, and how many they are. No promise of safety rests on it.
-#[derive(Default)]
-pub(super) struct InTouch {
-    /// Of this intake's leaseholders, and of those of every intake that it hears.
-    pub own: (Progress, u32),
-    all: (Progress, u32),
-    /// Until then this intake is reading what came during a stall of its own, and takes nobody for silent.
-    excused_until: Time,
-}
-
 impl Intake {
     /// No lease lets a server serve a copy from before an acknowledged purge up to these positions. It only rises.
     pub fn done(&self) -> &Positions {
