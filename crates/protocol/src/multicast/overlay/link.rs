@@ -60,6 +60,8 @@ pub(super) struct Link {
     /// It follows the rates only in large steps, since parents are told of each.
     bytes_per_s: f32,
     pub has_changed: bool,
+    /// What the purges take, once each and in full frames.
+    pub purge_bytes_per_s: f32,
     next_train: Time,
     /// How many trains to ask for ahead of their time.
     trains_wanted: usize,
@@ -79,6 +81,7 @@ impl Link {
             rates: [f32::INFINITY; _],
             bytes_per_s: f32::INFINITY,
             has_changed: false,
+            purge_bytes_per_s: 0.0,
             next_train: now,
             trains_wanted: 0,
             train_budget: TokenBucket::new(1, 4 * TRAIN_INTERVAL),
@@ -128,7 +131,9 @@ impl Link {
     }
 
     fn judge(&mut self, now: Time, train: usize) {
-        let Some(rate) = self.arriving.swap_remove(train).rate() else { return };
+        // A link that is too full to let a train through carries little more than the purges that get through it.
+        let carried = (self.standing_queue() > LATE_AFTER).then_some(self.purge_bytes_per_s.max(CAR_BYTES));
+        let Some(rate) = self.arriving.swap_remove(train).rate().or(carried) else { return };
         self.rates.rotate_right(1);
         self.rates[0] = rate;
         let most = self.rates.into_iter().fold(0.0, f32::max);

@@ -211,6 +211,7 @@ impl Overlay {
             }
             *peak = (*peak * kept).max(rate as f32);
         }
+        self.link.purge_bytes_per_s = 10.0 * self.peak_purges_per_s.iter().sum::<f32>();
     }
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.

@@ -222,6 +222,11 @@ impl Overlay {
             let seeker = Seeker { weight, beside: beside.as_ref(), gain_us, ..seeker };
             let peers =
                 self.peers.all.values().enumerate().filter(|(_, it)| Some(it.contact.address) != taken);
+            // A second parent is not worth overloading a thin link for.
+            let is_overloaded = |it: &Profile| {
+                it.link_bytes_per_s.is_some() && seeker.usable_route(it).is_some_and(|it| it.places_x8 < 8)
+            };
+            let peers = peers.filter(|(_, it)| slot == 0 || !it.profile.as_ref().is_some_and(is_overloaded));
             let offers = Vec::from_iter(peers.filter_map(|(index, peer)| Some((index, seeker.offer(peer)?))));
             let (best, to_ask) = pick(now, &old, offers.iter().map(|(_, offer)| offer), &mut cx.rng);
             for ((index, offer), best) in offers.iter().zip(best.iter().cycle()) {

@@ -58,6 +58,8 @@ fn a_head_that_hands_over_to_another_leaver_delays_no_receipt() {
 #[test]
 fn a_far_transit_citys_head_stops_unnoticed_by_the_cities_behind_it() {
     let (mut net, _, [head, root, member], [east, west]) = transit_city(1, [ms(110), ms(160)]);
+    net.set_delay(root, east, ms(3));
+    net.run(secs(5));
     assert!(net.status(east).parents.contains(&address(head)), "the script has missed its aim");
     assert_unnoticed(&mut net, head, &[root, member, east, west]);
 }
