@@ -30,6 +30,9 @@ The 0.4% is rounding: that run fetches purged copies again without indexing thei
 One invariant replaces generations, the rule on adopted files and the rule on copies newer than the checkpoint: *each answer is no earlier than the key's last purge*. The index is then a cache. So workers need not write it, and
 only post keys to the agent. With one writing process it can grow in place by linear hashing, and a lost errand costs nothing.
 
+Three rules were removed in turn. The property test failed without the one that dates a copy at its checkpoint, and without the floor's rise over a forgotten volume. It passed without the rise over a volume that is
+missing from disk, which now has a test of its own.
+
 A hash table of short entries cannot be rehashed. So the ledger grows by volumes, which also date their entries for 7 bits, spare young copies the old volumes, and are each written to disk once.
 
 Both kinds of gate use these tables. They still keep the purges for fetches in flight in two ways: a fixed ring would cost the simulator 4 MiB for each of 20,000 gates, and pages cannot be shared by processes.
@@ -45,6 +48,7 @@ Both kinds of gate use these tables. They still keep the purges for fetches in f
 | A rebuild from 3,208 MiB on disk, in 7.0 s | | 0.005% | 0.010% | |
 
 The files were dropped from the page cache first, but the virtual disk's host may have had them. A uniform check took 12 µs, before the last two changes below.
+A second run, with them and at load 55 to 97, had at most 0.016% needless and took 7.5 µs. Its rebuild took 10.5 s, and catch-up comes on top.
 
 `benchmarks/cache-hits/run BIN large --workers 5 --purges 7000000` ran nginx with 10 million objects on tmpfs. It made 8 needless fetches in 98,997 first reads after 7.1 million purges. Then it and its agent were killed, the gate was deleted, and 800,000 purges
 were missed. It was ready in 4.5 s, and made 2 in 97,942. None of 3,061 reads of purged pages was stale.

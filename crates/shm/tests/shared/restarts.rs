@@ -305,3 +305,24 @@ fn copies_of_a_host_for_which_the_gate_has_grown_outlive_restarts_and_reboots() 
         assert_eq!(copies.map(|stamp| machine.verdict(&stamp)), [Verdict::Serve, Verdict::Refetch]);
     }
 }
+
+#[test]
+fn a_volume_that_is_damaged_or_missing_costs_the_copies_that_the_index_lacks_and_revives_none() {
+    let harms: [fn(&Path); 3] = [
+        |_| {},
+        |path| fs::write(path, vec![0; fs::metadata(path).unwrap().len() as usize]).unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for (harm, bystander) in harms.into_iter().zip([Verdict::Serve, Verdict::Refetch, Verdict::Refetch]) {
+        let mut machine = Machine::new(ROOMY);
+        let copies = super::growth::fill(&machine.site, 0..10_000);
+        machine.purge("9999", false);
+        machine.site.flood(50_000);
+        machine.save();
+        let volumes = fs::read_dir(machine.site.checkpoint_path().with_extension("ledger")).unwrap();
+        volumes.for_each(|volume| harm(&volume.unwrap().path()));
+        let machine = machine.reboot();
+        let verdicts = [0, 9998, 9999].map(|number| machine.verdict(&copies[number]));
+        assert_eq!(verdicts, [Verdict::Serve, bystander, Verdict::Refetch]);
+    }
+}
