@@ -9,14 +9,26 @@ use larkspur_types::Time;
 use super::Edge;
 use crate::config::Config;
 use crate::datagram::Network;
-use crate::host::{EdgeHost, Skip};
+use crate::host::{EdgeHost, Skip, TableHost};
 use crate::network_id::NetworkId;
 use crate::position::Position;
 use crate::start::Start;
+use crate::table::TableEntry;
 use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::wire::{Body, FormerTable, Introduction, Message};
 
 impl Edge {
+    /// Tells receipts not to wait for an earlier process. Call it only with proof that its cache serves no more.
+    pub fn succeed(&mut self, incarnation: u64) {
+        self.past.ended = Some(incarnation);
+    }
+
+    /// Takes the first update that another edge of this network and process was given, and shares its memory.
+    pub fn share_table(&mut self, entries: &[TableEntry], host: &mut impl TableHost) {
+        self.node.table.share(entries);
+        self.node.spread_table(host);
+    }
+
     pub fn network(&self) -> NetworkId {
         self.node.network()
     }
