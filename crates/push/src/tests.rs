@@ -197,3 +197,21 @@ fn a_second_way_wakes_a_member_only_for_the_most_urgent_frames() {
     assert!(wakes(FIRST, 24, false) && wakes(SECOND, 1, false) && !wakes(SECOND, 6, false));
     assert!(wakes(SECOND, 0, true) && !wakes(FIRST, 4, true));
 }
+
+#[test]
+fn in_a_city_a_train_has_packets_of_one_size_and_a_shorter_last() {
+    let Hop { mut sender, wants, .. } = Hop::new(FIRST, None);
+    sender.subscribe(
+        Subscriber { address: PARENT, until: Time::NEVER, has_beat: false, is_far: false },
+        &wants,
+    );
+    for (position, purges) in (1..).map(Position).zip([90, 80, 40, 100, 5, 20, 85]) {
+        let payload = vec![7; purges * Purge::BYTES].into();
+        let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload };
+        sender.enqueue(Time::ZERO, &frame, Link::default(), None);
+    }
+    let mut sizes = Vec::new();
+    sender.send(Time::ZERO, PACKET_BYTES, |sent| sizes.push(sent.packet.len()));
+    let [first, second, third, last] = sizes[..] else { panic!("{sizes:?}") };
+    assert!(first == second && second == third && last < first, "{sizes:?}");
+}
