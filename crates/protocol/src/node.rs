@@ -248,7 +248,7 @@ impl Node {
     pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
         ask.table_voucher = ask.profile.as_ref().and_then(|_| self.table.voucher());
         if let Some(subscription) = &mut ask.subscribe {
-            subscription.loss_percent = self.multicast.receiver.loss_percent(to);
+            self.multicast.complete(ask.nonce.sent, to, subscription);
         }
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }

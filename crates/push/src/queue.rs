@@ -112,7 +112,8 @@ impl SendQueue {
         } else {
             (self.last_sent, self.lone_sums, self.waiting_bytes) = (now, 0, 0);
         }
-        let lull = LULL.max(self.spacing.duration() * 3 / 2);
+        // Without room, a stream of many short lulls must not have a sum in each.
+        let lull = LULL.max(self.spacing.duration() * 3 / 2) * if link.room.most_sums < 0.5 { 4 } else { 1 };
         let share = if self.encoder.sum_bytes() < LARGE_BYTES { 1.0 } else { link.loss.sums_in_a_hurry() };
         let has_next = self.lone_sums == 0
             || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::batch::{Name, Run, Start, runs, take_further};
 use crate::code::Decoder;
 use crate::packet::Packet;
-use crate::timing::{LEAST_SPACING, LINK_KEPT_FOR, LONGEST_REST, UNLINKED_KEPT_FOR};
+use crate::timing::{LEAST_SPACING, LINK_KEPT_FOR, LONGEST_QUEUE, LONGEST_REST, UNLINKED_KEPT_FOR};
 
 /// Several times the parents that a node has. Further senders' packets are read one by one, without their sums.
 const MAX_LINKS: usize = 128;
@@ -151,6 +151,11 @@ impl Receiver {
     pub fn loss_percent(&self, parent: SocketAddr) -> u8 {
         let measured = self.links.get(&parent).map(|it| 100 * it.sent.saturating_sub(it.received) / it.sent);
         measured.map_or(Incoming::PRESUMED_LOSS_PERCENT, |percent| percent as u8)
+    }
+
+    pub fn worst_loss_percent(&self, now: Time) -> u8 {
+        let live = self.links.iter().filter(|(_, link)| now - link.heard < LONGEST_QUEUE);
+        live.map(|(&parent, _)| self.loss_percent(parent)).max().unwrap_or(0)
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -3,14 +3,18 @@
 //! Every node gets every stream, so each parent can tell for itself what the purges take of a subscriber's link. All
 //! come to the same answer within milliseconds of a burst, with no message between them.
 
+use std::time::Duration;
+
 use larkspur_frame::{FRAME_HEADER_BYTES, FrameRef};
 use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 
-use crate::timing::{RATE_AVERAGED_OVER, RATE_KEPT_FOR};
+use crate::timing::{CROWDED_FOR, LATE_AFTER, LONGEST_QUEUE, RATE_AVERAGED_OVER, RATE_KEPT_FOR};
 
 /// A link that has shown no loss may begin to at any moment.
 const LEAST_LOSS: f32 = 0.02;
+/// So much loss behind a standing queue is taken for its overflow.
+const OVERFLOW_PERCENT: u8 = 22;
 
 #[derive(Clone, Copy, Default)]
 struct Rate {
@@ -41,6 +45,37 @@ impl Rates {
     /// For each stream.
     pub fn bytes_per_s(&self, now: Time) -> [f32; MAX_INTAKES] {
         self.0.map(|rate| if now - rate.heard < RATE_KEPT_FOR { rate.bytes_per_s } else { 0.0 })
+    }
+}
+
+/// Lowers what a subscriber says of its link while datagrams queue on it. Parents would take its overflow for loss, and
+/// add sums. The link's measure may be too high, and behind a full queue there may be none.
+#[derive(Default)]
+pub struct Crowding {
+    queued_until: Time,
+    overfull_until: Time,
+    has_backlog: bool,
+}
+
+impl Crowding {
+    /// Takes the link's standing queue and its loss, and whether catch-up needs a share of it.
+    pub fn hear(&mut self, now: Time, queue: Duration, loss_percent: u8, has_backlog: bool) {
+        self.has_backlog = has_backlog;
+        if queue >= LATE_AFTER {
+            self.queued_until = now + CROWDED_FOR;
+            // By itself the delay may be a path that has grown.
+            if loss_percent >= OVERFLOW_PERCENT || has_backlog && queue >= LONGEST_QUEUE {
+                self.overfull_until = now + CROWDED_FOR;
+            }
+        }
+    }
+
+    pub fn left_for_the_push(&self, now: Time, link_bytes_per_s: Option<u32>) -> Option<u32> {
+        if now < self.overfull_until {
+            return Some(link_bytes_per_s.unwrap_or(0) / 2);
+        }
+        let quarters = if self.has_backlog { 2 } else { 4 - u32::from(now < self.queued_until) };
+        link_bytes_per_s.map(|link| link / 4 * quarters)
     }
 }
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_push::{Outgoing, Puller, Receiver, Sender, Stock, Subscriber};
+use larkspur_push::{Crowding, Outgoing, Puller, Receiver, Sender, Stock, Subscriber, Subscription};
 use larkspur_types::Time;
 
 pub(crate) use city::Membership;
@@ -37,6 +37,8 @@ pub(crate) struct Multicast {
     /// The feeder or intake that last subscribed for each site and way, and until when.
     speakers: BTreeMap<(Site, u8), (SocketAddr, Time)>,
     pub receiver: Receiver,
+    standing_queue: Duration,
+    crowding: Crowding,
     puller: Puller,
     responder: Responder,
 }
@@ -48,6 +50,8 @@ impl Multicast {
             push: Sender::new(config.incarnation),
             speakers: BTreeMap::new(),
             receiver: Receiver::default(),
+            standing_queue: Duration::ZERO,
+            crowding: Crowding::default(),
             puller: Puller::default(),
             responder: Responder::new(&config.tuning),
         }
@@ -86,6 +90,12 @@ impl Multicast {
         }
     }
 
+    /// Adds what this node has measured of the push to a subscription that it is sending.
+    pub fn complete(&self, now: Time, parent: SocketAddr, subscription: &mut Subscription) {
+        subscription.loss_percent = self.receiver.loss_percent(parent);
+        subscription.link_bytes_per_s = self.crowding.left_for_the_push(now, subscription.link_bytes_per_s);
+    }
+
     /// Takes how long each stream's frames may wait at this node's parents in its city.
     pub fn expect_spacings(&mut self, spacings: PerIntake<Spacing>) {
         self.puller.set_spacings(spacings);
@@ -94,6 +104,7 @@ impl Multicast {
     /// Spares a feeder's link to other cities if that is full.
     pub fn follow_link(&mut self, overlay: Option<&Overlay>) {
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
+        self.standing_queue = overlay.map_or(Duration::ZERO, Overlay::standing_queue);
         self.puller.is_in_overlay = overlay.is_some();
         // Elsewhere the delay is more likely a path that has grown.
         let is_full =
@@ -200,6 +211,12 @@ impl Multicast {
         self.speakers.retain(|_, &mut (_, until)| now < until);
         self.receiver.expire(now);
         self.puller.review();
+        self.crowding.hear(
+            now,
+            self.standing_queue,
+            self.receiver.worst_loss_percent(now),
+            self.puller.leaves_backlog,
+        );
     }
 }
 
