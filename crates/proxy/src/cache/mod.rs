@@ -4,10 +4,12 @@ mod budget;
 mod fifo;
 mod fill;
 mod object;
+mod resource;
 mod store;
 
 pub use budget::{Budget, Content, Partial};
 pub use fifo::Key;
 pub use fill::{Fill, Filled};
 pub use object::Object;
-pub use store::{Objects, Resource, Store, Unshared};
+pub use resource::{Objects, Resource, Unshared};
+pub use store::Store;

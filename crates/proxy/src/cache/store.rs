@@ -1,17 +1,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::HeaderMap;
-use larkspur_gate::Stamp;
-use larkspur_types::Time;
-use smallvec::SmallVec;
-
-use super::Object;
 use super::fifo::{Fifo, Key};
+use super::{Object, Objects, Resource, Unshared};
 use crate::disk::Disk;
 use crate::read::Read;
+use crate::rules::freshness;
 use crate::rules::partition::Partition;
-use crate::rules::{credentials, freshness};
 
 /// Beyond this many, a URL's oldest variant goes.
 const MAX_VARIANTS: usize = 32;
@@ -22,51 +17,7 @@ const ENTRY_BYTES: usize = 256;
 /// A 304 is worth writing the body again only if it spares checks for this long, and only this often.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Newest first.
-pub type Objects = SmallVec<[Arc<Object>; 1]>;
-
-/// All that is held for one URL.
-#[derive(Clone, Default)]
-pub struct Resource {
-    objects: Objects,
-    /// Copies whose bodies are arriving, each with the one to put back if its body breaks off.
-    displaced: Vec<(Arc<Object>, Arc<Object>)>,
-    unshared: Option<Arc<Unshared>>,
-    /// The disk lacks nothing that is worth writing.
-    is_saved: bool,
-}
-
-/// For a time, or until a purge, replies are expected to be of no use to other readers.
-pub struct Unshared {
-    pub until: Time,
-    pub stamp: Stamp,
-    /// A reply to credentials tells nothing of what guests will get.
-    pub had_credentials: bool,
-}
-
 impl Resource {
-    pub fn select(&self, request: &HeaderMap) -> Option<&Arc<Object>> {
-        self.objects.iter().find(|object| object.variant.matches(request))
-    }
-
-    fn displaced_by(&self, object: &Arc<Object>) -> Option<&Arc<Object>> {
-        self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
-    }
-
-    /// Readers who have had a purged copy must not go back to one that it hid.
-    fn drop_hidden(&mut self) {
-        let mut purged = Objects::new();
-        self.objects.retain(|object| {
-            let is_hidden = purged.iter().any(|newer| newer.variant.overlaps(&object.variant));
-            purged.extend((!object.stamp.may_store()).then(|| Arc::clone(object)));
-            !is_hidden
-        });
-    }
-
-    fn is_arriving(&self) -> bool {
-        self.objects.iter().any(|object| object.content().is_none())
-    }
-
     /// Keeps the disk in step with a change from `before`, which is `None` if what the disk has is not known.
     fn write_through(&mut self, before: Option<&Self>, disk: &Disk, read: &Read) {
         let (now, earlier) = (disk.clock.now(), before.map_or(&[][..], Self::objects));
@@ -96,22 +47,6 @@ impl Resource {
         if !self.is_saved && !self.objects.is_empty() && !self.is_arriving() {
             self.is_saved = disk.save(read.disk_name(), &self.objects);
         }
-    }
-
-    pub fn objects(&self) -> &[Arc<Object>] {
-        &self.objects
-    }
-
-    pub fn newest(&self) -> Option<&Arc<Object>> {
-        self.objects.first()
-    }
-
-    pub fn is_unshared(&self, request: &HeaderMap, now: Time) -> bool {
-        self.unshared.as_ref().is_some_and(|mark| {
-            now < mark.until
-                && mark.stamp.may_store()
-                && (!mark.had_credentials || credentials::are_in(request))
-        })
     }
 }
 

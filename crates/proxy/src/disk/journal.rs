@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 use larkspur_gate::Gate;
 use larkspur_runtime::boot_time;
@@ -20,8 +21,10 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::ring::{Ring, SEALED_BYTES, open_locked, seal, unseal};
-use super::{PATIENCE, SYNC_INTERVAL};
 
+/// How long a reader waits for the disk.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+pub const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 const ROWS: usize = 1 << 18;
 
 pub struct Journal {

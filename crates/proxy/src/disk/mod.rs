@@ -28,18 +28,15 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::journal::Journal;
+use self::journal::{Journal, PATIENCE, SYNC_INTERVAL};
 use self::record::Record;
 use self::ring::{Ring, Wait};
 use crate::Settings;
 use crate::cache::{Budget, Key, Objects, Resource};
 use crate::rules::partition::Partition;
 
-/// How long a reader waits for the disk.
-const PATIENCE: Duration = Duration::from_secs(2);
 /// How long the edge waits for it as it starts and stops.
 const START_PATIENCE: Duration = Duration::from_secs(7);
-const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// Enough reads at once to keep a solid-state disk busy.
 const READ_THREADS: usize = 64;
 const MAX_READS: usize = 1024;

@@ -1,0 +1,71 @@
+use std::sync::Arc;
+
+use http::HeaderMap;
+use larkspur_gate::Stamp;
+use larkspur_types::Time;
+use smallvec::SmallVec;
+
+use super::Object;
+use crate::rules::credentials;
+
+/// Newest first.
+pub type Objects = SmallVec<[Arc<Object>; 1]>;
+
+/// All that is held for one URL.
+#[derive(Clone, Default)]
+pub struct Resource {
+    pub(super) objects: Objects,
+    /// Copies whose bodies are arriving, each with the one to put back if its body breaks off.
+    pub(super) displaced: Vec<(Arc<Object>, Arc<Object>)>,
+    pub(super) unshared: Option<Arc<Unshared>>,
+    /// The disk lacks nothing that is worth writing.
+    pub(super) is_saved: bool,
+}
+
+/// For a time, or until a purge, replies are expected to be of no use to other readers.
+pub struct Unshared {
+    pub until: Time,
+    pub stamp: Stamp,
+    /// A reply to credentials tells nothing of what guests will get.
+    pub had_credentials: bool,
+}
+
+impl Resource {
+    pub fn select(&self, request: &HeaderMap) -> Option<&Arc<Object>> {
+        self.objects.iter().find(|object| object.variant.matches(request))
+    }
+
+    pub(super) fn displaced_by(&self, object: &Arc<Object>) -> Option<&Arc<Object>> {
+        self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
+    }
+
+    /// Readers who have had a purged copy must not go back to one that it hid.
+    pub(super) fn drop_hidden(&mut self) {
+        let mut purged = Objects::new();
+        self.objects.retain(|object| {
+            let is_hidden = purged.iter().any(|newer| newer.variant.overlaps(&object.variant));
+            purged.extend((!object.stamp.may_store()).then(|| Arc::clone(object)));
+            !is_hidden
+        });
+    }
+
+    pub(super) fn is_arriving(&self) -> bool {
+        self.objects.iter().any(|object| object.content().is_none())
+    }
+
+    pub fn objects(&self) -> &[Arc<Object>] {
+        &self.objects
+    }
+
+    pub fn newest(&self) -> Option<&Arc<Object>> {
+        self.objects.first()
+    }
+
+    pub fn is_unshared(&self, request: &HeaderMap, now: Time) -> bool {
+        self.unshared.as_ref().is_some_and(|mark| {
+            now < mark.until
+                && mark.stamp.may_store()
+                && (!mark.had_credentials || credentials::are_in(request))
+        })
+    }
+}
