@@ -77,6 +77,35 @@ What was left was the way in. London's members sat with nothing to fetch, while 
 In the crate's test a city's feeders get a core every 200 ms. Their members took 10.2 s, and now 7.7, of which the last three go to those on the feeders' hosts. A sound city takes 1.6.
 Feeders name no such peers on a link of under 120 Mbit/s, where ten readers would only make five times the queue.
 
+With that, at 7d01a60d, 1,000 real servers took 12.7 s with one miss of `fast`, and the first run on 4,000 took 11.8 s with none. [Catch-up on many machines](catch-up-on-many-machines.md) has every run.
+
+## What it costs on one crowded machine
+
+`short.toml` on `crowded-europe`, with four readers to each of 32 cores. The builds ran in turn, without link-time optimisation. The new one also has the new push and leases, and lacks the first wait of the next table.
+
+| Seed | 7ca5a55e: catch-up, misses of `fast`, Europe's p95 meanwhile | Now |
+|---|---|---|
+| 41 | 18.7 s, 1, 135 ms, on a starved host | 10.2 s, 1, 142 ms |
+| 42 | 12.7 s, 0, 73 ms | 11.3 s, **37**, 199 ms |
+| 43 | 12.9 s, 0, 72 ms | 9.4 s, 1, 136 ms |
+
+**The goal of 6 s is missed, and fresh purges are later than they were.** The push alone takes over half of that machine, so 132 readers at 0.8 core-seconds need 7 s of the rest.
+The likely cause of the lateness is the niceness: four readers on a core now outweigh two of the push's threads, where the real machines had one or two readers to a core. Longer trains or the new push could be it too, and I did not try them apart.
+A niceness of 5 to 7 is the next thing to try, on both kinds of machine.
+
+## Which waits are still needed
+
+Each was switched off in turn, in the crate's tests. A host whose servers get a core every 50, 100 and 200 ms takes 1.06, 1.06 and 1.15 copies with all of them.
+
+| Without | Copies | Verdict |
+|---|---|---|
+| A first claim restarting the wait | 1.04, 1.10, 1.15 | It could go. It stays because the runs on real machines had it |
+| Head starts that grow with a host's wait for a core | 1.15, 1.56, 2.50 | Kept |
+| A member's wait for seeders that it does not know | 1.07, 1.14, 1.17, and feeders send 7% more | Kept |
+| 40 head starts for a holder on the host, in place of 8 | No change | Kept. The tests' backlog is a fifth of the real one, and is read before 8 have passed |
+
+So one copy for each host still rests on turns. Forbidding any fetch from outside while a neighbour has the chunk would hold by construction, but then one slow neighbour could hold a reader for as long as it liked.
+
 ## What was not built
 
 | Option | Why not |
