@@ -10,6 +10,7 @@
 pub mod batch;
 mod code;
 mod field;
+mod overflow;
 mod packet;
 mod pull;
 mod queue;
@@ -21,6 +22,7 @@ mod subscription;
 mod tests;
 pub mod timing;
 
+pub use overflow::Overflow;
 pub use packet::{Packet, Sum};
 pub use pull::{LONG_GAP_FRAMES, Need, Puller, Pulls, Source, Stock};
 pub use receiver::{Holder, Receiver};

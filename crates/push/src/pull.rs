@@ -268,7 +268,7 @@ impl Puller {
 
     /// A full link has little room for repairs.
     pub fn back_off(&mut self) {
-        self.backoff = MAX_BACKOFF;
+        self.backoff = self.backoff.max(MAX_BACKOFF / 2);
     }
 
     pub fn due(&self) -> Time {

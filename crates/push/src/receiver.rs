@@ -84,12 +84,14 @@ pub struct Receiver {
     /// Oldest first.
     unlinked: VecDeque<Unlinked>,
     payload: Vec<u8>,
+    /// Of the last packet: how many its link had sent since the one before, and its bytes.
+    pub last_packet: (u32, usize),
 }
 
 impl Receiver {
     /// Returns whether all of it was well formed.
     pub fn take(&mut self, now: Time, from: SocketAddr, packet: &Packet, holder: &mut impl Holder) -> bool {
-        let Self { links, unlinked, payload } = self;
+        let Self { links, unlinked, payload, last_packet } = self;
         let mut unknown = None;
         let link = match links.len() < MAX_LINKS || links.contains_key(&from) {
             true => links.entry(from).or_insert_with(|| Box::new(Incoming::new())),
@@ -126,6 +128,7 @@ impl Receiver {
         let step = link.decoder.take(packet, &mut read);
         read(packet.batch);
         (link.heard, link.next_ms) = (now, packet.next_ms);
+        *last_packet = (step.unwrap_or(1), packet.batch.len() + packet.sum.map_or(0, |sum| sum.bytes.len()));
         step.inspect(|&step| link.count(step));
         self.link_up(holder);
         is_well_formed

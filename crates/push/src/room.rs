@@ -70,6 +70,11 @@ impl Crowding {
         }
     }
 
+    /// What was lost meanwhile has to be pulled, which needs room.
+    pub fn hear_overflow(&mut self, now: Time) {
+        self.overfull_until = self.overfull_until.max(now + 4 * LONGEST_QUEUE);
+    }
+
     pub fn left_for_the_push(&self, now: Time, link_bytes_per_s: Option<u32>) -> Option<u32> {
         if now < self.overfull_until {
             return Some(link_bytes_per_s.unwrap_or(0) / 2);

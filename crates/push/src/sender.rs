@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 
 use larkspur_frame::Frame;
 use larkspur_frame::trailer::Link;
-use larkspur_types::Time;
+use larkspur_types::{Time, TokenBucket};
 
 use crate::queue::{Conditions, SendQueue};
 use crate::room::{Load, Loss, Rates, Room};
 use crate::subscription::{Feed, Spacing, Subscription};
-use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS};
+use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS, RATE_AVERAGED_OVER};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 /// What a server's link is taken to carry, and a site's unless it is known to be less: 1 Gbit/s.
@@ -56,6 +56,10 @@ impl Group {
 
     /// A member that leaves its second way unread no longer has the sooner of two. Where time is short, its first makes up for that.
     fn spacing(&self, Feed { spacing, is_second }: Feed) -> Spacing {
+        if self.is_far && !self.room.has_second_ways {
+            // Fuller datagrams leave more room.
+            return spacing.max(Spacing::new(2 * BEAT));
+        }
         let is_quickened = !self.has_beat && !is_second && QUICKENED_SPACINGS.contains(&spacing.duration());
         if is_quickened { Spacing::new(spacing.duration() * 5 / 8) } else { spacing }
     }
@@ -82,6 +86,9 @@ pub struct Sender {
     rates: Rates,
     /// This node's share of its site's link to other cities, unless that is ample.
     pub site_bytes_per_s: Option<u32>,
+    /// While the first ways alone are too much for that, they get half of it, until their subscribers have turned elsewhere.
+    is_site_overfull: bool,
+    site_budget: TokenBucket,
     next_review: Time,
     random: fastrand::Rng,
     due: Time,
@@ -94,6 +101,8 @@ impl Sender {
             groups: Vec::new(),
             rates: Rates::default(),
             site_bytes_per_s: None,
+            is_site_overfull: false,
+            site_budget: TokenBucket::default(),
             next_review: Time::ZERO,
             random: fastrand::Rng::with_seed(seed),
             due: Time::NEVER,
@@ -102,6 +111,11 @@ impl Sender {
 
     pub fn subscribers(&self) -> impl Iterator<Item = SocketAddr> {
         self.groups.iter().flat_map(|group| &group.addresses).copied()
+    }
+
+    /// Whether that is a subscriber in this city.
+    pub fn is_near(&self, address: SocketAddr) -> bool {
+        self.groups.iter().any(|group| !group.is_far && group.addresses.contains(&address))
     }
 
     /// The least spacing at which any subscriber wants the stream.
@@ -207,6 +221,9 @@ impl Sender {
             lost_percent += usize::from(group.loss_percent()) * group.addresses.len();
             receivers += group.addresses.len();
         }
+        self.is_site_overfull =
+            self.site_bytes_per_s.is_some_and(|link| far.first_ways > SHARE_OF_A_LINK * link as f32);
+        self.site_budget.set_rate((self.site_bytes_per_s.unwrap_or(0) / 2).into(), RATE_AVERAGED_OVER);
         let room = |link: u32, load, percent| {
             Room::on_link(SHARE_OF_A_LINK * link as f32, load, Loss::from_percent(percent))
         };
@@ -246,6 +263,13 @@ impl Sender {
                 let loss = Loss::from_percent(group.loss_percent());
                 let link = Conditions { packet_bytes, is_far: group.is_far, loss, room: group.room };
                 for packet in &group.queue.take_packets(now, &link) {
+                    // First ways that overfill the site's link would push its own asks and leases out of the queue.
+                    if group.is_far && self.is_site_overfull {
+                        if !self.site_budget.is_ready(now) {
+                            continue;
+                        }
+                        self.site_budget.spend(now, group.addresses.len() * packet.len());
+                    }
                     send(Outgoing { to: &group.addresses, is_patient, packet });
                 }
             }

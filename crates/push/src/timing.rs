@@ -22,6 +22,8 @@ pub(crate) const RATE_AVERAGED_OVER: Duration = Duration::from_millis(40);
 pub(crate) const RATE_KEPT_FOR: Duration = Duration::from_millis(250);
 /// A link that has had a standing queue is offered less for this long.
 pub(crate) const CROWDED_FOR: Duration = Duration::from_secs(10);
+/// A link overflows if it has in two such periods in a row. A stall's backlog is read far sooner.
+pub(crate) const OVERFLOW_PERIOD: Duration = Duration::from_millis(16);
 /// Frames wait so long for the one that they follow. That is time for a pull across the world.
 pub(crate) const UNLINKED_KEPT_FOR: Duration = Duration::from_millis(500);
 /// What is known of a silent link is dropped after this.

@@ -288,7 +288,7 @@ impl Edge {
         self.city.review(now, &mut self.node.cx, host);
         self.node.multicast.expect_spacings(self.city.spacings());
         self.review_queueing(now, host);
-        self.node.multicast.follow_link(self.city.overlay());
+        self.node.multicast.follow_link(now, self.city.overlay_mut());
         if let Some(overlay) = self.city.overlay_mut() {
             overlay.revise(now, |stream| self.node.multicast.is_urgent(stream), &mut self.node.cx);
             overlay.tick(now, &mut self.node.cx, host);

@@ -441,7 +441,7 @@ impl Intake {
             |stream| near.contains(&stream) || node.multicast.is_urgent(stream),
             &mut node.cx,
         );
-        node.multicast.follow_link(Some(&self.overlay));
+        node.multicast.follow_link(now, Some(&mut self.overlay));
         self.overlay.tick(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_sightings(now, host);

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_push::{Crowding, Outgoing, Puller, Receiver, Sender, Stock, Subscriber, Subscription};
+use larkspur_push::{
+    Crowding, Outgoing, Overflow, Puller, Receiver, Sender, Stock, Subscriber, Subscription,
+};
 use larkspur_types::Time;
 
 pub(crate) use city::Membership;
@@ -38,6 +40,7 @@ pub(crate) struct Multicast {
     speakers: BTreeMap<(Site, u8), (SocketAddr, Time)>,
     pub receiver: Receiver,
     standing_queue: Duration,
+    overflow: Overflow,
     crowding: Crowding,
     puller: Puller,
     responder: Responder,
@@ -51,6 +54,7 @@ impl Multicast {
             speakers: BTreeMap::new(),
             receiver: Receiver::default(),
             standing_queue: Duration::ZERO,
+            overflow: Overflow::default(),
             crowding: Crowding::default(),
             puller: Puller::default(),
             responder: Responder::new(&config.tuning),
@@ -102,7 +106,14 @@ impl Multicast {
     }
 
     /// Spares a feeder's link to other cities if that is full.
-    pub fn follow_link(&mut self, overlay: Option<&Overlay>) {
+    pub fn follow_link(&mut self, now: Time, mut overlay: Option<&mut Overlay>) {
+        if let Some((overlay, bytes_per_s)) = overlay.as_mut().zip(self.overflow.review(now)) {
+            overlay.hear_overflow(now, bytes_per_s);
+            if std::env::var("NOCROWD").is_err() {
+                self.crowding.hear_overflow(now);
+            }
+        }
+        let overlay = overlay.as_deref();
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
         self.standing_queue = overlay.map_or(Duration::ZERO, Overlay::standing_queue);
         self.puller.is_in_overlay = overlay.is_some();
@@ -141,6 +152,10 @@ impl Multicast {
         streams: &Streams,
     ) {
         new.iter().for_each(|it| self.notice_gap(now, from, it.frame.stream, it.overtook, streams));
+        if self.puller.is_in_overlay && !self.push.is_near(from) {
+            new.iter().for_each(|it| self.overflow.hear_frame(now, it.frame.stream, it.frame.stamp_us));
+            self.overflow.hear_packet(from, self.receiver.last_packet.0, self.receiver.last_packet.1);
+        }
         self.puller.hear_packet(now, from, next_ms, streams);
     }
 

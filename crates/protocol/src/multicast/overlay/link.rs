@@ -110,6 +110,14 @@ impl Link {
         }
     }
 
+    /// The push has filled a link that seemed ample. What gets through stands for its capacity until trains show that.
+    pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
+        if self.bytes_per_s.is_infinite() {
+            (self.rates, self.bytes_per_s) = ([bytes_per_s; _], bytes_per_s);
+            (self.has_changed, self.next_train) = (true, now + LONGEST_QUEUE);
+        }
+    }
+
     /// Wants as many trains as it would take to find an ample link thin.
     fn confirm(&mut self, now: Time) {
         let thin = self.rates.iter().take_while(|rate| rate.is_finite()).count();

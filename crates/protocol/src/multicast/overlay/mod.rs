@@ -233,6 +233,11 @@ impl Overlay {
         self.link.bytes_per_s().map_or(Duration::ZERO, |_| self.link.standing_queue())
     }
 
+    /// Takes what reaches this node through a link that overflows. The other feeder gets as much.
+    pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
+        self.link.hear_overflow(now, bytes_per_s * f32::from(self.way.of));
+    }
+
     pub fn is_overflowing(&self) -> bool {
         self.queue() > LATE_AFTER
     }
