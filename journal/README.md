@@ -11,6 +11,8 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [saving-and-epochs](saving-and-epochs.md) | Save on a majority, and give an epoch no agreed end. | |
 | [coming-back-without-a-wipe](coming-back-without-a-wipe.md) | Prove a disk by a record in memory, and cover a power cut by checking each copy once. | |
+| [branches](branches.md) | Name each skip of epochs, so that a position which a snapshot uses twice is found out. | |
+| [acknowledgements](acknowledgements.md) | Commit once in each beat, which gains 5 ms. | |
 | [log-format](log-format.md) | Append plainly, and keep a checkpoint that shows what a disk has lost. | |
 | [full-disk](full-disk.md) | Put the discard mark in the checkpoint, so that a full log can make room. | |
 | [missing-intakes](missing-intakes.md) | Let any majority recover by founding an era, at the cost of every cache. | **Wholly**, by [coming-back-without-a-wipe](coming-back-without-a-wipe.md). |
@@ -24,7 +26,9 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [leases-from-end-to-end](leases-from-end-to-end.md) | Each edge has its lease from an intake, and couriers only carry it. | **Partly**, by [leases-in-rounds](leases-in-rounds.md): how asks are carried. |
-| [leases-in-rounds](leases-in-rounds.md) | One feeder polls its city, and repeats only what was lost. | |
+| [leases-in-rounds](leases-in-rounds.md) | One feeder polls its city, and repeats only what was lost. | **Partly**, by [short-asks](short-asks.md): who polls, and what an ask holds. |
+| [short-asks](short-asks.md) | Ask for a lease in 15 bytes, and give each 48 edges their own couriers. | |
+| [waiting-for-the-dead](waiting-for-the-dead.md) | End the wait for a crashed process on proof, and offer `wait=connected`. Short leases lost. | |
 | [origin-leases](origin-leases.md) | Rest `done` on an hour's lease for origins, in place of a register of every server. | |
 | [no-clock-of-its-own](no-clock-of-its-own.md) | An intake ends a wait only on other nodes' clocks, and only a stream's own clock ages its frames. | |
 | [two-dates](two-dates.md) | Clocks choose between dropping and checking a copy, and never decide that it is served. | Partly by [no-clock-of-its-own](no-clock-of-its-own.md): how the estimate moves. |
@@ -38,19 +42,22 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [two-ways](two-ways.md) | Every frame travels two ways, through different machines. | |
+| [one-code-for-the-push](one-code-for-the-push.md) | One sliding-window code on each link, in place of copies, repeats and parity. | |
+| [routes-by-tolls](routes-by-tolls.md) | Feeders choose parents by delay and a toll for load, in place of the intakes' plans. | |
+| [a-second-way-left-unread](a-second-way-left-unread.md) | A member reads its second way only when it is awake anyway, or the first is late. | |
 | [calm-gossip](calm-gossip.md) | Ask few peers while all is well, and plan in steps. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): the alert. |
 | [a-million-a-second](a-million-a-second.md) | Fit a flood to the links, and take no beat or brief gap for a queue. | |
 | [back-pressure](back-pressure.md) | Admit no more than the push can carry, and hold back the reply, not the purge. | **Partly**, by [a-million-a-second](a-million-a-second.md): the thresholds and the limit. |
 | [small-mtu](small-mtu.md) | Probe each path, and send fragments where it is small. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): when probes are sent. |
 | [udp-loop](udp-loop.md) | Run the protocol on one thread, with batched system calls and no Tokio. | |
 | [routing](routing.md) | Route through other cities by path vectors, with two parents. | **Partly**, by [fan-out](fan-out.md): how parents are chosen. The third parent gave way to [two-ways](two-ways.md). |
-| [fan-out](fan-out.md) | Each intake plans a bounded tree, and large frames get parity. | **Partly**, by [two-ways](two-ways.md): one head for each city, third parents, and parity inside a city. |
-| [direct-push](direct-push.md) | An intake also sends a small stream straight to every city. | **Partly**, by [two-ways](two-ways.md): the budget in Mbit/s, the rules for chokes and dead parents, and the third parent. |
+| [fan-out](fan-out.md) | Each intake plans a bounded tree, and large frames get parity. | **Wholly**, by [routes-by-tolls](routes-by-tolls.md) and [one-code-for-the-push](one-code-for-the-push.md). |
+| [direct-push](direct-push.md) | An intake also sends a small stream straight to every city. | **Wholly**, by [routes-by-tolls](routes-by-tolls.md). |
 | [batching](batching.md) | Send at once on an idle link, and otherwise keep a spacing. | **Partly**, by [wake-ups](wake-ups.md) and then [two-ways](two-ways.md): the spacings. |
 | [wake-ups](wake-ups.md) | Read patient datagrams on a beat, space the syncs, and send in trains. | **Partly**, by [two-ways](two-ways.md): the spacings and twins of step 3. |
-| [redundancy](redundancy.md) | Repeat frames in later datagrams, and send no datagram twice. | **Mostly**, by [two-ways](two-ways.md), except that small frames are still repeated. |
-| [spending-slack](spending-slack.md) | Plan for the farthest cities, and let frames wait only at the head. | **Mostly**, by [two-ways](two-ways.md), except for the plan between cities and the short form of repeats. |
-| [link-health](link-health.md) | Each node judges its own link, and sheds load when it chokes. | **Mostly**, by [two-ways](two-ways.md), except that a node still judges its own link, and feeds at most six cities. |
+| [redundancy](redundancy.md) | Repeat frames in later datagrams, and send no datagram twice. | **Wholly**, by [one-code-for-the-push](one-code-for-the-push.md). |
+| [spending-slack](spending-slack.md) | Plan for the farthest cities, and let frames wait only at the head. | **Wholly**, by [two-ways](two-ways.md) and [routes-by-tolls](routes-by-tolls.md). |
+| [link-health](link-health.md) | Each node judges its own link, and sheds load when it chokes. | **Wholly**, by [routes-by-tolls](routes-by-tolls.md). |
 | [fewer-rules-between-cities](fewer-rules-between-cities.md) | Try the removal of each rule of routes, gossip and MTU, and keep those that show a gain. | |
 | [city-tree](city-tree.md) | Feed a city by a tree of fan-out eight under one head. | **Wholly**, by [two-ways](two-ways.md). |
 | [city-failover](city-failover.md) | Subscribe to a spare when the head or a relay falls silent. | **Wholly**, by [two-ways](two-ways.md). |
@@ -64,6 +71,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [loss-timer](loss-timer.md) | Every sign of a missing frame starts one timer, with one backoff. | |
 | [repair-after-a-split](repair-after-a-split.md) | Keep the repair of a long gap from starving that of fresh frames. | |
 | [catch-up-as-a-swarm](catch-up-as-a-swarm.md) | Readers ask who has what, and take turns at each link, so that none waits for one source. | |
+| [catch-up-on-full-cores](catch-up-on-full-cores.md) | Tell a wait for a core from a queue, and give catch-up a share of a full machine. | |
+| [a-day-away](a-day-away.md) | Keep a day in the logs, and empty no cache for a stall. | |
 | [shared-machines](shared-machines.md) | Show the stall of catch-up in the simulator, on machines that share a link and cores. | |
 | [congestion-control](congestion-control.md) | Keep a share of 2 ms in each queue, in place of a pace, a floor and a window. QUIC's BBR and Cubic lost. | |
 | [catch-up-as-a-download](catch-up-as-a-download.md) | Readers share the download, by a tree for each chunk. | **Mostly**, by [catch-up-as-a-swarm](catch-up-as-a-swarm.md), except for the chunks. |
@@ -80,6 +89,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [stolen-edge](stolen-edge.md) | Give each edge its own keys, and let the intakes revoke it. | |
+| [replacing-the-intake-key](replacing-the-intake-key.md) | Replace the intake key in three steps, with no lease lost. | |
 | [demands-name-frames](demands-name-frames.md) | A child names its frames by their hashes, so no liar can make a shield meet a demand falsely. | |
 | [true-frames](true-frames.md) | Each frame names the hash of the one before, so no relay can pass off a false one. | |
 
@@ -105,6 +115,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [publishers-as-replicated-state](publishers-as-replicated-state.md) | Agree on the table by Paxos, and make leases demand its version. | |
 | [publishers-file](publishers-file.md) | Take a file whole against its version, or refuse it. | |
 | [table-format](table-format.md) | Store the table in a format that can grow, and fit a million publishers on every node. | |
+| [a-million-publishers](a-million-publishers.md) | Compress large tables, and index them cheaply. | |
 | [restores](restores.md) | Take no purge after a restore until an operator approves it. | |
 | [changes-made-at-once](changes-made-at-once.md) | Let changes that are made at once share a version. | |
 
@@ -112,13 +123,16 @@ An entry's decision still stands unless the last column says otherwise.
 
 | Entry | Decision | Replaced |
 |---|---|---|
-| [gate-index](gate-index.md) | A copy points at its keys' marks, so a hit never touches the table. | |
+| [gate-index](gate-index.md) | A copy points at its keys' marks, so a hit never touches the table. | **Mostly**, by [a-hundred-million-objects](a-hundred-million-objects.md). |
+| [a-hundred-million-objects](a-hundred-million-objects.md) | A ledger of every purge behind an exact index. A filter of keys and an index on disk lost. | |
+| [the-edges-disk](the-edges-disk.md) | One ring file with its table on disk. foyer lost. | |
 | [hit-path](hit-path.md) | Keep each connection on one thread. | |
 | [connection-loop](connection-loop.md) | Serve HTTP/1 and HTTP/2 from one loop, for edges and intakes. | |
 | [edge-memory](edge-memory.md) | Bound the whole process by its measured memory, and evict by S3-FIFO. | |
 | [revalidation](revalidation.md) | Judge hard purges by the fetch of the body, not by the last 304. | |
 | [sharing-pages](sharing-pages.md) | Parse caching headers strictly, and give guessed lifetimes only to guests. | |
-| [origins](origins.md) | Readers who wait on a failing origin share one more try. | |
+| [origins](origins.md) | Readers who wait on a failing origin share one more try. | **Partly**, by [origin-capacity](origin-capacity.md): gathering after a failure. |
+| [origin-capacity](origin-capacity.md) | Pace each origin by its own replies, and send the pages with the most readers first. | |
 
 ## Varnish, nginx and shields
 
@@ -156,6 +170,8 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [simulator](simulator.md) | Give each city a shard, and replay a seed exactly on any number of threads. | |
+| [the-large-world](the-large-world.md) | How the scenario `large` is drawn, shrunk and judged. | |
+| [a-simulator-for-20000](a-simulator-for-20000.md) | Share tables and history among simulated nodes, and cut cities into shards. | |
 | [honest-lab](honest-lab.md) | Charge for CPU, and excuse only what physics does. | |
 | [stalls-in-the-simulator](stalls-in-the-simulator.md) | Model shared cores and stalls, and let a pause excuse only its own length. | |
 | [latency-accounting](latency-accounting.md) | Account for latency by frame, not by purge. | |

@@ -26,3 +26,5 @@ Intakes whose majority is near still commit at once, so that a serial client is 
 
 With no spacing and every vote doubled, the median is still 14 ms over its floor. That was not split by measurement. It holds up to 2 ms of framing, 1 ms of syncing,
 the beat on which far frames and votes are read, the repair of a lost frame, and the wait for the slowest of three. The p95 is that of the farthest intake, and falls only with a faster route for its votes.
+
+[Routes by tolls](routes-by-tolls.md) then sent frames and votes between intakes by their fastest paths. With both changes, one run on 250 servers gave 93 / 155 ms.

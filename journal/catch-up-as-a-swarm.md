@@ -135,7 +135,7 @@ The 19.4 s is not explained, and that run's logs were not kept. Its host withhel
 
 ### On many machines, starved hosts took a copy each
 
-`long-split` on 1,000 real servers and 56 four-core machines took **33.5 s**, one run, and 33 servers missed `fast`. Nothing stalled. Machines that took in 1.5 copies were done in 10 to 13 s, and the ten slowest took in 4 to 7.
+`long-split` on 1,000 real servers and 56 four-core machines took **33.5 s**, one run, and 33 servers missed `fast`. Nothing stalled. Machines that took in 1.5 copies were done in 10 to 13 s, and the ten slowest took in 4 to 7. That count [proved wrong](catch-up-on-full-cores.md#the-copies-were-not-the-cause).
 
 Those were 60 to 79% busy with the push alone. There a chunk from the same host took over 150 ms, so every neighbour passed for a slow source, and every head start of 200 ms ran out. Each server then fetched from other hosts,
 which cost the tunnel's processor time and starved the host further. **I had judged slowness against a constant,** and the simulator's machines were never that starved.

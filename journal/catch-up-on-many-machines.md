@@ -25,7 +25,9 @@ No run broke a safety check, emptied a cache, or cost a connected server its lea
 
 **The answer to the first question is no,** so the second was not asked. Fresh purges are mostly spared now, and an intake is back in seconds. But the last edge still misses the brief's 30 s, and one run of each cannot say that 35 s beats 41.
 
-## What the tail is now
+## What the tail seemed to be
+
+The counts of copies here, and the last column above, [were wrong](catch-up-on-full-cores.md#the-copies-were-not-the-cause).
 
 It is no longer an idle network. The slowest machines are in Frankfurt and London, and in the first run they were 94 to 99% busy until they finished.
 
@@ -55,3 +57,18 @@ None of those has met a real link. So the same question is asked again of 1,000 
 | 7d01a60d | 204 | **12.7 s** | 7.8 / 11.0 s | 1 (1) | 108 / 341 |
 
 It holds. At 40,000 purges a second an edge takes 6 to 15% of a core, and each machine's tunnel over half of one. So the second question is now asked of the same build: 4,000 servers on 200 machines, and a second seed only if the first holds.
+
+## 4,000 servers
+
+The same command and build (7d01a60d), with 1,088 servers in Europe, on 200 four-core machines. Both runs had the same machines, and no other run was made. The median machine was 38% busy, and 91% in its busiest second. A third were starved.
+
+| Seed | The last edge | Readers' own times, p50 / p90 | Miss `fast` | Lost a lease elsewhere | Europe's p95 / p99.9 in the first 10 s, ms | Europe's intakes |
+|---|---|---|---|---|---|---|
+| 205 | **11.8 s** | 6.8 / 7.3 s | 0 | 0 | 97 / 225 | 5.7 and 12.9 s |
+| 206 | **12.6 s** | 6.6 / 7.3 s | 10 | 8 | 97 / 271 | 4.7 and 7.6 s |
+
+No safety check failed, and no cache was emptied. Release 0.4.0 had taken over 65 s at this size, in another world with 1,200 servers in Europe.
+
+- **The brief's 30 s holds with over half to spare. The goal of 10 s is missed.** Nine readers in ten are done in 7.3 s. Only one machine of edges in the first run, and three in the second, took over 10 s, and each of those took one copy.
+- The ten that missed were in Singapore, on starved machines. The three that the report names had a p95 of 153 ms.
+- **The lost leases are a fault.** Auckland was never cut off, and waited 6 to 7 s for one small chunk after its feeders had finished. Its logs show twelve lapses, and the report counts eight.
