@@ -24,7 +24,7 @@ pub(crate) const HEAD_KNOWN_FOR: Duration = secs(60);
 /// The load that places are counted for falls to about a third in this time.
 pub(crate) const PEAK_LOAD_FADES_OVER: Duration = secs(20);
 /// A site's weight follows its children's over about these times, upwards and downwards.
-pub(crate) const WEIGHT_FOLLOWS_OVER: [Duration; 2] = [ms(300), secs(10)];
+pub(crate) const WEIGHT_FOLLOWS_OVER: [Duration; 2] = [ms(300), ms(700)];
 /// How far ahead of their rates asks and trains may run.
 pub(crate) const GOSSIP_BURST: Duration = ms(500);
 /// How often a node measures its link while nothing queues.

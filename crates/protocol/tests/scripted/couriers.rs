@@ -234,8 +234,7 @@ fn leases_cost_a_member_one_exchange_a_round_whatever_the_load() {
 }
 
 #[test]
-#[should_panic(expected = "leases give way too little")]
-fn known_issue_repeats_and_early_rounds_are_slow_to_give_way_on_a_thin_link() {
+fn repeats_and_early_rounds_give_way_to_the_purges_on_a_thin_link() {
     let (mut net, [head, root, ..]) = far_city();
     let is_up = move |packet: &Packet| packet.to < 3 && [head, root].contains(&packet.from);
     let bytes_up = |net: &mut Net| {
@@ -256,10 +255,7 @@ fn known_issue_repeats_and_early_rounds_are_slow_to_give_way_on_a_thin_link() {
         false => Fate::Deliver,
     });
     let [_, thinned] = bytes_up(&mut net);
-    assert!(
-        thinned < usual_for_leases * 2 / 3,
-        "leases give way too little: {thinned} of {usual_for_leases}"
-    );
+    assert!(thinned < usual_for_leases * 2 / 3, "{thinned} of {usual_for_leases}");
 }
 
 /// Otherwise a large fleet's asks would keep intakes from ever answering again.

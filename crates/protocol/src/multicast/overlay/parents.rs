@@ -14,6 +14,7 @@ use larkspur_types::Time;
 
 use super::Overlay;
 use super::peers::Peer;
+pub(super) use super::routes::Choice;
 use super::routes::{Offer, Seeker, weight};
 use crate::config::Tuning;
 use crate::context::Context;
@@ -42,26 +43,6 @@ const SPARE_SHARE: f32 = 1.0 / 16.0;
 const NEWS_US: u32 = 3000;
 /// The share of a link that the push may fill.
 const PUSH_SHARE: f32 = 0.7;
-
-/// How one way of a stream reaches this node.
-#[derive(Clone, Default)]
-pub(super) struct Choice {
-    pub parent: Option<(SocketAddr, Route)>,
-    since: Time,
-    /// It stays subscribed until its successor has taken over. If it failed, that is when the successor's route has
-    /// lasted. None does in a split, so the tree outlasts that, and carries the first frames after the heal.
-    former: Option<SocketAddr>,
-}
-
-impl Choice {
-    pub fn address(&self) -> Option<SocketAddr> {
-        self.parent.as_ref().map(|(address, _)| *address)
-    }
-
-    pub fn route(&self) -> Option<&Route> {
-        self.parent.as_ref().map(|(_, route)| route)
-    }
-}
 
 impl Overlay {
     /// The first way's is first.
@@ -170,9 +151,9 @@ impl Overlay {
         }
     }
 
-    /// What a delay on one way costs this site and all that it feeds.
-    fn weigh(&self, now: Time, seeker: &Seeker) -> f32 {
-        let (mut fastest_us, mut total) = (u32::MAX, INTAKE_WEIGHT * f32::from(seeker.is_intake));
+    /// What a delay costs this site, and what it costs all that this node feeds.
+    fn weigh(&self, now: Time, seeker: &Seeker) -> [f32; 2] {
+        let (mut fastest_us, mut total) = (u32::MAX, 0.0);
         for peer in self.peers.all.values().filter(|peer| !peer.is_silent(now)) {
             fastest_us = seeker.offer(peer).map_or(fastest_us, |offer| offer.cost_us.min(fastest_us));
             if peer.wants.feed(seeker.stream).is_some() && peer.is_child(now) {
@@ -184,7 +165,7 @@ impl Overlay {
                 total += route.filter(is_next).map_or(0.0, |route| route.weight.into());
             }
         }
-        (total + weight(fastest_us)) * f32::from(self.way.of) / WAYS as f32
+        [weight(fastest_us) + INTAKE_WEIGHT * f32::from(seeker.is_intake), total]
     }
 
     /// Lowers each peer's place in `shortfalls` to what it is in this stream.
@@ -202,13 +183,15 @@ impl Overlay {
             gain_us: 0.0,
             beside: None,
         };
-        // It follows slowly, or children that come and go would move their parent too.
-        let (weight, smoothed) = (self.weigh(now, &seeker), &mut self.weights[usize::from(stream)]);
+        // The children's weight follows slowly, or those that come and go would move their parent too.
+        let ([own, children], smoothed) = (self.weigh(now, &seeker), &mut self.weights[usize::from(stream)]);
         let share =
-            (now - self.last_choice).div_duration_f32(WEIGHT_FOLLOWS_OVER[usize::from(weight < *smoothed)]);
-        *smoothed += (weight - *smoothed) * share.min(1.0);
-        let weight = *smoothed;
-        let mut beside = self.fellows_route(stream).filter(|_| way.index > 0).cloned();
+            (now - self.last_choice).div_duration_f32(WEIGHT_FOLLOWS_OVER[usize::from(children < *smoothed)]);
+        *smoothed += (children - *smoothed) * share.min(1.0);
+        let weight = (own + *smoothed) * f32::from(way.of) / WAYS as f32;
+        // One that is heavy enough for a spare leaves it to that to go through other cities.
+        let mut beside =
+            self.fellows_route(stream).filter(|_| way.index > 0 && weight < SPARE_FROM_WEIGHTS[0]).cloned();
         let mut taken = None;
         for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);

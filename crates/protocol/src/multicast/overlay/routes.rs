@@ -6,6 +6,8 @@
 
 use std::net::SocketAddr;
 
+use larkspur_types::Time;
+
 use super::peers::Peer;
 use crate::timing::AIM;
 use crate::wire::{CityId, Profile, Route, Way};
@@ -16,13 +18,34 @@ const HOP_US: u32 = 1000;
 const FRAIL_US: u32 = 5000;
 /// Counts against a second way that shares a city with the first, and twice if that is the parent's.
 const SHARED_US: u32 = 3000;
-/// The toll for a child of weight one when all places are taken. It goes by this power of their share.
-const FULL_TOLL_US: f32 = 30_000.0;
+/// The toll for a child of weight one when all places are taken, on an ample link and on a thin one, where more
+/// children would soon lose frames. It goes by this power of their share.
+const FULL_TOLLS_US: [f32; 2] = [4000.0, 60_000.0];
 const TOLL_POWER: i32 = 8;
 /// A feeder stays on its own way unless the other is this much faster. Otherwise both would follow the same parent.
 const OTHER_WAY_US: u32 = 10_000;
 /// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
 const LOSSY_US: u32 = 20_000;
+
+/// How one way of a stream reaches this node.
+#[derive(Clone, Default)]
+pub(super) struct Choice {
+    pub parent: Option<(SocketAddr, Route)>,
+    pub since: Time,
+    /// It stays subscribed until its successor has taken over. If it failed, that is when the successor's route has
+    /// lasted. None does in a split, so the tree outlasts that, and carries the first frames after the heal.
+    pub former: Option<SocketAddr>,
+}
+
+impl Choice {
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.parent.as_ref().map(|(address, _)| *address)
+    }
+
+    pub fn route(&self) -> Option<&Route> {
+        self.parent.as_ref().map(|(_, route)| route)
+    }
+}
 
 /// One way of one stream at this node, for which a parent is sought.
 pub(super) struct Seeker<'a> {
@@ -88,7 +111,7 @@ impl Seeker<'_> {
             * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
             + SHARED_US * shared;
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
-        let toll_us = if is_in_city { 0.0 } else { toll_us(route.fullness(newcomers)) };
+        let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
         let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
         // Tolls and handicaps change as others move, so only half of them drives a child away.
         let bar_us = score_us - self.gain_us - (toll_us / self.weight + handicap_us as f32) / 2.0;
@@ -113,8 +136,8 @@ impl Offer<'_> {
 }
 
 /// For a child of weight one, when this share of the parent's places is taken.
-fn toll_us(fullness: f32) -> f32 {
-    FULL_TOLL_US * fullness.min(1000.0).powi(TOLL_POWER)
+fn toll_us(parent: &Profile, fullness: f32) -> f32 {
+    FULL_TOLLS_US[usize::from(parent.link_bytes_per_s.is_some())] * fullness.min(1000.0).powi(TOLL_POWER)
 }
 
 /// A site's own weight, if its fastest route has this cost. One at the aim weighs seven times as much as a near one.
