@@ -152,6 +152,10 @@ fn a_link_with_room_for_twice_the_purges_takes_one_way_and_needs_few_pulls() {
 fn a_link_with_no_room_gets_every_frame_and_no_sum() {
     let mut hop = Hop::new(FIRST, Some(1000));
     assert!(hop.run(2000, 100, 30) < 1.1);
+    let packets = || hop.packets.iter().map(|bytes| Packet::decode(bytes).unwrap());
+    assert!(packets().all(|packet| packet.sum.is_none()));
+    // The last frames are waiting for company.
+    hop.run(12, 0, 30);
     assert_eq!(hop.packets.len(), 2000);
 }
 
