@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{IntakeConfig, IntakeState, TableRefusal};
+use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, TableRefusal};
+use larkspur_tier::{Holdings, Run, Source, Terms, TierKeys};
 use larkspur_types::{ends_leap, reports_loss};
 
 use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
@@ -116,7 +117,7 @@ fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
 }
 
 /// The same, and the snapshot's wall clock goes back with it. After one time it opens the very same epoch again.
-fn fork(times: usize) -> (Net, [NodeId; 2], Ticket) {
+fn fork(times: usize, at_restore: fn(&mut Net)) -> (Net, [NodeId; 2], Ticket) {
     let set_clock = |net: &mut Net, wall_time| {
         net[0].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(0) });
     };
@@ -126,7 +127,7 @@ fn fork(times: usize) -> (Net, [NodeId; 2], Ticket) {
     net.settle();
     let (edges, purge) = forget_epochs(&mut net, times, |net, age| {
         set_clock(net, secs(1000) - age);
-        net.forget_purge_ids();
+        at_restore(net);
     });
     (net, edges, purge)
 }
@@ -139,7 +140,7 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
             let [does_third_return, is_resumed, has_overtaken, has_moved_on] =
                 [1, 2, 4, 8].map(|bit| case & bit != 0);
             println!("{times} times, case {case}");
-            let (mut net, edges @ [first, second], purge) = fork(times);
+            let (mut net, edges @ [first, second], purge) = fork(times, Net::forget_purge_ids);
             if has_overtaken {
                 net.run_with_purges(ms(300), 0, ms(10));
             }
@@ -164,6 +165,36 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
             assert!(net[second].host.last_resorts().is_empty() || does_third_return);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "was given out twice")]
+fn known_issue_a_snapshot_whose_clock_goes_back_with_it_gives_an_id_out_twice() {
+    fork(3, |_| {});
+}
+
+/// What an agent shows its cache of the first stream, once all of that is proven.
+fn holdings(net: &Net, edge: NodeId) -> Holdings {
+    let (stream, held) = net[edge].edge().unwrap().held().unwrap().next().unwrap();
+    let [LinkedRun { through, link: Some(link), .. }] = held.runs()[..] else { panic!("it has a gap") };
+    let (holdings, run) = (Holdings::default(), Run { position: through.0, link: link.0, length: 0 });
+    holdings.hold(Source::Stream(stream), held.proven().0, [].into_iter(), [run].into_iter());
+    holdings.settle();
+    holdings
+}
+
+/// The shield is cut off from the intakes, and its last lease has yet to run out. So it hands over its copy unchecked.
+#[test]
+#[should_panic(expected = "the shield meets the demand without the purge: [true, true]")]
+fn known_issue_a_shield_that_holds_forgotten_frames_meets_a_demand_for_their_positions() {
+    let is_met = [1, 3].map(|times| {
+        let (mut net, [shield, child], purge) = fork(times, Net::forget_purge_ids);
+        net.run(secs(1));
+        assert!(net.has_applied(child, purge) && net.lacks(shield, purge) && net.is_serving(shield));
+        let demand = TierKeys::new([7]).demand(&holdings(&net, child), net[child].now(), Terms::default);
+        demand.is_met_by(&holdings(&net, shield))
+    });
+    assert!(is_met == [false; 2], "the shield meets the demand without the purge: {is_met:?}");
 }
 
 /// Its own intake has vouched for a few frames more, and has since sealed many that push those out of its history.

@@ -502,6 +502,18 @@ fn snapshots_of_former_voters_serve_only_a_new_edge_and_only_until_the_heal() {
 }
 
 #[test]
+#[should_panic(expected = "the cache is emptied")]
+fn known_issue_an_edge_that_snapshots_of_former_voters_have_served_empties_its_cache() {
+    let mut net = network(3);
+    net.add_city::<1>("north");
+    let edge = revive_former_voters(&mut net);
+    [1, 0].into_iter().for_each(|intake| _ = net.acknowledged_purge(intake));
+    net.heal();
+    net.run(secs(13));
+    assert_eq!(net[edge].host.last_resorts(), [], "the cache is emptied");
+}
+
+#[test]
 fn a_restore_to_the_first_intakes_does_not_wait_for_one_that_only_the_edges_remember() {
     let mut net = network(3);
     let [edge] = net.add_city("north");
