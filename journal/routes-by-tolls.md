@@ -9,7 +9,7 @@ All figures are simulated, one run each, on the measured world with 250 servers 
 
 ## The design
 
-A feeder takes the parent with the least `delay + toll / weight`. The toll is 30 ms times the eighth power of the share of the parent's places that are taken. The weight is the feeder's own, by its distance, plus its children's.
+A feeder takes the parent with the least `delay + toll / weight`. The toll is 4 ms, or 60 on a thin link, times the eighth power of the share of the parent's places that are taken. The weight is the feeder's own, by its distance, plus its children's.
 That is a congestion game: with fixed weights and true news, each move lowers one sum. The earlier auction had no such sum, and never settled. Nobody is refused, so a fault uses the same rule as a better offer.
 
 A parent is taken only on an answer of the last 300 ms. That one rule replaces suspects, roll calls and stand-ins.
@@ -36,7 +36,19 @@ Changes of route in 4 s of `lossy`. The last five rows have 220 servers and 500 
 | Half of the toll, a chance of 0.3 to move, and a gentler toll | 36 | 118.8 |
 | Half of the toll, and no spare parents | 60 | 119.0 |
 
-The three changes of the third row were not measured apart. What was kept lies between the rows: half of the toll, a chance of 0.4, and 10 s.
+The three changes of the third row were not measured apart. Half of the toll was kept, with a chance of 0.4.
+
+Weights first fell over 10 s. But a feeder with no route yet counts as the farthest, so after a boot all were heavy, took the far cities' places and had spares. It showed when doubling the least weight for a spare changed nothing.
+In 2 s of `stalls` on 300 servers:
+
+| Step | p95 / p99.9 / last server | Bytes for each purge and city |
+|---|---|---|
+| A toll of 30 ms, and weights that fall over 10 s | 119.5 / 142.6 / 147.9 | 280 |
+| A feeder with a spare may share its fellow's cities | 119.1 / 142.8 / 146.6 | 281 |
+| Only the children's weight is smoothed, over 2 s | 119.3 / 141.5 / 144.3 | 266 |
+| A toll of 4 ms | 119.2 / 139.8 / 142.9 | 258 |
+| **Over 0.7 s** | 119.1 / 139.8 / 142.0 | 247 |
+| A toll of 0.5 ms, over 1 s | 118.7 / 140.2 / 147.3 | 251 |
 
 **Wrong guesses.**
 
@@ -51,17 +63,18 @@ The three changes of the third row were not measured apart. What was kept lies b
 
 | | Before | First build | After |
 |---|---|---|---|
-| `cable-cut`: servers that miss; p95 | 48; 138.6 | 0; 128.2 | 0; 126.6, in 10 s and seed 5 |
-| `thin-cities`: servers that miss | 42 | 3 | 6, in Pune and New Delhi |
-| `lossy`: acknowledgement, p50 / p95 | 110.5 / 170.9 | 100.0 / 167.4 | 92.7 / 154.7 |
-| `lossy`, 600 servers: p95 / p99.9 / last server | 119.1 / 139.8 / 141.8, at 7ca5a55e | | 119.7 / 142.8 / 147.1 |
-| `burst`: the busiest sender, Mbit/s | 55 | 116 | 124 |
+| `cable-cut`: servers that miss; p95 | 48; 138.6 | 0; 128.2 | 0; 126.3, in 10 s and seed 6 |
+| `thin-cities`: servers that miss | 42 | 3 | 11, all in Frankfurt, by p99.9. Before the last table's steps, 6 in India, by p95 |
+| `lossy`: acknowledgement, p50 / p95 | 110.5 / 170.9 | 100.0 / 167.4 | 93.3 / 152.0, on 600 servers |
+| `lossy`, 600 servers: p95 / p99.9 / last server | 119.1 / 139.8 / 141.8, at 7ca5a55e | | 119.2 / 140.2 / 146.4 |
+| `burst`: the busiest sender, Mbit/s | 55 | 116 | 96, in seed 3 |
 
 An intake now takes streams from its own city's feeders, with no wait on the way, and sends its votes up the route too where that is faster. In `lossy` its busiest thread went from 26% to 40%.
 
 ## What is left
 
-- The last server is 5 ms later, and the intake sends twice as much in a burst. Neither was traced.
-- `large` on 100 servers still misses: 28 in seed 2, mostly in Europe, in the second in which the burst begins. It was not traced.
-- In `thin-cities` the tail is in the second after the links shrink. Finding a link thin and moving its children took 1.6 s in a script, and repairs then keep it full for two more.
+- The last server is 5 ms later, and the intake sends three quarters more in a burst. Neither was traced.
+- `large` on 100 servers still misses: 30 in seed 2, mostly in Europe, in the second in which the burst begins. It was not traced.
+- In `thin-cities` the tail is in the second after the links shrink. Finding a link thin and moving its children by trains alone took 1.6 s in a script.
+- Heavy jitter spreads a train, and so passes for a thin link. A path that has grown counts as a standing queue for as long as its peer is known.
 - Each feeder still asks each intake about every 20 s, so that joiners find their head. In a flood, every head that has a queue still tells every intake.

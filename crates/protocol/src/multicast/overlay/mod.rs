@@ -26,8 +26,8 @@ use crate::wire::{
 };
 use heads::Heads;
 use link::Link;
-use parents::Choice;
 use peers::Peers;
+use routes::Choice;
 
 /// The most that a node sends for all who ask.
 const TRAINS_PER_S: u64 = 10;

@@ -14,8 +14,7 @@ use larkspur_types::Time;
 
 use super::Overlay;
 use super::peers::Peer;
-pub(super) use super::routes::Choice;
-use super::routes::{Offer, Seeker, weight};
+use super::routes::{Choice, Offer, Seeker, weight};
 use crate::config::Tuning;
 use crate::context::Context;
 use crate::event::{Event, RouteCause};
