@@ -55,6 +55,7 @@ In 2 s of `stalls` on 300 servers:
 - The first build seemed calm and fast. But two sites that were each other's second parents added each other's weights, so no toll mattered, and the intake had 28 children.
 - The potential does not settle anything by itself. Weights move with children, and news is a round trip old.
 - Two ways seemed enough. In `stalls` they gave a p99.9 of 158 and 255 bytes for each purge and city. With a spare for heavy feeders it was 144 and 427, both before the damping.
+- A path that had grown counted as a standing queue for ever, and beside a lossy fellow that shed a sound feeder's way. An ample train now resets the shortest round trips.
 - A full queue lets no train through, just when it is needed. A train that is cut short behind a standing queue now counts as a link that carries only the purges.
 
 ## Results
@@ -76,5 +77,5 @@ An intake now takes streams from its own city's feeders, with no wait on the way
 - The last server is 5 ms later, and the intake sends three quarters more in a burst. Neither was traced.
 - `large` on 100 servers still misses: 30 in seed 2, mostly in Europe, in the second in which the burst begins. It was not traced.
 - In `thin-cities` the tail is in the second after the links shrink. Finding a link thin and moving its children by trains alone took 1.6 s in a script.
-- Heavy jitter spreads a train, and so passes for a thin link. A path that has grown counts as a standing queue for as long as its peer is known.
+- Heavy jitter spreads a train, and so passes for a thin link.
 - Each feeder still asks each intake about every 20 s, so that joiners find their head. In a flood, every head that has a queue still tells every intake.

@@ -59,6 +59,11 @@ impl Contact {
         self.shortest_round_trip
     }
 
+    /// The path may have grown, so the newest takes its place.
+    pub fn forget_shortest_round_trip(&mut self) {
+        self.shortest_round_trip = self.samples.last().map_or(Duration::MAX, |&(_, sample)| sample);
+    }
+
     /// Whether the round trip rests on enough answers, and the newest of them agrees within a quarter.
     pub fn is_measured(&self) -> bool {
         self.samples.len() >= SAMPLES_KEPT

@@ -149,6 +149,9 @@ impl Overlay {
             let cars = self.link.expect_train(now, sender.address);
             cx.outbox.send(sender.address, &Body::Overlay(OverlayMessage::TrainWanted { cars }), network);
         }
+        if std::mem::take(&mut self.link.have_paths_grown) {
+            self.peers.all.values_mut().for_each(|peer| peer.contact.forget_shortest_round_trip());
+        }
         if std::mem::take(&mut self.link.has_changed) {
             self.next_choice = now;
             cx.events.emit(now, Event::LinkChanged { kbit_s: self.link.bytes_per_s().map(|it| it / 125) });

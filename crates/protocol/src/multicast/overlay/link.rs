@@ -60,6 +60,8 @@ pub(super) struct Link {
     /// It follows the rates only in large steps, since parents are told of each.
     bytes_per_s: f32,
     pub has_changed: bool,
+    /// Answers are late, and yet a train has found the link ample. So it is their paths that have grown.
+    pub have_paths_grown: bool,
     /// What the purges take, once each and in full frames.
     pub purge_bytes_per_s: f32,
     next_train: Time,
@@ -81,6 +83,7 @@ impl Link {
             rates: [f32::INFINITY; _],
             bytes_per_s: f32::INFINITY,
             has_changed: false,
+            have_paths_grown: false,
             purge_bytes_per_s: 0.0,
             next_train: now,
             trains_wanted: 0,
@@ -151,6 +154,8 @@ impl Link {
         self.trains_wanted = 0;
         if rate.is_finite() {
             self.confirm(now);
+        } else if self.queueings[0] > LATE_AFTER {
+            (self.have_paths_grown, self.queueings) = (true, Default::default());
         }
     }
 
