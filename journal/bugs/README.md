@@ -214,6 +214,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Long reply heads stayed in every connection's memory](long-reply-heads-stayed-in-memory.md)
 - [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
 - [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
+- [Members waited for seeders that never came](members-waited-for-seeders-that-never-came.md)
 - [No edge joined a restore on new addresses from a backup older than a `node revoke`](moved-restore-with-an-earlier-key.md)
 - [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
 - [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)

@@ -35,7 +35,8 @@ const READY: u32 = 8;
 const READY_ON_HOST: u32 = 40;
 /// A further log sends no second copy. It only takes longer.
 const LOG: u32 = 2;
-/// For those whose turn it is, if this node does not know them.
+/// For those whose turn it is, if this node does not know them. They may not exist or not want the chunk, and
+/// waiting only saves copies. So a catch-up of under [`PLENTY`] chunks counts its share of this, rounded down.
 const UNSEEN: u32 = 4;
 
 /// Among equally rare chunks, each reader takes so many neighbouring ones in an order of its own. Readers of one source
@@ -119,6 +120,8 @@ pub(crate) struct Wants {
     /// In order, and one for each chunk. Those that have come since the last renewal leave a hole.
     all: Vec<(ChunkName, Option<Want>)>,
     count: usize,
+    /// The highest count since it was last zero.
+    peak_count: usize,
     /// The whole chunks of all of them, and of those that are not only relayed.
     pub asked: StreamSets,
     pub own: StreamSets,
@@ -140,7 +143,7 @@ pub(crate) struct Wants {
 }
 
 impl Want {
-    fn place(&self, group: &Group, outlook: &Outlook) -> u32 {
+    fn place(&self, group: &Group, outlook: &Outlook, unseen: u32) -> u32 {
         let nearer = group.nearer & outlook.live & !self.failed;
         let (logs, readers) = (nearer & outlook.logs & !self.declined, nearer & !outlook.logs);
         let (quick, slow) = (readers & self.ready & !outlook.slow, readers & self.ready & outlook.slow);
@@ -152,7 +155,7 @@ impl Want {
         }
         let wanting = readers & !(self.ready | self.coming | self.declined);
         let earlier = wanting & (group.seniors | group.rivals & self.outranking);
-        let unseen = if group.is_for_others && wanting != 0 { UNSEEN } else { 0 };
+        let unseen = if group.is_for_others && wanting != 0 { unseen } else { 0 };
         for_holders
             + COMING * (readers & self.coming & !self.ready).count_ones()
             + earlier.count_ones()
@@ -175,6 +178,7 @@ impl Wants {
             own_hash,
             all: Vec::new(),
             count: 0,
+            peak_count: 0,
             asked: StreamSets::default(),
             own: StreamSets::default(),
             fetching: Vec::new(),
@@ -242,7 +246,7 @@ impl Wants {
         wanted.sort_by_key(|(name, _)| name.first());
         wanted.dedup_by_key(|(name, _)| name.first());
         if self.count == 0 && !wanted.is_empty() {
-            self.account = Account::default();
+            (self.account, self.peak_count) = (Account::default(), 0);
         }
         let mut former = std::mem::take(&mut self.all).into_iter().peekable();
         self.all = Vec::from_iter(wanted.into_iter().map(|(name, relays)| {
@@ -269,6 +273,7 @@ impl Wants {
             (first, Some(want))
         }));
         self.count = self.all.len();
+        self.peak_count = self.peak_count.max(self.count);
         self.fetching.retain(|(name, _)| self.all.binary_search_by_key(&name.first(), |it| it.0).is_ok());
         let whole = |want: &Want| (want.name.stream, want.name.whole());
         self.asked = each(&self.all).map(whole).collect();
@@ -332,6 +337,7 @@ impl Wants {
     pub fn plan(&mut self, now: Time, outlook: &Outlook) {
         let (mut choices, mut held_back, in_use) = (Vec::new(), Vec::new(), self.in_use());
         let is_long = self.is_long();
+        let unseen = UNSEEN * self.peak_count.min(PLENTY) as u32 / PLENTY as u32;
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
         for (index, want) in each_mut(&mut self.all).enumerate() {
             if want.failed != 0 && now - want.failed_at > FAILURE_COUNTS_FOR {
@@ -370,7 +376,7 @@ impl Wants {
             }
             let (mut sources, mut least_place) = (0, u32::MAX);
             for group in groups {
-                let place = want.place(group, outlook);
+                let place = want.place(group, outlook, unseen);
                 least_place = least_place.min(place);
                 sources |= if waited >= nearest.head_start * place { group.members & usable } else { 0 };
             }

@@ -4,10 +4,10 @@ mod region;
 
 use std::time::Duration;
 
-use larkspur_catch_up::{Message, PackedSpans};
+use larkspur_catch_up::{CHUNK_FRAMES, Message, PackedSpans};
 use larkspur_types::position::Position;
-use larkspur_types::span::Span;
-use region::{Packet, Region};
+use larkspur_types::span::{Span, SpanSet};
+use region::{CHUNKS, Packet, Region};
 
 const ON_TIME: Option<Duration> = Some(Duration::ZERO);
 
@@ -142,4 +142,29 @@ fn a_city_does_not_wait_for_feeders_that_seldom_get_a_core() {
         region.run(&on_feeders_hosts)
     });
     assert!(starved < usual + Duration::from_secs(4), "{starved:?} against {usual:?}");
+}
+
+/// The members of a city far from the logs lack so many chunks, which their feeders neither want nor offer. Returns how
+/// long they take, and how many copies of those chunks the logs send.
+fn read_without_feeders(hosts: u8, chunks: u64) -> (Duration, f64) {
+    let mut city = Region::new(1, hosts, 12);
+    city.to_logs_ms = 75;
+    for node in city.nodes.iter_mut().filter(|node| node.city.is_some()) {
+        let lacking = if node.is_feeder { 0 } else { chunks };
+        node.held = SpanSet::through(Position((CHUNKS - lacking) * CHUNK_FRAMES));
+    }
+    (city.run(&[]), city.copies(|from, _| from.city.is_none()) * CHUNKS as f64 / chunks as f64)
+}
+
+/// Both hosts have a feeder, so this city has no seeders.
+#[test]
+fn members_soon_read_a_chunk_that_their_feeders_decline() {
+    let (took, copies) = read_without_feeders(2, 1);
+    assert!(took < Duration::from_millis(2500) && copies < 2.5, "{took:?}, {copies} copies");
+}
+
+#[test]
+fn members_leave_a_backlog_that_their_feeders_decline_to_the_seeders() {
+    let (_, copies) = read_without_feeders(5, CHUNKS);
+    assert!(copies < 1.5, "{copies} copies");
 }

@@ -28,8 +28,9 @@ pub struct Node {
     pub turn_ms: usize,
     /// When it had everything.
     pub done: Option<Duration>,
+    /// An edge offers none of what it holds from the start.
+    pub held: SpanSet,
     swarm: Swarm,
-    held: SpanSet,
     spool: BTreeMap<u64, Bytes>,
     due: Time,
 }
@@ -48,6 +49,8 @@ pub struct Region {
     pub nodes: Vec<Node>,
     /// The bytes of pieces that have arrived, by sender and receiver.
     pub carried: BTreeMap<(usize, usize), usize>,
+    /// One way.
+    pub to_logs_ms: u64,
     trouble: Trouble,
 }
 
@@ -82,18 +85,23 @@ impl Region {
                 |port| node(([10, city, host, 1], port).into(), Some(city.into()), host < 2 && port == 0);
             nodes.extend((0..servers_on_a_host).map(server));
         }
-        Self { nodes, carried: BTreeMap::new(), trouble: Box::new(|_, _| Some(Duration::ZERO)) }
+        Self {
+            nodes,
+            carried: BTreeMap::new(),
+            to_logs_ms: 40,
+            trouble: Box::new(|_, _| Some(Duration::ZERO)),
+        }
     }
 
     pub fn with(self, trouble: impl FnMut(Duration, &mut Packet) -> Option<Duration> + 'static) -> Self {
         Self { trouble: Box::new(trouble), ..self }
     }
 
-    fn one_way(one: &Node, other: &Node) -> Duration {
+    fn one_way(&self, one: &Node, other: &Node) -> Duration {
         Duration::from_millis(match (one.city, other.city) {
             (Some(one), Some(other)) if one == other => 0,
             (Some(_), Some(_)) => 10,
-            _ => 40,
+            _ => self.to_logs_ms,
         })
     }
 
@@ -106,7 +114,7 @@ impl Region {
                 .map(|it| it.address)
                 .collect(),
             sites: (node.is_feeder || node.city.is_none())
-                .then(|| sites.map(|site| (site.address, 2 * Self::one_way(node, site) + STEP)).collect()),
+                .then(|| sites.map(|site| (site.address, 2 * self.one_way(node, site) + STEP)).collect()),
             intakes: others().filter(|it| it.city.is_none()).map(|it| it.address).collect(),
             ..Surroundings::default()
         };
@@ -184,7 +192,7 @@ impl Region {
                     }
                     if let Some(delay) = (self.trouble)(elapsed, &mut packet).filter(|_| random.u8(..10) > 0)
                     {
-                        let arrives = leaves + Self::one_way(sender, receiver) + delay + STEP / 4;
+                        let arrives = leaves + self.one_way(sender, receiver) + delay + STEP / 4;
                         under_way.entry((packet.to, arrives)).or_default().push(packet);
                     }
                 }
