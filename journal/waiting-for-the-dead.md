@@ -27,7 +27,11 @@ Without the last rule the model gives a false receipt in five steps. An unguarde
 
 ## `wait=connected`
 
-Each intake tells the others what those of its leaseholders have applied that it has heard lately, and how many they are. The count keeps a server that died a moment ago out of `applied`.
+Each intake tells the others what those of its leaseholders have applied that it has heard lately.
+
+At first it also told how many they are, and a receipt called that many servers `applied`. But a server that changes its intake holds leases from two for a while, and so stood in for a silent one.
+A model tester's record of real processes had 7 of 694 receipts with nothing pending while a cut-off edge served the old page. No sum can be exact without names, so the counts
+again go by each server's own word. They are up to half a second behind `connected`, and err only towards `pending`.
 
 | `deaths.toml`, 400 servers, one dies each second | p50 | p95 | p99.9, ms |
 |---|---|---|---|

@@ -55,12 +55,12 @@ impl Server {
     }
 }
 
-/// What the servers that are in touch have applied, and how many they are. No promise of safety rests on it.
+/// What the servers that are in touch have applied. No promise of safety rests on it.
 #[derive(Default)]
 pub(crate) struct InTouch {
-    /// Of this intake's leaseholders, and of those of every intake that it hears.
-    pub own: (Progress, u32),
-    pub all: (Progress, u32),
+    /// Of this intake's leaseholders if any is in touch, and of those of every intake that it hears.
+    pub own: Option<Progress>,
+    pub all: Progress,
     /// Until then this intake is reading what came during a stall of its own, and takes nobody for silent.
     pub excused_until: Time,
 }
@@ -237,28 +237,18 @@ impl Fleet {
         self.cities.values().filter(|city| now - city.heard < SERVER_SILENT_AFTER).count()
     }
 
-    /// `done` says whether leases allow it, and may rest on the publisher's own bound. `in_touch` counts the
-    /// servers that are, if all of them have applied it.
-    pub fn receipt(
-        &self,
-        now: Time,
-        id: PurgeId,
-        done: bool,
-        in_touch: Option<u32>,
-        receipts: &Receipts,
-    ) -> Receipt {
+    /// `done` says whether leases allow it, and may rest on the publisher's own bound.
+    pub fn receipt(&self, now: Time, id: PurgeId, done: bool, receipts: &Receipts) -> Receipt {
         let (is_done_for_all, version) = (id.is_within(&receipts.done().positions), receipts.version_for(id));
-        let is_applied_by_live = is_done_for_all || in_touch.is_some();
         // Servers' words travel more slowly than `done`, which proves that every confirmed one has applied it.
         let has_applied = |server: &&Server| {
             let has_said_so = id.is_within(&server.progress.positions) && server.progress.table >= version;
-            server.obeys() && (has_said_so || is_applied_by_live && server.is_live(now))
+            server.obeys() && (has_said_so || is_done_for_all && server.is_live(now))
         };
         let mut receipt = Receipt { done, ..Receipt::default() };
         for (name, city) in &self.cities {
             let servers = city.servers.len() as u32;
-            let applied = match is_applied_by_live && city.is_sound && now - city.heard < SERVER_SILENT_AFTER
-            {
+            let applied = match is_done_for_all && city.is_sound && now - city.heard < SERVER_SILENT_AFTER {
                 true => servers,
                 false => city.servers.values().filter(has_applied).count() as u32,
             };
@@ -279,11 +269,6 @@ impl Fleet {
             (false, false) => &mut receipt.pending,
         };
         *unheard += self.unheard(now);
-        // A server that has only just fallen silent still counts as live, though it is no longer in touch.
-        let silent =
-            in_touch.filter(|_| !is_done_for_all).map_or(0, |count| receipt.applied.saturating_sub(count));
-        receipt.applied -= silent;
-        *(if done { &mut receipt.barred } else { &mut receipt.pending }) += silent;
         receipt
     }
 

@@ -18,7 +18,7 @@ impl Intake {
 
     /// Every server that is in touch has applied the purges up to these positions. It can fall back.
     pub fn connected(&self) -> &Positions {
-        &self.in_touch.all.0.positions
+        &self.in_touch.all.positions
     }
 
     /// What is done of one publisher's purges, which is further if it has a bound of its own. It changes at each
@@ -60,10 +60,9 @@ impl Intake {
         // Servers whose leases have run out are barred, even while an unguarded one keeps the receipt open.
         let are_leases_done = is_done
             || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
-        let (applied, count) = &self.in_touch.all;
+        let applied = &self.in_touch.all;
         let is_connected = id.is_within(&applied.positions) && applied.table >= self.receipts.version_for(id);
-        let mut receipt =
-            self.fleet.receipt(now, id, are_leases_done, is_connected.then_some(*count), &self.receipts);
+        let mut receipt = self.fleet.receipt(now, id, are_leases_done, &self.receipts);
         (receipt.done, receipt.connected) = (is_done, is_done || is_connected);
         let misrouting = self.misrouting(rerouted_at);
         receipt.lagging.retain(|city| !misrouting.contains(city));
@@ -97,12 +96,10 @@ impl Intake {
     fn count_in_touch(&mut self, now: Time) {
         let since = if now < self.in_touch.excused_until { Time::ZERO } else { now - OUT_OF_TOUCH_AFTER };
         self.in_touch.own = self.granter.in_touch(self.node.progress(), since);
-        let (mut applied, mut count) = self.in_touch.own.clone();
-        for report in self.replication.quorum().in_touch(now).filter(|report| report.in_touch.1 > 0) {
-            applied.lower_to(&report.in_touch.0);
-            count = count.saturating_add(report.in_touch.1);
-        }
-        self.in_touch.all = if self.is_held(now) { Default::default() } else { (applied, count) };
+        let mut applied = self.node.progress();
+        let others = self.replication.quorum().in_touch(now).flat_map(|report| &report.in_touch);
+        others.chain(&self.in_touch.own).for_each(|progress| applied.lower_to(progress));
+        self.in_touch.all = if self.is_held(now) { Default::default() } else { applied };
     }
 
     /// Starts a confirmation from the quorum's answers, and works out what is done from the progress that came back.

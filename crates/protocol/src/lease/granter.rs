@@ -99,7 +99,7 @@ impl Granter {
     }
 
     /// As [`LeaseTable::in_touch`].
-    pub fn in_touch(&self, own: Progress, since: Time) -> (Progress, u32) {
+    pub fn in_touch(&self, own: Progress, since: Time) -> Option<Progress> {
         self.holders.in_touch(own, since)
     }
 

@@ -66,11 +66,11 @@ impl<Name: Hash + Eq> LeaseTable<Name> {
         }
     }
 
-    /// What this intake and the holders that it has heard `since` then have applied, and how many those are.
-    pub fn in_touch(&self, mut own: Progress, since: Time) -> (Progress, u32) {
+    /// What this intake and the holders that it has heard `since` then have applied. `None` if it has heard none.
+    pub fn in_touch(&self, mut own: Progress, since: Time) -> Option<Progress> {
         let holders = self.holders.values().filter(|holder| holder.heard >= since);
         let count = holders.inspect(|holder| own.lower_to(&holder.progress)).count();
-        (own, count as u32)
+        (count > 0).then_some(own)
     }
 
     /// Drops the leaseholders whose leases began before `horizon`.

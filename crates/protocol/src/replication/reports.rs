@@ -79,7 +79,7 @@ impl Replication {
     pub fn send_reports(
         &mut self,
         now: Time,
-        (progress, settled, circle, in_touch): (&Progress, &Progress, Option<u64>, &(Progress, u32)),
+        (progress, settled, circle, in_touch): (&Progress, &Progress, Option<u64>, &Option<Progress>),
         overlay: &Overlay,
         streams: &Streams,
         cx: &mut Context,

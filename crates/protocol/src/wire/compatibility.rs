@@ -202,7 +202,7 @@ fn report(recovered: bool, is_held: bool) -> Body {
         clocks: [TIME, StreamTime::default()].into_iter().collect(),
         progress: progress(30),
         settled: progress(40),
-        in_touch: (progress(50), 9),
+        in_touch: Some(progress(50)),
         circle: recovered.then_some(77),
     }))
 }

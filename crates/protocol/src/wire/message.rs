@@ -132,8 +132,8 @@ pub(crate) struct Report {
     pub progress: Progress,
     /// Applied by every edge whose lease rests on an answer of the sender's.
     pub settled: Progress,
-    /// What those of the sender's leaseholders that are in touch have applied, and how many they are.
-    pub in_touch: (Progress, u32),
+    /// What those of the sender's leaseholders that are in touch have applied, if there are any.
+    pub in_touch: Option<Progress>,
     /// Names the sender and the processes that it has answered, unless it may have forgotten some.
     pub circle: Option<u64>,
     /// The version of the sender's roster.

@@ -22,9 +22,29 @@ fn a_dead_server_is_soon_out_of_touch_and_is_counted_as_pending_at_every_intake(
     net.crash(dead);
     let purge = net.acknowledged_purge(0);
     net.run(ms(400));
+    assert!((0..3).all(|intake| receipt(&net, intake, purge).connected));
+    // Each server's own word takes longer to reach the other intakes.
+    net.run(ms(400));
     for intake in 0..3 {
         let Receipt { done, connected, applied, pending, .. } = receipt(&net, intake, purge);
         assert_eq!((done, connected, applied, pending), (false, true, 5, 1));
+    }
+}
+
+/// The servers that turn to another intake hold leases from two for a while.
+#[test]
+fn a_cut_off_server_is_never_counted_as_applied_while_others_change_their_intake() {
+    for left in 0..3 {
+        let (mut net, north, [.., lone]) = two_cities();
+        net.isolate(&[lone]);
+        let purge = net.acknowledged_purge(0);
+        net.run(ms(100));
+        north.iter().for_each(|&edge| net.cut_one_way(left, edge));
+        net.run_while(secs(4), |net| {
+            let mut receipts = (0..3).map(|intake| receipt(net, intake, purge));
+            receipts.all(|it| it.applied <= 5 && it.pending >= 1 && it.lagging.contains(&"south".into()))
+        });
+        assert!(receipt(&net, 0, purge).connected);
     }
 }
 
