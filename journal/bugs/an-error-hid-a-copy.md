@@ -8,3 +8,6 @@
 Storing no error would have queued the waiting readers one behind another, at an origin that is already failing.
 
 **Test.** `test_an_origin_that_fails_two_readers_at_once_costs_no_body`.
+
+**After a sweep too.** A model tester's record showed one 503 costing a copy that only a sweep had put in doubt, since the module took that for a soft purge. The gate now tells the two apart.
+A publisher's own soft purge is left as it was, so that its readers still get the origin's error page. The test is `test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body`.

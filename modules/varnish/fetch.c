@@ -17,7 +17,7 @@ struct fetch {
     larkspur_request request;
     larkspur_url urls[SPELLINGS];
     bool refuses_304, is_forced;
-    /* The old object is asked about only because the gate is unconfirmed. An error has been kept from replacing it. */
+    /* The old object may be good: the gate is unconfirmed, or swept. An error has been kept from replacing it. */
     bool is_in_doubt, has_spared_copy;
     enum { NO_SHIELD, AT_SHIELD, SHIELD_ANSWERED, SHIELD_FAILED } route;
     /* As vcl_backend_fetch first found it, as it was at try_shield(), and the one that stands in for that. */
@@ -143,8 +143,9 @@ static void limit_validators(struct busyobj *bo, const struct config *config, st
     /* vcl_backend_response runs on its own output at each 304, so whatever it appends piles up. */
     ssize_t growth = length - stamp.length - first_size_of(bo);
     larkspur_validators usable = larkspur_validators_to_send(finding, (larkspur_text){head, length}, growth);
-    state->is_in_doubt = finding.verdict == LARKSPUR_UNCONFIRMED;
-    if ((state->is_in_doubt || finding.verdict == LARKSPUR_SOFT_PURGED) && larkspur_vcl_remembers_misses(config->reading))
+    bool is_soft_purged = finding.verdict == LARKSPUR_SOFT_PURGED;
+    state->is_in_doubt = finding.verdict == LARKSPUR_UNCONFIRMED || (is_soft_purged && finding.is_swept);
+    if ((state->is_in_doubt || is_soft_purged) && larkspur_vcl_remembers_misses(config->reading))
         usable = LARKSPUR_NO_VALIDATOR;
     state->refuses_304 |= usable == LARKSPUR_NO_VALIDATOR;
     if (usable != LARKSPUR_ANY_VALIDATOR)

@@ -1,11 +1,13 @@
 """A cache that checks its copies with the origin keeps their bodies."""
 
+import contextlib
 import signal
 import threading
 import time
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import PAGES, eventually
+from rig import PAGES, Cluster, Reply, eventually, port_of, send
 from test_restarts import Site
 
 
@@ -52,6 +54,27 @@ class Varnish(Unconfirmed):
     def test_an_origin_that_fails_two_readers_at_once_costs_no_body(self) -> None:
         self.ride_out_errors(readers=2)
         self.assert_kept()
+
+
+class SweptVarnish(unittest.TestCase):
+    def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
+        cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish")
+
+        def read(path: str) -> Reply:
+            return send(port_of(cluster.edge), "GET", path, {"Host": "p0.example"})
+
+        eventually("both are cached", lambda: read("/swept").is_hit and read("/swept-probe").is_hit)
+        page = PAGES["/swept"]
+        page.requests.clear()
+        # An intake sweeps if it goes on with a bare majority after a reboot.
+        cluster.apply({"fault": "kill", "where": "frankfurt", "role": "intake", "for_ms": 600_000})
+        cluster.apply({"fault": "kill", "where": "paris", "role": "intake", "for_ms": 100})
+        eventually("a sweep comes", lambda: "soft-purged" in read("/swept-probe").cache_status)
+        page.status = 503
+        self.assertEqual(read("/swept").status, 503)
+        page.status = 200
+        self.assertEqual(read("/swept").status, 200)
+        self.assertTrue(all(each["If-None-Match"] for each in page.requests), "the body was fetched again")
 
 
 class Nginx(Unconfirmed):

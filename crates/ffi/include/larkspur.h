@@ -69,6 +69,8 @@ typedef struct {
     bool is_shared;
     /* An earlier release stamped it, so this finding holds only if larkspur_reads_alike(). */
     bool is_inherited;
+    /* A check of every copy has come since its last fetch. So it is soft purged, though no purge need have named it. */
+    bool is_swept;
     /* When the copy's last fetch began, as larkspur_now() counts. Zero if that is of no use to this reader. */
     uint64_t began;
 } larkspur_finding;

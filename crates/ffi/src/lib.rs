@@ -39,6 +39,7 @@ pub struct Finding {
     is_second_hand: bool,
     is_shared: bool,
     is_inherited: bool,
+    is_swept: bool,
     began: u64,
 }
 
@@ -104,6 +105,7 @@ pub unsafe extern "C" fn larkspur_check(gate: &Gate, request: &Request, stamp: T
         is_second_hand: finding.is_second_hand,
         is_shared: finding.is_shared,
         is_inherited: finding.is_inherited,
+        is_swept: finding.is_swept,
         began: finding.began.as_nanos(),
     }
 }

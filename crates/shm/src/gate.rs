@@ -48,6 +48,8 @@ pub struct Finding {
     pub is_second_hand: bool,
     /// It was answered from a shield's copy.
     pub is_shared: bool,
+    /// A check of every copy has come since its last fetch. So it is soft purged, though no purge need have named it.
+    pub is_swept: bool,
     /// When its last fetch began. Zero if that is not known, or proves nothing to this reader.
     pub began: Time,
 }
@@ -146,6 +148,7 @@ impl Gate {
                 is_inherited: false,
                 is_second_hand: stamp.as_ref().is_some_and(|stamp| stamp.is_second_hand),
                 is_shared: stamp.as_ref().is_some_and(|stamp| stamp.is_shared),
+                is_swept: false,
                 began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
             };
         };
@@ -169,6 +172,7 @@ impl Gate {
             is_inherited: !stamp.is_current,
             is_second_hand: stamp.is_second_hand,
             is_shared: stamp.is_shared,
+            is_swept: stamp.validated < region.tables.checked_before(),
             began: if fits_reader { stamp.began } else { began_for_another(region, stamp, request) },
         }
     }
