@@ -159,24 +159,12 @@ fn a_thin_transit_city_is_soon_rid_of_its_children() {
 }
 
 #[test]
-fn a_city_that_has_room_only_for_the_purges_keeps_up_in_the_end() {
-    let mut world = World::new(2);
-    let thin = world.far[0];
-    world.net.throttle(thin, 3.4);
-    world.burst(secs(27));
-    let purges = world.burst(secs(1));
-    assert!(purges[..250].iter().all(|&purge| !world.net.lacks(thin, purge)));
-}
-
-/// Repairs of what the first second lost keep the link full for two more.
-#[test]
-#[should_panic(expected = "lacks(thin, purge)")]
-fn known_issue_a_city_that_has_room_only_for_the_purges_takes_seconds_to_keep_up() {
+fn a_city_that_has_room_only_for_the_purges_keeps_up() {
     let mut world = World::new(2);
     let thin = world.far[0];
     world.net.throttle(thin, 3.4);
     world.burst(secs(2));
-    for _ in 0..10 {
+    for _ in 0..26 {
         let purges = world.burst(secs(1));
         assert!(purges[..250].iter().all(|&purge| !world.net.lacks(thin, purge)));
     }

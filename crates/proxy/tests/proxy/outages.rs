@@ -35,15 +35,17 @@ async fn a_failure_neither_deletes_nor_replaces_nor_hides_a_copy() {
 #[tokio::test]
 async fn readers_go_on_sharing_and_see_nothing_of_the_leaders_reply() {
     let expired = "Cache-Control: max-age=0, stale-if-error=60";
-    for (status, headers) in [(503, "Set-Cookie: id=1"), (429, "Set-Cookie: id=1"), (500, expired)] {
+    let replies = [(503, "Set-Cookie: id=1"), (429, "Set-Cookie: id=1"), (500, expired)];
+    // The edge obeys a longer wait, so a second round would not reach the origin.
+    for ((status, headers), wait, rounds) in replies.into_iter().flat_map(|it| [(it, "7", 1), (it, "0", 2)]) {
         let rig = Rig::new().await;
         rig.miss("/", FRESH, "old").await;
         rig.purge(tag("t"), false);
-        for round in 1..=2 {
+        for round in 1..=rounds {
             let readers = (0..30).map(|_| rig.get("/")).collect();
             rig.until_forwarded(1 + 30 * round).await;
-            let got = answer_all(&rig, readers, status, &format!("{headers}\nRetry-After: 0")).await;
-            assert!(got.iter().all(|got| got.status == status && got.header("retry-after") == "0"));
+            let got = answer_all(&rig, readers, status, &format!("{headers}\nRetry-After: {wait}")).await;
+            assert!(got.iter().all(|got| got.status == status && got.header("retry-after") == wait));
             let saw_reply =
                 |got: &&Got| got.body == "for the leader" || got.headers.contains_key("set-cookie");
             assert_eq!(got.iter().filter(saw_reply).count(), 2);
@@ -82,7 +84,7 @@ async fn a_reader_who_came_unconfirmed_gets_a_later_fetch_even_if_a_confirmation
     assert_eq!(answer_all(&rig, vec![reader], 200, FRESH).await[0].body, "for the leader");
 }
 
-/// A busy machine only makes the time longer, so this cannot fail by chance.
+/// A busy machine only makes the time longer, so this cannot fail by chance. The first few 503s are not spaced out.
 #[tokio::test]
 async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
     for (is_confirmed, status) in [(false, 304), (false, 500), (true, 500)] {
@@ -112,4 +114,14 @@ async fn a_page_that_is_always_refused_is_soon_asked_for_only_a_few_times_a_seco
         assert!(asked_in_third_second <= 10, "{asked_in_third_second}");
         rig.miss("/other", FRESH, "page").await;
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the readers still wait")]
+async fn known_issue_readers_of_a_few_pages_wait_long_for_a_silent_origin() {
+    let rig = Rig::new().await;
+    rig.miss("/", FRESH, "page").await;
+    let readers = try_join_all((0..4).map(|page| rig.get(&format!("/{page}"))));
+    let got = tokio::time::timeout(std::time::Duration::from_secs(5), readers).await;
+    assert!(got.expect("the readers still wait").unwrap().iter().all(|got| got.status == 503));
 }
