@@ -116,3 +116,7 @@ Sixty scripted seeds of crashes, splits, old disks and new machines did not show
 Reading the code gave one cause with that symptom. An intake that restarted after a change of voters, and before it had copied, forgot that it had known every lease. If most did, nobody could vouch for them, and all waited 80 minutes.
 `a_restart_of_all_just_after_a_change_of_voters_costs_no_wait` failed at every moment tried. Such a file now counts like any other that had every lease, and the model has that rule.
 Whether that was the run's cause is not known. A power cut of most intakes in the 20 ms before they rewrite the file still costs the wait.
+
+A later real run had the same symptom, and its logs point to another cause. The voters went from five to six while one intake was still recovering, one had an old disk, and one had crashed twice in quick succession.
+The last two had only their files, and had read every intake that was up, so the change went ahead and cost them that standing. Three of six were left to vouch for the leases.
+`known_issue_two_quick_crashes_…` shows it with crashes alone, if the second comes 24 to 52 ms after the restart. A file could keep its standing through an addition, but that is a new safety rule, and has not been tried in the model.

@@ -477,3 +477,25 @@ fn a_restart_of_all_just_after_a_change_of_voters_costs_no_wait() {
     let cases = [30, 100, 300].into_iter().flat_map(|ms| [(ms, false), (ms, true)]);
     assert_eq!(Vec::from_iter(cases.filter(waits)), []);
 }
+
+/// A process that dies before it writes the file leaves it unproven. With another intake down, no copy can mend that.
+#[test]
+#[should_panic(expected = "a change of origin waits")]
+fn known_issue_two_quick_crashes_and_an_addition_while_an_intake_is_down_hold_up_changes_of_origin() {
+    let waits = |&lives_ms: &u64| {
+        let (mut net, _) = network(3);
+        net.step = ms(1);
+        net.run(secs(1));
+        net.crash(2);
+        net.restart_process(1);
+        net.run(ms(lives_ms));
+        net.restart_process(1);
+        net.run(secs(4));
+        add(&mut net, 0, "oslo");
+        net.restart_process(2);
+        net.run(secs(2));
+        let version = net.acknowledged_change(0, b"b");
+        net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
+    };
+    assert_eq!(Vec::from_iter((0..60).step_by(10).filter(waits)), [0; 0], "a change of origin waits");
+}
