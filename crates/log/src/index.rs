@@ -30,6 +30,7 @@ struct StreamIndex {
     /// Frames that open an epoch, which reach over any number of chunks.
     openings: Vec<(Span, Extent)>,
     highest: Position,
+    /// For the summary. Only the newest segment keeps it in memory, so it does not count against the cap.
     #[serde(serialize_with = "write_spans", deserialize_with = "read_spans")]
     held: SpanSet,
 }
@@ -100,16 +101,17 @@ impl Index {
         &self.0[stream].held
     }
 
+    pub fn forget_held(&mut self) {
+        self.0.iter_mut().for_each(|stream| stream.held = SpanSet::default());
+    }
+
     pub fn highest(&self, stream: usize) -> Position {
         self.0[stream].highest
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let bytes = |stream: &StreamIndex| {
-            size_of_val(&stream.chunks[..])
-                + size_of_val(&stream.openings[..])
-                + size_of_val(stream.held.above())
-        };
+        let bytes =
+            |stream: &StreamIndex| size_of_val(&stream.chunks[..]) + size_of_val(&stream.openings[..]);
         self.0.iter().map(bytes).sum::<usize>() as u64
     }
 

@@ -95,6 +95,7 @@ pub fn recover(
     }
     storage.sync_names()?;
 
+    recovered.segments.iter_mut().rev().skip(1).for_each(|sealed| sealed.index.forget_held());
     for segment in &mut recovered.segments {
         segment.began = segment.began.min(recovered.uptime);
     }

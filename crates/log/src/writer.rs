@@ -351,6 +351,7 @@ impl Log {
         if let Some(sealed) = self.shared.segments.read().back() {
             summary::write(&*self.shared.storage, sealed, self.state.previous_segment_end);
         }
+        self.with_newest(|sealed| sealed.index.forget_held());
         self.shared.segments.write().push_back(Segment::empty(name, uptime));
         (self.state.segment_began, self.state.previous_segment_end) = (uptime, end);
         Ok(true)
