@@ -40,6 +40,7 @@ mod symptom;
 mod table;
 mod timing;
 mod wire;
+mod witness;
 
 use larkspur_frame::trailer;
 use larkspur_types::{position, span};

@@ -13,7 +13,8 @@ use crate::network_id::NetworkId;
 use crate::position::{MAX_INTAKES, PerIntake, Position, Positions};
 use crate::streams::{LONG_GAP_FRAMES, Streams};
 use crate::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
-use crate::trailer::{Link, Tip};
+use crate::trailer::Tip;
+use crate::witness::Witness;
 
 /// How far a cache has applied every purge.
 #[derive(Clone, Debug)]
@@ -24,18 +25,6 @@ pub struct Bookmark {
     pub landmark: Positions,
     /// They name the frames of the landmark.
     pub witnesses: PerIntake<Option<Witness>>,
-}
-
-/// As much of a link as a bookmark has room for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Witness(pub(crate) u64);
-
-impl Witness {
-    pub(crate) const BITS: u32 = 40;
-
-    pub(crate) fn of(link: Link) -> Self {
-        Self(u64::from_le_bytes(*link.0.first_chunk().expect("a link is longer")) % (1 << Self::BITS))
-    }
 }
 
 /// The first word of a bookmark that has a witness for each stream. Releases up to 0.4.0 kept an era there.

@@ -15,7 +15,6 @@ use std::ops::RangeBounds;
 use larkspur_types::Time;
 
 use super::runs::Run;
-use super::stream::lineage::Junction;
 use crate::frame::{CHUNK_FRAMES, FrameRef};
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
@@ -82,6 +81,15 @@ pub(super) enum Reception {
     New,
     Known,
     Refused,
+}
+
+/// A true frame whose position the edge holds already.
+pub(crate) struct Junction {
+    pub tip: Tip,
+    /// Of the frame that the edge has proven there, if that ends a span.
+    pub own: Option<Link>,
+    /// Whether the edge has taken a later frame that names it, and so covers all that the edge held beyond it.
+    pub is_covered: bool,
 }
 
 impl Proof {

@@ -1,6 +1,6 @@
 //! One stream, as one node knows it.
 
-pub(super) mod lineage;
+mod lineage;
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -21,13 +21,26 @@ use crate::span::{Span, SpanSet};
 use crate::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR};
 use crate::trailer::Tip;
 use crate::wire::StreamVouch;
-use lineage::Lineage;
+use crate::witness::Witness;
 
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
 const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 
 /// Past this many holes a frame that would make another is ignored, to be fetched again later.
 pub(super) const MAX_HOLES: usize = 1 << 16;
+
+#[derive(Default)]
+struct Lineage {
+    /// Where an earlier process's bookmark was resumed.
+    witness: Option<(Position, Witness)>,
+    /// The last junction could not be checked. An intake that is only behind soon names one that can.
+    is_in_doubt: bool,
+    /// The first and the last of an unbroken series of vouches that have left it so.
+    doubts: Option<(Time, Time)>,
+    has_forked: bool,
+    /// It has read on past a junction that it could not check.
+    needs_sweep: bool,
+}
 
 pub(crate) struct Stream {
     /// What has come, proven or not. Repair and catch-up fill its gaps. It shrinks when a frame proves false.

@@ -10,32 +10,10 @@ use super::Stream;
 use crate::fence::Fence;
 use crate::position::Position;
 use crate::span::Span;
-use crate::start::Witness;
 use crate::streams::Streams;
+use crate::streams::proof::Junction;
 use crate::timing::WORD_TRUSTED_FOR;
-use crate::trailer::{Link, Tip};
-
-/// A true frame whose position the edge holds already.
-pub(crate) struct Junction {
-    pub tip: Tip,
-    /// Of the frame that the edge has proven there, if that ends a span.
-    pub own: Option<Link>,
-    /// Whether the edge has taken a later frame that names it, and so covers all that the edge held beyond it.
-    pub is_covered: bool,
-}
-
-#[derive(Default)]
-pub(super) struct Lineage {
-    /// Where an earlier process's bookmark was resumed.
-    witness: Option<(Position, Witness)>,
-    /// The last junction could not be checked. An intake that is only behind soon names one that can.
-    is_in_doubt: bool,
-    /// The first and the last of an unbroken series of vouches that have left it so.
-    doubts: Option<(Time, Time)>,
-    has_forked: bool,
-    /// It has read on past a junction that it could not check.
-    needs_sweep: bool,
-}
+use crate::witness::Witness;
 
 impl Stream {
     pub(super) fn check_junctions(&mut self) {
