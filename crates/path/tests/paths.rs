@@ -10,6 +10,9 @@ use larkspur_types::Time;
 const FULL_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 const ONE_WAY: Duration = Duration::from_millis(20);
 
+/// What fits an IPv6 packet of 576 bytes.
+const LARGEST_WHOLE_BYTES: usize = 576 - 48 - TAG_BYTES;
+
 fn address(node: u16) -> SocketAddr {
     (Ipv6Addr::from_bits(u128::MAX), u16::MAX - node).into()
 }
@@ -101,14 +104,17 @@ impl Network {
 
 #[test]
 fn a_small_message_passes_untouched() {
-    assert_eq!(datagrams_of(1, &message(512)), [message(512)]);
-    assert_eq!(receive(&mut Paths::new(address(1), 2), &message(512)), Some(message(512)));
+    assert_eq!(datagrams_of(1, &message(LARGEST_WHOLE_BYTES)), [message(LARGEST_WHOLE_BYTES)]);
+    assert_eq!(
+        receive(&mut Paths::new(address(1), 2), &message(LARGEST_WHOLE_BYTES)),
+        Some(message(LARGEST_WHOLE_BYTES))
+    );
 }
 
 #[test]
 fn a_large_message_arrives_once_in_any_order_with_any_one_fragment_lost() {
     let mut random = Rng::with_seed(1);
-    for length in (513..1600).chain([MAX_MESSAGE_BYTES]) {
+    for length in (LARGEST_WHOLE_BYTES + 1..1600).chain([MAX_MESSAGE_BYTES]) {
         let mut fragments = datagrams_of(u64::MAX - 1, &message(length));
         fragments.pop();
         assert!(fragments.iter().all(|fragment| fragment.len() + TAG_BYTES + 48 <= 576));
