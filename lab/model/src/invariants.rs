@@ -41,9 +41,10 @@ pub fn relies_on_a_sweep(_: &Bounds, state: &State) -> bool {
 
 fn covered(state: &State) -> Frames {
     let is_covered = |bit: Frames, frame: Frame| {
-        // An earlier opening is of another branch, and no intake takes it in the frame's place.
-        let mut later = state.stream.among(!(bit - 1));
-        later.any(|(_, other)| other.is_opening() && other.covers(frame.seat, frame.position))
+        // No intake takes an earlier opening of another branch in the frame's place.
+        let mut others =
+            state.stream.iter().filter(|&(its_bit, it)| its_bit >= bit || it.branch == frame.branch);
+        others.any(|(_, other)| other.is_opening() && other.covers(frame.seat, frame.position))
     };
     state
         .stream

@@ -191,7 +191,6 @@ fn a_confirmation_before_the_sweep_is_saved_misses_a_frame() {
     assert_breaks(IN_EVERY_MAJORITY, Rule::SweepSavedFirst, Bounds::with_skips(3), actions.concat());
 }
 
-/// Seat 2 misses two restarts of seat 0, which then forgets them.
 /// Seat 0 goes back to its first backup, and goes on with one peer, which saves its sweep and one frame.
 fn go_on_beside(peer: usize, sweep: u16) -> Vec<Action> {
     let take_sweep = vec![Action::Receive { machine: peer, frame: sweep }];
