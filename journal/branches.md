@@ -35,5 +35,15 @@ Edges needed no name. They already follow the links back from each vouch, but st
 The model no longer assumes that a skip passes anything: each is of one epoch. It breaks without the branch, without the branch in the tag, and without the sweep.
 Edges are not in that model. `a_snapshot_whose_clock_goes_back_with_it_…` runs 32 cases on the real protocol: the same epoch or a lower one, the third intake back or not, the edge running or resumed, and the new history shorter, longer or 20 epochs on.
 
-**What remains.** A shield meets a child's demand by its proven positions. One that holds forgotten frames, and hears its child before any intake, can hand over a purged copy. This was found by reading, and has no test.
+**What remains.** A shield meets a child's demand by its proven positions. One that holds forgotten frames, and hears its child before any intake, can hand over a purged copy.
+The child then keeps it. `known_issue_a_shield_that_holds_forgotten_frames_…` shows the demand being met, in the same epoch and in a lower one. No small rule mends it:
+
+| Rule, by reading | Why not |
+|---|---|
+| Count positions only while the shield is confirmed | In the test its last lease lasts for 3.5 s after the purge is acknowledged |
+| Refuse a link that differs from the shield's own at that position | In a lower epoch the shield has no frame there, just as when the child's frame was written off |
+| Meet a demand only by its link | A child that is 1,024 frames behind, or has just resumed and knows no link, would go to the origin |
+
+The demand would have to name its branch, which edges do not know.
+
 If the third intake returns with more of the very same epoch, edges on the new branch empty their caches too.
