@@ -51,6 +51,29 @@ So small batches get five times the loss, and large ones three. These runs came 
 - **That a code beats a repeat for small frames.** A sum is as long as its longest batch, so one for each datagram costs about 30 bytes where a repeat costs 21. It is kept because it is the same mechanism, and mends two losses in a row.
 - **That streams with time to spare need no sums.** They cost 10 bytes a purge. Without them pulls rose sixfold, since the frames behind a lost one wait for it.
 
+## A full link looks like loss
+
+The first version collapsed on links that it overfilled: the overflow counted as loss, which brought more sums. Counting a scripted link of 100 kB/s by kind of message showed the push offering it 165 to 250 for good.
+Trains could not measure the link either, since they were lost in the same queue.
+
+| Change, one after another | Result |
+|---|---|
+| A child behind a deep queue claims no room | The push fell to 61 kB/s on a feeder with a backlog, of which a third was sums in the lulls of slow streams |
+| Loss behind a standing queue counts too, and without room a lull is four times as long | The scripted catch-ups on thin links passed |
+| Late frames and 30% loss mean a full link, whose capacity is what gets through. A site that is asked for too much keeps part of its link for its own asks | In `thin-city` the link was found after 0.12 s in place of 0.6 to 1.2. The city's p95 fell from 5 s to 0.2 s in some runs, and stayed at seconds in others |
+
+**Wrong guess.** I had a crowded link claim half of its capacity, to leave room for pulls. But without sums a tenth of all frames is pulled, and the link never drained.
+In `thin-city` (160 servers, 5 s), the slow city's p95 in ms:
+
+| Share of its capacity that a crowded link claims | Seed 0 | Seed 1 |
+|---|---|---|
+| A half | 1,952 | 1,155 |
+| Three quarters | 1,824 | 1,168 |
+| Seven eighths | 125, with p99.9 over 1 s | 1,360 |
+| **All** | No server misses | 502 |
+
+So a link that shrinks to twice the purges in a burst can still be slow for a second or two.
+
 ## The limit
 
 Two bare copies take about 42 bytes a purge: 16 of purges, 12 of tags and 14 of names and stamps. Feeds that lead to a far city send each frame alone. They are 31% of all, and cost half a datagram for each purge and city,

@@ -48,39 +48,32 @@ impl Rates {
     }
 }
 
-/// Lowers what a subscriber says of its link while datagrams queue on it. Parents would take its overflow for loss, and
-/// add sums. The link's measure may be too high, and behind a full queue there may be none.
+/// Has a subscriber claim no room at all while its link is overfull, since parents would take that for loss and add sums.
+///
+/// A known link with a short queue keeps its sums, which take less of it than pulls would.
 #[derive(Default)]
 pub struct Crowding {
-    queued_until: Time,
-    overfull_until: Time,
-    has_backlog: bool,
+    overflows_until: Time,
+    has_deep_queue_until: Time,
 }
 
 impl Crowding {
     /// Takes the link's standing queue and its loss, and whether catch-up needs a share of it.
     pub fn hear(&mut self, now: Time, queue: Duration, loss_percent: u8, has_backlog: bool) {
-        self.has_backlog = has_backlog;
-        if queue >= LATE_AFTER {
-            self.queued_until = now + CROWDED_FOR;
-            // By itself the delay may be a path that has grown.
-            if loss_percent >= OVERFLOW_PERCENT || has_backlog && queue >= LONGEST_QUEUE {
-                self.overfull_until = now + CROWDED_FOR;
-            }
+        // By itself the delay may be a path that has grown.
+        let overflows = queue >= LATE_AFTER && loss_percent >= OVERFLOW_PERCENT;
+        if overflows {
+            self.overflows_until = now + CROWDED_FOR;
         }
-    }
-
-    /// What was lost meanwhile has to be pulled, which needs room.
-    pub fn hear_overflow(&mut self, now: Time) {
-        self.overfull_until = self.overfull_until.max(now + 4 * LONGEST_QUEUE);
+        if queue >= LONGEST_QUEUE && (overflows || has_backlog) {
+            self.has_deep_queue_until = now + CROWDED_FOR;
+        }
     }
 
     pub fn left_for_the_push(&self, now: Time, link_bytes_per_s: Option<u32>) -> Option<u32> {
-        if now < self.overfull_until {
-            return Some(link_bytes_per_s.unwrap_or(0) / 2);
-        }
-        let quarters = if self.has_backlog { 2 } else { 4 - u32::from(now < self.queued_until) };
-        link_bytes_per_s.map(|link| link / 4 * quarters)
+        let has_none =
+            now < self.has_deep_queue_until || link_bytes_per_s.is_none() && now < self.overflows_until;
+        if has_none { Some(0) } else { link_bytes_per_s }
     }
 }
 

@@ -20,7 +20,7 @@ pub(crate) const LONGEST_REST: Duration = Duration::from_millis(28);
 pub(crate) const RATE_AVERAGED_OVER: Duration = Duration::from_millis(40);
 /// A stream that has brought nothing for this long has no rate.
 pub(crate) const RATE_KEPT_FOR: Duration = Duration::from_millis(250);
-/// A link that has had a standing queue is offered less for this long.
+/// A link that has been overfull gets no redundancy for this long.
 pub(crate) const CROWDED_FOR: Duration = Duration::from_secs(10);
 /// A link overflows if it has in two such periods in a row. A stall's backlog is read far sooner.
 pub(crate) const OVERFLOW_PERIOD: Duration = Duration::from_millis(16);

@@ -109,7 +109,6 @@ impl Multicast {
     pub fn follow_link(&mut self, now: Time, mut overlay: Option<&mut Overlay>) {
         if let Some((overlay, bytes_per_s)) = overlay.as_mut().zip(self.overflow.review(now)) {
             overlay.hear_overflow(now, bytes_per_s);
-            self.crowding.hear_overflow(now);
         }
         let overlay = overlay.as_deref();
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
