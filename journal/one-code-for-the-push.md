@@ -72,7 +72,7 @@ In `thin-city` (160 servers, 5 s), the slow city's p95 in ms:
 | Seven eighths | 125, with p99.9 over 1 s | 1,360 |
 | **All** | No server misses | 502 |
 
-So a link that shrinks to twice the purges in a burst can still be slow for a second or two.
+So a city whose link shrinks to twice the purges in a burst can still be slow for seconds. Its test passed with the earlier push, and is now expected to fail.
 
 ## The limit
 
