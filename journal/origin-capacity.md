@@ -1,5 +1,7 @@
 # Offering an origin what it can serve
 
+[A later entry](origin-kinds.md) replaces the blame, the use of latency and the long gaps for 4,000 edges. The figures here are from before it.
+
 **The problem.** When hits stop, every read needs the origin. `larkspur outage` was written first, and showed five edges offering 5.5 times what the origin
 served. With an origin that queues, good replies took 17 s, and with a silent one errors took 30 s. A shield helped little, since it passed on
 all that it could not share, and its children went round each refusal of its own.

@@ -1,5 +1,7 @@
 # Healthy origins were throttled
 
+This first fix was [replaced](../origin-kinds.md), which closed the cases that it left.
+
 **Found** by a model tester, on a real edge whose origin had room to spare. Release 0.4.0 gave no error in any of these. Each ran for 30 s.
 
 | Beside the sound readers | Their misses that got 503 | Now |
@@ -28,6 +30,6 @@ at 5 times. Such a site, with one edge and a limit for each second, still gets 3
 
 **What lost.** The better principle is to slow down only if that raises the share of successes. I compared rounds of 48 replies, and ended pacing when one that took three times as long had no more successes.
 With half of all requests failing at random, the sound ones that were lost in half an hour fell from 99% to 5% at 100 a second. They stayed above 96% at 2 and 10 a second, or with `Retry-After`.
-The pace falls so fast that the evidence never comes, and it must: each of 4,000 edges has about ten replies to act on. So `known_issue_an_origin_that_fails_a_third_…` stands until edges pool their evidence, or such fleets must have shields.
+The pace falls so fast that the evidence never comes, and it must: each of 4,000 edges has about ten replies to act on.
 
 **Tests.** `crates/throttle/tests/healthy.rs` lost 22 to 99.9% before the fix.

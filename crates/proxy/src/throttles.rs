@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use http::header::{DATE, RETRY_AFTER};
+use http::header::{DATE, RETRY_AFTER, USER_AGENT};
 use http::uri::Authority;
 use larkspur_gate::Fetch;
 use larkspur_runtime::Clock;
@@ -111,6 +111,7 @@ impl Throttles {
                 .hasher
                 .hash_one((read.url.host().as_str(), read.origin_uri.path().split('/').nth(1))),
             reader: self.hasher.hash_one(read.headers.get(&fields::X_FORWARDED_FOR)),
+            user_agent: self.hasher.hash_one(read.headers.get(USER_AGENT)),
         }
     }
 }

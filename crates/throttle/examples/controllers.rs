@@ -80,8 +80,9 @@ fn main() {
         "Origin, edges, demand, controller | offered and served in seconds 2-5 | 5-10 | 10-20 | 20-40 | 40-60 | recovery, s"
     );
     for origin in [Refuses, Limits, Queues, Down, Silent, Slow, Uneven, Flaky] {
-        for (edges, demand) in [(1, 3000.0), (5, 3000.0), (100, 3000.0), (4000, 3000.0), (4000, 30_000.0)] {
-            let fleet = Fleet { edges, demand, addresses: u64::MAX, origin, trouble_s: TROUBLE_S };
+        for (edges, demand) in [(1, 3000.0), (5, 3000.0), (100, 3000.0), (4000, 3000.0)] {
+            let fleet =
+                Fleet { edges, demand, addresses: u64::MAX, is_zipf: false, origin, trouble_s: TROUBLE_S };
             row::<Throttle<()>>("pace", fleet, seed);
             row::<Window>("window", fleet, seed);
             row::<Ratio>("ratio", fleet, seed);

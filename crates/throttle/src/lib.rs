@@ -1,10 +1,9 @@
 //! Keeps one edge from offering one origin much more than it can serve, by nothing but that origin's replies. Requests
 //! over the limit wait briefly, and those with the most readers go first. This crate has no clock or IO.
 //!
-//! `docs/origins.md` says what users see, and `journal/origin-capacity.md` what else was tried.
+//! `docs/origins.md` says what users see, and `journal/origin-kinds.md` what else was tried.
 
-mod backlog;
-mod limits;
+mod kinds;
 mod pace;
 mod silence;
 
@@ -13,9 +12,8 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use self::limits::Limits;
-pub use self::limits::Traits;
-use self::pace::Pace;
+use self::kinds::Kinds;
+pub use self::kinds::Traits;
 pub use self::silence::LEAST_PATIENCE;
 use self::silence::Silence;
 
@@ -25,8 +23,6 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 /// Beyond this many, those with the fewest readers are refused at the next poll.
 const MOST_WAITING: usize = 1024;
-/// One request in this many goes whatever the gap. So the more readers an edge has, the sooner it finds a recovery.
-const MOST_HELD_BACK: usize = 250;
 
 /// Leave to send one request now. Give it back with the outcome.
 #[derive(Clone, Copy, Debug)]
@@ -55,16 +51,14 @@ struct Queued<R> {
 
 /// `R` stands for a request that waits.
 pub struct Throttle<R> {
-    limits: Limits,
+    kinds: Kinds,
     silence: Silence,
     queue: Vec<Queued<R>>,
-    /// Since the last turn.
-    held_back: usize,
 }
 
 impl<R> Default for Throttle<R> {
     fn default() -> Self {
-        Self { limits: Limits::default(), silence: Silence::default(), queue: Vec::new(), held_back: 0 }
+        Self { kinds: Kinds::default(), silence: Silence::default(), queue: Vec::new() }
     }
 }
 
@@ -75,7 +69,6 @@ impl<R> Throttle<R> {
     }
 
     pub fn enqueue(&mut self, now: Time, traits: Traits, request: R) {
-        self.held_back += 1;
         self.queue.push(Queued { request, traits, deadline: now + LONGEST_WAIT });
     }
 
@@ -106,15 +99,14 @@ impl<R> Throttle<R> {
             self.silence.heard(now);
         }
         match feedback {
-            Feedback::TimedOut if self.limits.is_outdated(sent) => {}
             Feedback::TimedOut => {
-                self.limits.refused(now, traits, Duration::ZERO);
+                self.kinds.refused(now, traits, Duration::ZERO);
                 self.silence.timed_out(sent);
             }
-            Feedback::Failed { retry_after } => self.limits.refused(now, traits, retry_after),
-            Feedback::Broken => self.limits.broken(now, traits),
+            Feedback::Failed { retry_after } => self.kinds.refused(now, traits, retry_after),
+            Feedback::Broken => self.kinds.broken(now, traits),
             Feedback::Served => {
-                self.limits.served(now, sent, traits);
+                self.kinds.served(now, sent, traits);
                 self.silence.served(now, now - sent);
             }
         }
@@ -127,16 +119,12 @@ impl<R> Throttle<R> {
     }
 
     fn next_turn(&self, now: Time, traits: Traits) -> Time {
-        if self.held_back >= MOST_HELD_BACK {
-            return self.limits.latest(traits, Pace::paused_until);
-        }
-        self.limits.latest(traits, Pace::next_turn).max(self.silence.next_turn(now))
+        self.kinds.next_turn(now, traits).max(self.silence.next_turn(now, traits))
     }
 
     fn take_turn(&mut self, now: Time, traits: Traits) -> Turn {
-        self.held_back = 0;
-        self.limits.take_turn(now, traits);
-        self.silence.sent(now, traits.page);
+        self.kinds.take_turn(now, traits);
+        self.silence.sent(now, traits);
         Turn { traits, sent: now }
     }
 }

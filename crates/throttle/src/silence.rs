@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::pace::probe_gap;
+use crate::Traits;
 
 /// No origin counts as silent sooner.
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
@@ -12,6 +12,7 @@ pub const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 /// Fewer may just be slow, such as the images of one page.
 const PAGES: usize = 64;
+const LONGEST_PROBE_GAP: Duration = Duration::from_secs(8);
 /// In this time a slow reply is half forgotten.
 const HALF_LIFE: Duration = Duration::from_secs(60);
 
@@ -19,6 +20,8 @@ const HALF_LIFE: Duration = Duration::from_secs(60);
 pub struct Silence {
     /// The first few pages asked for since the origin last said anything, and when.
     unanswered: Vec<(u64, Time)>,
+    /// The first few values of each trait since then.
+    tried: [Vec<u64>; Traits::COUNT],
     has_timed_out: bool,
     /// When the last silence ended. What was sent before may be lost for good.
     ended: Time,
@@ -28,7 +31,13 @@ pub struct Silence {
 }
 
 impl Silence {
-    pub fn sent(&mut self, now: Time, page: u64) {
+    pub fn sent(&mut self, now: Time, traits: Traits) {
+        for (place, value) in traits.all() {
+            if self.is_untried((place, value)) {
+                self.tried[place].push(value);
+            }
+        }
+        let page = traits.page;
         self.last_sent = now;
         if self.unanswered.len() < PAGES && self.unanswered.iter().all(|&(other, _)| other != page) {
             self.unanswered.push((page, now));
@@ -40,6 +49,7 @@ impl Silence {
             self.ended = now;
         }
         self.unanswered.clear();
+        self.tried.iter_mut().for_each(Vec::clear);
         self.has_timed_out = false;
     }
 
@@ -69,10 +79,16 @@ impl Silence {
         self.has_timed_out || self.unanswered.get(PAGES - 1).is_some_and(|&(_, sent)| now - sent >= patience)
     }
 
-    /// A silent origin gets only probes, ever fewer. One page that hangs holds up no other.
-    pub fn next_turn(&self, now: Time) -> Time {
-        match self.unanswered.get(PAGES - 1).filter(|_| self.is_silent(now)) {
-            Some(&(_, since)) => self.last_sent + probe_gap(self.last_sent - since),
+    fn is_untried(&self, (place, value): (usize, u64)) -> bool {
+        self.tried[place].len() < PAGES && !self.tried[place].contains(&value)
+    }
+
+    /// A silent origin gets only probes, and is found again in a quarter of the time that it was away. A few sections
+    /// or readers whose requests hang say nothing of the others, which go at once.
+    pub fn next_turn(&self, now: Time, traits: Traits) -> Time {
+        let is_held = self.is_silent(now) && !traits.all().into_iter().any(|key| self.is_untried(key));
+        match self.unanswered.get(PAGES - 1).filter(|_| is_held) {
+            Some(&(_, since)) => self.last_sent + LONGEST_PROBE_GAP.min((self.last_sent - since) / 4),
             None => Time::ZERO,
         }
     }

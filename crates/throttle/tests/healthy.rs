@@ -14,26 +14,41 @@ const LIMITED: Feedback = Feedback::Failed { retry_after: Duration::from_secs(60
 struct Request {
     traits: Traits,
     reply: Feedback,
+    came_s: f64,
+    takes_s: f64,
 }
 
-/// The share of sound requests that the edge refuses in half an hour. `change` may make a sound one fail.
-fn lost(rate: f64, change: impl Fn(&mut Request, &mut Rng)) -> f64 {
-    let (mut throttle, mut rng, mut in_flight) = (Throttle::default(), Rng::new(), BTreeMap::new());
+const QUICK_S: f64 = 0.05;
+
+impl Request {
+    fn is_sound(&self) -> bool {
+        self.reply == Feedback::Served && self.takes_s <= QUICK_S
+    }
+}
+
+/// The share of sound requests that a new edge refuses in so many seconds. `change` may make a sound one fail.
+fn lost(rate: f64, seconds: u32, seed: u64, change: impl Fn(&mut Request, &mut Rng)) -> f64 {
+    let (mut throttle, mut rng, mut in_flight) = (Throttle::default(), Rng::with_seed(seed), BTreeMap::new());
     let (start, mut next_s, mut sound, mut lost) = (Time::from_nanos(1 << 40), 0.0, 0.0, 0.0);
-    for tick in 0..180_000 {
+    for tick in 0..100 * seconds {
         let now = start + POLL_INTERVAL * tick;
         while next_s < (now - start).as_secs_f64() {
             next_s -= (1.0 - rng.f64()).ln() / rate;
-            let traits =
-                Traits { page: rng.u64(..), path: rng.u64(..), section: rng.u64(..8), reader: rng.u64(..) };
-            let mut request = Request { traits, reply: Feedback::Served };
+            let traits = Traits {
+                page: rng.u64(..),
+                path: rng.u64(..),
+                section: rng.u64(..8),
+                reader: rng.u64(..),
+                user_agent: 0,
+            };
+            let mut request = Request { traits, reply: Feedback::Served, came_s: next_s, takes_s: QUICK_S };
             change(&mut request, &mut rng);
-            sound += f64::from(request.reply == Feedback::Served);
+            sound += f64::from(request.is_sound());
             throttle.enqueue(now, request.traits, request);
         }
         for (request, turn) in throttle.poll(now, |_| 1) {
-            let due = now + Duration::from_millis(50);
-            lost += f64::from(turn.is_none() && request.reply == Feedback::Served);
+            let due = now + Duration::from_secs_f64(request.takes_s);
+            lost += f64::from(turn.is_none() && request.is_sound());
             in_flight.extend(turn.map(|turn| ((due, rng.u64(..)), (turn, request.reply))));
         }
         while let Some(due) = in_flight.first_entry().filter(|first| first.key().0 <= now) {
@@ -45,59 +60,145 @@ fn lost(rate: f64, change: impl Fn(&mut Request, &mut Rng)) -> f64 {
 }
 
 #[track_caller]
-fn assert_loses_at_most(most: f64, change: impl Fn(&mut Request, &mut Rng)) {
-    for rate in [2.0, 10.0, 100.0] {
-        let lost = lost(rate, &change);
-        assert!(lost <= most, "sound requests are refused: {lost} of {rate} a second");
+fn assert_loses_at_most(most: f64, seconds: u32, change: impl Fn(&mut Request, &mut Rng)) {
+    for (seed, rate) in (1..).zip([2.0, 10.0, 100.0].repeat(3)) {
+        let lost = lost(rate, seconds, seed, &change);
+        assert!(lost <= most, "sound requests are refused: {lost} of {rate} a second, with seed {seed}");
     }
 }
 
-/// The first refusals of several look like overload, and a quiet edge takes a minute or so to learn better.
+/// Three requests in four come from so many addresses, with the same `User-Agent` as everyone else.
+fn crawl(request: &mut Request, rng: &mut Rng, addresses: u64, reply: Feedback) {
+    if rng.u8(..4) > 0 {
+        (request.traits.reader, request.reply) = (rng.u64(..addresses), reply);
+    }
+}
+
+fn kill_sections(request: &mut Request, dead: u64) {
+    if request.traits.section < dead {
+        request.reply = FAILED;
+    }
+}
+
 #[test]
-fn a_few_crawlers_that_are_refused_do_not_lock_other_readers_out() {
-    for (crawlers, most) in [(1, 0.0), (2, 0.0), (5, 0.15)] {
-        for reply in [FAILED, LIMITED] {
-            assert_loses_at_most(most, |request, rng| {
-                request.traits.section = 0;
-                if rng.u8(..4) > 0 {
-                    (request.traits.reader, request.reply) = (100 + rng.u64(..crawlers), reply);
-                }
+fn a_few_crawlers_that_are_refused_cost_other_readers_nothing() {
+    for crawlers in [1, 2, 5] {
+        for (sections, reply) in [(1, FAILED), (1, LIMITED), (8, LIMITED)] {
+            assert_loses_at_most(0.0, 120, |request, rng| {
+                request.traits.section %= sections;
+                crawl(request, rng, crawlers, reply);
             });
         }
     }
 }
 
 #[test]
-fn dead_paths_with_ever_new_queries_cost_other_pages_nothing() {
-    for readers in [1, 20, u64::MAX / 2] {
-        assert_loses_at_most(0.001, |request, rng| {
-            request.traits.reader = 100 + rng.u64(..readers);
-            if rng.bool() {
-                (request.traits.path, request.reply) = (rng.u64(1..=2) << 32, FAILED);
-            }
-        });
-    }
-}
-
-#[test]
-#[should_panic(expected = "sound requests are refused")]
-fn known_issue_an_origin_that_fails_a_third_of_all_requests_at_any_load_is_throttled() {
-    assert_loses_at_most(0.1, |request, rng| {
-        if rng.u8(..3) == 0 {
-            request.reply = FAILED;
+fn nor_do_any_number_that_name_themselves() {
+    assert_loses_at_most(0.0, 120, |request, rng| {
+        if rng.u8(..4) > 0 {
+            (request.traits.user_agent, request.reply) = (rng.u64(1..=3), LIMITED);
         }
     });
 }
 
 #[test]
-#[should_panic(expected = "sound requests are refused")]
-fn known_issue_two_dead_sections_throttle_the_others() {
-    // Now and then chance has one of them stand out.
-    for _ in 0..10 {
-        assert_loses_at_most(0.1, |request, _| {
-            if request.traits.section < 2 {
-                request.reply = FAILED;
+fn crawlers_that_are_served_now_and_then_cost_other_readers_nothing() {
+    for served in [0.1, 0.3] {
+        assert_loses_at_most(0.0, 120, |request, rng| {
+            crawl(request, rng, 2, LIMITED);
+            if request.reply == LIMITED && rng.f64() < served {
+                (request.reply, request.takes_s) = (Feedback::Served, 1.1 * QUICK_S);
             }
         });
     }
+}
+
+#[test]
+fn dead_paths_with_ever_new_queries_cost_other_pages_nothing() {
+    for readers in [1, 20, u64::MAX] {
+        assert_loses_at_most(0.0, 120, |request, rng| {
+            request.traits.reader = rng.u64(..readers);
+            if rng.bool() {
+                (request.traits.path, request.reply) = (rng.u64(..2), FAILED);
+            }
+        });
+    }
+}
+
+#[test]
+fn dead_sections_cost_the_others_nothing() {
+    for dead in [1, 2, 4] {
+        assert_loses_at_most(0.0, 120, |request, _| kill_sections(request, dead));
+    }
+}
+
+#[test]
+fn nor_do_dead_sections_and_crawlers_together() {
+    assert_loses_at_most(0.0, 120, |request, rng| {
+        kill_sections(request, 2);
+        crawl(request, rng, 2, LIMITED);
+    });
+}
+
+#[test]
+fn sections_that_hang_cost_the_others_nothing() {
+    assert_loses_at_most(0.0, 120, |request, rng| {
+        if rng.u8(..20) > 0 {
+            (request.traits.section, request.reply, request.takes_s) =
+                (rng.u64(8..10), Feedback::TimedOut, 30.0);
+        }
+    });
+}
+
+#[test]
+fn images_that_are_made_in_turn_cost_other_pages_nothing() {
+    assert_loses_at_most(0.0, 120, |request, _| {
+        if request.traits.section < 4 {
+            (request.traits.section, request.takes_s) = (0, 0.1 + request.came_s % 10.0 * 2.0);
+        }
+    });
+}
+
+#[test]
+fn an_origin_that_succeeds_gets_every_request_however_its_latency_rises() {
+    for (spacing_ms, rise_ms) in [(1, 5), (20, 5), (20, 100), (200, 100), (200, 1000)] {
+        let (mut throttle, mut in_flight) = (Throttle::<()>::default(), BTreeMap::new());
+        for page in 0..5000 {
+            let now = Time::from_nanos(1 << 40) + Duration::from_millis(page * spacing_ms);
+            while let Some(due) = in_flight.first_entry().filter(|first| *first.key() <= now) {
+                throttle.settle(now, due.remove(), Feedback::Served);
+            }
+            let turn =
+                throttle.try_send(now, Traits { page, path: page, section: 0, reader: 0, user_agent: 0 });
+            in_flight.insert(now + Duration::from_millis(page * rise_ms), turn.expect("it is sent at once"));
+        }
+    }
+}
+
+#[test]
+fn an_overloaded_section_costs_the_others_nothing() {
+    assert_loses_at_most(0.0, 120, |request, rng| {
+        if rng.u8(..4) > 0 {
+            let reply = if rng.u8(..5) == 0 { Feedback::Served } else { FAILED };
+            (request.traits.section, request.reply, request.takes_s) = (8, reply, 0.5);
+        }
+    });
+}
+
+/// Crawlers with ever new addresses and a browser's `User-Agent` look the same.
+fn fail_at_random(share: f64) -> impl Fn(&mut Request, &mut Rng) {
+    move |request, rng| request.reply = if rng.f64() < share { FAILED } else { Feedback::Served }
+}
+
+#[test]
+fn an_origin_that_fails_at_random_whatever_its_load_is_paced_only_for_a_test() {
+    for (share, most) in [(0.1, 0.0), (0.2, 0.05), (0.33, 0.1), (0.5, 0.1), (0.75, 0.25)] {
+        assert_loses_at_most(most, 1800, fail_at_random(share));
+    }
+}
+
+#[test]
+#[should_panic(expected = "sound requests are refused")]
+fn known_issue_failures_that_no_trait_explains_cost_sound_requests_during_the_test() {
+    assert_loses_at_most(0.0, 120, fail_at_random(0.5));
 }

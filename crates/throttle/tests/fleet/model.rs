@@ -74,6 +74,8 @@ pub struct Fleet {
     pub demand: f64,
     /// How many addresses the readers have.
     pub addresses: u64,
+    /// Whether pages are drawn from 20,000 by Zipf's law. Otherwise each is new.
+    pub is_zipf: bool,
     pub origin: Origin,
     pub trouble_s: usize,
 }
@@ -153,11 +155,13 @@ impl Fleet {
                 Event::Read => {
                     second.wanted += 1.0;
                     after(-(1.0 - rng.f64()).ln() / self.demand, Event::Read);
+                    let page = if self.is_zipf { 20_000f64.powf(rng.f64()) as u64 } else { rng.u64(..) };
                     let traits = Traits {
-                        page: rng.u64(..),
-                        path: rng.u64(..),
-                        section: rng.u64(..8),
+                        page,
+                        path: page,
+                        section: page % 8,
                         reader: !rng.u64(..self.addresses),
+                        user_agent: rng.u64(..).trailing_zeros().into(),
                     };
                     let edge = rng.usize(..self.edges);
                     let is_polled = edges[edge].0.has_waiting();

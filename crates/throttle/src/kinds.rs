@@ -1,0 +1,173 @@
+//! Sorts requests into kinds, by which of their traits have lately failed.
+//!
+//! Each request is of exactly one kind, and a kind's pace hears only of its own replies. No pace spans kinds, so one
+//! kind's failures cannot slow another or use up its turns. Overload fails every kind, and each then slows by itself.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use larkspur_types::Time;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::pace::Pace;
+
+/// A failure puts its traits in doubt for this long.
+const DOUBT_TIME: Duration = Duration::from_secs(60);
+/// A trait is dead once so many requests in a row have failed, and only others were served for this long.
+const DEAD_STREAK: u8 = 3;
+const DEAD_TIME: Duration = Duration::from_secs(10);
+/// At least so many traits and paces are remembered, and at most twice as many.
+const KEPT: usize = 1024;
+/// `Retry-After` holds once nothing has been served for this long. To obey it sooner would leave a busy origin idle.
+const RETRY_AFTER_DELAY: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(25);
+/// Readers of a broken page share a request this often, however quickly it fails.
+const BROKEN_PAGE_GAP: Duration = Duration::from_millis(50);
+
+/// Hashes of what an origin may refuse a request for, other than its load.
+#[derive(Clone, Copy, Debug)]
+pub struct Traits {
+    pub page: u64,
+    /// The page without its query.
+    pub path: u64,
+    /// The first segment of the path, which may have a backend of its own.
+    pub section: u64,
+    /// The reader's address.
+    pub reader: u64,
+    pub user_agent: u64,
+}
+
+impl Traits {
+    pub(crate) const COUNT: usize = 5;
+
+    /// Each with its place, so that equal values of two traits differ.
+    pub(crate) fn all(self) -> [(usize, u64); Self::COUNT] {
+        [(0, self.reader), (1, self.user_agent), (2, self.section), (3, self.path), (4, self.page)]
+    }
+}
+
+#[derive(Default)]
+struct Outcomes {
+    last_success: Option<Time>,
+    last_failure: Time,
+    streak: u8,
+}
+
+#[derive(Hash)]
+enum Health {
+    Sound,
+    /// Overload puts many traits in doubt, so those share a kind.
+    InDoubt,
+    /// Each dead trait makes a kind of its own.
+    Dead(u64),
+}
+
+#[derive(Default)]
+pub struct Kinds {
+    outcomes: Recent<(usize, u64), Outcomes>,
+    paces: Recent<u64, Pace>,
+    /// Until when `Retry-After` holds, for requests with exactly these dead traits.
+    pauses: Recent<[Option<u64>; Traits::COUNT], Time>,
+    /// When each broken page may next be asked for.
+    broken: Recent<u64, Time>,
+    last_success: Time,
+}
+
+impl Kinds {
+    pub fn next_turn(&self, now: Time, traits: Traits) -> Time {
+        let turn = self.paces.get(self.kind(now, traits)).map_or(Time::ZERO, Pace::next_turn);
+        let waits = [self.broken.get(traits.page), self.pauses.get(self.dead(now, traits))];
+        waits.into_iter().flatten().copied().fold(turn, Time::max)
+    }
+
+    pub fn take_turn(&mut self, now: Time, traits: Traits) {
+        self.pace(now, traits).take_turn(now);
+        if self.broken.get(traits.page).is_some() {
+            *self.broken.entry(traits.page) = now + BROKEN_PAGE_GAP;
+        }
+    }
+
+    pub fn served(&mut self, now: Time, sent: Time, traits: Traits) {
+        self.pace(now, traits).served(now, sent);
+        self.last_success = now;
+        self.broken.remove(traits.page);
+        for key in traits.all() {
+            let outcomes = self.outcomes.entry(key);
+            (outcomes.last_success, outcomes.streak) = (Some(now), 0);
+        }
+    }
+
+    /// The request's kind is taken as it is now, so a burst from a new crawler counts only once against others.
+    pub fn refused(&mut self, now: Time, traits: Traits, retry_after: Duration) {
+        self.pace(now, traits).refused(now);
+        for key in traits.all() {
+            let outcomes = self.outcomes.entry(key);
+            (outcomes.last_failure, outcomes.streak) = (now, outcomes.streak.saturating_add(1));
+        }
+        // `Retry-After` may be meant for this reader alone, so it never holds for another.
+        if let dead @ [Some(_reader), ..] = self.dead(now, traits)
+            && !retry_after.is_zero()
+            && now - self.last_success > RETRY_AFTER_DELAY
+        {
+            *self.pauses.entry(dead) = now + retry_after.min(LONGEST_PAUSE);
+        }
+    }
+
+    pub fn broken(&mut self, now: Time, traits: Traits) {
+        if self.broken.get(traits.page).is_none() {
+            *self.broken.entry(traits.page) = now + BROKEN_PAGE_GAP;
+        }
+    }
+
+    fn health(&self, now: Time, traits: Traits) -> [Health; Traits::COUNT] {
+        traits.all().map(|key| match self.outcomes.get(key) {
+            Some(it)
+                if it.streak >= DEAD_STREAK
+                    && it.last_success.is_none_or(|time| self.last_success - time > DEAD_TIME) =>
+            {
+                Health::Dead(key.1)
+            }
+            Some(it) if now - it.last_failure < DOUBT_TIME => Health::InDoubt,
+            _ => Health::Sound,
+        })
+    }
+
+    fn dead(&self, now: Time, traits: Traits) -> [Option<u64>; Traits::COUNT] {
+        self.health(now, traits)
+            .map(|health| if let Health::Dead(value) = health { Some(value) } else { None })
+    }
+
+    fn kind(&self, now: Time, traits: Traits) -> u64 {
+        FxBuildHasher.hash_one(self.health(now, traits))
+    }
+
+    fn pace(&mut self, now: Time, traits: Traits) -> &mut Pace {
+        self.paces.entry(self.kind(now, traits))
+    }
+}
+
+/// A map that forgets the entries that were changed longest ago. No key is in both halves.
+#[derive(Default)]
+struct Recent<K, V> {
+    newer: FxHashMap<K, V>,
+    older: FxHashMap<K, V>,
+}
+
+impl<K: Copy + Eq + std::hash::Hash, V: Default> Recent<K, V> {
+    fn get(&self, key: K) -> Option<&V> {
+        self.newer.get(&key).or_else(|| self.older.get(&key))
+    }
+
+    fn entry(&mut self, key: K) -> &mut V {
+        if self.newer.len() == KEPT && !self.newer.contains_key(&key) {
+            let kept = self.older.remove_entry(&key);
+            self.older = std::mem::replace(&mut self.newer, kept.into_iter().collect());
+        }
+        self.newer.entry(key).or_insert_with(|| self.older.remove(&key).unwrap_or_default())
+    }
+
+    fn remove(&mut self, key: K) {
+        self.newer.remove(&key);
+        self.older.remove(&key);
+    }
+}
