@@ -65,7 +65,7 @@ In 2 s of `stalls` on 300 servers:
 | | Before | First build | After |
 |---|---|---|---|
 | `cable-cut`: servers that miss; p95 | 48; 138.6 | 0; 128.2 | 0; 126.3, in 10 s and seed 6 |
-| `thin-cities`: servers that miss | 42 | 3 | 11, all in Frankfurt, by p99.9. Before the last table's steps, 6 in India, by p95 |
+| `thin-cities`: servers that miss | 42 | 3 | 11, and none in seed 9 |
 | `lossy`: acknowledgement, p50 / p95 | 110.5 / 170.9 | 100.0 / 167.4 | 93.3 / 152.0, on 600 servers |
 | `lossy`, 600 servers: p95 / p99.9 / last server | 119.1 / 139.8 / 141.8, at 7ca5a55e | | 119.2 / 140.2 / 146.4 |
 | `burst`: the busiest sender, Mbit/s | 55 | 116 | 96, in seed 3 |
