@@ -84,7 +84,7 @@ fn kill_sections(request: &mut Request, dead: u64) {
 fn a_few_crawlers_that_are_refused_cost_other_readers_nothing() {
     for crawlers in [1, 2, 5] {
         for (sections, reply) in [(1, FAILED), (1, LIMITED), (8, LIMITED)] {
-            assert_loses_at_most(0.0, 120, |request, rng| {
+            assert_loses_at_most(0.0, 1800, |request, rng| {
                 request.traits.section %= sections;
                 crawl(request, rng, crawlers, reply);
             });
@@ -116,7 +116,7 @@ fn crawlers_that_are_served_now_and_then_cost_other_readers_nothing() {
 #[test]
 fn dead_paths_with_ever_new_queries_cost_other_pages_nothing() {
     for readers in [1, 20, u64::MAX] {
-        assert_loses_at_most(0.0, 120, |request, rng| {
+        assert_loses_at_most(0.0, 1800, |request, rng| {
             request.traits.reader = rng.u64(..readers);
             if rng.bool() {
                 (request.traits.path, request.reply) = (rng.u64(..2), FAILED);

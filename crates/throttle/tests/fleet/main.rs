@@ -91,3 +91,28 @@ fn an_origin_that_is_slow_or_fails_now_and_then_is_not_throttled() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "it is found late")]
+fn known_issue_an_origin_that_was_down_is_not_always_found_within_three_seconds() {
+    for seed in 1..=10 {
+        let fleet = Fleet { is_zipf: false, ..popular(Origin::Down, u64::MAX, 60) };
+        let time = fleet.run::<Throttle<()>>(seed).recovery_s(60);
+        assert!(time.is_some_and(|time| time <= 3), "it is found late: {time:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "offered")]
+fn known_issue_four_thousand_quiet_edges_send_an_origin_that_is_down_more_than_probes() {
+    assert!(run(4000, Origin::Down, 60).mean(40..60).offered < 520.0);
+}
+
+#[test]
+fn four_thousand_edges_soon_find_an_origin_again() {
+    for (origin, trouble_s, within_s) in
+        [(Origin::Down, 60, 12), (Origin::Refuses, 120, 30), (Origin::Limits, 120, 30)]
+    {
+        assert_recovers(&run(4000, origin, trouble_s), trouble_s, within_s);
+    }
+}
