@@ -178,13 +178,19 @@ impl Overlay {
         let (mut turns, intakes) = (Vec::new(), self.peers.intake_addresses());
         let routeless = self.other_intakes().filter(|&intake| self.parents(intake).is_empty());
         let unreached = Vec::from_iter(routeless.map(|intake| self.intake_address(intake)));
+        // No parent would tell a feeder that began in a split of the heal.
+        let has_former = |intake: u8| self.choices[usize::from(intake)][0].former.is_some();
+        let unfed =
+            self.other_intakes().filter(|&intake| self.parents(intake).is_empty() && !has_former(intake));
+        let sought = Vec::from_iter(unfed.map(|intake| self.intake_address(intake)));
         for (&address, peer) in &mut self.peers.all {
             let (is_known, is_parent) = (peer.known_profile(now).is_some(), peer.is_parent());
             let (is_intake, is_pushing) = (intakes.contains(&address), now - peer.pushed <= round);
             // Intakes send their reports round a peer that does not answer, and so must know at once.
             let is_watched = peer.news_since.is_some() && (is_known || is_pushing)
                 || is_parent && !(is_pushing && peer.contact.is_measured())
-                || is_intake && self.own_stream.is_some();
+                || is_intake && self.own_stream.is_some()
+                || sought.contains(&address);
             let is_being_left = peer.news_since.is_some() && peer.subscription.is_some();
             let cadence = if is_watched && self.asks_sent.is_ready(now) {
                 Cadence { interval: round, retry: WIDE_RETRY }
