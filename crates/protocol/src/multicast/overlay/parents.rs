@@ -15,6 +15,7 @@ use larkspur_types::Time;
 use super::Overlay;
 use super::peers::Peer;
 use super::routes::{Choice, Offer, Seeker, weight};
+use crate::backpressure::LEAST_CAPACITY;
 use crate::config::Tuning;
 use crate::context::Context;
 use crate::event::{Event, RouteCause};
@@ -129,6 +130,11 @@ impl Overlay {
             let roots: f32 = self.peak_purges_per_s.iter().map(root).sum();
             link as f32 * PUSH_SHARE / (roots * root(&self.peak_purges_per_s[usize::from(stream)]))
         });
+        // Where no link is ample, fewer places would only make chains. Back-pressure cuts a flood to fit instead.
+        let is_flood = self.peak_purges_per_s.iter().sum::<f32>() > LEAST_CAPACITY as f32;
+        let mut profiles = self.peers.all.values().filter_map(|peer| peer.profile.as_ref());
+        let is_cut = is_flood && profiles.all(|it| it.link_bytes_per_s.is_some());
+        let affordable = if is_cut { 2.0 * affordable } else { affordable };
         ((8.0 * affordable) as u16).min(8 * ways * u16::from(self.fan_out)).max(1)
     }
 
