@@ -1,6 +1,8 @@
 //! Intakes that lose power or their disks. Oceania is often cut off meanwhile: it keeps its old copies,
 //! so an acknowledged purge that the intakes lost would show there.
 
+use larkspur_scenario::Served;
+
 use crate::trial::Trial;
 
 const THREE: [&str; 3] = ["washington", "frankfurt", "tokyo"];
@@ -188,8 +190,31 @@ fn four_of_seven_serve_again_once_three_of_them_have_restarted() {
     assert_eq!(run.hits(40.0..75.0, &["all"]).report.last_resorts, 0);
 }
 
+/// They are agents with empty caches. A built-in edge that starts in a split answers 503, and so has no copies to keep.
 #[test]
 fn edges_that_start_in_a_split_keep_their_copies() {
+    let trial = Trial::lasting(35).agents().cut_off(2.0..28.0, &["eu"]);
+    let run = trial.fault("wipe", 13.0..14.0, "where = 'eu', role = 'edge'").run();
+    run.recovers().passes(&["kept"]).revalidates(20.0..28.0, &["eu"]).hits(30.0..35.0, &["eu"]);
+}
+
+#[test]
+fn built_in_edges_that_start_in_a_split_fetch_each_page_once_after_it() {
     let trial = Trial::lasting(35).cut_off(2.0..28.0, &["eu"]);
-    trial.fault("kill", 13.0..14.0, "where = 'eu', role = 'edge'").run().recovers().hits(30.0..35.0, &["eu"]);
+    let run = trial.fault("kill", 13.0..14.0, "where = 'eu', role = 'edge'").run();
+    let europe = run.recovers().plan.world.select("eu").unwrap();
+    let mut fetched = std::collections::HashSet::new();
+    let reads = run
+        .outcome
+        .record
+        .reads
+        .iter()
+        .filter(|read| read.started_us >= 14_000_000 && europe.contains(&read.server));
+    for read in reads.filter(|read| run.plan.readers.objects[read.object].path.contains("bystander")) {
+        match read.reply.map(|reply| reply.served) {
+            Some(Served::Fetched) => assert!(fetched.insert((read.server, read.object)), "{read:?}"),
+            served => assert!(served == Some(Served::Hit) || read.started_us < 30_000_000, "{read:?}"),
+        }
+    }
+    assert!(!fetched.is_empty());
 }
