@@ -132,7 +132,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [revalidation](revalidation.md) | Judge hard purges by the fetch of the body, not by the last 304. | |
 | [sharing-pages](sharing-pages.md) | Parse caching headers strictly, and give guessed lifetimes only to guests. | |
 | [origins](origins.md) | Readers who wait on a failing origin share one more try. | **Partly**, by [origin-capacity](origin-capacity.md): gathering after a failure. |
-| [origin-capacity](origin-capacity.md) | Pace each origin by its own replies, and send the pages with the most readers first. | |
+| [origin-capacity](origin-capacity.md) | Pace each origin by its own replies, and send the pages with the most readers first. | **Partly**, by [origin-kinds](origin-kinds.md). |
+| [origin-kinds](origin-kinds.md) | Pace each kind of request by its own failures, so that healthy pages lose nothing. | |
 
 ## Varnish, nginx and shields
 
@@ -204,6 +205,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [baseline](baseline.md) | Take c3445d8, the first working version, as the baseline. | |
 | [catch-up-on-many-machines](catch-up-on-many-machines.md) | Runs of the swarm on separate machines, and the questions that needed them. | |
 | [what-the-redesigns-cost](what-the-redesigns-cost.md) | The main job in 0.4.0 and after the redesigns, timed in turn. | |
+| [what-the-new-push-costs](what-the-new-push-costs.md) | The code and the routes against 0.4.0: fewer bytes, a later last server, and busier intakes. | |
 | [proof-on-4000-servers](proof-on-4000-servers.md) | What the runs of two ways and the download on 4,000 real servers revealed. | |
 | [four-thousand-processes](four-thousand-processes.md) | Runs on 4,000 real servers, and why they were slower than the simulator. | |
 | [earlier-comparisons](earlier-comparisons.md) | Past runs against 0.1.0, of receipts, and of Varnish and nginx. | **Wholly**, by [performance.md](../docs/performance.md). |

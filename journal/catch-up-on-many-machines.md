@@ -71,4 +71,4 @@ No safety check failed, and no cache was emptied. Release 0.4.0 had taken over 6
 
 - **The brief's 30 s holds with over half to spare. The goal of 10 s is missed.** Nine readers in ten are done in 7.3 s. Only one machine of edges in the first run, and three in the second, took over 10 s, and each of those took one copy.
 - The ten that missed were in Singapore, on starved machines. The three that the report names had a p95 of 153 ms.
-- **The lost leases are a fault.** Auckland was never cut off, and waited 6 to 7 s for one small chunk after its feeders had finished. Its logs show twelve lapses, and the report counts eight.
+- **The lost leases are a fault.** Auckland was never cut off, and waited 6 to 7 s for one small chunk after its feeders had finished. Its logs show twelve lapses, and the report counts eight. [It is mended](bugs/members-waited-for-seeders-that-never-came.md), but has not been run on these machines again.

@@ -126,6 +126,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A shield's `vcl_deliver` hid `Vary` from its children](a-shields-vcl-deliver-hid-vary.md)
 - [A shield's copy passed for the reader's own fetch](a-shields-copy-passed-for-a-fetch.md)
 - [An error for two readers cost an unconfirmed Varnish its copy](an-error-hid-a-copy.md)
+- [A very long backlog could never be proven](a-long-backlog-was-never-proven.md)
+- [Faults that short asks showed](faults-that-short-asks-showed.md)
+- [Healthy origins were throttled](healthy-origins-were-throttled.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
 - [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
