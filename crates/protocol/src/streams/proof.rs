@@ -56,7 +56,7 @@ pub(crate) struct Proof {
     strays: BTreeMap<Tip, Time>,
     /// The starts of the last proven links, by position. In a split, later frames push those out of the history.
     recent_links: Vec<[u8; 4]>,
-    /// The last wanted position for which another frame has come.
+    /// The last wanted position for which a chunk has brought another frame.
     contested: Position,
     /// Those that have yet to be checked.
     junctions: Vec<Junction>,
@@ -300,7 +300,10 @@ impl Proof {
         let (now, span) = (doubted.came, Span { after: doubted.after, through: tip.position });
         if let Some(&link) = self.wanted.get(&tip.position) {
             if link != tip.link {
-                self.contested = tip.position;
+                // One relay's lie says nothing of what the logs hold, however long they take to answer.
+                if is_in_chunk {
+                    self.contested = tip.position;
+                }
                 self.notice_lies(now, 1);
                 return Reception::Refused;
             }
