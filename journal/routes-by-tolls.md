@@ -79,3 +79,7 @@ An intake now takes streams from its own city's feeders, with no wait on the way
 - In `thin-cities` the tail is in the second after the links shrink. Finding a link thin and moving its children by trains alone took 1.6 s in a script.
 - Heavy jitter spreads a train, and so passes for a thin link.
 - Each feeder still asks each intake about every 20 s, so that joiners find their head. In a flood, every head that has a queue still tells every intake.
+
+## A flood where no link is ample
+
+There a feeder doubles its places. With 150 Mbit/s everywhere, p95 in three seeds went from 306, 858 and 324 ms to 254, 377 and 241. The median hardly changed, so `a_fleet_with_thin_links_…` still passes only narrowly.

@@ -1,6 +1,6 @@
 //! An edge whose keys have been stolen lies in all that it relays. It may cost others time and fetches, and no more.
 
-use larkspur_scenario::Args;
+use larkspur_scenario::{Args, Plan};
 use larkspur_sim::Sweep;
 
 use crate::trial::{Run, Trial};
@@ -50,4 +50,11 @@ fn nor_do_liars_who_tell_an_edge_that_starts_in_a_split_where_to_begin() {
 fn nor_do_liars_among_other_faults() {
     let sweep = Sweep::run(&Args::scenario("tests/simulated/liars-in-chaos.toml"), 0..8, None).unwrap();
     assert!(sweep.is_safe() && sweep.checks["receipt"].examined > 0, "{sweep}");
+}
+
+#[test]
+#[should_panic(expected = "catch-up did not pass")]
+fn known_issue_liars_and_a_power_cut_in_a_split_leave_purges_unapplied() {
+    let args = Args { seed: 124, ..Args::scenario("tests/simulated/liars-in-chaos.toml") };
+    Run::of(Plan::new(&args).unwrap(), 1).is_safe().passes(&["catch-up"]);
 }
