@@ -52,3 +52,9 @@ They were taken just before the latency detector went.
 The last row is the price of never refusing on latency. With the detector kept for each kind, it was 0.7 s and none. An unbounded queue and a machine that is briefly busy begin alike.
 
 Single runs of `larkspur outage cut-off`, with development builds on a very busy machine, offered 1.26 and 1.27 times what was served, and 1.22 and 1.44 through a shield. Recovery took 3 to 4 s.
+
+## `Retry-After` for one page
+
+At first it held only for a reader whose every request failed. So a page that answered 503 with `Retry-After` was never spared.
+The tests of Varnish and nginx children then failed, and showed a fault of their own: their origin dropped that header from a 503, so they had passed by the old pace alone.
+A pause is now kept for the reader together with whichever traits are dead, and still holds for no other reader.

@@ -75,7 +75,7 @@ class Origin(BaseHTTPRequestHandler):
             status, body = 206, body[first : last + 1]
         self.send_response(status)
         for name, value in headers.items():
-            if status < 500 and value != WITHHELD:
+            if (status < 500 or name == "Retry-After") and value != WITHHELD:
                 self.send_header(name, value)
         if "Content-Type" not in headers:
             self.send_header("Content-Type", "text/html")

@@ -66,8 +66,8 @@ enum Health {
 pub struct Kinds {
     outcomes: Recent<(usize, u64), Outcomes>,
     paces: Recent<u64, Pace>,
-    /// Until when `Retry-After` holds, for requests with exactly these dead traits.
-    pauses: Recent<[Option<u64>; Traits::COUNT], Time>,
+    /// Until when `Retry-After` holds, for this reader's requests with exactly these dead traits.
+    pauses: Recent<(u64, [Option<u64>; Traits::COUNT]), Time>,
     /// When each broken page may next be asked for.
     broken: Recent<u64, Time>,
     last_success: Time,
@@ -76,7 +76,7 @@ pub struct Kinds {
 impl Kinds {
     pub fn next_turn(&self, now: Time, traits: Traits) -> Time {
         let turn = self.paces.get(self.kind(now, traits)).map_or(Time::ZERO, Pace::next_turn);
-        let waits = [self.broken.get(traits.page), self.pauses.get(self.dead(now, traits))];
+        let waits = [self.broken.get(traits.page), self.pauses.get((traits.reader, self.dead(now, traits)))];
         waits.into_iter().flatten().copied().fold(turn, Time::max)
     }
 
@@ -105,11 +105,12 @@ impl Kinds {
             (outcomes.last_failure, outcomes.streak) = (now, outcomes.streak.saturating_add(1));
         }
         // `Retry-After` may be meant for this reader alone, so it never holds for another.
-        if let dead @ [Some(_reader), ..] = self.dead(now, traits)
+        let dead = self.dead(now, traits);
+        if dead.iter().any(Option::is_some)
             && !retry_after.is_zero()
             && now - self.last_success > RETRY_AFTER_DELAY
         {
-            *self.pauses.entry(dead) = now + retry_after.min(LONGEST_PAUSE);
+            *self.pauses.entry((traits.reader, dead)) = now + retry_after.min(LONGEST_PAUSE);
         }
     }
 

@@ -190,10 +190,8 @@ fn a_burst_fits_through_a_thin_link_at_its_intake() {
     assert!(latency.latency_ms.p95.0 <= latency.floor_ms.p95.0 + 8.0, "{}", run.report);
 }
 
-/// It loses frames until its parents have heard, and fetching those keeps the link full.
 #[test]
-#[should_panic(expected = "fast did not pass")]
-fn known_issue_a_transit_city_is_slow_after_its_link_shrinks_to_twice_the_purges() {
+fn a_transit_city_whose_link_carries_twice_the_purges_keeps_the_promise() {
     small("thin-city", 160, 5.0, 40_000.0).passes(&["fast"]);
 }
 
