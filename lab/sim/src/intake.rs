@@ -322,6 +322,9 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
         {
             self.host.notify(Notice::Synced(earlier.frames));
         }
+        if let Some(marks) = &batch.marks {
+            self.host.env.shared.tag_keys.learn(&marks.fences);
+        }
         let bytes = batch.frames.iter().map(|frame| frame.payload.len()).sum();
         let mut sync_ns = self.disk.sync_ns(bytes, &mut self.host.env.random);
         self.disk.log.set_wall_time(self.host.clock.wall(self.host.env.now_ns));

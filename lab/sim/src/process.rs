@@ -17,7 +17,6 @@ use crate::disk::Disk;
 use crate::environment::Host;
 use crate::event::Input;
 use crate::intake::IntakeProcess;
-use crate::keys;
 use crate::table::{self, SharedTable};
 
 pub enum Process {
@@ -259,7 +258,7 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
     #[inline]
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         // A false frame takes effect like any other, but the checks must not take it for the true one.
-        let is_true = !self.host.env.shared.has_liars || keys::is_true(frame);
+        let is_true = !self.host.env.shared.has_liars || self.host.env.shared.tag_keys.is_true(frame);
         if let Some(cache) = &mut self.server.cache {
             cache.apply(&frame, dates, is_true, self.host);
         }

@@ -10,6 +10,7 @@ use larkspur_types::Fingerprint;
 
 use crate::Bug;
 use crate::audit::AcknowledgedFrames;
+use crate::keys::TagKeys;
 use crate::payloads::Pages;
 use crate::shards::Place;
 use crate::table::Tables;
@@ -18,6 +19,7 @@ pub struct Shared<'plan> {
     pub plan: &'plan Plan,
     pub bug: Option<Bug>,
     pub has_liars: bool,
+    pub tag_keys: TagKeys,
     /// For each node.
     pub places: Vec<Place>,
     /// For each of the readers' objects, before and after a `move_host` gives its host to the heir.
@@ -56,6 +58,7 @@ impl<'plan> Shared<'plan> {
             .collect::<Result<_>>()?;
         Ok(Self {
             has_liars: plan.schedule.faults.iter().any(|fault| fault.action() == Some(NodeFault::Lie)),
+            tag_keys: TagKeys::default(),
             plan,
             bug,
             places,

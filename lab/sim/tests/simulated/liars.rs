@@ -52,9 +52,9 @@ fn nor_do_liars_among_other_faults() {
     assert!(sweep.is_safe() && sweep.checks["receipt"].examined > 0, "{sweep}");
 }
 
+/// Two intakes go on without the third, and so tag their frames for new branches.
 #[test]
-#[should_panic(expected = "catch-up did not pass")]
-fn known_issue_liars_and_a_power_cut_in_a_split_leave_purges_unapplied() {
+fn frames_of_a_new_branch_are_not_taken_for_lies() {
     let args = Args { seed: 124, ..Args::scenario("tests/simulated/liars-in-chaos.toml") };
     Run::of(Plan::new(&args).unwrap(), 1).is_safe().passes(&["catch-up"]);
 }
