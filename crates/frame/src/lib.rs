@@ -15,6 +15,8 @@ pub const MAX_FRAME_PURGES: usize = 137;
 pub const FRAME_HEADER_BYTES: usize = 16;
 /// Logs may hold frames this large, which travel in fragments.
 pub const MAX_STORED_FRAME_PURGES: usize = 160;
+/// Begins a frame of notes. Fingerprints are keyed, so a purge is no likelier to be this than to be any other.
+pub const NOTES_MARK: [u8; Purge::BYTES] = *b"\xffnotes\xff\xff";
 
 /// A forger gets one guess for each datagram.
 pub const FRAME_TAG_BYTES: usize = 8;
@@ -84,7 +86,18 @@ impl<P: AsRef<[u8]>> Frame<P> {
     }
 
     pub fn purges(&self) -> impl ExactSizeIterator<Item = Purge> + Clone {
-        split_payload(self.payload.as_ref()).0.as_chunks().0.iter().map(|bytes| Purge::from_bytes(*bytes))
+        let words = if self.notes().is_some() { &[] } else { self.words() };
+        words.iter().map(|bytes| Purge::from_bytes(*bytes))
+    }
+
+    /// What it tells the intakes, if it has that in place of purges. Edges only pass it on.
+    pub fn notes(&self) -> Option<&[u8]> {
+        self.words().strip_prefix(&[NOTES_MARK]).map(<[_]>::as_flattened)
+    }
+
+    /// Its purges or its notes.
+    pub fn words(&self) -> &[[u8; Purge::BYTES]] {
+        split_payload(self.payload.as_ref()).0.as_chunks().0
     }
 
     /// Whether it opens an epoch that may lack acknowledged purges, and so has every copy checked.

@@ -309,7 +309,7 @@ impl Log {
         let intakes = roster.map_or(0, |roster| roster.members.len()).max(self.held.len());
         let problem = if batch.frames.iter().any(|frame| usize::from(frame.stream) >= intakes) {
             "a frame is of an unknown stream"
-        } else if batch.frames.iter().any(|frame| frame.purges().len() > MAX_STORED_FRAME_PURGES) {
+        } else if batch.frames.iter().any(|frame| frame.words().len() > MAX_STORED_FRAME_PURGES) {
             "a frame holds too many purges"
         } else if batch.frames.iter().map(record::bytes_at_most).sum::<u64>() > MAX_BATCH_BYTES {
             "it is over 256 MiB"

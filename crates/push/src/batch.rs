@@ -114,7 +114,7 @@ impl LastWhole {
                 && position.epoch() == frame.position.epoch()
                 && frame.stamp_us.wrapping_sub(stamp_us) <= u16::MAX.into()
         }) && frame.skipped == 0
-            && (1..=MAX_FRAME_PURGES).contains(&frame.purges().len())
+            && (1..=MAX_FRAME_PURGES).contains(&frame.words().len())
     }
 }
 
@@ -157,7 +157,7 @@ impl Batches {
                     return write_whole(frame, bytes);
                 }
             }
-            bytes.push(frame.purges().len() as u8);
+            bytes.push(frame.words().len() as u8);
             bytes.extend((stamp_us as u16).to_le_bytes());
             bytes.extend_from_slice(&payload.0[..payload.0.len() - LINK_BYTES]);
         });
