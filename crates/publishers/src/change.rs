@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::former::{FormerHost, FormerPublisher};
-use crate::{Publisher, RevokedEdges, TokenHash};
+use crate::{Publisher, RevokedEdges, Token, TokenHash};
 
 /// A publisher's id, and its whole new record. With no record, it is removed.
 pub type Update = (String, Option<Arc<Publisher>>);
@@ -26,7 +26,7 @@ pub enum Operation {
     },
     AddToken {
         id: String,
-        token: TokenHash,
+        token: Token,
     },
     /// By [`TokenHash::id`].
     RevokeToken {
@@ -51,6 +51,8 @@ pub struct Fields {
     pub purge_at_edges: Option<bool>,
     pub staleness_bound_s: Option<u32>,
     pub www_alias: Option<bool>,
+    /// Zero turns it off.
+    pub serve_stale_s: Option<u32>,
 }
 
 impl Fields {
@@ -70,6 +72,7 @@ impl Fields {
         publisher.purge_at_edges = self.purge_at_edges.unwrap_or(publisher.purge_at_edges);
         publisher.staleness_bound_s = self.staleness_bound_s.or(publisher.staleness_bound_s);
         publisher.www_alias = self.www_alias.unwrap_or(publisher.www_alias);
+        publisher.serve_stale_s = self.serve_stale_s.or(publisher.serve_stale_s);
     }
 }
 

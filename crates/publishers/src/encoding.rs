@@ -153,6 +153,7 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
                     match field {
                         PublicField::Dates(own) => dates.push(own),
                         PublicField::StalenessBoundS(seconds) => publisher.staleness_bound_s = Some(seconds),
+                        PublicField::ServeStaleS(seconds) => publisher.serve_stale_s = Some(seconds),
                     }
                 }
                 content.updates.push((id.into(), Some(Arc::new(publisher))));

@@ -44,8 +44,8 @@ impl Publishers {
     pub fn plan_replacement(&self, request: u64, wanted: &Self) -> Result<Change> {
         let mut updates = wanted.updates_since(self);
         for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
-            if publisher.tokens.iter().any(|token| self.is_revoked(token)) {
-                Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(token));
+            if publisher.tokens.iter().any(|token| self.is_revoked(&token.hash)) {
+                Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(&token.hash));
             }
         }
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());

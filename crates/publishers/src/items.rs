@@ -5,6 +5,7 @@
 //! the table, and so never goes by a token or a publisher whose terms it has read only in part.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ipnet::IpNet;
@@ -15,7 +16,7 @@ use url::Url;
 use crate::change::Descent;
 use crate::checksum::{append, checksum_of};
 use crate::former::{FormerHost, FormerPublisher};
-use crate::{Publisher, TokenHash};
+use crate::{Publisher, Scope, ScopeKind, ScopePrefix, Token, TokenHash, TokenTerms};
 
 /// The most that a version takes, with its tag.
 const VERSION_BYTES: usize = 11;
@@ -47,6 +48,7 @@ pub enum PublicField {
     /// In snapshots.
     Dates(Dates),
     StalenessBoundS(u32),
+    ServeStaleS(u32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,18 +82,51 @@ pub enum SecretField<'a> {
 
 /// Whatever narrows or describes a token goes here. A token with none may purge all that its publisher has.
 #[derive(Serialize, Deserialize)]
-pub enum TokenField {}
+pub enum TokenField {
+    Label(String),
+    ExpiresAtMs(u64),
+    Kinds(BTreeSet<ScopeKind>),
+    Prefixes(Vec<ScopePrefix>),
+    Parent(String),
+}
+
+pub fn fields_of(terms: &TokenTerms) -> Vec<TokenField> {
+    let TokenTerms { label, expires_at_ms, scope: Scope { kinds, prefixes }, parent } = terms.clone();
+    let fields = [
+        label.map(TokenField::Label),
+        expires_at_ms.map(TokenField::ExpiresAtMs),
+        kinds.map(TokenField::Kinds),
+        prefixes.map(TokenField::Prefixes),
+        parent.map(TokenField::Parent),
+    ];
+    fields.into_iter().flatten().collect()
+}
+
+pub fn token_from(hash: [u8; 32], fields: Vec<TokenField>) -> Token {
+    let mut terms = TokenTerms::default();
+    for field in fields {
+        match field {
+            TokenField::Label(label) => terms.label = Some(label),
+            TokenField::ExpiresAtMs(at) => terms.expires_at_ms = Some(at),
+            TokenField::Kinds(kinds) => terms.scope.kinds = Some(kinds),
+            TokenField::Prefixes(prefixes) => terms.scope.prefixes = Some(prefixes),
+            TokenField::Parent(id) => terms.parent = Some(id),
+        }
+    }
+    Token::new(TokenHash(hash), terms)
+}
 
 pub fn public_of<'a>(publisher: &'a Publisher, dates: Option<Dates>) -> Public<'a> {
     let bound = publisher.staleness_bound_s.map(PublicField::StalenessBoundS);
-    let fields = dates.map(PublicField::Dates).into_iter().chain(bound).collect();
+    let stale = publisher.serve_stale_s.map(PublicField::ServeStaleS);
+    let fields = dates.map(PublicField::Dates).into_iter().chain(bound).chain(stale).collect();
     let Publisher { id, hosts, origin, .. } = publisher;
     Public::Publisher { id, hosts: hosts.into(), origin: origin.as_str(), fields }
 }
 
 pub fn secret_of(publisher: &Publisher) -> Secret<'_> {
     let Publisher { tokens, purges_per_s, purge_from, purge_at_edges, www_alias, .. } = publisher;
-    let tokens = tokens.iter().map(|token| SecretField::Token(token.0, Vec::new()));
+    let tokens = tokens.iter().map(|token| SecretField::Token(token.hash.0, fields_of(token)));
     let others = [
         purges_per_s.map(SecretField::PurgesPerS),
         (!purge_from.is_empty()).then(|| SecretField::PurgeFrom(purge_from.into())),
@@ -126,7 +161,7 @@ impl<'a> Origins<'a> {
 pub fn fill_in(publisher: &mut Publisher, fields: Vec<SecretField>) {
     for field in fields {
         match field {
-            SecretField::Token(hash, _) => publisher.tokens.push(TokenHash(hash)),
+            SecretField::Token(hash, fields) => publisher.tokens.push(token_from(hash, fields)),
             SecretField::PurgesPerS(rate) => publisher.purges_per_s = Some(rate),
             SecretField::PurgeFrom(networks) => publisher.purge_from = networks.into_owned(),
             SecretField::PurgeAtEdges => publisher.purge_at_edges = true,

@@ -92,7 +92,8 @@ fn content(
     for (id, record) in updates {
         let publisher = record.map(|(hosts, origin, staleness_bound_s)| {
             let (tokens, purges_per_s, purge_from, www_alias) = secrets.next().unwrap_or_default();
-            let (plain, tokens) = (Publisher::sharing(id, hosts, origins.get(origin)), hashes(tokens));
+            let plain = Publisher::sharing(id, hosts, origins.get(origin));
+            let tokens = tokens.into_iter().map(|hash| TokenHash(hash).into()).collect();
             Arc::new(Publisher { tokens, purges_per_s, purge_from, staleness_bound_s, www_alias, ..plain })
         });
         change.updates.push((id.into(), publisher));

@@ -8,7 +8,7 @@
 //!
 //! let (mut intake, mut edge) = (Publishers::default(), Publishers::default());
 //! let mut news = Publisher::new("news", vec!["news.example".into()], "https://origin.example".parse()?);
-//! news.tokens.push(larkspur_publishers::TokenHash::of(b"token"));
+//! news.tokens.push(larkspur_publishers::Token::of(b"token"));
 //! let change = intake.plan(7, &[Operation::Add(news)])?.encode();
 //!
 //! intake.apply(1, &change.public, &change.secret)?;
@@ -35,17 +35,21 @@ mod publisher;
 mod reroutes;
 mod revision;
 mod revoked_edges;
+mod scope;
 mod shards;
 mod snapshot;
 mod sources;
 mod table;
 mod tenures;
+mod token;
 
 pub use change::{Change, Fields, Operation, Update};
 pub use encoding::Encoded;
 pub use file::PublishersFile;
 pub use limits::{MAX_HOSTS, MAX_TABLE_BYTES};
-pub use publisher::{Publisher, TokenHash};
+pub use publisher::{MAX_SERVE_STALE_S, Publisher};
 pub use revision::Revision;
 pub use revoked_edges::{RevokedEdges, check_edge_name};
+pub use scope::{Scope, ScopeKind, ScopePrefix};
 pub use table::{Entry, Publishers, Site};
+pub use token::{Token, TokenHash, TokenTerms};

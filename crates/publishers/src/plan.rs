@@ -52,7 +52,10 @@ impl Publishers {
         mut revoked: Vec<TokenHash>,
     ) -> Vec<TokenHash> {
         for (id, _) in change.updates.iter().filter(|(_, new)| new.is_some()) {
-            revoked.extend(self.by_id(id).map_or_else(|| self.stopped_tokens(id), |old| &old.tokens));
+            match self.by_id(id) {
+                Some(old) => revoked.extend(old.tokens.iter().map(|token| token.hash)),
+                None => revoked.extend(self.stopped_tokens(id)),
+            }
         }
         revoked.retain(|token| next.by_token_hash(token).is_none() && !self.is_revoked(token));
         revoked.sort_unstable();
@@ -82,10 +85,10 @@ impl Draft<'_> {
             Operation::Set { id, fields } => fields.apply(self.existing(id)?),
             Operation::Remove { id } => {
                 let tokens = std::mem::take(&mut self.existing(id)?.tokens);
-                self.revoked.extend(tokens);
+                self.revoked.extend(tokens.iter().map(|token| token.hash));
                 *self.record(id) = None;
             }
-            Operation::AddToken { id, token } => self.existing(id)?.tokens.push(*token),
+            Operation::AddToken { id, token } => self.existing(id)?.tokens.push(token.clone()),
             Operation::RevokeToken { token_id } => self.revoke(token_id)?,
             Operation::RevokeEdges { names } => {
                 names.iter().try_for_each(|name| crate::check_edge_name(name))?;
@@ -113,7 +116,7 @@ impl Draft<'_> {
         for token in &named {
             self.revoked.push(*token);
             if let Some(Some(owner)) = table.by_token_hash(token).map(|owner| self.record(&owner.id)) {
-                owner.tokens.retain(|held| held != token);
+                owner.tokens.retain(|held| held.hash != *token);
             }
         }
         Ok(())

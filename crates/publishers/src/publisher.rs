@@ -3,15 +3,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use aws_lc_rs::digest;
 use ipnet::IpNet;
 use larkspur_keys::{Host, KeyError};
 use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
+use crate::{Token, TokenHash};
+
 const MAX_ID_BYTES: usize = 64;
-const TOKEN_ID_BYTES: usize = 6;
+pub const MAX_SERVE_STALE_S: u32 = 86_400;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,7 +23,7 @@ pub struct Publisher {
     /// A scheme, a host and perhaps a port.
     pub origin: Arc<Url>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub tokens: Vec<TokenHash>,
+    pub tokens: Vec<Token>,
     /// The sustained rate, if not the intake's default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub purges_per_s: Option<u32>,
@@ -38,32 +39,9 @@ pub struct Publisher {
     /// Whether a purge on `www.name` or on `name` covers both.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub www_alias: bool,
-}
-
-/// The SHA-256 of a token. Tokens are 256 random bits, so a slow hash would add nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TokenHash(
-    #[serde(serialize_with = "hex::serialize", deserialize_with = "digest")] pub(crate) [u8; 32],
-);
-
-impl TokenHash {
-    pub fn of(token: &[u8]) -> Self {
-        Self(digest::digest(&digest::SHA256, token).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
-    }
-
-    /// A short public name, by which an operator lists and revokes the token.
-    pub fn id(&self) -> String {
-        hex::encode(self.id_bytes())
-    }
-
-    pub fn id_bytes(&self) -> [u8; TOKEN_ID_BYTES] {
-        std::array::from_fn(|index| self.0[index])
-    }
-
-    /// The first bytes of the hash that an ID names.
-    pub fn parse_id(text: &str) -> Option<[u8; TOKEN_ID_BYTES]> {
-        hex::FromHex::from_hex(text).ok()
-    }
+    /// For how long it prefers an old page to an error. Never zero.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub serve_stale_s: Option<u32>,
 }
 
 impl Publisher {
@@ -82,7 +60,13 @@ impl Publisher {
             purge_at_edges: false,
             staleness_bound_s: None,
             www_alias: false,
+            serve_stale_s: None,
         }
+    }
+
+    /// It may have expired.
+    pub fn token(&self, hash: &TokenHash) -> Option<&Token> {
+        self.tokens.iter().find(|token| token.hash == *hash)
     }
 
     /// How long edges may serve its copies without a confirmation.
@@ -133,6 +117,11 @@ impl Publisher {
             !self.purge_at_edges || !self.purge_from.is_empty(),
             "`purge_at_edges` of {id} needs a `purge_from`: give one, or turn it off"
         );
+        ensure!(
+            self.serve_stale_s <= Some(MAX_SERVE_STALE_S),
+            "`serve_stale_s` of {id} must be at most {MAX_SERVE_STALE_S}"
+        );
+        self.tokens.iter().try_for_each(|token| token.check())?;
         ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
         for host in &mut self.hosts {
             let parsed = Host::parse_pattern(&*host).map_err(|error| match error {
@@ -146,6 +135,7 @@ impl Publisher {
         if self.staleness_bound() == STALENESS_BOUND {
             self.staleness_bound_s = None;
         }
+        self.serve_stale_s.take_if(|seconds| *seconds == 0);
         self.hosts.shrink_to_fit();
         self.tokens.shrink_to_fit();
         Ok(())
@@ -155,9 +145,4 @@ impl Publisher {
 fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
     let texts = Vec::<String>::deserialize(deserializer)?;
     texts.iter().map(|text| Publisher::parse_network(text).map_err(serde::de::Error::custom)).collect()
-}
-
-fn digest<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
-    let advice = "`tokens` holds SHA-256 hashes, not tokens: make one with `larkspur token add`";
-    hex::deserialize(deserializer).map_err(|_: D::Error| serde::de::Error::custom(advice))
 }

@@ -12,7 +12,7 @@ use crate::items::measure;
 use crate::provenance::Provenance;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
-use crate::{Change, Publisher, RevokedEdges, TokenHash, Update};
+use crate::{Change, Publisher, RevokedEdges, Token, TokenHash, Update};
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
 #[derive(Clone, Default)]
@@ -148,6 +148,11 @@ impl Publishers {
         self.tokens.get(token).map(|entry| &entry.publisher)
     }
 
+    /// The token may have expired.
+    pub fn token(&self, hash: &TokenHash) -> Option<(&Arc<Publisher>, &Token)> {
+        self.tokens.get(hash).map(|entry| (&entry.publisher, &entry.publisher.tokens[entry.index]))
+    }
+
     /// Every publisher that `other` may lack, or have with other terms or generations, in any order. After one change
     /// that is a small part of them.
     pub fn unshared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Publisher>> {
@@ -277,7 +282,7 @@ impl Publishers {
             }
             self.hosts.insert(HostEntry { publisher: Arc::clone(publisher), index, generation });
         }
-        for (index, token) in publisher.tokens.iter().enumerate() {
+        for (index, token) in publisher.tokens.iter().map(|token| &token.hash).enumerate() {
             if let Some(owner) = self.by_token_hash(token) {
                 bail!("the token {} already belongs to {}", token.id(), owner.id);
             }
@@ -295,7 +300,7 @@ impl Publishers {
     fn take_out(&mut self, id: &str) {
         let Some(Entry { publisher, .. }) = self.ids.remove(id) else { return };
         publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
-        publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(token));
+        publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(&token.hash));
         if !self.is_public {
             let (digest, bytes) = measure(&publisher);
             (self.digest, self.record_bytes) = (self.digest.wrapping_sub(digest), self.record_bytes - bytes);
@@ -368,7 +373,7 @@ impl Keyed for TokenEntry {
     type Key = TokenHash;
 
     fn key(&self) -> &TokenHash {
-        &self.publisher.tokens[self.index]
+        &self.publisher.tokens[self.index].hash
     }
 }
 

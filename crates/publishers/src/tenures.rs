@@ -32,7 +32,7 @@ impl Publishers {
     /// Has a change note the time, if it gives a former publisher's ID to a new one.
     pub fn dated(&self, mut change: Change, now_ms: u64) -> Change {
         let has_returned =
-            |new: &Publisher| self.stopped_tokens(&new.id).iter().any(|it| new.tokens.contains(it));
+            |new: &Publisher| self.stopped_tokens(&new.id).iter().any(|it| new.token(it).is_some());
         let dated = self.reusers(&change).filter(|new| !has_returned(new)).map(|new| FormerPublisher {
             id: new.id.clone(),
             reused_at_ms: now_ms.max(self.tenure_began_ms(&new.id).saturating_add(1)),
@@ -63,7 +63,9 @@ impl Publishers {
                 }
             }
             let stopped_tokens = match (was, new) {
-                (Some(was), None) => was.tokens.iter().copied().filter(|it| !self.is_revoked(it)).collect(),
+                (Some(was), None) => {
+                    was.tokens.iter().map(|it| it.hash).filter(|it| !self.is_revoked(it)).collect()
+                }
                 _ if !old.stopped_tokens(id).is_empty() => Vec::new(),
                 _ => continue,
             };

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
 use larkspur_emulator::{Faults, LabConfig, Map};
 use larkspur_protocol::Tuning;
-use larkspur_publishers::{Publisher, TokenHash};
+use larkspur_publishers::{Publisher, Token};
 use larkspur_service::{
     Config, IntakeEntry, Key, RoleSettings, Secrets, city_in_name, files, publishers_file,
 };
@@ -240,7 +240,7 @@ impl Blueprint {
 
     pub fn publisher(&self, number: usize) -> Publisher {
         Publisher {
-            tokens: vec![TokenHash::of(self.key.token(&publisher_id(number)).as_bytes())],
+            tokens: vec![Token::of(self.key.token(&publisher_id(number)).as_bytes())],
             ..Publisher::new(publisher_id(number), vec![publisher_host(number)], self.origin.clone())
         }
     }

@@ -52,7 +52,7 @@ fn update(blueprint: &Blueprint) -> Result<()> {
 
 fn operation(saved: &Publishers, mut wanted: Publisher) -> Option<Operation> {
     // An earlier run may have revoked it.
-    wanted.tokens.retain(|token| !saved.is_revoked(token));
+    wanted.tokens.retain(|token| !saved.is_revoked(&token.hash));
     match saved.by_id(&wanted.id) {
         Some(publisher) if publisher.origin == wanted.origin => None,
         Some(_) => {

@@ -4,7 +4,7 @@
 //! The load purges it as whichever of the two the plan means to own it at the time.
 
 use anyhow::{Result, bail, ensure};
-use larkspur_publishers::{Fields, Operation, Publisher, Publishers, TokenHash};
+use larkspur_publishers::{Fields, Operation, Publisher, Publishers, Token, TokenHash};
 use larkspur_types::LEAST_STALENESS_BOUND;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -215,13 +215,13 @@ impl Table {
         let heirs = self.sites.iter().map(|&site| {
             let heir = Owner { site, is_heir: true };
             Operation::Add(Publisher {
-                tokens: vec![TokenHash::of(tokens(&heir.id()).as_bytes())],
+                tokens: vec![Token::of(tokens(&heir.id()).as_bytes())],
                 ..Publisher::new(heir.id(), vec![heir.parked_host()], origin.clone())
             })
         });
         let spares = self.revocations().map(|change| Operation::AddToken {
             id: Owner { site: self.changes[change].wish.publisher, is_heir: false }.id(),
-            token: Self::spare_hash(change, tokens),
+            token: Self::spare_hash(change, tokens).into(),
         });
         bounds.chain(heirs).chain(spares).collect()
     }

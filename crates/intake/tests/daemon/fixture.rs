@@ -212,7 +212,7 @@ impl Drop for Fixture {
 
 pub fn issue_token(publisher: &mut Publisher) -> String {
     let (token, hash) = new_token();
-    publisher.tokens.push(hash);
+    publisher.tokens.push(hash.into());
     token
 }
 

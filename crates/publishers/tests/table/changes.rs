@@ -204,7 +204,7 @@ proptest! {
             past.push(direct.intake.clone());
         }
         for old in past {
-            for token in old.iter().flat_map(|publisher| &publisher.tokens) {
+            for token in old.iter().flat_map(|publisher| &publisher.tokens).map(|token| &token.hash) {
                 prop_assert_ne!(restored.intake.is_revoked(token), restored.intake.by_token_hash(token).is_some());
             }
         }

@@ -7,13 +7,16 @@ mod restores;
 mod revoked_edges;
 mod tenures;
 mod text;
+mod tokens;
 
-use larkspur_publishers::{Change, Fields, Operation, Publisher, Publishers, PublishersFile, TokenHash};
+use larkspur_publishers::{
+    Change, Fields, Operation, Publisher, Publishers, PublishersFile, Token, TokenHash,
+};
 
 /// Owns `ID.example`, and has the token `ID`.
 fn publisher(id: &str) -> Publisher {
     let hosts = vec![format!("{id}.example")];
-    let tokens = vec![TokenHash::of(id.as_bytes())];
+    let tokens = vec![Token::of(id.as_bytes())];
     Publisher { tokens, ..Publisher::new(id, hosts, "http://origin.example".parse().unwrap()) }
 }
 
@@ -30,7 +33,7 @@ fn set_bound(id: &str, seconds: u32) -> Operation {
 }
 
 fn add_token(id: &str, token: &str) -> Operation {
-    Operation::AddToken { id: id.into(), token: TokenHash::of(token.as_bytes()) }
+    Operation::AddToken { id: id.into(), token: Token::of(token.as_bytes()) }
 }
 
 fn revoke(token: &str) -> Operation {

@@ -38,7 +38,7 @@ fn one_version_makes_every_offer_that_fits_and_remembers_which() {
 
     assert_eq!(network.made([1, 2, 3, 4, 5]), [Some(2), Some(2), None, Some(2), Some(2)]);
     assert!([b"a", b"c"].iter().all(|token| network.intake.is_revoked(&TokenHash::of(*token))));
-    assert_eq!(network.intake.by_id("a").unwrap().tokens, [TokenHash::of(b"new")]);
+    assert_eq!(network.intake.by_id("a").unwrap().tokens, [TokenHash::of(b"new").into()]);
     let owner = network.edge.by_host("x.example").unwrap().publisher;
     assert_eq!((&*owner.id, owner.staleness_bound_s), ("a", Some(2)));
 }

@@ -72,6 +72,9 @@ pub struct FieldArgs {
     /// Make a purge on www.NAME or on NAME cover both
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     www_alias: Option<bool>,
+    /// Prefer an old page to an error, for up to so long. Zero, the default, turns that off
+    #[arg(long, value_name = "SECONDS")]
+    serve_stale_s: Option<u32>,
 }
 
 #[derive(clap::Subcommand)]
@@ -123,9 +126,22 @@ impl FieldArgs {
             purge_at_edges,
             staleness_bound_s,
             www_alias,
+            serve_stale_s,
         } = self;
         let hosts = Some(hosts).filter(|hosts| !hosts.is_empty());
-        (id, Fields { hosts, origin, purges_per_s, purge_from, purge_at_edges, staleness_bound_s, www_alias })
+        (
+            id,
+            Fields {
+                hosts,
+                origin,
+                purges_per_s,
+                purge_from,
+                purge_at_edges,
+                staleness_bound_s,
+                www_alias,
+                serve_stale_s,
+            },
+        )
     }
 }
 
@@ -134,7 +150,7 @@ impl TokenAction {
         let made = match self {
             Self::Add { publisher } => {
                 let (token, hash) = new_token();
-                let made = network.apply(Operation::AddToken { id: publisher, token: hash })?;
+                let made = network.apply(Operation::AddToken { id: publisher, token: hash.into() })?;
                 eprintln!("The token with ID {} follows. It cannot be shown again.", hash.id());
                 writeln!(std::io::stdout(), "{token}").with_context(|| {
                     format!(
@@ -182,7 +198,7 @@ fn list_tokens(network: &Network, wanted: Option<String>) -> Result<()> {
         None => publishers.iter().collect(),
     };
     let rows =
-        listed.iter().flat_map(|owner| owner.tokens.iter().map(|token| [token.id(), owner.id.clone()]));
+        listed.iter().flat_map(|owner| owner.tokens.iter().map(|token| [token.hash.id(), owner.id.clone()]));
     table::print(["TOKEN ID", "PUBLISHER"], rows)
 }
 
