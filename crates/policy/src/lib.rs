@@ -1,0 +1,47 @@
+//! What a guarded cache does at each step of a request. A cache's module translates its hooks into these calls, and
+//! decides nothing itself. No call waits, or touches a socket.
+//!
+//! | Step | Calls |
+//! |---|---|
+//! | Request | [`own_answer`], [`is_purge_method`], [`sender`], [`Visit::arrive`] |
+//! | Lookup | [`Visit::judge`], or [`Visit::choose`] where a lookup meets several copies |
+//! | Fetch | [`Refill::begin`], [`Refill::replaces`], [`Refill::ask_shield`] |
+//! | Reply | [`Refill::hear_shield`], [`Refill::hear`], [`Refill::fate`], [`Refill::stamp`] |
+//! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`] |
+//!
+//! ```
+//! use larkspur_policy::{Gate, HeaderLine, Refill, Request, Spelling, Visit};
+//!
+//! let gate = Gate::new("/nowhere/gate".into());
+//! let request = Request { urls: &[Spelling { host: b"news.example", target: b"/a" }], ..Request::default() };
+//!
+//! let mut refill = Refill::begin(&gate, &request);
+//! refill.hear([HeaderLine { name: b"Cache-Tag", value: b"sport" }]);
+//! let stamp = refill.stamp().to_owned();
+//!
+//! // With no agent, every later reader goes to the origin.
+//! assert!(!Visit::arrive().judge(&gate, &request, stamp.as_bytes()));
+//! ```
+#![forbid(unsafe_code)]
+
+pub mod changes;
+mod delivery;
+mod head;
+pub mod note;
+mod refill;
+mod request;
+mod status;
+pub mod unkept;
+pub mod vary;
+mod visit;
+
+pub use delivery::{is_tag_header, reader_has_date};
+pub use larkspur_gate::validators::Usable;
+pub use larkspur_keys::is_purge_method;
+pub use larkspur_shm::{Gate, HeaderLine, Request, Spelling};
+pub use refill::{Fate, Keeping, OldCopy, Refill, Sent, Wishes};
+pub use request::{
+    ATTEND_INTERVAL, DEFAULT_GATE, OwnAnswer, is_health_check, own_answer, sender, settles_purge,
+};
+pub use status::{Forward, Reason, is_failure};
+pub use visit::{Candidate, Pick, Served, Visit};

@@ -1,0 +1,225 @@
+//! A request to the origin or a shield: what it may ask, and what becomes of its reply.
+
+use larkspur_gate::Verdict;
+use larkspur_gate::validators::Usable;
+use larkspur_shm::{Fetch, Gate, HeaderLine, Renewal, Request, Spelling};
+use larkspur_tier::LABEL_HEADER;
+
+use crate::status::is_failure;
+use crate::{head, vary};
+
+/// A config that appends to a header does so again at each 304. A whole fetch begins anew.
+const MOST_GROWTH_BYTES: usize = 512;
+
+/// The reader who began it may always have its reply. A retry belongs to the same one, and so keeps the first date.
+pub struct Refill {
+    fetch: Fetch,
+    old_stamp: Vec<u8>,
+    old_verdict: Option<Verdict>,
+    usable: Usable,
+    /// What the reply has confirmed, if it is a 304.
+    confirmed: Sent,
+    /// Of the shield's reply, before the config could add to it.
+    shields_vary: Vec<u8>,
+    is_final: bool,
+    stamp: String,
+}
+
+/// The copy that a refill is to renew or replace.
+#[derive(Clone, Copy, Default)]
+pub struct OldCopy<'a> {
+    pub stamp: &'a [u8],
+    /// Its stored headers. Each name is followed by a colon or a zero.
+    pub head: &'a [u8],
+    /// How many bytes 304s have added to those.
+    pub growth: usize,
+    /// The cache could not show its config a hit after a 304. See [`crate::Visit::is_reuse`].
+    pub shows_miss: bool,
+}
+
+/// What a child wants of its shield, beyond the purges.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Wishes {
+    /// The shield's copy is known to be old, as when a file's slices differ.
+    pub insists: bool,
+    /// This cache would ask the origin in HTTP/1.0.
+    pub is_http_10: bool,
+    /// It cannot refuse a 304 once its config has judged that. So a copy with new headers must come whole.
+    pub cannot_refuse_304: bool,
+}
+
+/// How a config would keep a reply.
+#[derive(Clone, Copy)]
+pub struct Keeping<'a> {
+    /// From now, once [`Refill::held_s`] has been taken off.
+    pub lifetime_s: f64,
+    /// As the config has left it.
+    pub vary: &'a [u8],
+}
+
+/// The best of the old copy's own validators that the request had. A reader's do not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C)]
+pub enum Sent {
+    Nothing,
+    Date,
+    Etag,
+}
+
+/// What a reply does to the old copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C)]
+pub enum Fate {
+    /// The reply is the page. A refused copy goes, even if this is not stored.
+    Replaced,
+    /// It gets the 304's headers and a new stamp. It goes unless [`Refill::may_store`].
+    Renewed,
+    /// The origin has failed, and the copy is only in doubt. It must stay, whatever the config would do.
+    Spared,
+    /// The origin has failed, and the config decides.
+    Left,
+    /// The 304 is not about the copy. It must neither be stored nor renew that.
+    Unasked,
+}
+
+impl Refill {
+    /// Call it before the request is sent.
+    pub fn begin(gate: &Gate, request: &Request<'_>) -> Self {
+        Self {
+            fetch: gate.begin_fetch(request),
+            old_stamp: Vec::new(),
+            old_verdict: None,
+            usable: Usable::None,
+            confirmed: Sent::Nothing,
+            shields_vary: Vec::new(),
+            is_final: false,
+            stamp: String::new(),
+        }
+    }
+
+    /// Names a further URL whose purge is to remove the copy, whoever reads it. It voids any demand made before.
+    pub fn add_url(&mut self, url: Spelling<'_>) {
+        self.fetch.add_url(url);
+    }
+
+    /// Returns which of the copy's validators may be sent. It judges the copy anew, since a purge may have come
+    /// between the lookup and the start of the refill.
+    pub fn replaces(&mut self, gate: &Gate, request: &Request<'_>, old: OldCopy<'_>) -> Usable {
+        let finding = gate.check(request, old.stamp);
+        self.fetch.replaces(old.stamp);
+        let needs_body = old.growth > MOST_GROWTH_BYTES
+            || head::holds_cookie(old.head)
+            || old.shows_miss && finding.verdict != Verdict::Serve;
+        (self.old_stamp, self.old_verdict) = (old.stamp.into(), Some(finding.verdict));
+        self.usable = if needs_body { Usable::None } else { finding.validators };
+        self.usable
+    }
+
+    /// Prepares the demand. The shield shares its copy only among requests with the same `cache_key`.
+    pub fn ask_shield<'a>(&mut self, cache_key: impl IntoIterator<Item = &'a [u8]>, wishes: Wishes) {
+        cache_key.into_iter().for_each(|part| self.fetch.keep_apart(part));
+        if wishes.insists {
+            self.fetch.insist();
+        }
+        if wishes.is_http_10 {
+            self.fetch.use_http_10();
+        }
+        if wishes.cannot_refuse_304 {
+            self.fetch.limit_304();
+        }
+    }
+
+    /// The value of `Larkspur-Demand`, which only a shield may get.
+    pub fn demand(&mut self) -> &str {
+        self.fetch.demand()
+    }
+
+    /// Call it whenever a cache that has a shield asks the origin. It forgets any earlier reply.
+    pub fn pass_over_shield(&mut self) {
+        self.fetch.pass_over();
+        self.is_final = false;
+    }
+
+    /// Takes the headers as the shield sent them. If it returns false, drop the reply and ask the origin.
+    #[must_use]
+    pub fn hear_shield<'a>(&mut self, reply: impl IntoIterator<Item = HeaderLine<'a>>) -> bool {
+        let reply = Vec::from_iter(reply);
+        let find = |name: &str| reply.iter().find(|line| line.name.eq_ignore_ascii_case(name.as_bytes()));
+        let is_labelled = self.fetch.accept_label(find(LABEL_HEADER).map_or(&[], |line| line.value));
+        self.is_final = is_labelled && find("larkspur-overload").is_some();
+        self.shields_vary = vary::of(reply);
+        is_labelled
+    }
+
+    /// The shield is sparing the origin, so the config must not retry.
+    pub fn is_final(&self) -> bool {
+        self.is_final
+    }
+
+    /// Whether the reply is a copy that the shield had. If not, the origin has made it for this very request.
+    pub fn is_shared(&self) -> bool {
+        self.fetch.is_shared()
+    }
+
+    /// For how long the shield has held that copy. A page lives once over both tiers, so make it that much older.
+    pub fn held_s(&self) -> f64 {
+        self.fetch.held().as_secs_f64()
+    }
+
+    /// Takes a reply's tags and validators. Where a config can change headers, give them both before and after.
+    pub fn hear<'a>(&mut self, reply: impl IntoIterator<Item = HeaderLine<'a>>) {
+        reply.into_iter().for_each(|line| self.fetch.add_header(line));
+    }
+
+    /// Whether to drop the shield's reply and ask the origin, since the shield has shared it more widely than this
+    /// config would, or for longer. `kept` is `None` if the config would not store it. Ask after [`Self::hear`].
+    pub fn may_be_anothers(&self, kept: Option<Keeping<'_>>) -> bool {
+        let is_withheld =
+            kept.is_none_or(|it| it.lifetime_s < 0.0 || vary::adds(it.vary, &self.shields_vary));
+        self.fetch.may_be_anothers(is_withheld)
+    }
+
+    /// Call it for each reply that is used, before [`Self::stamp`].
+    pub fn fate(&mut self, status: u16, sent: Sent) -> Fate {
+        let is_renewal = status == 304 && sent != Sent::Nothing && self.usable != Usable::None;
+        self.confirmed = if is_renewal { sent } else { Sent::Nothing };
+        match status {
+            304 if is_renewal => Fate::Renewed,
+            304 => Fate::Unasked,
+            _ if !is_failure(status) => Fate::Replaced,
+            _ if matches!(self.old_verdict, Some(Verdict::Revalidate(_))) => Fate::Spared,
+            _ => Fate::Left,
+        }
+    }
+
+    /// For a cache that cannot list a page's variants. Call it at the start, with the key that they share.
+    pub fn name_page(&mut self, cache_key: &[u8]) {
+        self.fetch.name_page(cache_key);
+    }
+
+    /// In such a cache, the reply is a variant that the copy under the shared key can hide.
+    pub fn be_variant(&mut self) {
+        self.fetch.be_variant();
+    }
+
+    /// Or else it replaces that copy, and the variants which that has hidden must not come back. Give both `Vary` lists.
+    pub fn uncover_variants(&self, old: &[u8], new: &[u8]) {
+        if old.is_empty() || vary::may_hide(old, new) {
+            self.fetch.drop_variants();
+        }
+    }
+
+    /// The stamp to store with the reply, in hexadecimal. It already shows any purge that overtook the fetch. To make
+    /// another, as after a retry, give all the headers again.
+    pub fn stamp(&mut self) -> &str {
+        let renewal = Renewal { stamp: &self.old_stamp, by_etag: self.confirmed == Sent::Etag };
+        self.stamp = self.fetch.stamp((self.confirmed != Sent::Nothing).then_some(renewal));
+        &self.stamp
+    }
+
+    /// Ask after the stamp has been made. If not, store nothing, and give the reply to no reader that waits.
+    pub fn may_store(&self) -> bool {
+        self.fetch.may_store()
+    }
+}

@@ -1,0 +1,49 @@
+//! The requests that a module answers or passes on itself, and that no operator's rule and no origin sees.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use larkspur_shm::{Gate, Readiness, Request};
+
+pub const DEFAULT_GATE: &str = "/run/larkspur/gate";
+/// How often each process that takes readers calls [`Gate::attend`].
+pub const ATTEND_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Send it as `text/plain`, with `Cache-Control: no-store`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwnAnswer {
+    pub status: u16,
+    pub body: &'static str,
+}
+
+/// On a publisher's host, that path is the publisher's all the same.
+pub fn is_health_check(method: &[u8], target: &[u8]) -> bool {
+    matches!(target.strip_prefix(b"/readyz"), Some([] | [b'?', ..])) && matches!(method, b"GET" | b"HEAD")
+}
+
+/// Call it before any rule of the config, with the request as it was sent. `has_demand` if that has `Larkspur-Demand`.
+pub fn own_answer(gate: &Gate, method: &[u8], request: &Request<'_>, has_demand: bool) -> Option<OwnAnswer> {
+    if has_demand {
+        return Some(OwnAnswer { status: 501, body: "only the built-in edge can be a shield\n" });
+    }
+    is_health_check(method, request.urls.first()?.target).then_some(())?;
+    // No origin would say these words, so a balancer that expects them also finds out a cache that lacks the module.
+    Some(match gate.readiness(request)? {
+        Readiness::Ready => OwnAnswer { status: 200, body: "larkspur ready\n" },
+        Readiness::Unconfirmed => OwnAnswer { status: 503, body: "unconfirmed\n" },
+        Readiness::Unguarded => OwnAnswer { status: 503, body: "unguarded\n" },
+    })
+}
+
+/// The value of `Larkspur-Sender`, for a purge that is passed to an intake.
+pub fn sender(gate: &Gate, host: &[u8], address: &[u8]) -> String {
+    let address = str::from_utf8(address).ok().and_then(|text| text.parse::<IpAddr>().ok());
+    // Without any text, the intake would take the cache itself for the sender.
+    address.and_then(|address| gate.vouch(host, address.to_canonical())).unwrap_or_else(|| "unknown".into())
+}
+
+/// Whether the reply to such a purge is for its sender. If not, try the next intake, and after the last answer 503. A
+/// success with no `Larkspur-Purge-Id` comes from something that is not an intake.
+pub fn settles_purge(status: u16, has_purge_id: bool) -> bool {
+    has_purge_id || status / 100 == 4
+}

@@ -1,0 +1,28 @@
+//! The pages whose last reply this process kept out of the cache. Their readers have no fetch to share, so they must
+//! not wait for each other. It is for a cache with no marker of its own for that.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use larkspur_clock::boot_time;
+
+/// Each further reply that may not be kept begins it anew.
+const TERM: Duration = Duration::from_secs(120);
+
+/// A hash of the cache key, and when its term ends. A race or a collision only changes who waits.
+static SLOTS: [[AtomicU64; 2]; 4096] = [const { [AtomicU64::new(0), AtomicU64::new(0)] }; _];
+
+pub fn contains(hash: u64) -> bool {
+    let [page, until] = &SLOTS[hash as usize % SLOTS.len()];
+    page.load(Relaxed) == hash && boot_time().as_nanos() < until.load(Relaxed)
+}
+
+/// Call it for each reply that says something of the page.
+pub fn note(hash: u64, may_store: bool) {
+    if !may_store || contains(hash) {
+        let [page, until] = &SLOTS[hash as usize % SLOTS.len()];
+        page.store(hash, Relaxed);
+        until.store(if may_store { 0 } else { (boot_time() + TERM).as_nanos() }, Relaxed);
+    }
+}

@@ -1,0 +1,185 @@
+//! One reader's request, from its arrival to its reply.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use larkspur_clock::boot_time;
+use larkspur_gate::{Doubt, Verdict};
+use larkspur_shm::{Finding, Gate, Request};
+use larkspur_types::Time;
+
+use crate::status::{Forward, Reason, is_failure};
+
+const UNCONFIRMED: Verdict = Verdict::Revalidate(Doubt::Unconfirmed);
+/// A reader may have the reply of any fetch that began after it came. So only a failure makes the second not enough.
+const MOST_WAITS: u8 = 2;
+const LEAST_PAUSE: Duration = Duration::from_millis(2);
+const MOST_PAUSE: Duration = Duration::from_millis(500);
+
+/// The invariant: a reader gets a copy only if the gate allows it, or if its fetch began after `arrived`.
+#[derive(Clone, Copy)]
+pub struct Visit {
+    arrived: Time,
+    /// On the copy that is served, or is to be replaced.
+    pub(crate) found: Option<Finding>,
+    is_refused: bool,
+    has_met_any: bool,
+    waits: u8,
+    waiting_since: Time,
+}
+
+/// What a lookup has met.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Candidate {
+    /// A reply with this status.
+    Reply(u16),
+    /// A mark that has the page's readers bypass the cache.
+    PassMarker,
+    /// The mark that a failure leaves in front of a copy that is [`crate::Fate::Spared`].
+    FailureMarker,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pick {
+    /// Apply the cache's own rules to it.
+    Allow,
+    /// Go on as if it were not there.
+    Skip,
+    /// The same, and wait for no other reader's fetch. Failures are not shared, so readers would take turns.
+    Hurry,
+    Discard,
+    /// Skip it, and have the fetch renew or replace it. It stays until then, since readers that waited for it may have it.
+    Refill,
+}
+
+/// Where a reply came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C)]
+pub enum Served {
+    Bypass,
+    Hit,
+    Fetched,
+    FetchedAndStored,
+    Renewed,
+    RenewedAndStored,
+}
+
+impl Visit {
+    /// Call it once for each request, after that has arrived.
+    pub fn arrive() -> Self {
+        Self {
+            arrived: boot_time(),
+            found: None,
+            is_refused: false,
+            has_met_any: false,
+            waits: 0,
+            waiting_since: Time::NEVER,
+        }
+    }
+
+    /// Forgets what an earlier lookup found.
+    pub fn begin_lookup(&mut self) {
+        (self.found, self.is_refused, self.has_met_any) = (None, false, false);
+    }
+
+    fn allows(&self, finding: Finding) -> bool {
+        finding.verdict == Verdict::Serve || finding.is_newer_than(self.arrived)
+    }
+
+    /// Whether this reader may have the copy. Call it before every use of one: a hit, a stale fallback, or another
+    /// reader's fetch. A missing or malformed stamp reads as purged.
+    pub fn judge(&mut self, gate: &Gate, request: &Request<'_>, stamp: &[u8]) -> bool {
+        let finding = gate.check(request, stamp);
+        (self.found, self.is_refused) = (Some(finding), !self.allows(finding));
+        !self.is_refused
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
+    /// Whether the copy was refused only because the cache is unconfirmed. That must cost no other copy either.
+    pub fn is_only_unconfirmed(&self) -> bool {
+        self.is_refused && self.found.is_some_and(|found| found.verdict == UNCONFIRMED)
+    }
+
+    /// As [`Self::judge`], for each entry that one lookup meets, newest first.
+    pub fn choose(&mut self, gate: &Gate, request: &Request<'_>, stamp: &[u8], met: Candidate) -> Pick {
+        let is_newest = !std::mem::replace(&mut self.has_met_any, true);
+        if met == Candidate::FailureMarker {
+            return if is_newest { Pick::Hurry } else { Pick::Discard };
+        }
+        let finding = gate.check(request, stamp);
+        let (is_allowed, refused) = (self.allows(finding), self.found.filter(|_| self.is_refused));
+        let Candidate::Reply(status) = met else {
+            // It would keep the page out of the cache, long after the reason for it was purged.
+            return if is_allowed || !finding.is_confirmed { Pick::Allow } else { Pick::Discard };
+        };
+        // A forced miss leaves the old copy behind the new, and the old may lack the key that was purged.
+        let is_replaced =
+            refused.is_some_and(|newer| newer.began == Time::ZERO || finding.began <= newer.began);
+        if finding.is_newer_than(self.arrived) || is_allowed && !is_replaced {
+            self.found = Some(finding);
+            Pick::Allow
+        } else if is_replaced && !self.is_only_unconfirmed() {
+            Pick::Discard
+        } else if refused.is_some() {
+            if finding.verdict == Verdict::Refetch { Pick::Discard } else { Pick::Skip }
+        } else if is_failure(status) && finding.verdict != Verdict::Refetch {
+            // It has no validator. The fetch must get the copy that it hides.
+            Pick::Skip
+        } else {
+            (self.found, self.is_refused) = (Some(finding), true);
+            Pick::Refill
+        }
+    }
+
+    /// Whether a reader whose copy is refused is to wait for another's fetch. All its waits together get `limit`.
+    pub fn begins_wait(&mut self, limit: Duration) -> bool {
+        (self.waits, self.waiting_since) =
+            (self.waits.saturating_add(1), self.waiting_since.min(boot_time()));
+        self.waits <= MOST_WAITS && self.pause(limit).is_some()
+    }
+
+    /// When to look again whether that fetch has ended, if it cannot wake this reader. `None` once the time is up.
+    pub fn pause(&self, limit: Duration) -> Option<Duration> {
+        let waited = boot_time() - self.waiting_since;
+        (waited < limit).then(|| MOST_PAUSE.min(LEAST_PAUSE + waited / 4))
+    }
+
+    /// Whether this reader's own fetch, which made this stamp, brought headers from another reader's: a shield's copy
+    /// answered it, or only the module revalidated. A config may give a header only to the reader who fetched it, so
+    /// it must see such a read as a hit.
+    pub fn is_reuse(&self, gate: &Gate, request: &Request<'_>, stamp: &[u8]) -> bool {
+        let fetched = gate.check(request, stamp);
+        let was_in_doubt = self.found.is_none_or(|found| matches!(found.verdict, Verdict::Revalidate(_)));
+        fetched.is_shared || was_in_doubt && fetched.is_second_hand
+    }
+
+    fn reason(&self) -> Reason {
+        match self.found.map(|found| (found.verdict, found.is_confirmed)) {
+            None | Some((Verdict::Serve, _)) => Reason::Miss,
+            Some((Verdict::Revalidate(Doubt::SoftPurged), _)) => Reason::SoftPurged,
+            Some((Verdict::Refetch, true)) => Reason::Purged,
+            Some((UNCONFIRMED | Verdict::Refetch, _)) => Reason::Unconfirmed,
+        }
+    }
+
+    /// This cache's member of `Cache-Status`.
+    pub fn cache_status(&self, served: Served) -> Cow<'static, str> {
+        let collapsed = served == Served::Hit && self.found.is_some_and(|it| it.is_newer_than(self.arrived));
+        match served {
+            Served::Bypass => Forward::new(Reason::Bypass, None).to_string().into(),
+            Served::Hit if !collapsed && self.found.is_some_and(|found| found.lacks_publisher) => {
+                "larkspur; detail=no-publisher; hit".into()
+            }
+            Served::Hit if !collapsed => "larkspur; hit".into(),
+            _ => {
+                let origin_status =
+                    matches!(served, Served::Renewed | Served::RenewedAndStored).then_some(304);
+                let stored = matches!(served, Served::FetchedAndStored | Served::RenewedAndStored);
+                Forward { reason: self.reason(), origin_status, stored, collapsed }.to_string().into()
+            }
+        }
+    }
+}
