@@ -37,7 +37,7 @@ fn each_mistake_is_named_with_its_line() {
         (other.replace('}', r#", "purges_per_s": "5"}"#), "a whole number"),
         (other.replace('}', r#", "staleness_bound_s": 1}"#), "from 2 to 10"),
         (other.replace('}', r#", "purge_at_edges": true}"#), "needs a `purge_from`"),
-        (other.replace('}', r#", "serve_stale_s": 5}"#), "unknown field `serve_stale_s`"),
+        (other.replace('}', r#", "serve_stale_s": 86401}"#), "at most 86400"),
         (other.replace('}', r#", "tokens": ["lk_pasted"]}"#), "larkspur token add"),
         (r#"{"revoked_token": "lk_pasted"}"#.into(), "whole SHA-256"),
         (other.replace("origin.example", &unreadable_host()), "too long"),

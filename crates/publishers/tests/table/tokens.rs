@@ -12,7 +12,7 @@ fn add(token: &str, terms: TokenTerms) -> Operation {
     Operation::AddToken { id: "a".into(), token: Token::new(TokenHash::of(token.as_bytes()), terms) }
 }
 
-const KEYS: [(ScopeKind, &str); 11] = [
+const KEYS: [(ScopeKind, &str); 12] = [
     (Urls, "a.example/blog"),
     (Urls, "a.example/blog/x?y"),
     (Urls, "a.example/blogs"),
@@ -24,19 +24,20 @@ const KEYS: [(ScopeKind, &str); 11] = [
     (Hosts, "a.example"),
     (Tags, "a.example/blog"),
     (All, ""),
+    (Prefixes, "b.example/blog"),
 ];
 
 #[test]
 fn a_scope_allows_its_kinds_under_whole_segments_and_is_within_those_that_allow_more() {
     let cases = [
-        (json!({}), "11111111111"),
-        (json!({"kinds": ["urls"]}), "11111000000"),
-        (json!({"kinds": ["prefixes"]}), "00000110000"),
-        (json!({"kinds": ["tags"]}), "00000000010"),
-        (json!({"kinds": ["hosts", "all"]}), "00000001101"),
-        (json!({"prefixes": ["https://A.example/%62log/"]}), "11000100000"),
-        (json!({"prefixes": ["a.example"]}), "11110111100"),
-        (json!({"prefixes": ["a.example/blog"], "kinds": ["urls", "tags"]}), "11000000010"),
+        (json!({}), "111111111111"),
+        (json!({"kinds": ["urls"]}), "111110000000"),
+        (json!({"kinds": ["prefixes"]}), "000001100001"),
+        (json!({"kinds": ["tags"]}), "000000000100"),
+        (json!({"kinds": ["hosts", "all"]}), "000000011010"),
+        (json!({"prefixes": ["https://A.example/%62log/"]}), "110001000000"),
+        (json!({"prefixes": ["a.example"]}), "111101111000"),
+        (json!({"prefixes": ["a.example/blog"], "kinds": ["urls", "tags"]}), "110000000100"),
     ]
     .map(|(value, allowed)| (scope(value), allowed));
     for (one, allowed) in &cases {
