@@ -1,5 +1,6 @@
 //! Everything that a run will do. The same arguments give the same plan on any machine.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -56,6 +57,16 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// From a purge's arrival at its intake until a server applied it, less the freezes that are excused.
+    pub fn latency_us(&self, intake: usize, server: usize, span_us: Range<Micros>) -> Micros {
+        span_us.end - span_us.start - self.physics.frozen_us(intake, server, span_us.start, span_us.end)
+    }
+
+    /// The fastest path that the faults left when a purge arrived.
+    pub fn floor_us(&self, intake: usize, server: usize, arrived_us: Micros) -> Micros {
+        self.physics.floor_us(intake, server, arrived_us)
+    }
+
     /// Reads the whole load twice, to check it and to choose what readers will watch.
     pub fn new(args: &Args) -> Result<Self> {
         let Some(folder) = &args.workload else {
@@ -188,7 +199,7 @@ impl Plan {
         &self.nearest_intakes[city]
     }
 
-    pub(crate) fn servers(&self) -> std::ops::Range<usize> {
+    pub(crate) fn servers(&self) -> Range<usize> {
         self.world.intakes().len()..self.world.nodes().len()
     }
 

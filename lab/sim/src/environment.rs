@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 
 use larkspur_path::Paths;
-use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, SpanSet, Voters};
+use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, SpanSet, Voters, message_kind};
 use larkspur_scenario::{Meter, Read, Record, Reply, Verdict};
 use larkspur_types::Time;
 use larkspur_world::{NodeFault, mix};
@@ -15,6 +15,7 @@ use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::cpu::Cpu;
 use crate::event::{EventKind, EventQueue, EventSource, Input};
+use crate::hops::{Carrier, Hops};
 use crate::network::{CityNetwork, FIRST_PORT, Nic};
 use crate::operators::TableEdit;
 use crate::payloads::Payloads;
@@ -34,6 +35,8 @@ pub struct Environment<'run> {
     /// What was seen on this city's nodes.
     pub record: Record,
     pub audit: Verdict,
+    /// Only while frames are traced.
+    pub hops: Option<Hops>,
     /// Passed to the publishers and operators at the end of the round.
     pub notices: Vec<TimedNotice>,
     /// Always empty between turns. Reusing it saves an allocation in each.
@@ -92,6 +95,7 @@ impl<'run> Environment<'run> {
             meter: Meter::new(plan, nodes.iter().copied()),
             record: Record::default(),
             audit: Verdict::default(),
+            hops: None,
             notices: Vec::new(),
             spare_inputs: Vec::new(),
         }
@@ -176,19 +180,24 @@ impl Host<'_, '_> {
     pub fn applied(&mut self, frame: &FrameRef) {
         let at_us = self.env.timebase.harness_us(self.cpu.busy_until_ns);
         self.env.meter.applied(self.nic.node, frame.stream, frame.position.0, at_us);
+        self.env.hops.iter_mut().for_each(|hops| hops.add(frame, self.nic.node, at_us));
     }
 
     /// Passes a datagram through the path layer, as a daemon's driver does. Other inputs come back as they are.
     #[inline]
     pub fn receive(&mut self, now: Time, input: Input) -> Option<Input> {
-        let Input::Message(datagram) = &input else { return Some(input) };
+        let Input::Message(datagram, sender) = &input else { return Some(input) };
         self.cpu.receive(self.env.now_ns, socket_bytes(&input));
         let Environment { now_ns, network, events, .. } = self.env;
         let wire =
             &mut |to: &[_], datagram: &[_]| network.send(*now_ns, (self.nic, self.cpu), to, datagram, events);
-        match self.paths.receive(now, datagram, wire)? {
+        let message = self.paths.receive(now, datagram, wire)?;
+        if let Some(hops) = &mut self.env.hops {
+            hops.carrier = Carrier { sender: *sender, is_push: message_kind(&message) == Some("push") };
+        }
+        match message {
             Cow::Borrowed(_) => Some(input),
-            Cow::Owned(message) => Some(Input::Message(message.into())),
+            Cow::Owned(message) => Some(Input::Message(message.into(), *sender)),
         }
     }
 

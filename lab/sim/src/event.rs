@@ -79,7 +79,8 @@ pub enum EventKind {
 
 /// What a process is handed. While it is busy or paused, these wait.
 pub enum Input {
-    Message(Arc<[u8]>),
+    /// With the node that sent it.
+    Message(Arc<[u8]>, u32),
     /// An index into the plan's reads.
     Read(u32),
     OriginReply {

@@ -117,14 +117,18 @@ impl IntakeProcess {
             daemon.log.set_spare(core.spare_frames(now));
         }
         match input {
-            Input::Message(message) => {
+            Input::Message(message, _) => {
                 let leases_ns = |core: &Intake| {
                     core.counters().lease_asks * LEASE_ASK_NS
                         + core.counters().short_lease_asks * SHORT_LEASE_ASK_NS
                 };
-                let before_ns = leases_ns(core);
+                let (before_ns, known) = (leases_ns(core), core.new_frames().len());
                 core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon });
                 host.cpu.charge(host.env.now_ns, leases_ns(core).saturating_sub(before_ns));
+                if let Some(hops) = &mut host.env.hops {
+                    let at_us = host.env.timebase.harness_us(host.cpu.busy_until_ns);
+                    core.new_frames().skip(known).for_each(|frame| hops.add(&frame, host.nic.node, at_us));
+                }
             }
             Input::Submit(submission) => daemon.admission.admit(now, submission, core, host),
             Input::Reply { ticket, id } => daemon.admission.reply(now, ticket, id, host),

@@ -16,6 +16,7 @@ mod cpu;
 mod disk;
 mod environment;
 mod event;
+mod hops;
 mod intake;
 mod keys;
 mod machine;

@@ -34,6 +34,8 @@ pub struct Options {
     pub watch: Vec<String>,
     /// Rounded up to whole steps of 50 ms.
     pub watch_every_ms: u32,
+    /// Selectors: the servers to which frames are traced.
+    pub trace: Vec<String>,
     /// Planted in every node.
     pub bug: Option<Bug>,
 }
@@ -45,6 +47,8 @@ pub struct Outcome {
     pub audit: Verdict,
     /// What each intake said of itself at the end, if it was running.
     pub intake_states: Vec<Option<IntakeState>>,
+    /// For each frame, its way to the last of the servers that were traced. The slowest is first.
+    pub ways: Vec<String>,
 }
 
 impl Outcome {
@@ -71,6 +75,7 @@ pub fn run(plan: &Plan, options: &Options) -> Result<Outcome> {
 }
 
 fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcome> {
+    let traced = options.trace.iter().map(|it| plan.world.select(it)).collect::<Result<Vec<_>, _>>()?;
     let shards = Shards::new(plan);
     let shared = Shared::new(plan, shards.places.clone(), options.bug)?;
     let mut run = Run {
@@ -87,6 +92,9 @@ fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcom
     let earliest_ns = run.simulation.now_ns + nanos(routing_us.max(-plan.start_us));
     run.simulation.schedule(earliest_ns.next_multiple_of(nanos(SECOND)));
     run.advance_to(0)?;
+    if !traced.is_empty() {
+        run.simulation.trace_frames();
+    }
 
     let mut sampler = Sampler::new(plan, &run.simulation, confirmed_after_ms);
     let mut stops_us: Vec<Micros> = (SECOND..plan.end_us).step_by(SECOND as usize).collect();
@@ -101,9 +109,11 @@ fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcom
     let intake_states = intake_states(&run.simulation, plan.world.intakes().len());
     let (costs, summary) = sampler.finish(&run.simulation);
     let audit = run.simulation.audit();
+    let hops = run.simulation.take_hops();
     let mut record = run.simulation.finish();
     record.merge(costs);
-    Ok(Outcome { record, summary, audit, intake_states })
+    let ways = crate::hops::describe(plan, &record.attempts, hops, &traced.concat());
+    Ok(Outcome { record, summary, audit, intake_states, ways })
 }
 
 struct Run<'run> {

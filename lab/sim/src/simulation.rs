@@ -8,6 +8,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use crate::city::City;
 use crate::environment::Environment;
 use crate::event::{Event, EventKind, EventSource};
+use crate::hops::{Hop, Hops};
 use crate::machine::Machine;
 use crate::publishers::Publishers;
 use crate::round::{Neighbours, Round};
@@ -190,6 +191,14 @@ impl<'run> Simulation<'run> {
     /// Each shard's bytes of each kind of message.
     pub fn wide_area_kinds(&self) -> impl Iterator<Item = (&&'static str, &u64)> {
         self.cities.iter().flat_map(|city| &city.env.network.wide_area_kinds)
+    }
+
+    pub fn trace_frames(&mut self) {
+        self.cities.iter_mut().for_each(|city| city.env.hops = Some(Hops::default()));
+    }
+
+    pub fn take_hops(&mut self) -> Vec<Hop> {
+        self.cities.iter_mut().filter_map(|city| city.env.hops.take()).flat_map(|hops| hops.all).collect()
     }
 
     pub fn audit(&self) -> Verdict {

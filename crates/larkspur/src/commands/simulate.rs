@@ -23,7 +23,7 @@ pub struct SimArgs {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// Runs the seeds from A up to but not including B, and prints a line for each check that one fails
-    #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "watch", "summary"])]
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "watch", "trace", "summary"])]
     seeds: Option<Range<u64>>,
     /// With --seeds: cuts each failure down to the faults that it needs, writes it here, and sorts failures by those
     #[arg(long, value_name = "FOLDER", requires = "seeds", conflicts_with = "workload")]
@@ -34,6 +34,9 @@ pub struct SimArgs {
     /// How often --watch prints, in simulated time
     #[arg(long, value_name = "MS", default_value_t = 1000, requires = "watch")]
     every_ms: u32,
+    /// Prints each frame's hops and waits on its way to the last of these servers, the slowest first, on standard error
+    #[arg(long, value_name = "WHO,WHO", value_delimiter = ',')]
+    trace: Vec<String>,
     /// Also prints the traffic of each role and the protocol's counters, on standard error
     #[arg(long)]
     summary: bool,
@@ -73,9 +76,10 @@ fn simulate(args: SimArgs) -> anyhow::Result<ExitCode> {
     }
     let plan = Plan::new(&args.lab)?;
     let show_progress = args.watch.is_empty();
-    let options =
-        Options { threads, show_progress, watch: args.watch, watch_every_ms: args.every_ms, bug: None };
+    let (watch, watch_every_ms, trace) = (args.watch, args.every_ms, args.trace);
+    let options = Options { threads, show_progress, watch, watch_every_ms, trace, bug: None };
     let outcome = larkspur_sim::run(&plan, &options)?;
+    outcome.ways.iter().for_each(|way| eprintln!("{way}"));
     if args.summary {
         eprintln!("{}", outcome.summary);
     }

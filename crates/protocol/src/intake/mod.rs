@@ -195,6 +195,11 @@ impl Intake {
         }
     }
 
+    /// Those that have come since the last poll.
+    pub fn new_frames(&self) -> impl ExactSizeIterator<Item = crate::FrameRef<'_>> {
+        self.node.new_frames()
+    }
+
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         if let Some(voucher) = ask.table_voucher {
             self.table.hear_claim(now, FormerTable { version: ask.table, voucher }, &self.node.table);

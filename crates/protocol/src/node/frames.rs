@@ -42,6 +42,10 @@ impl Node {
         }
     }
 
+    pub fn new_frames(&self) -> impl ExactSizeIterator<Item = FrameRef<'_>> {
+        self.arrivals.iter().map(|arrival| arrival.frame.borrowed())
+    }
+
     fn receive<T>(
         &mut self,
         now: Time,

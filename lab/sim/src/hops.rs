@@ -1,0 +1,84 @@
+//! Shows by which hops each frame reached its last server, and how long it waited on each.
+
+use std::fmt::Write;
+
+use larkspur_protocol::FrameRef;
+use larkspur_scenario::{Attempt, Micros, Plan};
+use rustc_hash::FxHashMap;
+
+/// A frame's first arrival at a node.
+pub struct Hop {
+    stream: u8,
+    position: u64,
+    node: u32,
+    at_us: Micros,
+    carrier: Carrier,
+}
+
+/// The message that brought a frame, or that let one that had come before be read.
+#[derive(Clone, Copy, Default)]
+pub struct Carrier {
+    pub sender: u32,
+    pub is_push: bool,
+}
+
+/// Those of one shard's nodes.
+#[derive(Default)]
+pub struct Hops {
+    pub all: Vec<Hop>,
+    /// The message that is being handled.
+    pub carrier: Carrier,
+}
+
+impl Hops {
+    pub fn add(&mut self, &FrameRef { stream, position, .. }: &FrameRef, node: usize, at_us: Micros) {
+        self.all.push(Hop { stream, position: position.0, node: node as u32, at_us, carrier: self.carrier });
+    }
+}
+
+/// A line for each acknowledged frame, with its way to the last of `servers`. The slowest is first.
+pub fn describe(plan: &Plan, attempts: &[Attempt], mut hops: Vec<Hop>, servers: &[usize]) -> Vec<String> {
+    let mut origins = FxHashMap::default();
+    for attempt in attempts {
+        let Some((id, arrived_us)) = attempt.saved() else { continue };
+        let origin = origins.entry((id.stream, id.position)).or_insert((attempt.intake, arrived_us));
+        origin.1 = origin.1.min(arrived_us);
+    }
+    let mut is_chosen = vec![false; plan.world.nodes().len()];
+    servers.iter().for_each(|&node| is_chosen[node] = node >= plan.world.intakes().len());
+    hops.sort_unstable_by_key(|hop| (hop.stream, hop.position, hop.at_us));
+    let line = |hops: &[Hop]| {
+        let &(intake, arrived_us) = origins.get(&(hops[0].stream, hops[0].position))?;
+        let latency_us = |hop: &Hop| plan.latency_us(intake, hop.node as usize, arrived_us..hop.at_us);
+        let last = hops.iter().filter(|hop| is_chosen[hop.node as usize]).max_by_key(|it| latency_us(it))?;
+        let floor_us = plan.floor_us(intake, last.node as usize, arrived_us);
+        let [latency, floor, at] = [latency_us(last), floor_us, arrived_us].map(ms);
+        let way = way_to(plan, last, hops, (intake, arrived_us));
+        Some((latency_us(last), format!("{latency:.1} ms, floor {floor:.1}, at {at:.0}: {way}")))
+    };
+    let mut lines = Vec::from_iter(
+        hops.chunk_by(|a, b| (a.stream, a.position) == (b.stream, b.position)).filter_map(line),
+    );
+    lines.sort_unstable();
+    lines.into_iter().rev().map(|(_, line)| line).collect()
+}
+
+/// Each node on the way, with the time on the wire to it and the wait beyond that.
+fn way_to(plan: &Plan, last: &Hop, hops: &[Hop], (intake, mut since_us): (usize, Micros)) -> String {
+    let before = |hop: &&Hop| hops.iter().find(|it| it.node == hop.carrier.sender && it.at_us < hop.at_us);
+    let way = Vec::from_iter(std::iter::successors(Some(last), before));
+    let intake = &plan.world.nodes()[intake];
+    let (mut text, mut city) = (intake.name.clone(), intake.city);
+    for hop in way.into_iter().rev() {
+        let node = &plan.world.nodes()[hop.node as usize];
+        let wire = plan.world.one_way_ms(std::mem::replace(&mut city, node.city), node.city);
+        let wait = ms(hop.at_us - std::mem::replace(&mut since_us, hop.at_us)) - wire;
+        let how = if hop.carrier.is_push { "" } else { ",pulled" };
+        write!(text, " {}({wire:.1}{wait:+.1}{how})", node.name).expect("a String takes any write");
+    }
+    text
+}
+
+fn ms(us: Micros) -> f64 {
+    us as f64 / 1e3
+}
