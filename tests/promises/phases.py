@@ -100,14 +100,20 @@ class Phases:
 
     async def split_with_origin_down(self) -> None:
         """Two intake cities are cut off together, with slow and stepped clocks among their edges."""
-        side = self.random.choice(["eu", "as"])
-        clocks: dict[str, Any] = {"where": side, "role": "edge", "count": 2}
-        await asyncio.gather(
-            self.split([side], ["rest"], seconds=16),
-            self.faults.apply("clock_rate", 16, ppm=-500, **clocks),
-            self.faults.apply("clock_step", 14, ms=-3_600_000, **clocks),
-            self.take_origin_down(after_s=11, seconds=2.5),
-        )
+        sides = [self.random.choice(["eu", "as"])]
+        # A confirmed shield may answer for a cut-off child. So with shields, which may be on either side, both are tried.
+        if any(node.get("shields") for node in self.clients.nodes):
+            sides += {"eu", "as"} - {*sides}
+        for side in sides:
+            clocks: dict[str, Any] = {"where": side, "role": "edge", "count": 2}
+            await asyncio.gather(
+                self.split([side], ["rest"], seconds=16),
+                self.faults.apply("clock_rate", 16, ppm=-500, **clocks),
+                self.faults.apply("clock_step", 14, ms=-3_600_000, **clocks),
+                self.take_origin_down(after_s=11, seconds=2.5),
+            )
+            if side != sides[-1]:
+                await self.clients.settle()
 
     async def take_origin_down(self, after_s: float, seconds: float) -> None:
         await asyncio.sleep(after_s)

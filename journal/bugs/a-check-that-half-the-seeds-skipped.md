@@ -1,0 +1,15 @@
+# A check that some seeds skipped
+
+The suite failed on a commit on which it had just passed. The outside checker's lane with shields, at seed 360524, reported `unsure-never-serves` as untested, and a check that examines nothing fails the run. The same seed did so again.
+
+**The cause was in the test.** The lane's one long split cuts off Europe or Asia, by the seed. The shields are in Europe, and the lab does not cut HTTP between a child and its shield.
+So when Asia was cut off, its children got every page from a confirmed shield, which is right, and is judged by the other checks. No read was left for this one, unless a shield happened to be read while unconfirmed in another phase.
+
+| Option | Verdict |
+|---|---|
+| Let an untested check pass | No. It would hide the next gap |
+| Fix the seed, or always cut off Europe | No. Cut-off children of confirmed shields would never be tried |
+| Count a shield as out of reach across a split | My first guess. It is false in this lab, and would raise false alarms |
+| **With shields, cut off each side in turn** | Chosen. Each run has the split that it had, and the other one too, for 17 s more |
+
+With the same seed the check now examines 870 reads, and none breaks it.
