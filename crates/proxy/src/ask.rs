@@ -197,7 +197,8 @@ impl Asker<'_> {
             held.stamp.check(proxy.clock.now()) != Verdict::Revalidate(Doubt::Unconfirmed)
         };
         let last_had = proxy.held(read).filter(is_outdated).map(|held| held.dated);
-        let last_had = last_had.max(proxy.shields.detours.last(read.page()));
+        let detours = [read.page(), read.publisher.everything()].map(|key| proxy.shields.detours.last(key));
+        let last_had = detours.into_iter().fold(last_had, Ord::max);
         Terms {
             owners: vec![read.publisher.everything()],
             max_age: last_had.map(|time| flight.fetch().began() - time),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use http::header::{CONTENT_LENGTH, CONTENT_LOCATION, LOCATION, TRANSFER_ENCODING};
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use larkspur_keys::{Tag, Url};
@@ -42,8 +42,8 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
     proxy.metrics.fetches.inc();
     match proxy.origins.send(&read, read.method.clone(), headers, body).await {
         Ok(mut reply) => {
-            if !read.method.is_safe() && reply.status.as_u16() < 400 {
-                invalidate(&proxy, &read, &reply.headers).await;
+            if !read.method.is_safe() {
+                invalidate(&proxy, &read, reply.status, &reply.headers).await;
             }
             // A cache in front may keep what was passed, and no purge of these tags could reach that copy.
             if fields::take_hidden(&mut reply.headers).keys().any(|name| Tag::is_header(name.as_str())) {
@@ -63,18 +63,23 @@ fn fail(failure: Failure) -> Response {
     Forward::new(Reason::Bypass, None).label(Refusal::of(failure, Reason::Bypass).response())
 }
 
-/// RFC 9111, section 4.4. It reaches this edge alone, since a reader must not be able to purge the world. This edge's
-/// next fetch takes no earlier copy from a shield either.
-async fn invalidate(proxy: &Proxy, read: &Read, reply: &HeaderMap) {
+/// RFC 9111, section 4.4, and RFC 9875. It reaches this edge alone, since a reader must not be able to purge the world.
+/// This edge's next fetch takes no earlier copy from a shield either.
+async fn invalidate(proxy: &Proxy, read: &Read, status: StatusCode, reply: &HeaderMap) {
     let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
     let base = url::Url::parse(&format!("http://{}{target}", read.url.host())).ok();
     let named = [LOCATION, CONTENT_LOCATION].into_iter().filter_map(|name| {
         let location = base.as_ref()?.join(&String::from_utf8_lossy(reply.get(name)?.as_bytes())).ok()?;
         Url::parse(location.as_str()).ok().filter(|url| url.host() == read.url.host())
     });
-    let keys: Vec<_> = named.chain([read.url.clone()]).map(|url| read.publisher.url(&url)).collect();
-    let now = proxy.clock.now();
+    let pages = named.chain([read.url.clone()]).filter(|_| status.as_u16() < 400);
+    let (mut keys, now) = (Vec::from_iter(pages.map(|url| read.publisher.url(&url))), proxy.clock.now());
     keys.iter().for_each(|&key| proxy.shields.detours.note(key, now));
+    for groups in reply.get_all("cache-group-invalidation") {
+        read.publisher.tags_in_header("cache-groups", groups.as_bytes(), &mut keys);
+        // Until a page has been fetched, its groups are not known.
+        proxy.shields.detours.note(read.publisher.everything(), now);
+    }
     proxy.gate.apply(keys.iter().map(|&key| Purge::new(key, false)), now);
     if let Some(disk) = &proxy.store.disk {
         keys.iter().for_each(|&key| disk.journal.note(key));

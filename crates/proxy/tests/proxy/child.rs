@@ -215,6 +215,20 @@ async fn a_page_that_a_post_has_changed_does_not_come_back_from_the_shield() {
 }
 
 #[tokio::test]
+async fn a_group_that_a_post_has_invalidated_does_not_come_back_from_the_shield() {
+    let shield = Rig::new().await;
+    let child = child_of(shield.edge, Settings::default()).await;
+    shield.miss("/", &format!("{FRESH}\nCache-Groups: \"a\""), "old").await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let writer = child.send("POST", "/form", "");
+    child.asked().await.reply(204, "Cache-Group-Invalidation: \"a\"", "").await;
+    writer.await.unwrap();
+    let reader = child.get("/");
+    shield.asked().await.reply(200, FRESH, "new").await;
+    assert_eq!(reader.await.unwrap().body, "new");
+}
+
+#[tokio::test]
 async fn a_shield_that_freezes_in_a_body_does_not_hold_up_the_pages_next_reader() {
     let (rig, shield) = shielded_with(Settings { origin_timeout_ms: 3_600_000, ..Settings::default() }).await;
     let reader = rig.stream("/");

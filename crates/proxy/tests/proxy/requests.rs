@@ -64,6 +64,26 @@ async fn a_successful_post_is_passed_on_and_invalidates_what_it_names() {
 }
 
 #[tokio::test]
+async fn only_a_reply_to_an_unsafe_request_invalidates_groups() {
+    let rig = Rig::new().await;
+    let pages = [("/a", r#""a";v=1, "z""#), ("/b", r#""b""#), ("/c", r#""c""#), ("/z", r#""z""#)];
+    for (target, groups) in pages {
+        rig.miss(target, &format!("{FRESH}\nCache-Groups: {groups}"), "old").await;
+    }
+    let order = "Cache-Group-Invalidation: \"a\", \"b\";why=edit\nCache-Group-Invalidation: \"c\"";
+    for (method, status) in [("GET", 200), ("OPTIONS", 200), ("POST", 409)] {
+        rig.hit("/a").await;
+        let writer = rig.send(method, "/form", "");
+        rig.asked().await.reply(status, order, "").await;
+        assert_eq!(writer.await.unwrap().status, status);
+    }
+    for target in ["/a", "/b", "/c"] {
+        rig.miss(target, FRESH, "new").await;
+    }
+    rig.hit("/z").await;
+}
+
+#[tokio::test]
 async fn a_silent_origin_times_out() {
     let rig = Rig::with(Settings { origin_timeout_ms: 50, ..Settings::default() }).await;
     assert_eq!(rig.get("/").await.unwrap().status, 504);
