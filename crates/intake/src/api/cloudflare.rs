@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::cloudflare_lookups::Lookup;
+use super::cloudflare_lookups::{Lookup, keep_page};
 use super::common::{
     BEARER_HEADER, Reply, bearer_token, json_reply, require_method, require_own_id, split_once, vendor_reply,
 };
@@ -58,8 +58,8 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
         service.admit_question(&publisher).await?;
         let mut body =
             success(lookup.result(token.unwrap_or_default(), &publisher, &*service.publishers()?, query)?);
-        if let Some(count) = body["result"].as_array().map(Vec::len) {
-            body["result_info"] = json!({"count": count, "total_count": count, "total_pages": 1});
+        if let (Lookup::Zones, Some(zones)) = (lookup, body["result"].as_array_mut()) {
+            body["result_info"] = keep_page(zones, query)?;
         }
         return Ok(json_reply(StatusCode::OK, &body));
     }
@@ -92,9 +92,19 @@ fn success(result: serde_json::Value) -> serde_json::Value {
     json!({"success": true, "errors": [], "messages": [], "result": result})
 }
 
-/// Cloudflare's codes start at 1000, so ours are that plus the status.
+/// Each code is Cloudflare's own for the same cause.
 pub fn word(failure: &Failure) -> serde_json::Value {
-    let error = json!({"code": 1000 + failure.status().as_u16(), "message": failure.to_string()});
+    let code = match failure.status().as_u16() {
+        400 if matches!(failure, Failure::BadKey { .. }) => 1015,
+        401 | 403 => 10000,
+        404 => 7000,
+        405 => 7001,
+        413 => 1094,
+        429 => 1134,
+        503 => 1016,
+        _ => 1012,
+    };
+    let error = json!({"code": code, "message": failure.to_string()});
     json!({"success": false, "errors": [error], "messages": [], "result": null})
 }
 

@@ -1,6 +1,7 @@
 //! What Cloudflare's plugins ask before they purge. Each of a publisher's domains is a zone with the publisher's ID.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 
 use larkspur_keys::Host;
 use larkspur_publishers::{Publisher, Publishers, TokenHash};
@@ -8,6 +9,8 @@ use serde_json::{Value, json};
 
 use super::common::{parameter, require_own_id};
 use crate::failure::{Failure, quote};
+
+const ZONES_PER_PAGE: usize = 20;
 
 pub enum Lookup<'a> {
     Token,
@@ -45,8 +48,6 @@ impl<'a> Lookup<'a> {
         };
         Ok(match self {
             Self::Token => json!({"id": TokenHash::of(token).id(), "status": "active"}),
-            // SDKs ask for pages until one is empty.
-            Self::Zones if parameter(query, "page").is_some_and(|page| page != b"1") => json!([]),
             Self::Zones => match parameter(query, "name") {
                 None => domains(publisher).collect::<BTreeSet<_>>().into_iter().map(zone).collect(),
                 Some(name) => {
@@ -67,6 +68,19 @@ impl<'a> Lookup<'a> {
             Self::AlwaysUseHttps(_) => json!({"id": "always_use_https", "value": "off", "editable": false}),
         })
     }
+}
+
+/// Leaves the page of zones that the query asks for, and returns its `result_info`.
+pub fn keep_page(zones: &mut Vec<Value>, query: &[u8]) -> Result<Value, Failure> {
+    let number = |name, default| {
+        let Some(text) = parameter(query, name) else { return Ok(default) };
+        let number = String::from_utf8_lossy(&text).parse().map(NonZeroUsize::get);
+        number.map_err(|_| Failure::BadRequest(format!("{name} must be a whole number from 1 up")))
+    };
+    let (page, per_page, total) = (number("page", 1)?, number("per_page", ZONES_PER_PAGE)?, zones.len());
+    *zones = zones.chunks(per_page).nth(page - 1).unwrap_or_default().to_vec();
+    Ok(json!({"page": page, "per_page": per_page, "count": zones.len(),
+              "total_count": total, "total_pages": total.div_ceil(per_page)}))
 }
 
 fn domains(publisher: &Publisher) -> impl Iterator<Item = &str> {

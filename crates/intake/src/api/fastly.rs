@@ -61,6 +61,8 @@ pub async fn purge_service(
     }
     let publisher = authenticate(service, head)?;
     require_own_id(&publisher, "service ID", name)?;
+    // As at Fastly, a query that a client or a gateway adds is ignored.
+    let (verb, _query) = split_once(action, b'?');
     match action.strip_prefix(b"purge/") {
         Some(tag) => {
             headers::refuse_selectors(head, &[])?;
@@ -73,9 +75,9 @@ pub async fn purge_service(
             })
             .await
         }
-        None if action == b"purge" => purge_batch(service, &publisher, head, body).await,
-        None if action == b"purge_all" => {
-            require_production(head)?;
+        None if verb == b"purge" => purge_batch(service, &publisher, head, body).await,
+        None if verb == b"purge_all" => {
+            check_head(head)?;
             // Fastly's is always hard, and clients that send the soft header with every request rely on that.
             let order = Order::new(false).with_everything(true);
             let saved = service.purge(&publisher, Api::Fastly, body, |_| Ok(order)).await?;
@@ -98,14 +100,6 @@ pub async fn purge_head(
     select: impl FnOnce(Order<'static>) -> Result<Order<'static>, Failure>,
 ) -> Result<Reply, Failure> {
     let order = new_order(head)?;
-    let (_, query) = split_once(&head.target, b'?');
-    if query
-        .split(|&byte| byte == b'&')
-        .any(|parameter| matches!(parameter, b"wait=applied" | b"wait=connected"))
-    {
-        let message = "only /v1/purges takes wait; if it is really part of the key, write wait=%61pplied or wait=%63onnected";
-        return Err(Failure::BadRequest(message.into()));
-    }
     let api = if head.method == Method::POST { Api::Fastly } else { Api::Varnish };
     let saved = service
         .purge(publisher, api, body, |body| {
@@ -160,11 +154,17 @@ fn authenticate(service: &Service, head: &Head) -> Result<Caller, Failure> {
 }
 
 fn new_order(head: &Head) -> Result<Order<'static>, Failure> {
-    require_production(head)?;
+    check_head(head)?;
     Ok(Order::new(head.headers.contains_key("fastly-soft-purge")))
 }
 
-fn require_production(head: &Head) -> Result<(), Failure> {
+/// Refuses what asks for another outcome than a 200 would stand for.
+fn check_head(head: &Head) -> Result<(), Failure> {
+    let mut parameters = split_once(&head.target, b'?').1.split(|&byte| byte == b'&');
+    if parameters.any(|parameter| matches!(parameter, b"wait=applied" | b"wait=connected")) {
+        let message = "only /v1/purges takes wait; if it is really part of the key, write wait=%61pplied or wait=%63onnected";
+        return Err(Failure::BadRequest(message.into()));
+    }
     let mut environments = head.headers.get_all("fastly-purge-environment").iter();
     if let Some(other) = environments.find(|name| !name.as_bytes().eq_ignore_ascii_case(b"production")) {
         let message = format!("there is no {} environment, and production was left alone", quote(other));

@@ -135,16 +135,17 @@ fn a_cloudflare_prefix_purges_its_whole_segments_and_nothing_above_them() {
 #[test]
 fn a_cloudflare_refusal_has_an_error_status() {
     let intake = Fixture::start();
-    for (path, body, status, words) in [
-        ("p0/purge_cache", json!({"tags": tags(501)}), 413, "500"),
-        ("p0/purge_cache", json!({"purge_everything": false}), 400, "nothing to purge"),
-        ("p0/purge_cache", json!({"files": [{"headers": {}}]}), 400, "object with a url"),
-        ("p0/purge_cache", json!({"files": ["p0.example/a", "p1.example/a"]}), 403, "p1.example"),
-        ("p1/purge_cache", json!({"purge_everything": true}), 403, "zone"),
-        ("p0/environments/staging/purge_cache", json!({"purge_everything": true}), 404, "purge_cache"),
+    for (path, body, status, code, words) in [
+        ("p0/purge_cache", json!({"tags": tags(501)}), 413, 1094, "500"),
+        ("p0/purge_cache", json!({"purge_everything": false}), 400, 1012, "nothing to purge"),
+        ("p0/purge_cache", json!({"files": [{"headers": {}}]}), 400, 1012, "object with a url"),
+        ("p0/purge_cache", json!({"files": ["/a"]}), 400, 1015, "no host"),
+        ("p0/purge_cache", json!({"files": ["p0.example/a", "p1.example/a"]}), 403, 10000, "p1.example"),
+        ("p1/purge_cache", json!({"purge_everything": true}), 403, 10000, "zone"),
+        ("p0/environments/staging/purge_cache", json!({"purge_everything": true}), 404, 7000, "purge_cache"),
     ] {
         let reply = cloudflare(&intake, path, body).expect(status, words).json();
-        assert_eq!((&reply["success"], &reply["errors"][0]["code"]), (&json!(false), &json!(1000 + status)));
+        assert_eq!((&reply["success"], &reply["errors"][0]["code"]), (&json!(false), &json!(code)));
     }
     intake.assert_nothing_was_purged();
 }
@@ -214,4 +215,35 @@ fn a_look_up_shows_only_the_tokens_own_publisher() {
     fastly(&intake, "PUT /service/p0/version/1/clone", &[], "").expect(404, "only its details");
     intake.call("GET /tokens/self", &[], "").expect(401, "Fastly-Key");
     intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn zones_come_in_pages() {
+    let intake = Fixture::start();
+    let get = |query: &str| intake.call(format!("GET /client/v4/zones{query}"), &[&intake.bearer(0)], "");
+    let all = get("").json();
+    assert_eq!(
+        all["result_info"],
+        json!({"page": 1, "per_page": 20, "count": 2, "total_count": 2, "total_pages": 1})
+    );
+    let second = get("?per_page=1&page=2").json();
+    assert_eq!(second["result"], json!([all["result"][1]]));
+    assert_eq!(
+        second["result_info"],
+        json!({"page": 2, "per_page": 1, "count": 1, "total_count": 2, "total_pages": 2})
+    );
+    let beyond = get("?page=2").json();
+    assert_eq!((&beyond["result"], &beyond["result_info"]["total_count"]), (&json!([]), &json!(2)));
+    get("?page=0").expect(400, "page must be");
+    get("?per_page=many").expect(400, "per_page must be");
+}
+
+#[test]
+fn fastly_ignores_a_stray_query_unless_it_asks_for_a_wait() {
+    let intake = Fixture::start();
+    for (path, headers) in [("purge_all", &[][..]), ("purge", &["Surrogate-Key: a"])] {
+        fastly(&intake, format!("POST /service/p0/{path}?wait=applied"), headers, "").expect(400, "wait");
+        fastly(&intake, format!("POST /service/p0/{path}?_=17"), headers, "").expect(200, "");
+    }
+    assert_eq!(intake.saved(), hard([intake.keys(0).everything(), intake.tag(0, "a")]));
 }
