@@ -14,11 +14,11 @@ No rule can prevent the reuse. The same snapshot, restored twice, gets the same 
 | Random epochs, or a random first sequence number | 24 bits are too few, and a lower epoch is as bad as an equal one |
 | A name in every frame and grant | That is an era, and costs bytes on every link for ever |
 | One hash of all names in each grant, and a check of each copy when it changes | Each intake that returns would cost a check of every copy |
-| **Names between intakes, and links at edges** | Chosen. Frames and grants are unchanged. A report grows by 3 bytes for each intake, or about 12 for one that has skipped |
+| **Names between intakes, and links at edges** | Chosen. Frames are unchanged. A report grows by 3 bytes for each intake, or about 12 for one that has skipped |
 
 [The rules](../docs/recovery.md#forks) are in the manual. The skip by the clock stays, but only to make forks rare, since a fork empties the caches that it has misled.
 
-Edges needed no name. They already follow the links back from each vouch, but stopped at the first position that they held, without comparing the frame there. That comparison also replaces
+Edges need no name to find a fork. They already follow the links back from each vouch, but stopped at the first position that they held, without comparing the frame there. That comparison also replaces
 [the trial of a bookmark](a-bookmarks-witness.md), which tested one stream and let a lease through meanwhile. A bookmark now has 40 bits of link for each stream, in the words that held its positions.
 
 ## Wrong guesses
@@ -35,15 +35,25 @@ Edges needed no name. They already follow the links back from each vouch, but st
 The model no longer assumes that a skip passes anything: each is of one epoch. It breaks without the branch, without the branch in the tag, and without the sweep.
 Edges are not in that model. `a_snapshot_whose_clock_goes_back_with_it_…` runs 32 cases on the real protocol: the same epoch or a lower one, the third intake back or not, the edge running or resumed, and the new history shorter, longer or 20 epochs on.
 
-**What remains.** A shield meets a child's demand by its proven positions. One that holds forgotten frames, and hears its child before any intake, can hand over a purged copy.
-The child then keeps it. `known_issue_a_shield_that_holds_forgotten_frames_…` shows the demand being met, in the same epoch and in a lower one. No small rule mends it:
+## Shields
 
-| Rule, by reading | Why not |
+A shield met a child's demand by its proven positions. One that held forgotten frames, and heard its child before any intake, handed over a purged copy, which the child then kept.
+So a position now counts only together with its branch. Each lease carries one name for the branches of all streams, and a demand repeats that of the child's last lease.
+The shield goes by positions only if its own last lease has that name, and only in the epochs that the child's lease reached. Otherwise it must hold the very frame.
+
+| Option | Verdict |
 |---|---|
 | Count positions only while the shield is confirmed | In the test its last lease lasts for 3.5 s after the purge is acknowledged |
+| Take no purge until a lease after a skip | A bare majority would need 12 s, where 7 are promised |
 | Refuse a link that differs from the shield's own at that position | In a lower epoch the shield has no frame there, just as when the child's frame was written off |
-| Meet a demand only by its link | A child that is 1,024 frames behind, or has just resumed and knows no link, would go to the origin |
+| Meet a demand only by its link | A child that is cut off or catching up would go to the origin, which is when the origin most needs its shield |
+| Take the name from each vouch | A vouch comes before its frames, so the name would be put on another branch's |
+| **Take it from the lease** | Chosen. It costs a byte in each grant, or five after a skip. A child goes to the origin while it catches up across an intake's restart |
 
-The demand would have to name its branch, which edges do not know.
+The name alone is not enough, as `lab/model/src/shields.rs` shows in four steps: a child proves the new branch's frames before it has a lease that names them. With both rules its 302,589 states are safe.
+A child that is itself on the forgotten branch can still refill from such a shield. It empties or checks its cache before its next lease, as any edge there does.
+
+A purge's ID has 16 bits of its branch's name, in place of 16 of its 40 bits of check, and only after a skip. A longer ID would have had room for all 32, but its length would then have changed at a network's first power cut.
+So one fork in 65,536 can still repeat IDs.
 
 If the third intake returns with more of the very same epoch, edges on the new branch empty their caches too.

@@ -10,10 +10,13 @@ use larkspur_types::Time;
 
 const _: () = assert!(MAX_INTAKES <= MAX_STREAMS && MAX_LINKED_RUNS <= MAX_RUNS);
 
-fn run(LinkedRun { after, through, link }: LinkedRun) -> Run {
-    // One that is too long to say stands for everything before it.
-    let length = after.and_then(|after| u32::try_from(through.0 - after.0).ok());
-    Run { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) }
+fn runs(holding: Holding<'_>) -> impl Iterator<Item = Run> + Clone {
+    holding.runs().into_iter().map(move |LinkedRun { after, through, link }| {
+        // One that is too long to say stands for everything before it.
+        let length = after.and_then(|after| u32::try_from(through.0 - after.0).ok());
+        let run = Run { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) };
+        if holding.is_named(through) { run } else { run.by_link_alone() }
+    })
 }
 
 /// A purge that is late by no more than this drops all that was fetched meanwhile, as one on the wire does.
@@ -27,7 +30,7 @@ fn no_earlier_than(Dates { drop_by, heard_by }: Dates, floor: Time) -> Dates {
 }
 
 /// The edition of each stream that the holdings show.
-pub type Editions = [Option<(u64, Position)>; MAX_INTAKES];
+pub type Editions = [Option<(u64, Position, u32)>; MAX_INTAKES];
 
 /// Has the holdings, in this process or in shared memory.
 pub trait Holder: Send + Sync {
@@ -39,7 +42,10 @@ pub trait Holder: Send + Sync {
     /// Call it before the stream's new frames are applied.
     fn expect(&self, stream: u8, holding: Option<Holding<'_>>) {
         self.update(&mut |holdings| match holding {
-            Some(holding) => holdings.expect(Source::Stream(stream), holding.runs().into_iter().map(run)),
+            Some(holding) => {
+                holdings.set_branches(holding.branches());
+                holdings.expect(Source::Stream(stream), runs(holding));
+            }
             None => holdings.unsettle(),
         });
     }
@@ -64,11 +70,11 @@ pub trait Holder: Send + Sync {
                 return holdings.unsettle();
             };
             for (stream, held) in streams {
+                holdings.set_branches(held.branches());
                 if shown[usize::from(stream)].replace(held.edition()) == Some(held.edition()) {
                     continue;
                 }
-                let runs = held.runs().into_iter().map(run);
-                holdings.hold(Source::Stream(stream), held.proven().0, held.chain().map(frame), runs);
+                holdings.hold(Source::Stream(stream), held.proven().0, held.chain().map(frame), runs(held));
             }
             // A demand that lacked a purge of an earlier process could bring back what that had removed.
             if edge.has_been_confirmed(now) { holdings.settle() } else { holdings.unsettle() }

@@ -25,19 +25,35 @@ pub struct Spot {
     position: u64,
     frames: u8,
     index: u8,
+    branch: u16,
 }
 
-type WrittenSpot = (InNetwork, u8, u64, u8, u8);
+/// The branch lies above the position, in one varint. So a record from before there were branches reads the same.
+type WrittenSpot = (InNetwork, u8, u128, u8, u8);
 
 impl From<WrittenSpot> for Spot {
-    fn from((InNetwork(network, at_ms), stream, position, frames, index): WrittenSpot) -> Self {
-        Self { at_ms, network, stream, position, frames, index }
+    fn from((InNetwork(network, at_ms), stream, place, frames, index): WrittenSpot) -> Self {
+        Self {
+            at_ms,
+            network,
+            stream,
+            position: place as u64,
+            frames,
+            index,
+            branch: (place >> u64::BITS) as u16,
+        }
     }
 }
 
 impl From<Spot> for WrittenSpot {
-    fn from(Spot { at_ms, network, stream, position, frames, index }: Spot) -> Self {
-        (InNetwork(network, at_ms), stream, position, frames, index)
+    fn from(Spot { at_ms, network, stream, position, frames, index, branch }: Spot) -> Self {
+        (
+            InNetwork(network, at_ms),
+            stream,
+            u128::from(branch) << u64::BITS | u128::from(position),
+            frames,
+            index,
+        )
     }
 }
 
@@ -63,8 +79,8 @@ pub enum Api {
 }
 
 impl Spot {
-    pub fn new(at_ms: u64, PurgeId { stream, position, frames, index }: PurgeId) -> Self {
-        Self { at_ms, network: NetworkId::default(), stream, position: position.0, frames, index }
+    pub fn new(at_ms: u64, PurgeId { stream, position, frames, index, branch }: PurgeId) -> Self {
+        Self { at_ms, network: NetworkId::default(), stream, position: position.0, frames, index, branch }
     }
 
     pub fn within(self, network: NetworkId) -> Self {
@@ -77,8 +93,8 @@ impl Spot {
     }
 
     pub fn id(&self) -> PurgeId {
-        let Self { stream, position, frames, index, .. } = *self;
-        PurgeId { stream, position: Position(position), frames, index }
+        let Self { stream, position, frames, index, branch, .. } = *self;
+        PurgeId { stream, position: Position(position), frames, index, branch }
     }
 }
 

@@ -308,7 +308,7 @@ mod tests {
         for stream in [1, 2] {
             recorder.learn(&Holdings { clock: Reading { stream, wall_ms: true_ms }, ..Holdings::default() });
         }
-        let id = PurgeId { stream: 0, position: Position(1), frames: 1, index: 0 };
+        let id = PurgeId { stream: 0, position: Position(1), frames: 1, index: 0, branch: 0 };
         let (from, keys) = ([192, 0, 2, 1].into(), KeyList::default());
         let request =
             Request { publisher: "p0".into(), token: None, from, api: Api::Larkspur, soft: false, keys };

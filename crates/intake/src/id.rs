@@ -1,11 +1,14 @@
 //! The text form of a purge's ID: 32 hex digits, of which the last ten bind it to its publisher and its network.
-//! A restored network uses the same places again, and so its IDs differ only there.
+//! A restored network uses the same places again, and so its IDs differ only there. Once an intake has skipped
+//! epochs, four of those ten name its branch.
 
 use aws_lc_rs::{constant_time, hmac};
 use larkspur_protocol::{NetworkId, Position, PurgeId};
 
 const PLACE_BYTES: usize = 11;
 const ID_BYTES: usize = 16;
+/// In the stream's byte.
+const HAS_BRANCH: u8 = 0x80;
 
 /// Signs IDs, so that any intake can tell one that was issued from one that was made up.
 pub struct IdKey(hmac::Key);
@@ -29,11 +32,13 @@ impl IdKey {
 
     fn sign(&self, network: NetworkId, publisher: &str, id: PurgeId) -> [u8; ID_BYTES] {
         let mut bytes = [0; ID_BYTES];
-        bytes[0] = id.stream;
+        bytes[0] = id.stream | if id.branch == 0 { 0 } else { HAS_BRANCH };
         bytes[1..9].copy_from_slice(&id.position.0.to_be_bytes());
         bytes[9] = id.frames;
         bytes[10] = id.index;
-        let (place, check) = bytes.split_at_mut(PLACE_BYTES);
+        let branch: &[u8] = if id.branch == 0 { &[] } else { &id.branch.to_be_bytes() };
+        bytes[PLACE_BYTES..][..branch.len()].copy_from_slice(branch);
+        let (place, check) = bytes.split_at_mut(PLACE_BYTES + branch.len());
         let mut context = hmac::Context::with_key(&self.0);
         context.update(place);
         context.update(publisher.as_bytes());
@@ -41,7 +46,7 @@ impl IdKey {
             context.update(&[0]);
             context.update(&network.0.to_be_bytes());
         }
-        check.copy_from_slice(&context.sign().as_ref()[..ID_BYTES - PLACE_BYTES]);
+        check.copy_from_slice(&context.sign().as_ref()[..check.len()]);
         bytes
     }
 }
@@ -54,8 +59,10 @@ pub fn parse_id(text: &str) -> Option<PurgeId> {
 fn decode(text: &str) -> Option<(PurgeId, [u8; ID_BYTES])> {
     let mut bytes = [0; ID_BYTES];
     hex::decode_to_slice(text, &mut bytes).ok()?;
-    let [stream, position @ .., frames, index] = *bytes.first_chunk::<PLACE_BYTES>()?;
-    Some((PurgeId { stream, position: Position(u64::from_be_bytes(position)), frames, index }, bytes))
+    let [first, position @ .., frames, index, high, low] = *bytes.first_chunk::<{ PLACE_BYTES + 2 }>()?;
+    let (stream, position) = (first & !HAS_BRANCH, Position(u64::from_be_bytes(position)));
+    let branch = if first == stream { 0 } else { u16::from_be_bytes([high, low]) };
+    Some((PurgeId { stream, position, frames, index, branch }, bytes))
 }
 
 #[cfg(test)]
@@ -63,7 +70,8 @@ mod tests {
     use super::*;
 
     const NETWORK: NetworkId = NetworkId(7);
-    const ID: PurgeId = PurgeId { stream: 6, position: Position::new(3, 77_000), frames: 2, index: 159 };
+    const ID: PurgeId =
+        PurgeId { stream: 6, position: Position::new(3, 77_000), frames: 2, index: 159, branch: 0 };
 
     #[test]
     fn an_id_reads_back_with_or_without_the_key() {
@@ -71,6 +79,16 @@ mod tests {
         assert_eq!(text.len(), 32);
         assert_eq!(parse_id(&text), Some(ID));
         assert_eq!(IdKey::derive(b"secret").verify(NETWORK, "p0", &text), Some(ID));
+    }
+
+    #[test]
+    fn the_same_place_on_another_branch_has_another_id() {
+        let key = IdKey::derive(b"secret");
+        for id in [0, 1, 0x100, u16::MAX].map(|branch| PurgeId { branch, ..ID }) {
+            let text = key.issue(NETWORK, "p0", id);
+            assert_eq!((text.len(), key.verify(NETWORK, "p0", &text)), (32, Some(id)));
+            assert_eq!(key.verify(NETWORK, "p1", &text), None);
+        }
     }
 
     #[test]

@@ -114,7 +114,7 @@ mod tests {
     fn a_waiter_is_freed_only_when_its_own_stream_reaches_it() {
         let waiters = Queue::default();
         let wait = |stream, at| {
-            Box::pin(waiters.done(PurgeId { stream, position: Position(at), frames: 1, index: 0 }))
+            Box::pin(waiters.done(PurgeId { stream, position: Position(at), frames: 1, index: 0, branch: 0 }))
         };
         let mut futures = [wait(0, 5), wait(0, 6), wait(1, 5)];
         assert_eq!(futures.each_mut().map(is_ready), [false; 3]);

@@ -38,6 +38,11 @@ fn name(since: u32, seed: u64) -> u32 {
 }
 
 impl Fence {
+    /// One name for the branches of all streams. Under one name, a position stands for one frame.
+    pub(crate) fn branches(fences: &[Self]) -> u32 {
+        fences.iter().fold(0, |all, fence| all.wrapping_add(fence.branch.name))
+    }
+
     /// Whether every position up to the `earlier` fence is sure to mean the same under this one.
     pub fn continues(self, earlier: Self) -> bool {
         let is_child = self.branch.parent == earlier.branch.name && self.branch.since > earlier.epoch;

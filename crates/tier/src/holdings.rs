@@ -2,6 +2,9 @@
 //!
 //! Any relay may have given either side a false frame in the place of a true one. So a child names its frames by
 //! their links, each of which stands for all that came before, and a shield counts positions only once they are proven.
+//!
+//! An intake on an old disk can also use a position twice, on two *branches*. Each lease names the branches of its
+//! demand, so a position counts only in the epochs that the child's lease reached, and if the shield's has that name.
 
 use std::iter::{empty, once};
 use std::sync::atomic::AtomicU64;
@@ -41,6 +44,11 @@ impl Run {
         Self { position, ..Self::default() }
     }
 
+    /// For a position whose branch is unknown. No proof reaches the one that it gets, which has the same place among links.
+    pub fn by_link_alone(self) -> Self {
+        Self { position: self.position | !(RECENT_LINKS as u64 - 1), ..self }
+    }
+
     pub(crate) fn to_words(self) -> [u64; Self::WORDS] {
         let mut bytes = [0; 16];
         bytes[..12].copy_from_slice(&self.link);
@@ -77,6 +85,7 @@ pub struct Holdings {
     network: AtomicU64,
     /// See [`Self::write_off`].
     written_off: AtomicU64,
+    branches: AtomicU64,
 }
 
 const _: () = assert!(size_of::<Holdings>() == 232_448, "a gate's layout has changed");
@@ -173,16 +182,16 @@ impl Links {
 }
 
 impl Held {
-    fn covers(&self, wanted: Run) -> bool {
-        self.proven.load(SeqCst) >= wanted.position
+    fn covers(&self, wanted: Run, has_same_positions: impl Fn() -> bool) -> bool {
+        self.proven.load(SeqCst) >= wanted.position && has_same_positions()
             || self.chain.has(wanted)
             || self.detached.read().is_some_and(|runs| runs.iter().any(|run| run.contains(wanted)))
     }
 }
 
-/// A demand has it in place of the table's link.
-fn network_link(network: u64) -> [u8; 12] {
-    Run::from_words([0, network, 0]).link
+/// A demand has its network and its branches in place of the table's link.
+fn names(wanted: &[Vec<Run>]) -> [u64; 2] {
+    wanted.first().and_then(|runs| runs.first()).map_or([0; 2], |table| table.link_words())
 }
 
 impl Holdings {
@@ -196,6 +205,11 @@ impl Holdings {
             self.forget();
             self.network.store(network, SeqCst);
         }
+    }
+
+    /// Call it before any run that the lease with this name has reached is expected or held.
+    pub fn set_branches(&self, name: u32) {
+        set(&self.branches, name.into());
     }
 
     /// No position that it has held counts any longer.
@@ -226,10 +240,12 @@ impl Holdings {
     ) {
         let held = &self.sources[source.index()];
         held.expected.write(runs.clone());
-        held.detached.write(runs.filter(|run| run.length > 0));
+        held.detached.write(runs.clone().filter(|run| run.length > 0));
         for frame in chain.take(RECENT_LINKS).take_while(|&frame| !held.chain.has(frame)) {
             held.chain.add(frame);
         }
+        // A quiet stream's last frame may have been proven as it came, and so have been in no chain.
+        runs.filter(|run| run.position == proven && run.length == 0).for_each(|end| held.chain.add(end));
         set(&held.proven, proven);
     }
 
@@ -281,22 +297,28 @@ impl Holdings {
         let wanted: Option<Vec<_>> = self.sources.iter().map(|held| held.expected.read()).collect();
         let mut wanted = wanted.unwrap_or_default();
         wanted.truncate(wanted.iter().rposition(|runs| !runs.is_empty()).unwrap_or(0) + 1);
-        if let Some(table) = wanted.first_mut().and_then(|runs| runs.first_mut()) {
-            table.link = network_link(network);
+        if let Some(table) = wanted.first_mut() {
+            // The name is read after the runs, so it is no older than they are.
+            let version = table.first().map_or(0, |run| run.position);
+            *table = vec![Run::from_words([version, network, self.branches.load(SeqCst)])];
         }
         if self.is_in_network_of(&wanted) { wanted } else { Vec::new() }
     }
 
     pub(crate) fn covers(&self, wanted: &[Vec<Run>]) -> bool {
+        let covers = |(source, (held, runs)): (usize, (&Held, &Vec<Run>))| {
+            let is_alike =
+                || source == Source::Table.index() || names(wanted)[1] == self.branches.load(SeqCst);
+            runs.iter().all(|&run| held.covers(run, is_alike))
+        };
         // The network can change while the positions are read.
         (1..=self.sources.len()).contains(&wanted.len())
             && self.is_in_network_of(wanted)
-            && self.sources.iter().zip(wanted).all(|(held, runs)| runs.iter().all(|&run| held.covers(run)))
+            && self.sources.iter().zip(wanted).enumerate().all(covers)
             && self.is_in_network_of(wanted)
     }
 
     fn is_in_network_of(&self, wanted: &[Vec<Run>]) -> bool {
-        let table = wanted.first().and_then(|runs| runs.first());
-        table.map_or([0; _], |table| table.link) == network_link(self.network.load(SeqCst))
+        names(wanted)[0] == self.network.load(SeqCst)
     }
 }

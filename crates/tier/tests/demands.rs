@@ -159,3 +159,16 @@ fn a_shield_meets_no_demand_from_another_network() {
     shield.hold_through(Source::Table, 1);
     assert!(!demand(&child).is_met_by(&shield), "it has kept its positions");
 }
+
+#[test]
+fn on_other_branches_only_the_very_frame_meets_a_demand() {
+    let child = holding(5, &[]);
+    child.set_branches(3);
+    let (level, ahead) = (holding(5, &[]), holding(9, &[]));
+    assert!(demand(&child).is_met_by(&level) && !demand(&child).is_met_by(&ahead));
+    ahead.set_branches(3);
+    assert!(demand(&child).is_met_by(&ahead));
+
+    child.expect(STREAM, [true_frame(5).by_link_alone()].into_iter());
+    assert!(demand(&child).is_met_by(&level) && !demand(&child).is_met_by(&ahead));
+}

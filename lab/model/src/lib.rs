@@ -1,5 +1,5 @@
 //! Models of how intakes save, open epochs, recover and confirm, of [`leases`], of [`rosters`], of the table of
-//! [`publishers`], and of what power cuts and restores do to [`networks`]. README.md says what they cover.
+//! [`publishers`], of [`shields`], and of what power cuts and restores do to [`networks`]. README.md says what they cover.
 
 mod bounds;
 #[path = "../../../crates/protocol/src/lease/holders.rs"]
@@ -19,6 +19,7 @@ pub mod publishers;
 mod quorum;
 pub mod rosters;
 mod sampler;
+pub mod shields;
 mod state;
 mod stream;
 #[path = "../../../crates/protocol/src/table/rules.rs"]

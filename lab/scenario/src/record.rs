@@ -113,7 +113,7 @@ pub struct SavedId {
 }
 
 impl From<PurgeId> for SavedId {
-    fn from(PurgeId { stream, position, frames, index }: PurgeId) -> Self {
+    fn from(PurgeId { stream, position, frames, index, .. }: PurgeId) -> Self {
         Self { stream, position: position.0, frames, index }
     }
 }

@@ -40,7 +40,7 @@ impl Receipts {
         SavedId { stream, position, frames, index }: SavedId,
         owner: Owner,
     ) {
-        let id = PurgeId { stream, position: Position(position), frames, index };
+        let id = PurgeId { stream, position: Position(position), frames, index, branch: 0 };
         let poll = ReceiptPoll {
             id,
             owner,

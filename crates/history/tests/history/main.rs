@@ -33,7 +33,7 @@ fn start(options: Options) -> Recorder {
 }
 
 fn id(position: u64) -> PurgeId {
-    PurgeId { stream: 0, position: Position(position), frames: 1, index: 0 }
+    PurgeId { stream: 0, position: Position(position), frames: 1, index: 0, branch: 0 }
 }
 
 fn request(publisher: &str, fill: impl FnOnce(&mut KeyList)) -> Request {

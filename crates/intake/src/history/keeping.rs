@@ -359,7 +359,7 @@ mod tests {
             Recorder::start(options).unwrap()
         });
         let take = async |position| {
-            let id = PurgeId { stream: 0, position: Position(position), frames: 1, index: 0 };
+            let id = PurgeId { stream: 0, position: Position(position), frames: 1, index: 0, branch: 0 };
             let (from, keys) = ([192, 0, 2, 1].into(), KeyList::default());
             let request =
                 Request { publisher: "p0".into(), token: None, from, api: Api::Larkspur, soft: false, keys };

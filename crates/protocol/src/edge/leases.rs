@@ -239,7 +239,7 @@ impl Edge {
         let grant = carried.open(&confirmation, self.node.cx.nonce(now), &self.keys().key);
         self.node.cx.counters.forged_lease_messages += u64::from(grant.is_none());
         let Some(grant) = grant.filter(|grant| self.node.cx.has_sent(now, grant.answers)) else { return };
-        let Confirmation { intake, address, clock, vouch, table, .. } = confirmation;
+        let Confirmation { intake, address, clock, vouch, table, branches, .. } = confirmation;
         let demand = Progress { positions: vouch.positions(), table };
         let asked = grant.answers.sent;
         // An intake that was frozen answers old asks with old clocks, beside which the next would seem to leap.
@@ -264,7 +264,7 @@ impl Edge {
             self.start_from(now, &demand.positions, host);
         }
         if let Some(date) = grant.date.filter(|&date| date <= now && !self.start.is_resuming()) {
-            self.node.lease.offer(now, date, demand);
+            self.node.lease.offer(now, date, demand, branches);
         }
         if let Some(origins) = grant.origins {
             self.adopt_confirmation(now, host);

@@ -242,9 +242,10 @@ impl Edge {
     }
 
     fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if self.node.streams.is_of_one_history()
-            && let Some(as_of) = self.node.adopt_confirmation()
-        {
+        if !self.node.streams.is_of_one_history() {
+            // A later vouch can bear out only itself, and not the demands of another history.
+            self.node.lease.drop_offers();
+        } else if let Some(as_of) = self.node.adopt_confirmation() {
             (self.start, self.past.latest) = (Start::Settled, self.network());
             self.landmark.confirm(now, as_of, &self.node.streams);
             host.confirm(as_of);

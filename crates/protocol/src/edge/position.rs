@@ -168,7 +168,9 @@ impl Edge {
 
     /// What the chunk worker may apply shows here before the brief that allows it is taken.
     fn holding(&self, stream: u8) -> Holding<'_> {
-        self.node.streams.holding(stream, self.node.catch_up.applying(stream))
+        let holding = self.node.streams.holding(stream, self.node.catch_up.applying(stream));
+        let lease = self.node.lease.last();
+        lease.map_or(holding, |it| holding.leased(it.branches, it.demand.positions[usize::from(stream)]))
     }
 
     /// Where a later process may resume, for a cache that keeps all that it has been told so far.

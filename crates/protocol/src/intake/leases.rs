@@ -9,6 +9,7 @@ use larkspur_types::Time;
 use super::Intake;
 use crate::courier;
 use crate::datagram::Network;
+use crate::fence::Fence;
 use crate::lease::{Asker, Recognition};
 use crate::multicast::send_to_intake;
 use crate::origins::OriginAsk;
@@ -193,7 +194,13 @@ impl Intake {
 
     /// What this intake can confirm, and when that confirmation began.
     fn confirm(&self, now: Time) -> Option<(Time, Confirmation)> {
-        let own = self.node.lease.valid(now).filter(|_| self.replication.is_recovered())?;
+        // Once it has heard of another branch, its positions may be of either until it is confirmed again.
+        let branches = Fence::branches(self.replication.quorum().fences());
+        let own = self
+            .node
+            .lease
+            .valid(now)
+            .filter(|own| self.replication.is_recovered() && own.branches == branches)?;
         let demand = self.granter.demand(&own.demand);
         let confirmation = Confirmation {
             intake: self.replication.index(),
@@ -202,6 +209,7 @@ impl Intake {
             network: self.node.network(),
             vouch: self.node.streams.vouch(now, &demand.positions),
             table: demand.table,
+            branches,
         };
         Some((own.as_of, confirmation))
     }

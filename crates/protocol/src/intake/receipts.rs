@@ -3,6 +3,7 @@
 use larkspur_types::Time;
 
 use super::Intake;
+use crate::fence::Fence;
 use crate::frame::PurgeId;
 use crate::host::IntakeHost;
 use crate::lease::{Succession, Terms};
@@ -109,7 +110,12 @@ impl Intake {
         self.table.tick(now, demand, &node.table, host);
         if let Some(as_of) = quorum.confirmed_as_of(now) {
             let demand = Progress { positions: quorum.synced().clone(), table: node.table.installed() };
-            node.lease.offer(now, as_of.min(self.table.confirmed_as_of()), demand);
+            node.lease.offer(
+                now,
+                as_of.min(self.table.confirmed_as_of()),
+                demand,
+                Fence::branches(quorum.fences()),
+            );
             node.adopt_confirmation();
         }
         let progress = self.granter.progress(node.progress());

@@ -13,6 +13,8 @@ const MAX_PENDING: usize = 8;
 pub(crate) struct Offer {
     pub demand: Progress,
     pub as_of: Time,
+    /// Names the branches on which the demand's positions lie.
+    pub branches: u32,
 }
 
 #[derive(Default)]
@@ -38,17 +40,22 @@ impl Lease {
         self.adopted.as_ref().filter(|adopted| now - adopted.as_of < lease_term(STALENESS_BOUND))
     }
 
+    /// The same, even if it has run out.
+    pub fn last(&self) -> Option<&Offer> {
+        self.adopted.as_ref()
+    }
+
     pub fn dated(&self) -> Time {
         self.dated
     }
 
-    pub fn offer(&mut self, now: Time, as_of: Time, demand: Progress) {
+    pub fn offer(&mut self, now: Time, as_of: Time, demand: Progress, branches: u32) {
         debug_assert!(as_of <= now, "a lease is dated in the future");
         if as_of > self.dated {
             self.pending.retain(|pending| now - pending.as_of < lease_term(STALENESS_BOUND));
             // The oldest stay, or a node that is always a little behind would never adopt any.
             self.pending.truncate(MAX_PENDING - 1);
-            self.pending.push(Offer { demand, as_of });
+            self.pending.push(Offer { demand, as_of, branches });
         }
     }
 
@@ -63,10 +70,14 @@ impl Lease {
         Some(self.dated)
     }
 
+    pub fn drop_offers(&mut self) {
+        self.pending.clear();
+    }
+
     /// Gives up the lease, and every grant that is dated up to now.
     pub fn void(&mut self, now: Time) {
         self.adopted = None;
-        self.pending.clear();
+        self.drop_offers();
         self.dated = self.dated.max(now);
     }
 }
@@ -94,7 +105,7 @@ mod tests {
     #[test]
     fn an_offer_waits_for_its_frames_and_ages_meanwhile() {
         let mut lease = Lease::default();
-        lease.offer(at(101), at(100), through(5));
+        lease.offer(at(101), at(100), through(5), 0);
         assert_eq!(lease.adopt(&holding(4), 0), None);
         assert_eq!(lease.adopt(&holding(5), 0), Some(at(100)));
         assert!(!lease.is_valid(at(120)));
@@ -104,13 +115,13 @@ mod tests {
     fn offers_are_adopted_in_turn_and_never_an_older_one_after_a_newer() {
         let mut lease = Lease::default();
         for (position, seconds) in [(9, 100), (5, 101), (7, 102)] {
-            lease.offer(at(103), at(seconds), through(position));
+            lease.offer(at(103), at(seconds), through(position), 0);
         }
         let adopted = [5, 7, 9].map(|position| lease.adopt(&holding(position), 0));
         assert_eq!(adopted, [Some(at(101)), Some(at(102)), None]);
 
         lease.void(at(102));
-        lease.offer(at(103), at(101), through(1));
+        lease.offer(at(103), at(101), through(1), 0);
         assert_eq!(lease.adopt(&holding(9), 0), None);
     }
 }

@@ -29,6 +29,7 @@ struct Unsaved {
 pub(super) struct Framer {
     stream: u8,
     opening: Position,
+    branch: u16,
     key: MacKey,
     /// Of each frame from `saved` on, which a later one may follow.
     links: VecDeque<Link>,
@@ -60,6 +61,7 @@ impl Framer {
         let mut framer = Self {
             stream,
             opening,
+            branch: own.fence.branch.name as u16,
             key: own
                 .tag_key(epoch, cx.intake_keys().expect("an intake has the intake key").shared())
                 .into_owned(),
@@ -116,6 +118,7 @@ impl Framer {
             position: Position(self.next.0 + last_frame as u64),
             frames: (last_frame - first_frame + 1) as u8,
             index: (first % MAX_FRAME_PURGES) as u8,
+            branch: self.branch,
         };
         self.unsaved.push_back(Unsaved { ticket, id, purges: purges.len(), deadline: now + SAVE_TIMEOUT });
         self.unsaved_purges += purges.len();

@@ -29,12 +29,28 @@ pub struct Holding<'a> {
     pub(super) proof: &'a Proof,
     /// The chunk worker may apply frames up to here before the proof shows them.
     pub(super) applying: Position,
+    pub(super) branches: u32,
+    pub(super) named_epoch: u32,
 }
 
 impl Holding<'_> {
+    pub(crate) fn leased(self, branches: u32, demand: Position) -> Self {
+        Self { branches, named_epoch: demand.epoch(), ..self }
+    }
+
+    /// The name that the edge's last lease gave to the streams' branches.
+    pub fn branches(self) -> u32 {
+        self.branches
+    }
+
     /// While this stays the same, so does everything below.
-    pub fn edition(self) -> (u64, Position) {
-        (self.proof.edition(), self.applying)
+    pub fn edition(self) -> (u64, Position, u32) {
+        (self.proof.edition(), self.applying, self.named_epoch)
+    }
+
+    /// Whether the position is known to lie on those branches. A later epoch may have begun another.
+    pub fn is_named(self, position: Position) -> bool {
+        position.epoch() <= self.named_epoch
     }
 
     /// Every true frame up to here has been applied or skipped.

@@ -66,7 +66,7 @@ impl Streams {
     }
 
     pub fn holding(&self, stream: u8, applying: Position) -> Holding<'_> {
-        Holding { proof: &self.get(stream).proof, applying }
+        Holding { proof: &self.get(stream).proof, applying, branches: 0, named_epoch: 0 }
     }
 
     /// How far each stream is proven without a gap.

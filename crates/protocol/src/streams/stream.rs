@@ -50,7 +50,7 @@ pub(crate) struct Stream {
     pub clock: StreamClock,
     lineage: Lineage,
     /// An intake takes no frame by its tag beyond this, or of another branch.
-    fence: Fence,
+    pub fence: Fence,
     mentions: Mentions,
     last_vouched: Time,
     /// The proven end as of an earlier confirmation, and of one before that.

@@ -270,6 +270,7 @@ fn lease_messages() -> [(&'static str, Body); 6] {
                 .collect(),
         ),
         table: 21,
+        branches: 6,
     };
     let origins =
         Some(crate::origins::OriginGrant { date: Time::from_nanos(998), term_s: 3600, predecessor: Some(8) });

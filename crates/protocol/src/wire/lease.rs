@@ -128,6 +128,8 @@ pub(crate) struct Confirmation {
     /// The demand: positions in the streams, and a version of the table.
     pub vouch: Vouch,
     pub table: u64,
+    /// Names the branches on which those positions lie.
+    pub branches: u32,
 }
 
 /// The answer to one ask.

@@ -44,11 +44,6 @@ impl Net {
         self.promises.outcomes.get(&ticket).map(|&(_, outcome)| outcome)
     }
 
-    /// An intake that has forgotten its epochs may give their IDs out again.
-    pub fn forget_purge_ids(&mut self) {
-        self.promises.ids.clear();
-    }
-
     /// Whether any running intake's receipt says `done`.
     pub fn is_done(&self, ticket: Ticket) -> bool {
         let Some(Ok(id)) = self.outcome(ticket) else { return false };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, TableRefusal};
+use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId, TableRefusal};
 use larkspur_tier::{Holdings, Run, Source, Terms, TierKeys};
 use larkspur_types::{ends_leap, reports_loss};
 
@@ -117,7 +117,7 @@ fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
 }
 
 /// The same, and the snapshot's wall clock goes back with it. After one time it opens the very same epoch again.
-fn fork(times: usize, at_restore: fn(&mut Net)) -> (Net, [NodeId; 2], Ticket) {
+fn fork(times: usize) -> (Net, [NodeId; 2], Ticket) {
     let set_clock = |net: &mut Net, wall_time| {
         net[0].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(0) });
     };
@@ -125,10 +125,7 @@ fn fork(times: usize, at_restore: fn(&mut Net)) -> (Net, [NodeId; 2], Ticket) {
     set_clock(&mut net, secs(1000));
     net.restart(0);
     net.settle();
-    let (edges, purge) = forget_epochs(&mut net, times, |net, age| {
-        set_clock(net, secs(1000) - age);
-        at_restore(net);
-    });
+    let (edges, purge) = forget_epochs(&mut net, times, |net, age| set_clock(net, secs(1000) - age));
     (net, edges, purge)
 }
 
@@ -140,7 +137,7 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
             let [does_third_return, is_resumed, has_overtaken, has_moved_on] =
                 [1, 2, 4, 8].map(|bit| case & bit != 0);
             println!("{times} times, case {case}");
-            let (mut net, edges @ [first, second], purge) = fork(times, Net::forget_purge_ids);
+            let (mut net, edges @ [first, second], purge) = fork(times);
             if has_overtaken {
                 net.run_with_purges(ms(300), 0, ms(10));
             }
@@ -168,9 +165,12 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
 }
 
 #[test]
-#[should_panic(expected = "was given out twice")]
-fn known_issue_a_snapshot_whose_clock_goes_back_with_it_gives_an_id_out_twice() {
-    fork(3, |_| {});
+fn a_snapshot_whose_clock_goes_back_with_it_gives_no_id_out_twice() {
+    let (net, _, purge) = fork(3);
+    let id = net.outcome(purge).unwrap().unwrap();
+    let mut earlier = (0..purge).filter_map(|ticket| net.outcome(ticket)?.ok());
+    let twin = earlier.find(|&it| PurgeId { branch: id.branch, ..it } == id);
+    assert_ne!(twin.expect("the script has missed its aim"), id);
 }
 
 /// What an agent shows its cache of the first stream, once all of that is proven.
@@ -178,21 +178,40 @@ fn holdings(net: &Net, edge: NodeId) -> Holdings {
     let (stream, held) = net[edge].edge().unwrap().held().unwrap().next().unwrap();
     let [LinkedRun { through, link: Some(link), .. }] = held.runs()[..] else { panic!("it has a gap") };
     let (holdings, run) = (Holdings::default(), Run { position: through.0, link: link.0, length: 0 });
+    let run = if held.is_named(through) { run } else { run.by_link_alone() };
+    holdings.set_branches(held.branches());
     holdings.hold(Source::Stream(stream), held.proven().0, [].into_iter(), [run].into_iter());
     holdings.settle();
     holdings
 }
 
-/// The shield is cut off from the intakes, and its last lease has yet to run out. So it hands over its copy unchecked.
+fn meets(net: &Net, shield: NodeId, child: NodeId) -> bool {
+    let demand = TierKeys::new([7]).demand(&holdings(net, child), net[child].now(), Terms::default);
+    demand.is_met_by(&holdings(net, shield))
+}
+
 #[test]
-#[should_panic(expected = "the shield meets the demand without the purge: [true, true]")]
-fn known_issue_a_shield_that_holds_forgotten_frames_meets_a_demand_for_their_positions() {
+fn after_a_skip_a_shield_still_serves_a_child_that_is_cut_off_and_an_epoch_behind() {
+    let mut net = Net::new(3);
+    let ([shield, child], _) = forget_epochs(&mut net, 1, |_, _| ());
+    net.heal();
+    await_service(&mut net, &[0, 2], shield);
+    net.isolate(&[child]);
+    net.restart_process(0);
+    await_service(&mut net, &[0, 2], shield);
+    net.run_with_purges(secs(3), 0, ms(2));
+    net.run(secs(8));
+    assert!(!net.is_serving(child) && meets(&net, shield, child) && !meets(&net, child, shield));
+}
+
+/// The shield is cut off from the intakes, and its last lease has yet to run out. So it would hand over its copy unchecked.
+#[test]
+fn a_shield_that_holds_forgotten_frames_meets_no_demand_for_their_positions() {
     let is_met = [1, 3].map(|times| {
-        let (mut net, [shield, child], purge) = fork(times, Net::forget_purge_ids);
+        let (mut net, [shield, child], purge) = fork(times);
         net.run(secs(1));
         assert!(net.has_applied(child, purge) && net.lacks(shield, purge) && net.is_serving(shield));
-        let demand = TierKeys::new([7]).demand(&holdings(&net, child), net[child].now(), Terms::default);
-        demand.is_met_by(&holdings(&net, shield))
+        meets(&net, shield, child)
     });
     assert!(is_met == [false; 2], "the shield meets the demand without the purge: {is_met:?}");
 }

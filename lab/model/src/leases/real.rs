@@ -137,7 +137,7 @@ impl Leasing for Real {
     }
 
     fn offer(&mut self, now: Tick, offer: Offer) {
-        self.lease.offer(time(now), time(offer.as_of), progress(offer.demand));
+        self.lease.offer(time(now), time(offer.as_of), progress(offer.demand), 0);
     }
 
     fn keep_house(&mut self, now: Tick, has_purge: bool) -> bool {
