@@ -138,6 +138,16 @@ impl KeyList {
             .in_tenure(self.tenure())
     }
 
+    /// With no sign of the other keys, or `None` if it lists only those.
+    pub(crate) fn only(&self, is_kept: impl Fn((KeyKind, &[u8])) -> bool) -> Option<Self> {
+        if self.iter().all(&is_kept) {
+            return Some(self.clone());
+        }
+        let mut kept = Self::default();
+        self.iter().filter(|&key| is_kept(key)).for_each(|(kind, text)| kept.push(kind, [text]));
+        (kept.count > 0).then(|| kept.in_tenure(self.tenure()))
+    }
+
     fn first(&self, bytes: usize) -> impl Iterator<Item = (KeyKind, &[u8])> {
         let mut used = 0;
         let fitting = self.iter().take_while(move |(_, text)| {

@@ -65,6 +65,10 @@ impl Subject {
         Self { keys, wants_near_misses: false }
     }
 
+    pub fn keys(&self) -> &KeyList {
+        &self.keys
+    }
+
     pub fn with_tag(mut self, tag: &Tag) -> Self {
         self.keys.push_tag(tag);
         self
@@ -103,7 +107,7 @@ impl<'a> Matcher<'a> {
             .collect()
     }
 
-    fn relate(&self, key @ (kind, text): (KeyKind, &[u8])) -> Option<Relation> {
+    pub fn relate(&self, key @ (kind, text): (KeyKind, &[u8])) -> Option<Relation> {
         if self.keys.contains(&key) {
             return Some(Relation::Covers);
         }

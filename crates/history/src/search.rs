@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::Ledger;
 use crate::marks;
+use crate::purview::Purview;
 use crate::record::{Record, Request, Spot};
 use crate::relation::{Match, Matcher, Relation, Subject};
 use crate::row::{Cursor, Gap, Items, MAX_SPAN_MS, Range, Source, owner};
@@ -39,6 +40,8 @@ pub struct Query {
     pub key_bytes: usize,
     /// Purges of an earlier [`crate::KeyList::tenure`] are a former publisher's, and are left out.
     pub tenure: u64,
+    /// Other keys are left out, unless they cover the subject.
+    pub purview: Option<Purview>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,9 +108,15 @@ impl Page<'_> {
         if !is_wanted {
             return;
         }
-        let matches = self.matcher.as_ref().map(|matcher| matcher.matches(&record.request.keys));
+        let (keys, matcher) = (&mut record.request.keys, self.matcher.as_ref());
+        let covers = |key: (_, &_)| matcher.and_then(|it| it.relate(key)) == Some(Relation::Covers);
+        let is_abridged = keys.is_abridged();
+        let is_hidden = query.purview.as_ref().is_some_and(|purview| {
+            keys.only(|key| purview.has(key) || covers(key)).map(|shown| *keys = shown).is_none()
+        });
+        let matches = if is_hidden { Some(Vec::new()) } else { matcher.map(|matcher| matcher.matches(keys)) };
         match matches.as_deref() {
-            Some([]) if record.request.keys.is_abridged() => {
+            Some([]) if is_abridged => {
                 self.abridged_ms =
                     Some(self.abridged_ms.unwrap_or(Range::at(spot.at_ms)).including(spot.at_ms));
                 return;

@@ -3,14 +3,16 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use larkspur_history::{Api, KeyList, Request};
-use larkspur_publishers::{Publisher, Publishers, TokenHash};
+use larkspur_history::{Api, KeyList, Purview, Request, Subject, wall_ms};
+use larkspur_publishers::{Publisher, Publishers, Token};
+
+use crate::failure::{Failure, quote};
 
 /// The publisher that a request acts for, and what showed that it may.
 pub struct Caller {
     pub publisher: Arc<Publisher>,
     /// A sender in `purge_from` has none.
-    pub token: Option<TokenHash>,
+    pub token: Option<Token>,
     pub address: IpAddr,
     /// Only an edge has seen that address, and the edge may be stolen.
     pub is_vouched_for: bool,
@@ -24,7 +26,7 @@ impl Caller {
     pub fn new(
         table: &Publishers,
         publisher: &Arc<Publisher>,
-        token: Option<TokenHash>,
+        token: Option<Token>,
         address: IpAddr,
     ) -> Self {
         Self {
@@ -44,20 +46,46 @@ impl Caller {
 
     /// What the history keeps of one of its requests.
     pub fn request(&self, api: Api, soft: bool, keys: KeyList) -> Request {
-        let token = self.token.map(|token| token.id_bytes());
+        let token = self.token.as_ref().map(|token| token.hash.id_bytes());
         let keys = keys.in_tenure(self.tenure);
         Request { publisher: self.id.clone(), token, from: self.address, api, soft, keys }
     }
 
-    /// Whether `table` still gives it every token and network that it had.
-    pub fn keeps_its_rights(&self, table: &Publishers) -> bool {
-        self.table == (table.version(), table.digest())
-            || table.by_id(&self.id).is_some_and(|now| {
-                self.tokens.iter().all(|token| now.tokens.contains(token))
-                    && self.purge_from.iter().all(|network| now.purge_from.contains(network))
-                    && (now.purge_at_edges || !self.is_vouched_for)
-            })
+    /// `None` if it may purge anything of its publisher's.
+    pub fn purview(&self) -> Option<Purview> {
+        let token = self.token.as_ref().filter(|token| !token.scope.allows_everything())?;
+        Some(Purview { scope: token.scope.clone(), www_alias: self.www_alias })
     }
+
+    /// What it may see of a purge.
+    pub fn shown(&self, keys: KeyList) -> Result<KeyList, Failure> {
+        let Some(purview) = self.purview() else { return Ok(keys) };
+        purview.part_of(&keys).ok_or_else(|| Failure::OutOfScope("that purge".into()))
+    }
+
+    /// It may ask only about a page or a tag that it could purge. `text` is how it named that.
+    pub fn require_reach(&self, subject: &Subject, text: &str) -> Result<(), Failure> {
+        self.shown(subject.keys().clone()).map(drop).map_err(|_| Failure::OutOfScope(quote(text)))
+    }
+
+    /// Whether `table` would still let it in.
+    pub fn keeps_its_rights(&self, table: &Publishers) -> bool {
+        let is_let_in = |now: &Publisher| match &self.token {
+            Some(token) => now.tokens.contains(token),
+            None => {
+                now.purge_from.iter().any(|network| network.contains(&self.address))
+                    && (now.purge_at_edges || !self.is_vouched_for)
+            }
+        };
+        !self.token.as_ref().is_some_and(has_expired)
+            && (self.table == (table.version(), table.digest())
+                || table.by_id(&self.id).is_some_and(|it| is_let_in(it)))
+    }
+}
+
+/// Most tokens never expire, and are spared a look at the clock.
+pub fn has_expired(token: &Token) -> bool {
+    token.expires_at_ms.is_some() && token.is_expired(wall_ms())
 }
 
 impl Deref for Caller {

@@ -18,6 +18,10 @@ pub enum Failure {
     NoToken { header: &'static str },
     #[error("the token is wrong or has been revoked")]
     WrongToken,
+    #[error("the token has expired")]
+    ExpiredToken,
+    #[error("{0} is outside this token's scope")]
+    OutOfScope(String),
     #[error("{0}")]
     Forbidden(String),
     #[error("{0}")]
@@ -77,8 +81,10 @@ impl Failure {
         match self {
             Self::BadRequest(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             Self::BadKey { .. } => (StatusCode::BAD_REQUEST, "bad_key"),
-            Self::NoToken { .. } | Self::WrongToken => (StatusCode::UNAUTHORIZED, "unauthorized"),
-            Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::NoToken { .. } | Self::WrongToken | Self::ExpiredToken => {
+                (StatusCode::UNAUTHORIZED, "unauthorized")
+            }
+            Self::Forbidden(_) | Self::OutOfScope(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
             Self::SlowBody(_) => (StatusCode::REQUEST_TIMEOUT, "timeout"),

@@ -8,6 +8,7 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_types::{Fingerprint, Purge};
 
+use crate::caller::Caller;
 use crate::failure::{Failure, quote};
 use crate::meaning::{self, Key, Kind, MAX_READINGS, MAX_READINGS_BYTES, Unclear};
 
@@ -144,10 +145,10 @@ impl<'a> Order<'a> {
         if self.refusal.is_some() { 0 } else { self.text_bytes }
     }
 
-    /// Fails as a whole if any key could never match a copy of this publisher's.
+    /// Fails as a whole if any key could never match a copy of this publisher's, or any reading is outside the token's scope.
     pub async fn purges(
         &self,
-        publisher: &Publisher,
+        publisher: &Caller,
         publishers: &Publishers,
         keys: PublisherKeys,
     ) -> Result<Purges, Failure> {
@@ -155,6 +156,7 @@ impl<'a> Order<'a> {
         let mut purges = Vec::with_capacity(self.size());
         // A batch nearly always has one host.
         let mut owned = None;
+        let purview = publisher.purview();
         for (index, Reading { kind, text: key, is_guess }) in self.readings.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
                 tokio::task::yield_now().await;
@@ -185,6 +187,14 @@ impl<'a> Order<'a> {
                 let (kind, key, id) = (kind.name(), quote(key), &publisher.id);
                 let message = format!("cannot purge the {kind} {key}: its host is not one of {id}'s");
                 return Err(Failure::Forbidden(message));
+            }
+            if let Some(purview) = purview.as_ref().filter(|_| purges.len() > before) {
+                let mut alone = KeyList::default();
+                parsed.write(&mut alone);
+                if let Some(name) = purview.first_outside(&alone) {
+                    let source = if *is_guess { ", which is one way to read a key," } else { "" };
+                    return Err(Failure::OutOfScope(format!("a purge of {name}{source}")));
+                }
             }
         }
         Ok(Purges { fingerprints: purges, text, soft: self.soft })

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::Limits;
 use crate::admission::{Admission, Verdict};
 use crate::body::Body;
-use crate::caller::Caller;
+use crate::caller::{Caller, has_expired};
 use crate::disk::DiskFailure;
 use crate::failure::Failure;
 use crate::head::Head;
@@ -134,10 +134,12 @@ impl Service {
         header: &'static str,
     ) -> Result<Caller, Failure> {
         let token = token.filter(|token| !token.is_empty()).ok_or(Failure::NoToken { header })?;
-        let token = TokenHash::of(token);
         let table = self.publishers()?;
-        let publisher = table.by_token_hash(&token).ok_or(Failure::WrongToken)?;
-        Ok(Caller::new(&table, publisher, Some(token), head.peer))
+        let (publisher, token) = table.token(&TokenHash::of(token)).ok_or(Failure::WrongToken)?;
+        if has_expired(token) {
+            return Err(Failure::ExpiredToken);
+        }
+        Ok(Caller::new(&table, publisher, Some(token.clone()), head.peer))
     }
 
     /// Saves what `translate` finds in the body on a majority.
@@ -246,9 +248,9 @@ impl Service {
     }
 
     /// `None` if the history cannot tell promptly.
-    pub async fn understood(&self, publisher: &Caller, id: PurgeId) -> Option<Understood> {
-        let request = self.history.brief(&publisher.id, id).await?;
-        Some(request.keys.understood(request.soft, BRIEF_KEY_BYTES))
+    pub async fn understood(&self, publisher: &Caller, id: PurgeId) -> Result<Option<Understood>, Failure> {
+        let Some(request) = self.history.brief(&publisher.id, id).await else { return Ok(None) };
+        Ok(Some(publisher.shown(request.keys)?.understood(request.soft, BRIEF_KEY_BYTES)))
     }
 
     /// What is known once `wait` is met or over. With no room to wait for all servers it waits for those in touch, and

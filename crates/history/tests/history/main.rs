@@ -50,7 +50,16 @@ fn noise(publisher: &str, bytes: usize) -> Request {
 
 fn query(publisher: Option<&str>) -> Query {
     let publisher = publisher.map(Into::into);
-    Query { publisher, subject: None, since_ms: 0, before: None, limit: 1000, key_bytes: 100, tenure: 0 }
+    Query {
+        publisher,
+        subject: None,
+        since_ms: 0,
+        before: None,
+        limit: 1000,
+        key_bytes: 100,
+        tenure: 0,
+        purview: None,
+    }
 }
 
 async fn search(intakes: &[&Recorder], query: &Query) -> Outcome {

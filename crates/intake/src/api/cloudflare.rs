@@ -56,8 +56,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
         require_method(head, "GET")?;
         let publisher = service.authenticate(head, token, BEARER_HEADER)?;
         service.admit_question(&publisher).await?;
-        let mut body =
-            success(lookup.result(token.unwrap_or_default(), &publisher, &*service.publishers()?, query)?);
+        let mut body = success(lookup.result(&publisher, &*service.publishers()?, query)?);
         if let (Lookup::Zones, Some(zones)) = (lookup, body["result"].as_array_mut()) {
             body["result_info"] = keep_page(zones, query)?;
         }

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 
 use larkspur_keys::Host;
-use larkspur_publishers::{Publisher, Publishers, TokenHash};
+use larkspur_publishers::{Publisher, Publishers};
 use serde_json::{Value, json};
 
 use super::common::{parameter, require_own_id};
+use crate::caller::Caller;
 use crate::failure::{Failure, quote};
+use crate::history::timestamp;
 
 const ZONES_PER_PAGE: usize = 20;
 
@@ -34,8 +36,7 @@ impl<'a> Lookup<'a> {
 
     pub fn result(
         &self,
-        token: &[u8],
-        publisher: &Publisher,
+        publisher: &Caller,
         publishers: &Publishers,
         query: &[u8],
     ) -> Result<Value, Failure> {
@@ -47,7 +48,14 @@ impl<'a> Lookup<'a> {
                    "plan": {"id": "enterprise", "legacy_id": "enterprise", "name": "Larkspur"}})
         };
         Ok(match self {
-            Self::Token => json!({"id": TokenHash::of(token).id(), "status": "active"}),
+            Self::Token => {
+                let token = publisher.token.as_ref();
+                let mut result = json!({"id": token.map(|token| token.hash.id()), "status": "active"});
+                if let Some(at_ms) = token.and_then(|token| token.expires_at_ms) {
+                    result["expires_on"] = json!(timestamp(at_ms));
+                }
+                result
+            }
             Self::Zones => match parameter(query, "name") {
                 None => domains(publisher).collect::<BTreeSet<_>>().into_iter().map(zone).collect(),
                 Some(name) => {

@@ -1,13 +1,16 @@
 //! What Fastly's plugins ask before they purge. A token sees one service: its publisher.
 
+use std::collections::BTreeSet;
+
 use http::StatusCode;
-use larkspur_publishers::TokenHash;
-use serde_json::json;
+use larkspur_publishers::{ScopeKind, Token};
+use serde_json::{Value, json};
 
 use super::common::{Reply, json_reply, parameter, require_method, require_own_id, split_once};
 use super::fastly::KEY_HEADER;
 use crate::failure::Failure;
 use crate::head::Head;
+use crate::history::timestamp;
 use crate::service::Service;
 
 pub enum Lookup<'a> {
@@ -37,21 +40,14 @@ impl<'a> Lookup<'a> {
 
     pub async fn answer(self, service: &Service, head: &Head) -> Result<Reply, Failure> {
         require_method(head, "GET")?;
-        let token = head.header(KEY_HEADER);
-        let publisher = service.authenticate(head, token, KEY_HEADER)?;
+        let publisher = service.authenticate(head, head.header(KEY_HEADER), KEY_HEADER)?;
         service.admit_question(&publisher).await?;
         let id = &publisher.id;
         // Plugins look for an active version of the service's VCL.
         let version = json!({"number": 1, "active": true, "locked": true, "service_id": id});
         let mut own = json!({"id": id, "name": id, "customer_id": id, "type": "vcl", "versions": [version]});
         let body = match self {
-            Self::Token => json!({
-                "id": token.map(|token| TokenHash::of(token).id()),
-                // The Python SDK allows only one here. Drupal needs both below, in this order.
-                "scope": "purge_all",
-                "scopes": ["purge_all", "purge_select"],
-                "services": [id],
-            }),
+            Self::Token => publisher.token.as_ref().map(|token| describe(token, id)).into(),
             Self::Customer => json!({"id": id, "name": id}),
             Self::Services { query } if parameter(query, "page").is_some_and(|page| page != b"1") => {
                 json!([])
@@ -70,4 +66,16 @@ impl<'a> Lookup<'a> {
         };
         Ok(json_reply(StatusCode::OK, &body))
     }
+}
+
+/// Fastly's scopes are coarser than a token's, so `larkspur_scope` has the whole of that.
+fn describe(token: &Token, service: &str) -> Value {
+    let name = |kind| if kind == ScopeKind::All { "purge_all" } else { "purge_select" };
+    // Drupal needs both, in this order. The Python SDK allows only one in `scope`.
+    let scopes = BTreeSet::from_iter(token.scope.effective_kinds().map(name));
+    let mut described = json!({"id": token.hash.id(), "scope": scopes.first(), "scopes": scopes, "services": [service],
+        "name": token.label, "expires_at": token.expires_at_ms.map(timestamp), "larkspur_scope": token.scope});
+    // That SDK takes no null for a text either.
+    described.as_object_mut().expect("it is an object").retain(|_, value| !value.is_null());
+    described
 }

@@ -95,7 +95,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         let id = Box::pin(service.look_up(&publisher, &text)).await?;
         let both = join(service.understood(&publisher, id), service.receipt(&publisher, id, wait));
         let (understood, receipt) = Box::pin(both).await;
-        Ok(progress(text.into(), understood, receipt.ok_or(Refusal::Overloaded)?, wait))
+        Ok(progress(text.into(), understood?, receipt.ok_or(Refusal::Overloaded)?, wait))
     } else if path == b"/v1/explain" {
         require_method(head, "GET")?;
         Box::pin(questions::explain(service, head, query)).await

@@ -23,7 +23,7 @@ pub async fn list(service: &Service, head: &Head, query: &[u8]) -> Result<Reply,
         require_own_id(&caller, "publisher", named.as_bytes())?;
     }
     let _turn = service.admit_search(&caller).await?;
-    reply(service, &caller, &service.history.list(search, caller.tenure).await?)
+    reply(service, &caller, &service.history.list(search, Some(&caller)).await?)
 }
 
 pub async fn explain(service: &Service, head: &Head, query: &[u8]) -> Result<Reply, Failure> {

@@ -23,7 +23,7 @@ pub fn routes(history: Arc<History>, verifier: Arc<Verifier>) -> Router {
 }
 
 async fn list(State((history, verifier)): Port, signed: Request) -> Reply<Listing> {
-    reply(history.list(verifier.signed_json(signed).await?, 0).await)
+    reply(history.list(verifier.signed_json(signed).await?, None).await)
 }
 
 async fn explain(State((history, verifier)): Port, signed: Request) -> Reply<Explanation> {

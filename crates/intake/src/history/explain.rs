@@ -43,6 +43,7 @@ impl History {
                 asker.map_or("any publisher", |asker| &asker.id)
             ))
         })?;
+        asker.map_or(Ok(()), |asker| asker.require_reach(&Subject::page(&url), &ticket.url))?;
         let inquiry = Inquiry { page: as_read(&publisher, &ticket.url)?, name: ticket.edge.clone() };
         let mut warnings = Vec::new();
         let edges = self.edges(&ticket, &mut warnings).await?;
@@ -85,6 +86,7 @@ impl History {
             limit: MAX_PURGES,
             key_bytes: BRIEF_KEY_BYTES,
             tenure: asker.map_or(0, |asker| asker.tenure),
+            purview: asker.and_then(Caller::purview),
         };
         let history = self.page(self.search(&query).await?).await?;
         let report = |(city, address, asked_ms, EdgeView { name, holding })| EdgeReport {

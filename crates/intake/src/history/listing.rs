@@ -9,6 +9,7 @@ use larkspur_protocol::Roster;
 
 use super::asking::History;
 use super::messages::{Entry, Listing, MAX_PAGE, Search};
+use crate::caller::Caller;
 use crate::failure::{Failure, quote};
 use crate::id::parse_id;
 use crate::meaning::{self, Kind};
@@ -18,8 +19,8 @@ const DEFAULT_PAGE: usize = 100;
 const MAX_UNIX_SECONDS: f64 = 1e11;
 
 impl History {
-    /// `tenure` is the asker's, or 0 for an operator.
-    pub async fn list(&self, search: Search, tenure: u64) -> Result<Listing, Failure> {
+    /// `asker` is a publisher, or `None` for an operator.
+    pub async fn list(&self, search: Search, asker: Option<&Caller>) -> Result<Listing, Failure> {
         let limit = search.limit.unwrap_or(DEFAULT_PAGE);
         if !(1..=MAX_PAGE).contains(&limit) {
             return Err(Failure::BadRequest(format!("limit must be from 1 to {MAX_PAGE}")));
@@ -40,17 +41,22 @@ impl History {
             before: search.cursor.as_deref().map(cursor).transpose()?,
             limit,
             key_bytes: BRIEF_KEY_BYTES,
-            tenure,
+            tenure: asker.map_or(0, |asker| asker.tenure),
+            purview: asker.and_then(Caller::purview),
         };
         if let Some(text) = &search.id {
-            return self.list_one(query.publisher, tenure, text).await;
+            return self.list_one(query.publisher, asker, text).await;
         }
         let url = search.url.as_deref().map(parse_url).transpose()?;
         query.subject = url.as_ref().map(Subject::page);
+        let require_reach =
+            |subject: &_, text| asker.map_or(Ok(()), |asker| asker.require_reach(subject, text));
+        query.subject.iter().zip(&search.url).try_for_each(|(page, text)| require_reach(page, text))?;
         if let Some(text) = &search.tag {
             let refusal = |cause: &dyn ToString| unreadable("tag", text, cause);
             for (_, tag) in meaning::readings(Kind::Tag, text.as_bytes()).map_err(|cause| refusal(&cause))? {
                 let tag = Tag::parse(tag).map_err(|cause| refusal(&cause))?;
+                require_reach(&Subject::default().with_tag(&tag), text)?;
                 query.subject = Some(query.subject.unwrap_or_default().with_tag(&tag));
             }
         }
@@ -89,7 +95,12 @@ impl History {
         self.publishers.current().by_host(url.host().as_str()).map(|site| site.publisher.id.clone())
     }
 
-    async fn list_one(&self, publisher: Option<String>, tenure: u64, text: &str) -> Result<Listing, Failure> {
+    async fn list_one(
+        &self,
+        publisher: Option<String>,
+        asker: Option<&Caller>,
+        text: &str,
+    ) -> Result<Listing, Failure> {
         let is_issued = |network, publisher: &str| self.ids.verify(network, publisher, text).is_some();
         let network = self.recorder.network();
         let publisher = publisher.or_else(|| {
@@ -110,11 +121,14 @@ impl History {
         if found.is_none() && !is_issued(network, &publisher) {
             return Err(Failure::NO_SUCH_PURGE);
         }
-        let found = found.ok_or(Failure::NotFound(
+        let mut found = found.ok_or(Failure::NotFound(
             "that purge was saved, but its record has expired, was dropped or was lost",
         ))?;
-        if found.record.request.keys.tenure() < tenure {
-            return Err(Failure::NO_SUCH_PURGE);
+        if let Some(asker) = asker {
+            if found.record.request.keys.tenure() < asker.tenure {
+                return Err(Failure::NO_SUCH_PURGE);
+            }
+            found.record.request.keys = asker.shown(found.record.request.keys)?;
         }
         let kept_since_ms = found.record.spot.at_ms;
         let abridged = Doubt::Abridged { first: kept_since_ms, last: kept_since_ms };
@@ -216,7 +230,7 @@ impl History {
     }
 }
 
-pub(super) fn timestamp(ms: u64) -> Timestamp {
+pub(crate) fn timestamp(ms: u64) -> Timestamp {
     Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX)
 }
 

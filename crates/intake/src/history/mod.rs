@@ -13,3 +13,4 @@ pub mod messages;
 mod turns;
 
 pub(crate) use asking::History;
+pub(crate) use listing::timestamp;

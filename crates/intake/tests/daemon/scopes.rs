@@ -1,0 +1,226 @@
+//! A token's scope and expiry hold in every API, and in all that it is shown.
+
+use larkspur_history::wall_ms;
+use larkspur_service::new_token;
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, eventually, hard};
+use crate::wire::{Reply, request};
+
+/// One of p0's.
+struct Holder(String);
+
+impl Holder {
+    fn new(intake: &mut Fixture, mut terms: Value) -> Self {
+        let (token, hash) = new_token();
+        terms["hash"] = json!(hash);
+        intake.publishers[0].tokens.push(serde_json::from_value(terms).unwrap());
+        intake.push_publishers();
+        Self(token)
+    }
+
+    fn request(&self, start: &str, headers: &[&str], body: &str) -> Vec<u8> {
+        let (bearer, key) = (format!("Authorization: Bearer {}", self.0), format!("Fastly-Key: {}", self.0));
+        request(start, &[headers, &[&bearer, &key, "Host: p0.example"]].concat(), body)
+    }
+
+    fn call(&self, intake: &Fixture, start: &str, body: &str) -> Reply {
+        intake.wire().send(self.request(start, &[], body)).reply()
+    }
+
+    fn purge(&self, intake: &Fixture, body: Value) -> Reply {
+        self.call(intake, NATIVE, &body.to_string())
+    }
+}
+
+const NATIVE: &str = "POST /v1/purges";
+const CLOUDFLARE: &str = "POST /client/v4/zones/p0/purge_cache";
+
+#[test]
+fn each_kind_of_purge_takes_that_kind_in_every_api() {
+    let requests: [(&str, &str, &[&str], &str); 24] = [
+        ("urls", NATIVE, &[], r#"{"urls": ["p0.example/a", "p0.example/a?*"]}"#),
+        ("urls", CLOUDFLARE, &[], r#"{"files": ["p0.example/a"]}"#),
+        ("urls", "POST /purge/p0.example/a", &[], ""),
+        ("urls", "PURGE /a", &[], ""),
+        ("tags", NATIVE, &[], r#"{"tags": ["a"]}"#),
+        ("tags", CLOUDFLARE, &[], r#"{"tags": ["a"]}"#),
+        ("tags", "POST /service/p0/purge/a", &[], ""),
+        ("tags", "POST /service/p0/purge", &["Surrogate-Key: a b"], ""),
+        ("tags", "BAN /", &["X-Magento-Tags-Pattern: ((^|,)a(,|$))"], ""),
+        ("prefixes", NATIVE, &[], r#"{"prefixes": ["p0.example/a"]}"#),
+        ("prefixes", NATIVE, &[], r#"{"urls": ["p0.example/a/*.jpg"]}"#),
+        ("prefixes", CLOUDFLARE, &[], r#"{"files": ["p0.example/a/*"]}"#),
+        ("prefixes", "POST /purge/p0.example/a/*", &[], ""),
+        ("prefixes", "PURGE /a/.*", &["X-Purge-Method: regex"], ""),
+        ("hosts", NATIVE, &[], r#"{"hosts": ["p0.example"]}"#),
+        ("hosts", NATIVE, &[], r#"{"prefixes": ["p0.example/a/.."]}"#),
+        ("hosts", CLOUDFLARE, &[], r#"{"prefixes": ["p0.example//"]}"#),
+        ("hosts", "POST /purge/p0.example/*", &[], ""),
+        ("hosts", "PURGE /.*", &[], ""),
+        ("all", NATIVE, &[], r#"{"all": true}"#),
+        ("all", CLOUDFLARE, &[], r#"{"purge_everything": true}"#),
+        ("all", "POST /service/p0/purge_all", &[], ""),
+        ("all", "BAN /", &[], ""),
+        ("all", "PURGE /", &["X-Magento-Tags-Pattern: .*"], ""),
+    ];
+    let mut intake = Fixture::start();
+    for held in ["urls", "tags", "prefixes", "hosts", "all"] {
+        let holder = Holder::new(&mut intake, json!({"kinds": [held]}));
+        for (needed, start, headers, body) in requests {
+            let before = intake.saved().len();
+            let reply = intake.wire().send(holder.request(start, headers, body)).reply();
+            let wanted = if held == needed { (200, true) } else { (403, false) };
+            assert_eq!(
+                (reply.status, intake.saved().len() > before),
+                wanted,
+                "{held}: {start} {body}: {reply:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_spelling_or_reading_leads_out_of_a_prefix() {
+    let mut intake = Fixture::start();
+    let holder = Holder::new(&mut intake, json!({"prefixes": ["p0.example/blog"]}));
+    for url in [
+        "p0.example/",
+        "p0.example/blogs",
+        "p0.example/Blog/a",
+        "p0.example/blog%2Fa",
+        "p0.example/blog%3Fa",
+        "p0.example/?/blog",
+        "p0.example/blog/../shop",
+        "p0.example/blog/%2e%2E/shop",
+        "p0.example/blog/&#46;&#46;/shop",
+        r"p0.example/blog/\u002e\u002e/shop",
+        "p0.example/blog/../*",
+        "p0.example/blog/..,",
+        "p0.example/blog/a /shop",
+        "p0.example/blog/a,p0.example/shop",
+        "https://p0.example/blog/ahttps://p0.example/shop",
+        "bücher.example/blog",
+    ] {
+        holder
+            .purge(&intake, json!({"urls": ["p0.example/blog/a", url]}))
+            .expect(403, "outside this token's scope");
+    }
+    for body in [json!({"tags": ["p0.example/blog"]}), json!({"hosts": ["p0.example"]}), json!({"all": true})]
+    {
+        holder.purge(&intake, body).expect(403, "scope");
+    }
+    // Past the first MiB, a request's text is not kept.
+    let mut long = vec![format!("p0.example/blog/{}", "a".repeat(1000)); 2000];
+    long.push("p0.example/shop".into());
+    holder.purge(&intake, json!({"urls": long})).expect(403, "p0.example/shop");
+    intake.assert_nothing_was_purged();
+
+    let urls = [
+        "P0.example:443/%62log",
+        "p0.example/shop/../blog/a?b",
+        "p0.example/blog/*",
+        "p0.example/blog/a,b.example/c",
+    ];
+    holder.purge(&intake, json!({"urls": urls})).expect(200, "id");
+    let tagger =
+        Holder::new(&mut intake, json!({"prefixes": ["p0.example/blog"], "kinds": ["urls", "tags"]}));
+    tagger.purge(&intake, json!({"tags": ["a"]})).expect(200, "id");
+}
+
+#[test]
+fn a_scope_has_a_hosts_www_twin_only_if_the_two_are_one_site() {
+    let mut intake = Fixture::start();
+    intake.publishers[0].hosts.push("www.p0.example".into());
+    let holder = Holder::new(&mut intake, json!({"prefixes": ["p0.example/blog"]}));
+    holder.purge(&intake, json!({"urls": ["www.p0.example/blog/a"]})).expect(403, "scope");
+    intake.publishers[0].www_alias = true;
+    intake.push_publishers();
+    holder.purge(&intake, json!({"urls": ["www.p0.example/shop"]})).expect(403, "scope");
+    holder.purge(&intake, json!({"urls": ["www.p0.example/blog/a"]})).expect(200, "id");
+    assert_eq!(
+        intake.saved(),
+        hard(["www.p0.example/blog/a", "p0.example/blog/a"].map(|url| intake.url(0, url)))
+    );
+}
+
+#[test]
+fn a_token_is_shown_only_what_it_could_purge_and_what_covers_its_pages() {
+    let mut intake = Fixture::start();
+    let holder = Holder::new(&mut intake, json!({"prefixes": ["p0.example/blog"]}));
+    let get = |rest: &str| holder.call(&intake, &format!("GET /v1/{rest}"), "");
+    let host = intake.purge(0, json!({"hosts": ["p0.example"], "tags": ["secret"]})).id();
+    let foreign = intake.purge(0, json!({"urls": ["p0.example/BLOG/a?secret=1"], "tags": ["secret"]})).id();
+    let mixed = intake.purge(0, json!({"urls": ["p0.example/secret", "p0.example/blog/a"]})).id();
+    let ids = |listing: &Value| {
+        Vec::from_iter(listing["purges"].as_array().unwrap().iter().map(|it| it["id"].clone()))
+    };
+    eventually("the history has them", || {
+        ids(&intake.call("GET /v1/purges?since=1h", &[&intake.bearer(0)], "").json()).len() == 3
+    });
+
+    assert_eq!(ids(&get("purges?since=1h").json()), [&*mixed]);
+    assert_eq!(ids(&get("purges?url=p0.example/blog/a").json()), [&*mixed, &host]);
+    assert_eq!(ids(&get("explain?url=p0.example/blog/a").json()["history"]), [&*mixed, &host]);
+    for rest in [
+        "purges?since=1h",
+        "purges?url=p0.example/blog/a",
+        "explain?url=p0.example/blog/a",
+        &format!("purges?id={mixed}"),
+        &format!("purges/{mixed}"),
+    ] {
+        let reply = get(rest).expect(200, "p0.example/blog/a");
+        assert!(!reply.text.contains("secret"), "{rest}: {reply:?}");
+    }
+    for rest in [
+        "purges?url=p0.example/secret",
+        "purges?url=p0.example/blog/a&tag=secret",
+        "explain?url=p0.example/blog/../secret",
+        &format!("purges?id={foreign}"),
+        &format!("purges/{foreign}"),
+    ] {
+        get(rest).expect(403, "scope");
+    }
+}
+
+#[test]
+fn a_token_expires_in_every_api_and_in_the_middle_of_a_request() {
+    let mut intake = Fixture::start();
+    let expires_at_ms = wall_ms() + 3000;
+    let holder = Holder::new(&mut intake, json!({"expires_at_ms": expires_at_ms}));
+    let whole = holder.request(NATIVE, &[], r#"{"all": true}"#);
+    let begun = intake.wire().send(&whole[..whole.len() - 1]);
+    eventually("it has expired", || wall_ms() >= expires_at_ms);
+    assert!([401, 503].contains(&begun.send("}").reply().status));
+    for start in [
+        NATIVE,
+        CLOUDFLARE,
+        "POST /service/p0/purge_all",
+        "PURGE /",
+        "GET /v1/purges?since=1h",
+        "GET /v1/purges/00",
+        "GET /v1/explain?url=p0.example/",
+        "GET /tokens/self",
+        "GET /client/v4/user/tokens/verify",
+    ] {
+        holder.call(&intake, start, "").expect(401, "expired");
+    }
+    intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn the_vendors_look_ups_describe_the_token() {
+    let mut intake = Fixture::start();
+    let terms =
+        json!({"label": "cms", "expires_at_ms": 4_102_444_800_000_u64, "prefixes": ["p0.example/blog"]});
+    let holder = Holder::new(&mut intake, terms);
+    let token = holder.call(&intake, "GET /tokens/self", "").json();
+    let wanted = json!({"id": token["id"], "name": "cms", "services": ["p0"], "scope": "purge_select", "scopes": ["purge_select"],
+        "expires_at": "2100-01-01T00:00:00Z", "larkspur_scope": {"kinds": null, "prefixes": ["p0.example/blog"]}});
+    assert_eq!(token, wanted);
+    holder
+        .call(&intake, "GET /client/v4/user/tokens/verify", "")
+        .expect(200, r#""expires_on":"2100-01-01T00:00:00Z""#);
+    let holder = Holder::new(&mut intake, json!({"kinds": ["all"]}));
+    assert_eq!(holder.call(&intake, "GET /tokens/self", "").json()["scopes"], json!(["purge_all"]));
+}
