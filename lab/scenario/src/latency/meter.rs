@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use larkspur_protocol::Position;
+use larkspur_world::PROMISE_MS;
 
 use super::histogram::bin;
 use super::ledger::{Entry, PAGE_FRAMES};
 use super::tally::Applied;
-use super::{FrameKey, Ledger, ServerTally, Tally, Zone};
+use super::{FrameKey, Late, Ledger, ServerTally, Tally, Zone};
 use crate::schedule::{CATCH_UP_US, Physics, Reach, Timeline};
-use crate::{ATTEMPT_TIMEOUT_US, MILLISECOND, Micros, Plan, SECOND};
+use crate::{ATTEMPT_TIMEOUT_US, MILLISECOND, Micros, Plan, SECOND, ms_to_us};
 
 /// A frame's purges were all sent before anyone applied it, so by this long after, each is settled.
 const SETTLED_US: Micros = ATTEMPT_TIMEOUT_US + 100 * MILLISECOND;
@@ -50,6 +51,7 @@ pub struct Meter {
     servers: Vec<Server>,
     physics: Arc<Physics>,
     has_heavy_publishers: bool,
+    over_floor_us: Micros,
     end_us: Micros,
     fresh: Vec<Application>,
     waiting: VecDeque<Application>,
@@ -88,6 +90,7 @@ impl Meter {
             servers,
             physics: plan.physics.clone(),
             has_heavy_publishers: plan.scenario.has_heavy_publishers(),
+            over_floor_us: ms_to_us(plan.scenario.over_floor_ms.unwrap_or(0.0)),
             end_us: plan.end_us,
             fresh: Vec::new(),
             waiting: VecDeque::new(),
@@ -233,9 +236,19 @@ impl Meter {
             }
         }
         if reach == Reach::Both || is_before_fault {
-            server
-                .tally
-                .add_floor(self.physics.floor_us(intake, server.node, entry.first_us), entry.purges());
+            let floor_us = self.physics.floor_us(intake, server.node, entry.first_us);
+            server.tally.add_floor(floor_us, entry.purges());
+            let latency_us = at_us.saturating_sub(entry.first_us);
+            if latency_us > ms_to_us(PROMISE_MS).max(floor_us + self.over_floor_us) {
+                let ms = |us: Micros| (us / MILLISECOND).try_into().unwrap_or(u16::MAX);
+                server.tally.add_late(Late {
+                    at_ms: (entry.first_us.max(0) / (100 * MILLISECOND) * 100) as u32,
+                    intake: entry.intake,
+                    purges: entry.purges() as u32,
+                    floor_ms: ms(floor_us),
+                    slowest_ms: ms(latency_us),
+                });
+            }
         }
         let own = match reach {
             Reach::Both => &mut server.tally.fair,

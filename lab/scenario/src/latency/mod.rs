@@ -15,5 +15,5 @@ pub use histogram::Histogram;
 pub use ledger::Ledger;
 pub(crate) use ledger::{FrameKey, frames_of};
 pub use meter::Meter;
-pub use tally::Tally;
 pub(crate) use tally::{LastTimes, ServerTally, Zone};
+pub use tally::{Late, Tally};

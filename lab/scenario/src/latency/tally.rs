@@ -29,6 +29,16 @@ impl Zone {
     }
 }
 
+/// The purges that reached one intake in a tenth of a second, and took longer than the limit on p95 allows for their path.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Late {
+    pub at_ms: u32,
+    pub intake: u8,
+    pub purges: u32,
+    pub floor_ms: u16,
+    pub slowest_ms: u16,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ServerTally {
     /// Purges that could have met both limits of the speed promise.
@@ -52,9 +62,22 @@ pub(crate) struct ServerTally {
     pub slowest_us: std::ops::Range<Micros>,
     /// The same, of those to which some limit applied.
     pub slowest_promised_us: std::ops::Range<Micros>,
+    /// In order of time.
+    pub late: Vec<Late>,
 }
 
 impl ServerTally {
+    pub(super) fn add_late(&mut self, new: Late) {
+        match self.late.binary_search_by_key(&(new.at_ms, new.intake), |it| (it.at_ms, it.intake)) {
+            Ok(index) => {
+                let late = &mut self.late[index];
+                (late.purges, late.slowest_ms) =
+                    (late.purges + new.purges, late.slowest_ms.max(new.slowest_ms));
+            }
+            Err(index) => self.late.insert(index, new),
+        }
+    }
+
     #[inline]
     pub(super) fn add_floor(&mut self, floor_us: Micros, purges: u64) {
         match self.floors_us.iter_mut().find(|(known_us, _)| *known_us == floor_us) {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::floors::Floors;
 use super::{Figure, Quantiles};
 use crate::check::{Evidence, times_to_be_in_force};
-use crate::latency::{LastTimes, ServerTally, frames_of};
+use crate::latency::{LastTimes, Late, ServerTally, frames_of};
 use crate::{Histogram, Micros, Plan, Record, ms_to_us};
 
 const WINDOW_S: usize = 10;
@@ -66,6 +66,8 @@ pub struct CityLatency {
     /// The p95 that `fast` judges, on the server where it is farthest over the floor that the faults left.
     pub judged_p95_ms: Figure,
     pub over_own_floor_ms: Figure,
+    /// When that server was late.
+    pub late: Vec<Late>,
 }
 
 /// This share of pairs took no longer than this.
@@ -135,18 +137,18 @@ fn confirmations(record: &Record) -> Histogram {
 
 fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency> {
     let mut latencies = vec![Histogram::default(); plan.world.cities().len()];
-    let mut worst_ms = vec![[f64::NAN; 2]; latencies.len()];
+    let mut worst_ms = vec![([f64::NAN; 2], &[][..]); latencies.len()];
     for (&server, tally) in &record.tally.servers {
         let (city, p95) = (plan.world.nodes()[server].city, tally.due_promptly().quantile_ms(0.95));
         latencies[city].merge(&tally.measured());
-        let ([_, most_over], over) = (worst_ms[city], p95 - tally.floor_ms());
+        let ([_, most_over], over) = (worst_ms[city].0, p95 - tally.floor_ms());
         if most_over.is_nan() || over > most_over {
-            worst_ms[city] = [p95, over];
+            worst_ms[city] = ([p95, over], &tally.late);
         }
     }
     let rows = plan.world.cities().iter().zip(&latencies).zip(floors.iter().zip(worst_ms));
     let mut cities: Vec<_> = (rows.filter(|((city, _), _)| city.servers > 0))
-        .map(|((city, latency), (&floor, [p95, over]))| CityLatency {
+        .map(|((city, latency), (&floor, ([p95, over], late)))| CityLatency {
             city: city.id.clone(),
             name: city.name.clone(),
             continent: city.continent,
@@ -157,6 +159,7 @@ fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency
             floor_ms: floor,
             judged_p95_ms: Figure(p95),
             over_own_floor_ms: Figure(over),
+            late: late.to_vec(),
         })
         .collect();
     cities.sort_by(|a, b| b.latency_ms.p95.0.max(0.0).total_cmp(&a.latency_ms.p95.0.max(0.0)));
