@@ -32,8 +32,48 @@ pub(crate) fn scale(bytes: &mut [u8], factor: u8) {
 
 /// Adds as much of `bytes` as `sum` has room for.
 pub(crate) fn add_multiple(sum: &mut [u8], bytes: &[u8], factor: u8) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has the feature.
+        return unsafe { add_multiple_by_tables(sum, bytes, factor) };
+    }
+    add_multiple_by_bits(sum, bytes, factor);
+}
+
+fn add_multiple_by_bits(sum: &mut [u8], bytes: &[u8], factor: u8) {
     sum.iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum ^= multiply(byte, factor));
 }
+
+/// One shuffle looks up the products of 32 half bytes.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn add_multiple_by_tables(sum: &mut [u8], bytes: &[u8], factor: u8) {
+    use std::arch::x86_64::*;
+    use std::mem::transmute;
+
+    // SAFETY: any 32 bytes are a vector.
+    let vector = |bytes: [u8; 32]| unsafe { transmute::<[u8; 32], __m256i>(bytes) };
+    let [low, high] = PRODUCTS[usize::from(factor)].map(vector);
+    let (length, mask) = (sum.len().min(bytes.len()), vector([0x0f; _]));
+    let ((sums, last_sums), (chunks, last_bytes)) =
+        (sum[..length].as_chunks_mut(), bytes[..length].as_chunks());
+    for (sum, &chunk) in sums.iter_mut().zip(chunks) {
+        let low = _mm256_shuffle_epi8(low, _mm256_and_si256(vector(chunk), mask));
+        let high = _mm256_shuffle_epi8(high, _mm256_and_si256(_mm256_srli_epi16(vector(chunk), 4), mask));
+        // SAFETY: any vector is 32 bytes.
+        *sum = unsafe {
+            transmute::<__m256i, [u8; 32]>(_mm256_xor_si256(vector(*sum), _mm256_xor_si256(low, high)))
+        };
+    }
+    add_multiple_by_bits(last_sums, last_bytes, factor);
+}
+
+/// For each factor, its products with each low and each high half of a byte, twice over.
+#[cfg(target_arch = "x86_64")]
+static PRODUCTS: std::sync::LazyLock<[[[u8; 32]; 2]; 256]> = std::sync::LazyLock::new(|| {
+    use std::array::from_fn;
+    from_fn(|factor| [0, 4].map(|shift| from_fn(|half| multiply((half as u8 & 0x0f) << shift, factor as u8))))
+});
 
 #[cfg(test)]
 mod tests {
@@ -42,5 +82,16 @@ mod tests {
     #[test]
     fn every_number_but_zero_has_an_inverse() {
         assert!((1..=u8::MAX).all(|byte| multiply(byte, inverse(byte)) == 1));
+    }
+
+    #[test]
+    fn every_processor_makes_the_same_sums() {
+        let bytes = Vec::from_iter((0..300).map(|it| it as u8));
+        for factor in 0..=u8::MAX {
+            let [mut fast, mut plain] = [(); 2].map(|()| vec![7; 2 * usize::from(factor)]);
+            add_multiple(&mut fast, &bytes, factor);
+            add_multiple_by_bits(&mut plain, &bytes, factor);
+            assert_eq!(fast, plain);
+        }
     }
 }
