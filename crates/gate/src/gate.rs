@@ -111,6 +111,7 @@ impl Gate {
     /// The same for purges that were probably issued by `drop_by`, and surely by `heard_by`. A copy from between the two
     /// keeps its body, and is checked.
     pub fn apply_late(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
+        self.tables().note_any_lapse(self.confirmed_until(), drop_by.max(heard_by));
         let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.tables().lineage().purge_time(date));
         if self.latest_purge() <= drop_by.max(heard_by) {
             self.0
@@ -138,8 +139,9 @@ impl Gate {
     /// Says that every purge acknowledged before `as_of` has been applied.
     pub fn confirm(&self, as_of: Time) {
         let until = crate::rule::confirmed_until(as_of);
+        self.tables().lapses().confirm(self.confirmed_until(), as_of);
         self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
-        self.0.bounds.write().confirm(as_of);
+        self.0.bounds.write().confirm(as_of, self.tables().lineage().reading(self.latest_purge()));
     }
 
     /// For when another process takes over the feeding of this gate.
@@ -154,6 +156,18 @@ impl Gate {
     /// earlier confirmation as lapsed, under a lower bound that this cache never heard of.
     pub fn set_bound(&self, key: Fingerprint, bound: Duration, now: Time) {
         self.0.bounds.write().set(key, bound, now);
+    }
+
+    /// Sets the bound as [`Self::set_bound`] does, and the publisher's `serve_stale_s` as [`crate::raw::GraceCap::set`] does.
+    pub fn set_terms(&self, key: Fingerprint, bound: Duration, (seconds, follows): (u32, bool), now: Time) {
+        let mut bounds = self.0.bounds.write();
+        bounds.caps.entry(key).or_default().set(seconds, follows);
+        bounds.set(key, bound, now);
+    }
+
+    pub(crate) fn caps_cover(&self, keys: &[Fingerprint], since: Time, now: Time) -> bool {
+        let bounds = self.0.bounds.read();
+        keys.iter().find_map(|key| bounds.caps.get(key)).is_some_and(|cap| cap.covers(since, now))
     }
 
     /// Under everyone's bound.

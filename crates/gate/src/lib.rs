@@ -26,6 +26,7 @@ mod arena;
 mod bounds;
 mod fetch;
 mod gate;
+mod grace;
 mod index;
 mod ledger;
 mod lineage;
@@ -39,6 +40,7 @@ pub mod validators;
 
 pub use fetch::{Fetch, GATHER};
 pub use gate::{Gate, Usage};
+pub use grace::Grace;
 pub use reader::{Delivery, FetchState, Reader, Step};
 pub use recent::MAX_RECENT_BYTES;
 pub use rule::{Doubt, Verdict};
@@ -48,6 +50,7 @@ pub use tables::{Occupancy, Quota};
 /// What lies under a gate, for sharing it with other processes and for saving it.
 pub mod raw {
     pub use crate::arena::{Arena, PARTS};
+    pub use crate::grace::{GraceCap, Lapses};
     pub use crate::index::BATCH;
     pub use crate::ledger::{Ledger, Volume};
     pub use crate::lineage::{Lineage, random};

@@ -7,9 +7,9 @@ use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, STALENESS_BOUND,
 /// What a read may do with a copy. HTTP's own rules of freshness come on top.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// The only verdict under which a copy may be sent unchecked, fresh or as a stale fallback.
+    /// The copy may be sent unchecked, fresh or as a stale fallback.
     Serve,
-    /// Ask the origin, with the copy's validators. If the origin fails, refuse.
+    /// Ask the origin, with the copy's validators. If the origin fails, refuse, unless there is a [`crate::Grace`].
     Revalidate(Doubt),
     /// The copy is dead, and so are its validators.
     Refetch,
@@ -150,13 +150,4 @@ pub fn shortening(bound: Duration) -> Duration {
 pub fn covers(left: Duration, shortenings: impl IntoIterator<Item = Duration>) -> bool {
     // Nearly always it is new enough for any bound.
     left > shortening(LEAST_STALENESS_BOUND) || !left.is_zero() && shortenings.into_iter().all(|by| left > by)
-}
-
-/// For how long at most a copy that is not dead has been in doubt. `lease_end` is under its own bound, and zero if the
-/// confirmation was withdrawn. A time of zero is one that is not known.
-pub fn doubted_for(now: Time, soft_purged_since: Option<Time>, lease_end: Time) -> Duration {
-    match soft_purged_since.unwrap_or(Time::NEVER).min(lease_end) {
-        Time::ZERO => Duration::MAX,
-        since => now - since,
-    }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use larkspur_types::{Fingerprint, Time};
 
-use crate::Gate;
 use crate::rule::{self, Fetched, Verdict};
 use crate::slot::{SlotWords, Tenancy, read_slot};
+use crate::{Gate, Grace};
 
 /// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
 pub struct Stamp {
@@ -124,15 +124,11 @@ impl Stamp {
         words.chain(self.keys().map(Fingerprint::to_bits)).flat_map(u64::to_le_bytes).collect()
     }
 
-    /// For how long at most the copy has been soft purged, or the gate unconfirmed for it. It is zero if the copy may be
-    /// served, and [`Duration::MAX`] if it is dead or the time is not known. After two soft purges of one key it counts
-    /// from the copy's last validation.
-    pub fn doubted_for(&self, now: Time) -> Duration {
-        let (tables, lease_end) =
-            (self.gate.tables(), self.gate.confirmed_until() - self.gate.shortening(&self.keys));
-        let since = tables.soft_purged_since(self.fetched.validated, &self.keys);
-        let since = since.map(|time| tables.lineage().reading(time));
-        if self.is_dead() { Duration::MAX } else { rule::doubted_for(now, since, lease_end) }
+    /// Ask under [`Verdict::Revalidate`]. `None` unless the publisher has chosen to serve stale, and its cap has not run out.
+    pub fn grace(&self, now: Time) -> Option<Grace> {
+        let lease = (self.gate.confirmed_until(), self.gate.shortening(&self.keys));
+        let (since, grace) = self.gate.tables().doubt(now, lease, self.fetched.validated, &self.keys)?;
+        (self.gate.caps_cover(&self.keys, since, now) && !self.is_dead()).then_some(grace)
     }
 
     /// Whether a confirmation with this much left covers the copy. Call it before reading the purges,

@@ -14,6 +14,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::arena::{Arena, Directory};
+use crate::grace::{Grace, Lapses};
 use crate::index::{BATCH, Index, IndexHeader, KEYS_AT_ONCE};
 use crate::ledger::{Ledger, LedgerHeader, Volume, raise};
 use crate::lineage::Lineage;
@@ -52,6 +53,7 @@ struct TablesHeader {
     /// The soft date of the key of [`Purge::CHECK_ALL`], which every copy carries.
     checked_before: AtomicU64,
     lineage: Lineage,
+    lapses: Lapses,
     shortfalls: AtomicU64,
     index: IndexHeader,
     ledger: LedgerHeader,
@@ -64,6 +66,8 @@ pub struct Tables {
     layout: RwLock<()>,
     /// Held while a volume is prepared.
     preparing: Mutex<()>,
+    /// Held while a lapse is noted.
+    noting: Mutex<()>,
 }
 
 /// The right to add and remove keys. Purges wait meanwhile.
@@ -97,6 +101,7 @@ impl Tables {
             parts: Directory::new(arena),
             layout: RwLock::new(()),
             preparing: Mutex::new(()),
+            noting: Mutex::new(()),
         })
     }
 
@@ -119,6 +124,19 @@ impl Tables {
     #[inline]
     pub fn lineage(&self) -> &Lineage {
         &self.header().lineage
+    }
+
+    pub fn lapses(&self) -> &Lapses {
+        &self.header().lapses
+    }
+
+    /// Call it before purges of this date are recorded. Both times are the machine's.
+    #[inline]
+    pub fn note_any_lapse(&self, lease_end: Time, date: Time) {
+        if Lapses::is_lapse(lease_end, date) {
+            let _noting = self.noting.lock();
+            self.lapses().note(lease_end, date);
+        }
     }
 
     /// What they have already stays. Shortfalls are counted afresh.
@@ -269,19 +287,39 @@ impl Tables {
         purged.judge(copy, || Time::from_nanos(self.header().late_until.load(Acquire)))
     }
 
-    /// No later than the first soft purge that a copy has not answered. `None` if there is none.
-    pub fn soft_purged_since(&self, validated: Time, keys: &[Fingerprint]) -> Option<Time> {
-        let since = |&key: &Fingerprint| match self.index().get(key) {
+    /// Since when a copy has been in doubt, on the machine's clock, and why. `None` if it is not, or the time is unknown.
+    /// The lease ends at `lease_end` under everyone's bound, and `shortening` sooner under the copy's.
+    ///
+    /// Where the first purge that it has not answered has no exact date, as after two of one key, the doubt counts from
+    /// the copy's last validation.
+    pub fn doubt(
+        &self,
+        now: Time,
+        (lease_end, shortening): (Time, Duration),
+        validated: Time,
+        keys: &[Fingerprint],
+    ) -> Option<(Time, Grace)> {
+        let (lapses, earliest) = (self.lapses(), self.lineage().reading(validated));
+        let soft_purged = |&key: &Fingerprint| match self.index().get(key) {
             Some((_, purged)) if purged.soft_before <= validated => None,
             Some((slot, purged))
                 if slot.earlier_soft() <= validated && slot.read() == Some((key, purged)) =>
             {
-                Some(purged.soft_before - Duration::from_nanos(1))
+                let date = self.lineage().reading(purged.soft_before - Duration::from_nanos(1));
+                Some(lapses.date_purge(date, shortening).max(earliest))
             }
-            Some(_) => Some(validated),
-            None => (validated < self.unindexed(key, validated).soft_before).then_some(validated),
+            Some(_) => Some(earliest),
+            None => (validated < self.unindexed(key, validated).soft_before).then_some(earliest),
         };
-        keys.iter().filter_map(since).chain((validated < self.checked_before()).then_some(validated)).min()
+        let soft_purged = keys.iter().filter_map(soft_purged).min();
+        let lease_end = lease_end - shortening;
+        let silent = (lease_end <= now).then(|| lapses.date_silence(now, lease_end));
+        // A sweep stands in for purges that may have been hard.
+        let swept = (validated < self.checked_before()).then_some(earliest);
+        let since = [soft_purged, silent, swept].into_iter().flatten().min()?;
+        let soft_purged_for = soft_purged.map(|since| now - since);
+        let grace = Grace { soft_purged_for, is_unconfirmed: silent.or(swept).is_some() };
+        lapses.has_timed(since).then_some((since, grace))
     }
 
     /// Every copy that was last validated before this is to be checked.

@@ -197,18 +197,3 @@ fn a_soft_purge_keeps_a_shields_body_that_has_answered_an_earlier_hard_one() {
     gate.apply([Purge::new(URL, true)], at(50));
     assert_eq!(copy.check(at(60)), Verdict::Revalidate(Doubt::SoftPurged));
 }
-
-#[test]
-fn a_doubt_counts_from_the_soft_purge_or_the_end_of_the_lease() {
-    let gate = confirmed_gate();
-    let [copy, other] = [URL, TAG].map(|key| gate.begin_fetch(at(100), [key]).finish([], None));
-    let doubted_ms = |ms| [&copy, &other].map(|stamp| stamp.doubted_for(at(ms)).as_millis());
-    gate.apply([Purge::new(URL, true)], at(50));
-    assert_eq!(doubted_ms(500), [0, 0]);
-    gate.apply([Purge::new(URL, true); 2], at(1_000));
-    assert_eq!(doubted_ms(8_000), [7_000, 870]);
-    gate.apply([Purge::new(URL, true)], at(2_000));
-    assert_eq!(doubted_ms(8_000), [7_900, 870]);
-    gate.withdraw_confirmation();
-    assert_eq!(other.doubted_for(at(8_000)), Duration::MAX);
-}

@@ -71,7 +71,7 @@ fn view(object: &Object, variant: Vec<String>, now: Time) -> CopyView {
         Verdict::Refetch => CopyState::Purged,
         Verdict::Revalidate(Doubt::SoftPurged) => CopyState::SoftPurged,
         Verdict::Revalidate(Doubt::Unconfirmed) => CopyState::Unconfirmed,
-        Verdict::Serve if object.freshness.serves_while_revalidating(elapsed) => CopyState::Served,
+        Verdict::Serve if object.freshness.stale_window(elapsed, false).is_some() => CopyState::Served,
         Verdict::Serve => CopyState::Expired,
     };
     let mut tags = Vec::new();

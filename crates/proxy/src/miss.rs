@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::StatusCode;
 use http::header::{CACHE_CONTROL, RETRY_AFTER};
+use http::{HeaderValue, StatusCode};
 use larkspur_gate::{self as gate, Delivery, Doubt, Reader, Verdict};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
@@ -101,11 +101,11 @@ impl Miss {
 
     /// It needs neither the lock on the flights nor a place to wait in.
     fn hit_from_disk(&mut self, resource: &Resource) -> Option<Response> {
-        let proxy = Arc::clone(&self.proxy);
+        let (proxy, now) = (Arc::clone(&self.proxy), self.proxy.clock.now());
         let held = resource
             .select(&self.read.headers)
-            .filter(|it| it.content().is_some() && self.read.allows_body(it));
-        self.unchecked(held, Object::is_hit, proxy.clock.now(), reply::HIT, &proxy.metrics.hits)
+            .filter(|it| it.content().is_some() && self.read.allows_body(it) && it.is_hit(now));
+        self.unchecked(held, now, reply::HIT, &proxy.metrics.hits)
     }
 
     fn next_step(&mut self, recalled: Option<Arc<Resource>>) -> Step {
@@ -119,16 +119,19 @@ impl Miss {
             self.place = proxy.waiting.admit(&read);
         }
         let held = held.filter(|held| self.may_open(held));
-        if let Some(response) = self.unchecked(held, Object::is_hit, now, reply::HIT, &proxy.metrics.hits) {
+        let hit = held.filter(|held| held.is_hit(now));
+        if let Some(response) = self.unchecked(hit, now, reply::HIT, &proxy.metrics.hits) {
             return Step::Answer(response);
         }
         let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
         let variant = self.variant.clone().or_else(expected).unwrap_or_default();
         let key = (Arc::clone(&read.key), variant);
 
-        let (cache_status, count) = (reply::HIT_WHILE_REVALIDATING, &proxy.metrics.stale);
-        if let Some(response) =
-            self.unchecked(held, Object::serves_while_revalidating, now, cache_status, count)
+        // Whether a stale copy will do is for each child's own rules to say.
+        let stale = held.filter(|_| read.child.is_none()).and_then(|held| held.serves_stale(now, false));
+        if let Some(detail) = stale
+            && let Some(response) =
+                self.unchecked(held, now, reply::stale(detail, false), &proxy.metrics.stale)
         {
             if !flights.contains_key(&key) {
                 flights.insert(key.clone(), self.begin(now, Some(key), false).0);
@@ -197,12 +200,11 @@ impl Miss {
     fn unchecked(
         &mut self,
         held: Option<&Arc<Object>>,
-        allowed: fn(&Object, Time) -> bool,
         now: Time,
-        cache_status: &'static str,
+        cache_status: HeaderValue,
         count: &Counter,
     ) -> Option<Response> {
-        let held = held.filter(|held| allowed(held, now) && self.read.allows_age(held))?;
+        let held = held.filter(|held| self.read.allows_age(held))?;
         if self.reason.is_some() {
             self.reader.may_have(&held.stamp).then_some(())?;
             let response = self.reply_from(held, now, None)?;
@@ -230,7 +232,7 @@ impl Miss {
         &mut self,
         object: &Arc<Object>,
         now: Time,
-        cache_status: Option<&'static str>,
+        cache_status: Option<HeaderValue>,
     ) -> Option<Response> {
         let Read { method, headers, child, .. } = &*self.read;
         let response = match child {
@@ -319,8 +321,8 @@ impl Miss {
 
     fn fallback(&mut self) -> Option<Response> {
         let now = self.proxy.clock.now();
-        let held = self.proxy.fallback(&self.read, now).filter(|held| self.may_open(held))?;
-        self.reply_from(&held, now, Some(reply::STALE_IF_ERROR))
+        let (detail, held) = self.proxy.fallback(&self.read, now).filter(|(_, held)| self.may_open(held))?;
+        self.reply_from(&held, now, Some(reply::stale(detail, true)))
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }
 

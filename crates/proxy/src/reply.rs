@@ -55,9 +55,11 @@ impl Reason {
     }
 }
 
-pub const HIT: &str = "larkspur; hit";
-pub const HIT_WHILE_REVALIDATING: &str = "larkspur; hit; detail=stale-while-revalidate";
-pub const STALE_IF_ERROR: &str = "larkspur; fwd=stale; detail=stale-if-error";
+pub const HIT: HeaderValue = HeaderValue::from_static("larkspur; hit");
+
+pub fn stale(detail: &str, on_error: bool) -> HeaderValue {
+    ascii(format!("larkspur; {}; detail={detail}", if on_error { "fwd=stale" } else { "hit" }))
+}
 
 /// How a forwarded request went.
 #[derive(Clone, Copy)]
@@ -139,13 +141,13 @@ pub fn from_object(
     method: &Method,
     request: &HeaderMap,
     now: Time,
-    cache_status: Option<&'static str>,
+    cache_status: Option<HeaderValue>,
 ) -> Option<Response> {
     let body = object.open()?;
     let mut headers = object.headers.clone();
     headers.insert(AGE, object.freshness.age(object.elapsed(now)).into());
     if let Some(text) = cache_status {
-        headers.append(CACHE_STATUS, HeaderValue::from_static(text));
+        headers.append(CACHE_STATUS, text);
     }
     Some(tailor(assemble(object.status, headers, body), method, request))
 }

@@ -103,8 +103,9 @@ impl Proxy {
         resource.select(&read.headers).filter(|held| read.allows_body(held)).cloned()
     }
 
-    /// The copy that a read gets if the origin fails. A child gets the failure, and goes by its own rules.
-    pub(crate) fn fallback(&self, read: &Read, now: Time) -> Option<Arc<Object>> {
-        self.held(read).filter(|held| read.child.is_none() && held.serves_on_error(now))
+    /// The copy that a read gets if the origin fails, and why. A child gets the failure, and goes by its own rules.
+    pub(crate) fn fallback(&self, read: &Read, now: Time) -> Option<(&'static str, Arc<Object>)> {
+        let held = self.held(read).filter(|_| read.child.is_none())?;
+        Some((held.serves_stale(now, true)?, held))
     }
 }

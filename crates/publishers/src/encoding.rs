@@ -135,7 +135,8 @@ impl Publishers {
                 provenance.last_file.map(|(fingerprint, version)| Secret::LastFile { fingerprint, version }),
             )
             .chain(provenance.lost_after.map(Secret::LostAfter))
-            .chain(self.rerouted.iter().map(|(id, &version)| Secret::ReroutedAt(id, version)));
+            .chain(self.rerouted.iter().map(|(id, &version)| Secret::ReroutedAt(id, version)))
+            .chain(self.former_graces.iter().map(|(id, graces)| Secret::FormerGraces(id, graces.into())));
         Encoded { public, secret: part(secrets) }
     }
 }
@@ -144,7 +145,7 @@ impl Publishers {
 fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let public = decompressed(public)?;
     let (mut snapshot, mut origins) = (Snapshot::default(), Origins::default());
-    let Snapshot { content, dates, provenance, rerouted } = &mut snapshot;
+    let Snapshot { content, dates, provenance, rerouted, former_graces } = &mut snapshot;
     for item in items(&public)? {
         match item? {
             Public::Publisher { id, hosts, origin, fields } => {
@@ -184,6 +185,7 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             Secret::LastFile { fingerprint, version } => provenance.last_file = Some((fingerprint, version)),
             Secret::LostAfter(version) => provenance.lost_after = Some(version),
             Secret::ReroutedAt(id, version) => _ = rerouted.insert(id.into(), version),
+            Secret::FormerGraces(id, graces) => _ = former_graces.insert(id.into(), graces.into()),
         }
     }
     ensure!(secret.is_empty() || publishers.next().is_none(), UNREADABLE);

@@ -16,7 +16,7 @@ use url::Url;
 use crate::change::Descent;
 use crate::checksum::{append, checksum_of};
 use crate::former::{FormerHost, FormerPublisher};
-use crate::{Publisher, Scope, ScopeKind, ScopePrefix, Token, TokenHash, TokenTerms};
+use crate::{FormerGrace, Publisher, Scope, ScopeKind, ScopePrefix, Token, TokenHash, TokenTerms};
 
 /// The most that a version takes, with its tag.
 const VERSION_BYTES: usize = 11;
@@ -69,6 +69,7 @@ pub enum Secret<'a> {
     LastFile { fingerprint: u64, version: u64 },
     LostAfter(u64),
     ReroutedAt(&'a str, u64),
+    FormerGraces(&'a str, Cow<'a, [FormerGrace]>),
 }
 
 #[derive(Serialize, Deserialize)]

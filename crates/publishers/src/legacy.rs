@@ -156,7 +156,7 @@ pub fn snapshot(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let changed_at = steps.last().map_or(0, |step| step.0);
     add_departures(&mut content, steps);
     let provenance = Provenance { id, changed_at, is_edited, lost_after, requests, ..Provenance::default() };
-    Ok(Snapshot { content, dates, provenance, rerouted })
+    Ok(Snapshot { content, dates, provenance, rerouted, ..Snapshot::default() })
 }
 
 /// Releases before 0.4.0 kept the whole of each record that a change replaced.

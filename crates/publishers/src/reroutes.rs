@@ -44,6 +44,8 @@ impl Publishers {
         // A host moves in two steps, between which it has no origin.
         let former = old.former_hosts_overlapping(&added).filter(|(host, _)| old.by_host(host).is_none());
         routes.extend(former.filter_map(|(host, former)| Some((host, former.owners.last()?, former.origin))));
+        let graces =
+            Vec::from_iter(routes.iter().flat_map(|route| self.graces_passed_on(old, route.0, route.1)));
         let versions = routes.into_iter().filter_map(|(host, former_owner, former_origin)| {
             let owner = self.by_host(host)?.publisher;
             let is_same_origin = former_origin == Some(checksum(&owner.origin.as_str()));
@@ -55,6 +57,7 @@ impl Publishers {
         for (version, id) in BTreeSet::from_iter(versions.chain(restored)) {
             Arc::make_mut(&mut self.rerouted).insert(id, version);
         }
+        graces.into_iter().for_each(|(id, grace)| self.note_grace(&id, grace));
     }
 
     /// Each former host that shares readers with one of these, and the narrower name of the two.

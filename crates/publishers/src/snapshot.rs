@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::items::Dates;
 use crate::provenance::Provenance;
-use crate::{Change, Entry, Publishers};
+use crate::{Change, Entry, FormerGrace, Publishers};
 
 #[derive(Default)]
 pub(crate) struct Snapshot {
@@ -17,16 +17,17 @@ pub(crate) struct Snapshot {
     pub dates: Vec<Dates>,
     pub provenance: Provenance,
     pub rerouted: BTreeMap<String, u64>,
+    pub former_graces: BTreeMap<String, Vec<FormerGrace>>,
 }
 
 impl Snapshot {
     pub fn into_table(self, version: u64, is_public: bool) -> Result<Publishers> {
-        let Self { mut content, dates, mut provenance, rerouted } = self;
+        let Self { mut content, dates, mut provenance, rerouted, former_graces } = self;
         let publishers = std::mem::take(&mut content.updates);
         ensure!(publishers.len() == dates.len(), "the snapshot's publishers are damaged");
         provenance.descent = content.descent.unwrap_or_default();
-        let empty =
-            Publishers { is_public, provenance, rerouted: Arc::new(rerouted), ..Publishers::default() };
+        let (rerouted, former_graces) = (Arc::new(rerouted), Arc::new(former_graces));
+        let empty = Publishers { is_public, provenance, rerouted, former_graces, ..Publishers::default() };
         let mut table = empty.updated(version, &content)?;
         for ((_, publisher), Dates { generations, since, bound_since }) in publishers.into_iter().zip(dates) {
             let publisher = publisher.context("a snapshot removes a publisher")?;

@@ -12,7 +12,7 @@ use crate::items::measure;
 use crate::provenance::Provenance;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
-use crate::{Change, Publisher, RevokedEdges, Token, TokenHash, Update};
+use crate::{Change, FormerGrace, Publisher, RevokedEdges, Token, TokenHash, Update};
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
 #[derive(Clone, Default)]
@@ -34,6 +34,8 @@ pub struct Publishers {
     pub(crate) former_hosts: Shards<FormerHost>,
     /// See [`Self::rerouted_at`].
     pub(crate) rerouted: Arc<BTreeMap<String, u64>>,
+    pub(crate) former_graces: Arc<BTreeMap<String, Vec<FormerGrace>>>,
+    pub(crate) serving_stale: Shards<Entry>,
     /// See [`Site::lineage`]. It is not stored.
     pub(crate) lineage: u64,
     pub(crate) provenance: Provenance,
@@ -45,12 +47,22 @@ pub struct Publishers {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
     pub publisher: Arc<Publisher>,
-    /// The version at which it was added, or its hosts, origin or bound last changed.
+    /// The version at which it was added, or its hosts or origin last changed, or else `bound_since`.
     pub since: u64,
-    /// The version at which its bound last changed. Zero if it has never had one of its own.
+    /// The version at which its bound or its `serve_stale_s` last changed. Zero if it has never had either.
     pub bound_since: u64,
     /// Keeps listings in the order of addition.
     pub(crate) place: u64,
+}
+
+impl Entry {
+    /// Its `serve_stale_s`, and whether these terms directly follow those in `old`, with no longer bound.
+    pub fn grace_after(&self, old: &Publishers) -> (u32, bool) {
+        let old_bound = old.by_id(&self.publisher.id).map(|was| was.staleness_bound());
+        let follows =
+            self.bound_since == old.version + 1 && old_bound >= Some(self.publisher.staleness_bound());
+        (self.publisher.serve_stale_s.unwrap_or(0), follows)
+    }
 }
 
 /// A host and who holds it.
@@ -216,6 +228,7 @@ impl Publishers {
     pub fn after(&self, version: u64, change: &Change) -> Result<Self> {
         let mut next = self.updated(version, change)?;
         if !self.is_public {
+            next.note_lower_graces(self, change);
             next.note_reroutes(self, change);
             next.note_departures(self, change);
             next.provenance.note(version, change, self.is_unused());
@@ -255,7 +268,8 @@ impl Publishers {
     /// Indexes a publisher, and carries over from `old` whatever has not changed.
     fn put(&mut self, publisher: Arc<Publisher>, old: Option<&Self>) -> Result<()> {
         let (version, was) = (self.version, old.and_then(|old| old.entry(&publisher.id)));
-        let same_bound = was.and_then(|was| was.publisher.staleness_bound_s) == publisher.staleness_bound_s;
+        let same_bound = was.and_then(|was| was.publisher.staleness_bound_s) == publisher.staleness_bound_s
+            && was.and_then(|was| was.publisher.serve_stale_s) == publisher.serve_stale_s;
         let same_terms = |was: &&Entry| {
             same_bound && was.publisher.hosts == publisher.hosts && same_source(&was.publisher, &publisher)
         };
@@ -293,12 +307,16 @@ impl Publishers {
             let (digest, bytes) = measure(publisher);
             (self.digest, self.record_bytes) = (self.digest.wrapping_add(digest), self.record_bytes + bytes);
         }
+        if publisher.serve_stale_s.is_some() {
+            self.serving_stale.insert(entry.clone());
+        }
         self.ids.insert(entry);
         Ok(())
     }
 
     fn take_out(&mut self, id: &str) {
         let Some(Entry { publisher, .. }) = self.ids.remove(id) else { return };
+        self.serving_stale.remove(id);
         publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
         publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(&token.hash));
         if !self.is_public {

@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
-use larkspur_gate::{Verdict, rule};
+use larkspur_gate::{Grace, Verdict, rule};
 use larkspur_keys::{Host, PublisherKeys, SenderKey};
 use larkspur_types::{Fingerprint, Time};
 
@@ -177,17 +177,21 @@ impl Gate {
         }
     }
 
-    /// As `larkspur_gate::Stamp::doubted_for`, for this reader.
-    pub fn doubted_for(&self, request: &Request<'_>, text: &[u8]) -> Duration {
-        let (is_dead, now) = (self.check(request, text).verdict == Verdict::Refetch, boot_time());
-        let region = self.region(now);
-        let stamp = Stamp::parse(text, region.as_deref()).filter(|_| !is_dead);
-        let (Some(region), Some(stamp)) = (region.as_deref(), stamp) else { return Duration::MAX };
-        let asked = request.keys(region);
-        let shortening = region.shortenings(stamp.hosts.iter().copied().chain(asked.tenures())).max();
-        let since = region.tables.soft_purged_since(stamp.validated, &stamp.keys);
-        let lease_end = region.confirmed_until() - shortening.unwrap_or_default();
-        rule::doubted_for(now, since.map(|time| region.lineage().reading(time)), lease_end)
+    /// As `larkspur_gate::Stamp::grace`, for this reader. Every publisher that the copy or the reader has must allow it.
+    pub fn grace(&self, request: &Request<'_>, text: &[u8]) -> Option<Grace> {
+        let grace = {
+            let now = boot_time();
+            let region = self.region(now);
+            let (stamp, region) = (Stamp::parse(text, region.as_deref())?, region.as_deref()?);
+            let caps = |tenure| region.hosts().find(tenure).map(|host| &host.grace);
+            stamp.hosts.iter().find_map(|&tenure| caps(tenure)).filter(|cap| !cap.is_off())?;
+            let asked = request.keys(region);
+            let tenures = || stamp.hosts.iter().copied().chain(asked.tenures());
+            let lease = (region.confirmed_until(), region.shortenings(tenures()).max()?);
+            let (since, grace) = region.tables.doubt(now, lease, stamp.validated, &stamp.keys)?;
+            tenures().filter_map(caps).all(|cap| cap.covers(since, now)).then_some(grace)
+        };
+        grace.filter(|_| self.check(request, text).verdict != Verdict::Refetch)
     }
 
     /// Whether this release would have stored a copy with these headers, and under no tag that its stamp lacks.

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use larkspur_gate::raw::{Arena, PARTS};
+use larkspur_gate::raw::{Arena, GraceCap, PARTS};
 use larkspur_keys::PublisherKeys;
 use larkspur_types::Fingerprint;
 
@@ -31,6 +31,7 @@ pub struct HostEntry {
     owner: [AtomicU64; 2],
     /// For this host's copies, a confirmation lapses this many nanoseconds early.
     shortening: AtomicU64,
+    pub grace: GraceCap,
 }
 
 impl HostEntry {
@@ -52,6 +53,7 @@ impl HostEntry {
 
     /// Calls `purge` if this is a change.
     pub fn assign(&self, host: Fingerprint, owner: PublisherKeys, source: u64, purge: impl FnOnce()) {
+        self.grace.set(0, false);
         self.shorten(Duration::ZERO);
         let (name, source) = (host.to_bits() | 1, source.max(1));
         if (self.name.load(SeqCst), self.source.load(SeqCst)) == (name, source)

@@ -34,6 +34,8 @@ impl Purger {
 
     /// As `larkspur_gate::Gate::apply_late`.
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
+        let lease_end = Time::from_nanos(self.region.header().confirmed_until.load(Relaxed));
+        self.region.tables.note_any_lapse(lease_end, drop_by.max(heard_by));
         let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.region.lineage().purge_time(date));
         in_batches(purges, |batch| {
             // A flood could otherwise pass through a small ledger before the next upkeep.

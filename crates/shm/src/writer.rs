@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
+use larkspur_gate::raw::Lapses;
 use larkspur_gate::{Occupancy, rule};
 use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::{Holdings, Source, TierKeys};
@@ -144,10 +145,12 @@ impl Writer {
         if self.is_retired {
             return;
         }
+        self.region.tables.lapses().confirm(self.region.confirmed_until(), as_of);
         self.region.header().confirmed_until.fetch_max(rule::confirmed_until(as_of).as_nanos(), Release);
         for (host, (_, bound)) in self.waiting.extract_if(|_, (set_at, _)| *set_at < as_of) {
             if let Some(entry) = self.region.hosts().find(host) {
                 entry.shorten(rule::shortening(bound));
+                entry.grace.confirm(boot_time());
             }
         }
     }
@@ -204,6 +207,18 @@ impl Writer {
             entry.shorten(rule::shortening(LEAST_STALENESS_BOUND));
             self.waiting.insert(tenure, (now, bound));
         }
+    }
+
+    /// As `larkspur_gate::Gate::set_terms`, for a host that has an owner.
+    pub fn set_terms(&mut self, host: &Host, bound: Duration, (seconds, follows): (u32, bool), now: Time) {
+        self.set_bound(host, bound, now);
+        if let Some(entry) = self.region.hosts().find(self.region.tenure_key(host)) {
+            entry.grace.set(seconds, follows);
+        }
+    }
+
+    pub fn lapses(&self) -> &Lapses {
+        self.region.tables.lapses()
     }
 
     pub fn holdings(&self) -> &Holdings {

@@ -10,7 +10,10 @@ mod version;
 
 pub use fair_share::water_level;
 pub use purge::{Fingerprint, Purge};
-pub use time::{HARMLESS_FREEZE, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term, lease_wait};
+pub use time::{
+    HARMLESS_FREEZE, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, grace_term, grace_wait, lease_term,
+    lease_wait,
+};
 pub use token_bucket::TokenBucket;
 pub use version::{
     VERSIONS_IN_A_LEAP, ends_leap, next_version, reports_loss, reports_own_loss, version_past_replaced,

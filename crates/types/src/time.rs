@@ -22,6 +22,17 @@ pub const fn lease_wait(bound: Duration) -> Duration {
     Duration::from_millis((lease_term(bound).as_millis() as u64 * 11).div_ceil(9))
 }
 
+/// For how long a cache serves a copy that is in doubt, under a publisher's `serve_stale_s`. That is no longer than the
+/// setting, even on a clock that is a tenth slow.
+pub const fn grace_term(serve_stale_s: u32) -> Duration {
+    Duration::from_millis(serve_stale_s as u64 * 900)
+}
+
+/// How long an intake waits to be sure that such a term is over, on a clock that may be a tenth fast.
+pub const fn grace_wait(serve_stale_s: u32) -> Duration {
+    Duration::from_millis(serve_stale_s as u64 * 1100).saturating_add(HARMLESS_FREEZE)
+}
+
 /// Under any bound, an edge's clock may stand still for this long and its lease will still end before the wait does.
 pub const HARMLESS_FREEZE: Duration = Duration::from_millis(250);
 

@@ -59,12 +59,13 @@ impl Object {
         self.freshness.is_fresh(self.elapsed(now)) && self.stamp.check(now) == Verdict::Serve
     }
 
-    pub fn serves_while_revalidating(&self, now: Time) -> bool {
-        self.freshness.serves_while_revalidating(self.elapsed(now)) && self.stamp.check(now) == Verdict::Serve
-    }
-
-    pub fn serves_on_error(&self, now: Time) -> bool {
-        self.freshness.serves_on_error(self.elapsed(now)) && self.stamp.check(now) == Verdict::Serve
+    /// The detail for `Cache-Status`, if it may be served after an error, or else while it is revalidated.
+    pub fn serves_stale(&self, now: Time, on_error: bool) -> Option<&'static str> {
+        let window = self.freshness.stale_window(self.elapsed(now), on_error)?;
+        match self.stamp.check(now) {
+            Verdict::Serve => Some(if on_error { "stale-if-error" } else { "stale-while-revalidate" }),
+            _ => self.stamp.grace(now)?.allows(window, on_error),
+        }
     }
 
     pub fn bytes(&self) -> usize {

@@ -38,12 +38,10 @@ impl Freshness {
         self.age(elapsed) < self.lifetime
     }
 
-    pub fn serves_while_revalidating(&self, elapsed: Duration) -> bool {
-        self.age(elapsed) < self.lifetime.saturating_add(self.stale_while_revalidate)
-    }
-
-    pub fn serves_on_error(&self, elapsed: Duration) -> bool {
-        self.age(elapsed) < self.lifetime.saturating_add(self.stale_if_error)
+    /// Its `stale-if-error` or `stale-while-revalidate`, unless it is too old for that.
+    pub fn stale_window(&self, elapsed: Duration, on_error: bool) -> Option<Duration> {
+        let window = if on_error { self.stale_if_error } else { self.stale_while_revalidate };
+        (self.age(elapsed) < self.lifetime.saturating_add(window)).then_some(Duration::from_secs(window))
     }
 
     /// For how much longer it may be served unchecked, fresh or stale.
@@ -59,7 +57,7 @@ impl Freshness {
 
     /// Whether the origin wants to be asked for every reader.
     pub fn is_single_use(&self) -> bool {
-        !self.serves_while_revalidating(Duration::ZERO)
+        self.stale_window(Duration::ZERO, false).is_none()
     }
 }
 
@@ -85,7 +83,7 @@ pub fn storable(
         stale_if_error: said.stale_if_error.filter(|_| allow_stale).unwrap_or(0),
     };
     let has_a_use = !freshness.is_single_use()
-        || freshness.serves_on_error(Duration::ZERO)
+        || freshness.stale_window(Duration::ZERO, true).is_some()
         || conditional::trust(status, reply) > Trust::None;
     // Such a failure would send each of its readers to the origin alone.
     let is_useless_failure = is_failure(status) && freshness.is_single_use();

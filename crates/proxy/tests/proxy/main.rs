@@ -17,6 +17,7 @@ mod requests;
 mod revalidation;
 mod rig;
 mod shield;
+mod stale;
 mod storing;
 mod unconfirmed;
 mod validators;

@@ -1,6 +1,7 @@
 mod changes;
 mod files;
 mod formats;
+mod graces;
 mod limits;
 mod offers;
 mod restores;

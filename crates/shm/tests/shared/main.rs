@@ -138,23 +138,29 @@ fn a_fetch_that_outlasts_the_recent_purges_is_judged_by_the_ledger_and_if_it_out
 #[test]
 fn a_doubt_is_dated_no_later_than_it_began() {
     let (mut site, pause) = (Site::new(ROOMY), Duration::from_millis(20));
+    site.agent.set_terms(&host(), Duration::from_secs(10), (3600, false), boot_time());
+    site.agent.confirm(far_ahead());
+    // That confirmation is from the future, and so would be the first time that can be counted from.
+    site.agent.lapses().confirm(Time::ZERO, boot_time());
+    site.agent.lapses().set_origin_lease(far_ahead(), far_ahead());
+    sleep(pause);
     let copy = site.cache.fill("a");
-    let doubted_for = |site: &Site| site.cache.0.doubted_for(&HOME, copy.as_bytes());
-    assert_eq!(doubted_for(&site), Duration::ZERO);
+    let doubted_for = |site: &Site| site.cache.0.grace(&HOME, copy.as_bytes())?.soft_purged_for;
+    assert_eq!(site.cache.0.grace(&HOME, copy.as_bytes()), None);
     sleep(pause);
     let first = boot_time();
     site.purge("a", true);
     sleep(pause);
-    assert!((pause..).contains(&doubted_for(&site)) && doubted_for(&site) <= boot_time() - first);
+    assert!(doubted_for(&site) >= Some(pause) && doubted_for(&site) <= Some(boot_time() - first));
     site.purge("a", true);
-    assert!(doubted_for(&site) >= pause);
-    let (other, retired) = (site.cache.fill("b"), boot_time());
+    assert!(doubted_for(&site) >= Some(pause));
+    let other = site.cache.fill("b");
     site.agent.retire();
-    sleep(pause);
-    let lapsed_for = site.cache.0.doubted_for(&HOME, other.as_bytes());
-    assert!((pause..=boot_time() - retired).contains(&lapsed_for));
+    assert!(site.cache.0.grace(&HOME, other.as_bytes()).is_some_and(|grace| grace.is_unconfirmed));
     site.purge("a", false);
-    assert_eq!(doubted_for(&site), Duration::MAX);
+    assert_eq!(site.cache.0.grace(&HOME, copy.as_bytes()), None);
+    site.agent.set_terms(&host(), Duration::from_secs(10), (1, true), boot_time());
+    assert_eq!(site.cache.0.grace(&HOME, other.as_bytes()), None);
 }
 
 #[test]
