@@ -2,17 +2,16 @@
 
 #include "hooks.h"
 
+#define IDLE_MS 50
+
 static void attend(ngx_event_t *timer) {
     /* With `master_process off`, a reload replaces the config under the same timer. */
     const main_conf_t *conf = ngx_http_cycle_get_module_main_conf(ngx_cycle, ngx_http_larkspur_module);
     timer->log = ngx_cycle->log;
-    if (conf && ngx_exiting) {
+    if (conf && ngx_exiting)
         larkspur_leave(conf->gate);
-        return;
-    }
-    if (conf)
-        larkspur_attend(conf->gate, (larkspur_text){0});
-    ngx_add_timer(timer, LARKSPUR_ATTEND_MS);
+    else
+        ngx_add_timer(timer, conf ? larkspur_attend(conf->gate) : IDLE_MS);
 }
 
 ngx_int_t ngx_larkspur_attend(ngx_cycle_t *cycle) {

@@ -15,16 +15,15 @@ larkspur_note ngx_larkspur_read_note(ngx_http_cache_t *c) {
     if (!c->node->body_start)
         remember_head_length(c);
     bool is_whole = (size_t)(c->buf->last - c->buf->pos) >= c->body_start;
-    return is_whole ? larkspur_note_read(text((ngx_str_t){c->body_start, c->buf->pos})) : (larkspur_note){0};
+    return is_whole ? larkspur_note_read(head_of(c)) : (larkspur_note){0};
 }
 
-ngx_buf_t *ngx_larkspur_add_note(ngx_pool_t *pool, const ngx_buf_t *head, larkspur_text stamp) {
-    larkspur_note note = {.stamp = stamp, .room = stamp.length + SPARE_BYTES};
-    size_t head_length = head->last - head->pos, body_start = head_length + note.room + LARKSPUR_FOOTER_BYTES;
-    ngx_buf_t *longer = body_start <= MAX_BODY_START ? ngx_create_temp_buf(pool, body_start) : NULL;
+ngx_buf_t *ngx_larkspur_add_note(ngx_http_request_t *r, const ngx_buf_t *head, larkspur_text stamp) {
+    larkspur_text note = larkspur_note_bytes((larkspur_note){.stamp = stamp, .room = stamp.length + SPARE_BYTES}, pool_of(r));
+    size_t head_length = head->last - head->pos, body_start = head_length + note.length;
+    ngx_buf_t *longer = note.length && body_start <= MAX_BODY_START ? ngx_create_temp_buf(r->pool, body_start) : NULL;
     if (longer) {
-        larkspur_note_write(note, (char *)ngx_cpymem(longer->pos, head->pos, head_length));
-        longer->last = longer->end;
+        longer->last = ngx_cpymem(ngx_cpymem(longer->pos, head->pos, head_length), note.data, note.length);
         ((ngx_http_file_cache_header_t *)longer->pos)->body_start = body_start;
     }
     return longer;
@@ -40,12 +39,9 @@ static larkspur_note read_note_from(ngx_pool_t *pool, ngx_fd_t file, off_t *end)
     return is_read ? larkspur_note_read(text((ngx_str_t){header.body_start, head})) : (larkspur_note){0};
 }
 
-static bool write_note_to(ngx_pool_t *pool, ngx_fd_t file, off_t end, larkspur_note note) {
-    ssize_t length = note.room + LARKSPUR_FOOTER_BYTES;
-    char *bytes = ngx_pnalloc(pool, length);
-    if (bytes)
-        larkspur_note_write(note, bytes);
-    return bytes && pwrite(file, bytes, length, end - length) == length;
+static bool write_note_to(ngx_http_request_t *r, ngx_fd_t file, off_t end, larkspur_note note) {
+    larkspur_text bytes = larkspur_note_bytes(note, pool_of(r));
+    return bytes.length && pwrite(file, bytes.data, bytes.length, end - bytes.length) == (ssize_t)bytes.length;
 }
 
 static ngx_fd_t open_current_file(const ngx_http_cache_t *c, int mode) {
@@ -67,22 +63,21 @@ void ngx_larkspur_condemn_copy(ngx_http_request_t *r) {
     if (file == NGX_INVALID_FILE)
         return;
     off_t end;
-    larkspur_note blank = {.stamp = {"", 0}, .room = read_note_from(r->pool, file, &end).room};
-    if (blank.room && !write_note_to(r->pool, file, end, blank))
+    larkspur_note blank = {.room = read_note_from(r->pool, file, &end).room};
+    if (blank.room && !write_note_to(r, file, end, blank))
         ngx_larkspur_delete_copy(r->cache);
     ngx_close_file(file);
 }
 
 bool ngx_larkspur_rewrite_note(ngx_http_request_t *r, larkspur_note note) {
     const ngx_http_cache_t *c = r->cache;
-    bool fits = note.stamp.length + note.changes.length <= note.room;
-    ngx_fd_t file = fits ? open_current_file(c, NGX_FILE_WRONLY) : NGX_INVALID_FILE;
+    ngx_fd_t file = open_current_file(c, NGX_FILE_WRONLY);
     if (file == NGX_INVALID_FILE)
         return false;
     /* The request holds the old file open, so no other can have its inode. */
     ngx_file_info_t info;
     bool is_done = ngx_fd_info(file, &info) != NGX_FILE_ERROR &&
-                   (ngx_file_uniq(&info) != c->uniq || write_note_to(r->pool, file, c->body_start, note));
+                   (ngx_file_uniq(&info) != c->uniq || write_note_to(r, file, c->body_start, note));
     ngx_close_file(file);
     return is_done;
 }

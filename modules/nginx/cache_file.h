@@ -10,11 +10,20 @@
 /* A cache file gives the body's offset in 16 bits. */
 #define MAX_BODY_START 65535
 
-/* Of the file that this request has opened. It is empty if it is missing or torn, and that reads as purged. */
+/* These three are of the file that this request has opened. */
+static inline ngx_http_file_cache_header_t *header_of(const ngx_http_cache_t *c) {
+    return (ngx_http_file_cache_header_t *)c->buf->pos;
+}
+
+static inline larkspur_text head_of(const ngx_http_cache_t *c) {
+    return text((ngx_str_t){ngx_min(c->body_start, (size_t)(c->buf->last - c->buf->pos)), c->buf->pos});
+}
+
+/* It is empty if it is missing or torn, and that reads as purged. */
 larkspur_note ngx_larkspur_read_note(ngx_http_cache_t *c);
 
 /* The head of a new file with a note added, or NULL if that is too long. */
-ngx_buf_t *ngx_larkspur_add_note(ngx_pool_t *pool, const ngx_buf_t *head, larkspur_text stamp);
+ngx_buf_t *ngx_larkspur_add_note(ngx_http_request_t *r, const ngx_buf_t *head, larkspur_text stamp);
 
 /* Of whichever file has the request's key by now. */
 larkspur_note ngx_larkspur_read_current_note(ngx_http_request_t *r);

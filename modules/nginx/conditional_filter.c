@@ -47,7 +47,7 @@ static bool will_be_assembled(ngx_http_request_t *r) {
 /* nginx goes by this status until it has settled on a reply, so it cannot be changed sooner. */
 static void show_shared_as_hit(ngx_http_request_t *r) {
     const reader_t *reader = reader_of(r);
-    if (reader && reader->fetch && larkspur_fetch_is_shared(reader->fetch->call) && r->upstream->cache_status != NGX_HTTP_CACHE_STALE)
+    if (reader && reader->fetch && reader->fetch->is_shared && r->upstream->cache_status != NGX_HTTP_CACHE_STALE)
         r->upstream->cache_status = NGX_HTTP_CACHE_HIT;
 }
 

@@ -10,9 +10,9 @@
 
 static void log_trouble(ngx_http_request_t *r) {
     static time_t next_look;
-    char trouble[256];
-    if (ngx_time() >= next_look && larkspur_trouble(gate_of(r), trouble, sizeof trouble)) {
-        ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: %s", trouble);
+    ngx_str_t trouble = ngx_time() >= next_look ? string(larkspur_trouble(gate_of(r), pool_of(r))) : (ngx_str_t){0};
+    if (trouble.len) {
+        ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: %V", &trouble);
         next_look = ngx_time() + TROUBLE_LOG_INTERVAL_S;
     }
 }
@@ -24,27 +24,24 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     if (copy_settings(r) != NGX_OK)
         return NGX_ERROR;
     ngx_http_upstream_conf_t *conf = u->conf;
-    larkspur_finding earlier = reader->finding;
-    ngx_larkspur_judge(r, reader);
-    larkspur_fetch_replaces(reader->fetch->call, reader->note.stamp);
-    ngx_str_t head = {ngx_min(c->body_start, (size_t)(c->buf->last - c->buf->pos)), c->buf->pos};
-    larkspur_validators validators = larkspur_validators_to_send(reader->finding, text(head), 0);
-    if (reader->is_refused && reader->finding.verdict == LARKSPUR_SERVE)
-        reader->finding = earlier;
-    if (reader->finding.verdict != LARKSPUR_SERVE) {
+    if (!reader->is_refused)
+        ngx_larkspur_judge(r, reader);
+    larkspur_usable usable = larkspur_refill_replaces(reader->fetch->refill, gate_of(r), &reader->request, reader->note.stamp, head_of(c));
+    if (reader->copy != LARKSPUR_COPY_ALLOWED) {
         conf->cache_use_stale = 0;
         conf->cache_revalidate = 1;
         c->stale_error = 0;
         take_lifetime(c);
-        u->cache_status = reader->finding.verdict == LARKSPUR_PURGED ? NGX_HTTP_CACHE_MISS : NGX_HTTP_CACHE_EXPIRED;
+        /* After a miss nginx sends no validator. */
+        u->cache_status = reader->copy == LARKSPUR_COPY_DEAD ? NGX_HTTP_CACHE_MISS : NGX_HTTP_CACHE_EXPIRED;
     }
     /* nginx sends validators through these variables. A variable that is already "not found" is not worked out. */
     ngx_http_variable_value_t *etag = &r->variables[main_conf_of(r)->etag_index];
     ngx_http_variable_value_t *date = &r->variables[main_conf_of(r)->last_modified_index];
-    *etag = (ngx_http_variable_value_t){.not_found = validators == LARKSPUR_NO_VALIDATOR};
-    *date = (ngx_http_variable_value_t){.not_found = validators != LARKSPUR_ANY_VALIDATOR};
+    *etag = (ngx_http_variable_value_t){.not_found = usable == LARKSPUR_USABLE_NONE};
+    *date = (ngx_http_variable_value_t){.not_found = usable != LARKSPUR_USABLE_ANY};
     ngx_int_t outcome = reader->create_request(r);
-    reader->fetch->has_etag = etag->valid;
+    reader->fetch->sent = etag->valid ? LARKSPUR_SENT_ETAG : date->valid ? LARKSPUR_SENT_DATE : LARKSPUR_SENT_NOTHING;
     /* A config can send the reader's validators in their place. A 304 to those says nothing of the copy. */
     conf->cache_revalidate = etag->valid || date->valid;
     *etag = *date = (ngx_http_variable_value_t){0};
@@ -63,7 +60,7 @@ static void end_fetch(void *untyped) {
     /* If a filter has redirected the request, finalize_request did not find the reader, nor nginx the cache. */
     stop_storing(reader);
     ngx_http_file_cache_free(reader->cache, reader->upstream->pipe->temp_file);
-    larkspur_fetch_free(reader->fetch->call);
+    larkspur_refill_free(reader->fetch->refill);
 }
 
 ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
@@ -76,9 +73,8 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     if (!fetch || at_end(r->pool, end_fetch, reader) != NGX_OK)
         return NGX_ERROR;
     reader->fetch = fetch;
-    fetch->call = larkspur_fetch_begin(gate_of(r), &reader->request);
-    larkspur_fetch_name_page(fetch->call, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
-    fetch->began = larkspur_now();
+    fetch->refill = larkspur_refill_begin(gate_of(r), &reader->request);
+    larkspur_name_page(fetch->refill, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
     fetch->is_for_cache = r->upstream->cacheable;
     bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
     return has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
@@ -111,22 +107,18 @@ bool ngx_larkspur_would_store(ngx_http_request_t *r) {
     ngx_uint_t status = u->headers_in.status_n;
     bool has_lifetime = r->cache->valid_sec || status == NGX_HTTP_NOT_MODIFIED ||
                         ngx_http_file_cache_valid(u->conf->cache_valid, status);
+    if (reader_of(r)->fetch->fate == LARKSPUR_FATE_SPARED)
+        return false;
     /* A 304 lacks the page's status and type, so renewal.c tries the conditions. */
     return has_lifetime && !forbids_storing(u) && (is_renewal(u) || !ngx_larkspur_is_exempt(r));
 }
 
-void ngx_larkspur_give_headers(ngx_http_request_t *r, const fetch_t *fetch) {
-    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
-    for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
-        larkspur_fetch_header(fetch->call, text(line->key), text(line->value));
-}
-
-static larkspur_text stamp_reply(ngx_http_request_t *r, reader_t *reader) {
-    fetch_t *fetch = reader->fetch;
-    if (fetch->stamp.length)
-        return fetch->stamp;
-    ngx_larkspur_give_headers(r, fetch);
-    return fetch->stamp = larkspur_fetch_stamp(fetch->call, fetch->renewal ? &reader->note.stamp : NULL, fetch->has_etag);
+static larkspur_text stamp_reply(ngx_http_request_t *r, fetch_t *fetch) {
+    if (!fetch->stamp.length) {
+        larkspur_lines reply = lines_of(r->pool, &r->upstream->headers_in.headers);
+        fetch->may_store &= reply.first && larkspur_refill_stamp(fetch->refill, reply, &fetch->stamp);
+    }
+    return fetch->stamp;
 }
 
 /* nginx is about to forget these headers, and parse the stored ones. */
@@ -136,11 +128,9 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     if (!(fetch->renewal = ngx_palloc(r->pool, sizeof *fetch->renewal)))
         return NGX_ERROR;
     *fetch->renewal = u->headers_in.headers;
-    stamp_reply(r, reader);
-    if (forbids_storing(u) || !larkspur_fetch_may_store(fetch->call))
+    stamp_reply(r, fetch);
+    if (!(fetch->may_store &= !forbids_storing(u)))
         ngx_larkspur_delete_copy(r->cache);
-    else
-        fetch->may_store_renewal = true;
     if (r->cache->valid_sec)
         r->cache->valid_sec = ngx_larkspur_backdate(r, fetch, r->cache->valid_sec);
     fetch->renewed_lifetime = take_lifetime(r->cache);
@@ -154,15 +144,16 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     return NGX_OK;
 }
 
-/* The file under a page's main key says by which headers to find the others. Any that it hid may now come back. */
-static void mind_variants(const ngx_http_cache_t *c, const reader_t *reader) {
-    if (c->secondary) {
-        larkspur_fetch_be_variant(reader->fetch->call);
-    } else if (reader->is_refused) {
-        ngx_http_file_cache_header_t *old = (ngx_http_file_cache_header_t *)c->buf->pos;
-        if (!old->vary_len || !is_same_text((ngx_str_t){old->vary_len, old->vary}, c->vary))
-            larkspur_fetch_drop_variants(reader->fetch->call);
-    }
+/* The file under a page's main key says by which headers to find the others. */
+static void replace_copy(ngx_http_cache_t *c, const reader_t *reader) {
+    const fetch_t *fetch = reader->fetch;
+    if (c->secondary)
+        larkspur_be_variant(fetch->refill);
+    else if (reader->is_judged)
+        larkspur_uncover_variants(fetch->refill, text((ngx_str_t){header_of(c)->vary_len, header_of(c)->vary}), text(c->vary));
+    /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
+    if (reader->is_refused)
+        ngx_larkspur_delete_copy(c);
 }
 
 ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
@@ -170,26 +161,21 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     fetch_t *fetch = reader->fetch;
     if (!ngx_larkspur_accept_reply(r, reader))
         return NGX_HTTP_UPSTREAM_INVALID_HEADER;
-    ngx_uint_t status = u->headers_in.status_n;
-    if (is_renewal(u))
+    fetch->fate = larkspur_refill_fate(fetch->refill, u->headers_in.status_n, fetch->sent);
+    fetch->may_store = true;
+    if (fetch->fate == LARKSPUR_FATE_RENEWED)
         return take_renewal(r, reader);
-    if (!larkspur_is_passing_failure(status))
-        mind_variants(r->cache, reader);
-    /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
-    if (reader->is_refused && !larkspur_is_passing_failure(status))
-        ngx_larkspur_delete_copy(r->cache);
+    if (fetch->fate == LARKSPUR_FATE_REPLACED)
+        replace_copy(r->cache, reader);
     /* nginx would keep an intercepted status in shared memory, and send an HTTP/0.9 copy unparsed. Neither is judged. */
-    if (ngx_larkspur_is_intercepted(r) || r->http_version == NGX_HTTP_VERSION_9)
-        u->cacheable = 0;
-    /* This one answers the reader's own validators, and is no page. */
-    if (status == NGX_HTTP_NOT_MODIFIED)
+    if (fetch->fate == LARKSPUR_FATE_UNASKED || ngx_larkspur_is_intercepted(r) || r->http_version == NGX_HTTP_VERSION_9)
         u->cacheable = 0;
     /* A download's later slices are judged by the stamp of its first, stored or not. */
     if (ngx_larkspur_would_store(r) || ngx_larkspur_slice_range(r).length)
-        stamp_reply(r, reader);
-    u->cacheable &= larkspur_fetch_may_store(fetch->call);
-    if (!larkspur_is_passing_failure(status) && fetch->is_for_cache)
-        ngx_larkspur_note_keeping(r->cache, larkspur_fetch_may_store(fetch->call));
+        stamp_reply(r, fetch);
+    u->cacheable &= fetch->may_store;
+    if (fetch->fate == LARKSPUR_FATE_REPLACED && fetch->is_for_cache)
+        larkspur_note_keeping(page_hash(r->cache), fetch->may_store);
     return NGX_OK;
 }
 
@@ -211,11 +197,13 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
     ngx_http_cache_t *c = r->cache;
     if (!u->buffering || !u->cacheable || !u->pipe->buf_to_file)
         return reader->input_filter_init(r);
-    ngx_buf_t *head = ngx_larkspur_add_note(r->pool, u->pipe->buf_to_file, stamp_reply(r, reader));
+    bool is_wanted = reader->fetch->fate != LARKSPUR_FATE_SPARED;
+    ngx_buf_t *head = is_wanted ? ngx_larkspur_add_note(r, u->pipe->buf_to_file, stamp_reply(r, reader->fetch)) : NULL;
     /* So that nginx deletes a file that is not put in place, even after a bypass. */
     c->temp_file = 1;
     if (!head) {
-        ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: too many tags to cache this reply");
+        if (is_wanted)
+            ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: too many tags to cache this reply");
         u->cacheable = 0;
         return reader->input_filter_init(r);
     }
@@ -230,11 +218,8 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
 }
 
 bool ngx_larkspur_is_superseded(ngx_http_request_t *r, const reader_t *reader) {
-    if (!r->cache->node->exists)
-        return false;
-    larkspur_request since = reader->request;
-    since.arrived = reader->fetch->began;
-    return larkspur_check(gate_of(r), &since, ngx_larkspur_read_current_note(r).stamp).is_newer;
+    return r->cache->node->exists &&
+           larkspur_is_superseded(reader->fetch->refill, gate_of(r), &reader->request, ngx_larkspur_read_current_note(r).stamp);
 }
 
 /* A body that ends with its connection may have been cut short. */

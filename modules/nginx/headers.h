@@ -46,7 +46,7 @@ static inline larkspur_lines lines_of(ngx_pool_t *pool, const ngx_list_t *list) 
     ngx_list_part_t rest = list->part;
     for (ngx_table_elt_t *line; first && (line = next_line(&rest, NULL));)
         *place++ = (larkspur_header){text(line->key), text(line->value)};
-    return (larkspur_lines){first, count};
+    return (larkspur_lines){first, first ? count : 0};
 }
 
 /* A line cannot be taken out of a request, so it becomes one that no proxy passes on. */
@@ -62,14 +62,10 @@ static inline larkspur_text value_of(const ngx_table_elt_t *line) {
     return line ? text(line->value) : (larkspur_text){0};
 }
 
-/* It copies the value, but not the name. */
 static inline ngx_table_elt_t *add_reply_line(ngx_http_request_t *r, const char *name, larkspur_text value) {
-    u_char *copy = ngx_pnalloc(r->pool, value.length);
-    ngx_table_elt_t *line = copy ? ngx_list_push(&r->headers_out.headers) : NULL;
-    if (line) {
-        ngx_memcpy(copy, value.data, value.length);
-        *line = (ngx_table_elt_t){.hash = 1, .key = {ngx_strlen(name), (u_char *)name}, .value = {value.length, copy}};
-    }
+    ngx_table_elt_t *line = ngx_list_push(&r->headers_out.headers);
+    if (line)
+        *line = (ngx_table_elt_t){.hash = 1, .key = {ngx_strlen(name), (u_char *)name}, .value = string(value)};
     return line;
 }
 

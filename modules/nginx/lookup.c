@@ -11,10 +11,8 @@ void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_cache_t *c = r->cache;
     reader->note = ngx_larkspur_read_note(c);
     reader->joint = ngx_larkspur_check_joint(r, (slice_t){true, reader->note.stamp, c->etag, c->last_modified});
-    larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND ? reader->note.stamp : (larkspur_text){0};
-    reader->finding = larkspur_check(gate_of(r), &reader->request, stamp);
-    if (reader->finding.is_inherited && !larkspur_reads_alike(gate_of(r), text((ngx_str_t){c->body_start, c->buf->pos})))
-        reader->finding = larkspur_check(gate_of(r), &reader->request, reader->note.stamp = (larkspur_text){0});
+    larkspur_note none = {0}, *note = reader->joint == LARKSPUR_JOINT_SOUND ? &reader->note : &none;
+    reader->copy = larkspur_judge_file(&reader->visit, gate_of(r), &reader->request, note, head_of(c));
     reader->is_judged = true;
 }
 
@@ -50,21 +48,15 @@ static ngx_int_t take_vary(ngx_http_request_t *r) {
     ngx_http_cache_t *c = r->cache;
     if (r->cached) {
         /* A renewal writes this back to the file. */
-        ngx_http_file_cache_header_t *stored = (ngx_http_file_cache_header_t *)c->buf->pos;
-        c->vary = (ngx_str_t){stored->vary_len, stored->vary};
+        c->vary = (ngx_str_t){header_of(c)->vary_len, header_of(c)->vary};
         return NGX_OK;
     }
     if (r->upstream->conf->ignore_headers & NGX_HTTP_UPSTREAM_IGN_VARY)
         return NGX_OK;
-    c->vary.len = 0;
-    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
-    for (const ngx_table_elt_t *line; (line = next_line(&rest, "Vary"));) {
-        char *joined = ngx_pnalloc(r->pool, LARKSPUR_VARY_ROOM(c->vary.len + line->value.len));
-        if (!joined)
-            return NGX_ERROR;
-        c->vary = (ngx_str_t){larkspur_join_vary(text(c->vary), text(line->value), joined), (u_char *)joined};
-    }
-    if (c->vary.len > NGX_HTTP_CACHE_VARY_LEN || (c->vary.len && memchr(c->vary.data, '*', c->vary.len)))
+    larkspur_lines reply = lines_of(r->pool, &r->upstream->headers_in.headers);
+    if (!reply.first || !(c->vary = string(larkspur_vary(reply, pool_of(r)))).data)
+        return NGX_ERROR;
+    if (c->vary.len > NGX_HTTP_CACHE_VARY_LEN || memchr(c->vary.data, '*', c->vary.len))
         r->upstream->cacheable = 0;
     return NGX_OK;
 }
@@ -78,9 +70,9 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     bool is_renewed = reader->fetch && reader->fetch->renewal;
     if (r->cached && !is_renewed) {
         ngx_larkspur_judge(r, reader);
-        if (reader->joint == LARKSPUR_FIRST_IS_PURGED)
+        if (reader->joint == LARKSPUR_JOINT_FIRST_IS_PURGED)
             return ngx_larkspur_abandon_download(r);
-        if (reader->finding.verdict != LARKSPUR_SERVE && !reader->finding.is_newer)
+        if (reader->copy != LARKSPUR_COPY_ALLOWED)
             return refuse_copy(r, reader);
     }
     ngx_int_t outcome = call_with_own_parser(r, reader, reader->process_header);
@@ -96,7 +88,7 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     slice_t slice = {.etag = u->headers_in.etag ? u->headers_in.etag->value : (ngx_str_t){0},
                      .last_modified = u->headers_in.last_modified_time};
     if (outcome == NGX_OK && u->headers_in.status_n == NGX_HTTP_PARTIAL_CONTENT &&
-        ngx_larkspur_check_joint(r, slice) == LARKSPUR_FIRST_IS_PURGED)
+        ngx_larkspur_check_joint(r, slice) == LARKSPUR_JOINT_FIRST_IS_PURGED)
         return ngx_larkspur_abandon_download(r);
     return outcome;
 }
@@ -147,7 +139,7 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         .process_header = u->process_header,
         .input_filter_init = u->input_filter_init,
         .finalize_request = u->finalize_request,
-        .request = {.arrived = larkspur_now()},
+        .visit = larkspur_arrive(),
     };
     if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_add_bare_urls(r, &reader->request) != NGX_OK ||
         ngx_larkspur_note_slice(r) != NGX_OK || ngx_larkspur_note_lookup(r) != NGX_OK || add_capabilities_to_key(r) != NGX_OK ||

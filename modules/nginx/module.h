@@ -61,6 +61,18 @@ static inline larkspur_text text(ngx_str_t string) {
     return (larkspur_text){(const char *)string.data, string.len};
 }
 
+static inline ngx_str_t string(larkspur_text text) {
+    return (ngx_str_t){text.length, (u_char *)text.data};
+}
+
+static inline void *allocate(void *pool, size_t size) {
+    return ngx_pnalloc(pool, size);
+}
+
+static inline larkspur_pool pool_of(const ngx_http_request_t *r) {
+    return (larkspur_pool){r->pool, allocate};
+}
+
 static inline size_t path_length(larkspur_text target) {
     const char *mark = memchr(target.data, '?', target.length);
     return mark ? (size_t)(mark - target.data) : target.length;

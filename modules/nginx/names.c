@@ -132,9 +132,7 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
     request->url_count = urls.nelts;
     request->is_last_url_canonical = location->url;
     request->front_host = value_of(first_line(&r->headers_in.headers, "X-Forwarded-Host"));
-    if (trail) {
-        request->headers = trail->headers.elts;
-        request->header_count = trail->headers.nelts;
-    }
+    if (trail)
+        request->headers = (larkspur_lines){trail->headers.elts, trail->headers.nelts};
     return NGX_OK;
 }

@@ -7,7 +7,6 @@
 /* A handler for the rewrite phases. It notes where a request has been, before nginx forgets. */
 ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r);
 
-/* Fills in all but `arrived`. */
 ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *request);
 
 #endif

@@ -14,14 +14,17 @@ typedef struct {
     ngx_int_t (*input_filter_init)(void *);
     void (*finalize_request)(ngx_http_request_t *, ngx_int_t);
     larkspur_request request;
+    larkspur_visit visit;
     /* Of the copy that was found. */
     larkspur_note note;
-    larkspur_finding finding;
     larkspur_joint joint;
+    larkspur_copy copy;
     bool is_judged, is_refused;
     /* The connection's log level while it is muted, and otherwise 0. */
     ngx_uint_t log_level;
-    struct wait *wait;
+    /* Made at its first wait for another's fetch. The lock's time tells that fetch from the next. */
+    ngx_event_t *timer;
+    ngx_msec_t lock_time;
     /* NULL unless it has gone to the origin. */
     struct fetch *fetch;
 } reader_t;
@@ -32,24 +35,23 @@ typedef struct {
 } lifetime_t;
 
 typedef struct fetch {
-    larkspur_fetch *call;
-    /* From larkspur_now(). */
-    uint64_t began;
-    /* Of the reply, once it has been made. */
+    larkspur_refill *refill;
+    larkspur_sent sent;
+    /* Of the reply. The stamp is empty until it is needed. */
+    larkspur_fate fate;
     larkspur_text stamp;
+    bool may_store;
     /* NULL unless the present try is at a shield. */
     struct detour *detour;
-    /* For how long the shield had held the reply. */
+    /* The reply is a shield's copy, which that had held for so long. */
+    bool is_shared;
     time_t held_s;
     /* Whether nginx meant to store the reply, before it had seen it. */
     bool is_for_cache;
-    /* The request has the copy's own ETag. */
-    bool has_etag;
     /* The reply is being written to a file. */
     bool is_storing;
-    /* The headers of a 304 that renews the copy, and whether the config lets them be stored. */
+    /* The headers of a 304 that renews the copy. */
     ngx_list_t *renewal;
-    bool may_store_renewal;
     lifetime_t renewed_lifetime;
 } fetch_t;
 
@@ -74,6 +76,11 @@ static inline ngx_int_t copy_settings(ngx_http_request_t *r) {
     *conf = *r->upstream->conf;
     r->upstream->conf = conf;
     return NGX_OK;
+}
+
+static inline uint64_t page_hash(const ngx_http_cache_t *c) {
+    uint64_t hash;
+    return *(uint64_t *)memcpy(&hash, c->main, sizeof hash);
 }
 
 /* lookup.c */
@@ -106,9 +113,7 @@ ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r);
 
 /* lock.c */
 
-/* Call it for each reply that says something of the page. */
-void ngx_larkspur_note_keeping(const ngx_http_cache_t *c, bool may_keep);
-/* Call it once the key is made. Readers of a page that will not be kept have no fetch to share. */
+/* Call it once the key is made. */
 ngx_int_t ngx_larkspur_lift_needless_lock(ngx_http_request_t *r);
 /* For a reader whose copy is refused. If true, the request will look again when another's fetch has ended. */
 bool ngx_larkspur_wait_for_fetch(ngx_http_request_t *r, reader_t *reader);
@@ -123,7 +128,6 @@ bool ngx_larkspur_would_store(ngx_http_request_t *r);
 bool ngx_larkspur_is_intercepted(ngx_http_request_t *r);
 /* Call it before nginx goes on to another server, or to the copy. */
 void ngx_larkspur_forget_reply(reader_t *reader);
-void ngx_larkspur_give_headers(ngx_http_request_t *r, const fetch_t *fetch);
 ngx_int_t ngx_larkspur_input_filter_init(void *request);
 void ngx_larkspur_finalize_request(ngx_http_request_t *r, ngx_int_t outcome);
 /* Whether a fetch that began after this one has already stored or renewed the page. */

@@ -4,9 +4,6 @@
 #include "no_cache.h"
 #include "shield.h"
 
-/* For the line that resets Age. */
-#define SPARE_BYTES 16
-
 static ngx_int_t apply(ngx_http_request_t *r, larkspur_text changes) {
     ngx_list_t *headers = &r->upstream->headers_in.headers;
     ngx_list_part_t rest = headers->part;
@@ -20,7 +17,7 @@ static ngx_int_t apply(ngx_http_request_t *r, larkspur_text changes) {
         *copy = *line;
     }
     for (larkspur_header change = {0}; larkspur_next_change(&changes, &change);) {
-        ngx_str_t name = {change.name.length, (u_char *)change.name.data}, value = {change.value.length, (u_char *)change.value.data};
+        ngx_str_t name = string(change.name), value = string(change.value);
         u_char *lower = ngx_pnalloc(r->pool, name.len);
         ngx_table_elt_t *line = lower ? ngx_list_push(headers) : NULL;
         if (!line)
@@ -62,40 +59,34 @@ static bool is_exempt(ngx_http_request_t *r) {
     return holds;
 }
 
-static void store(ngx_http_request_t *r, const reader_t *reader, larkspur_note note, bool has_new_vary) {
-    /* The old note may lack a tag that the page has now, and the copy may no longer be for all its readers. */
-    if (has_new_vary || !ngx_larkspur_rewrite_note(r, note))
-        ngx_larkspur_delete_copy(r->cache);
-    else
-        extend_life(r, reader->fetch);
-}
-
 ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
     /* Without the module a refused copy would have been a hit, and the config may keep a stored header from those. */
     u->cache_status = reader->is_refused ? NGX_HTTP_CACHE_HIT : NGX_HTTP_CACHE_REVALIDATED;
     larkspur_lines stored = lines_of(r->pool, &u->headers_in.headers), latest = lines_of(r->pool, fetch->renewal);
-    size_t size = reader->note.changes.length + u->conf->buffer_size + SPARE_BYTES;
-    char *buffer = ngx_pnalloc(r->pool, size);
-    if (!stored.first || !latest.first || !buffer)
-        return NGX_ERROR;
-    larkspur_text changes = {buffer, larkspur_changes_after(stored, reader->note.changes, latest, buffer, size)};
+    larkspur_note note = {fetch->stamp, reader->note.changes, reader->note.room};
+    bool is_for_same_readers = larkspur_add_changes(&note.changes, stored, latest, pool_of(r));
     ngx_list_t before = u->headers_in.headers;
-    if (changes.length > size || apply(r, changes) != NGX_OK)
+    if (!stored.first || !latest.first || !note.changes.data || apply(r, note.changes) != NGX_OK)
         return NGX_ERROR;
     if (is_exempt(r)) {
-        fetch->may_store_renewal = false;
+        fetch->may_store = false;
         /* Otherwise every later reader would get this far. */
         if (!ngx_larkspur_is_withheld(r))
             ngx_larkspur_delete_copy(r->cache);
         /* The new lines may be another reader's. */
-        if (larkspur_fetch_is_shared(fetch->call)) {
+        if (fetch->is_shared) {
             u->headers_in.headers = before;
             return ngx_larkspur_apply_changes(r, reader);
         }
     }
-    if (fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader))
-        store(r, reader, (larkspur_note){fetch->stamp, changes, reader->note.room}, larkspur_has_new_vary(stored, latest));
+    if (!fetch->may_store || ngx_larkspur_is_superseded(r, reader))
+        return NGX_OK;
+    /* The old note may lack a tag that the page has now. */
+    if (is_for_same_readers && ngx_larkspur_rewrite_note(r, note))
+        extend_life(r, fetch);
+    else
+        ngx_larkspur_delete_copy(r->cache);
     return NGX_OK;
 }

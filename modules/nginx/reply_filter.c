@@ -39,9 +39,8 @@ static bool hide_tags(ngx_http_request_t *r) {
 }
 
 static ngx_int_t name_edge(ngx_http_request_t *r) {
-    char name[LARKSPUR_NAME_BYTES];
-    size_t length = larkspur_name(gate_of(r), name, sizeof name);
-    return !length || add_reply_line(r, "Larkspur-Edge", (larkspur_text){name, length}) ? NGX_OK : NGX_ERROR;
+    larkspur_text name = larkspur_name(gate_of(r), pool_of(r));
+    return !name.length || add_reply_line(r, "Larkspur-Edge", name) ? NGX_OK : NGX_ERROR;
 }
 
 static ngx_int_t filter_header(ngx_http_request_t *r) {

@@ -38,8 +38,8 @@ static void return_to_origin(ngx_http_request_t *r, fetch_t *fetch) {
     ngx_http_upstream_t *u = r->upstream;
     const detour_t *detour = fetch->detour;
     fetch->detour = NULL;
-    fetch->held_s = 0;
-    larkspur_fetch_pass_over(fetch->call);
+    fetch->held_s = fetch->is_shared = 0;
+    larkspur_pass_over_shield(fetch->refill);
     u->peer = detour->origin;
     u->peer.start_time = ngx_current_msec;
     u->conf = detour->origins_settings;
@@ -119,15 +119,11 @@ static bool is_for_shield(ngx_http_request_t *r) {
 
 /* NULL for want of memory. */
 static ngx_chain_t *request_with_demand(ngx_http_request_t *r, const fetch_t *fetch) {
-    larkspur_fetch_keep_apart(fetch->call, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
-    larkspur_fetch_keep_apart(fetch->call, text(r->cache->file_cache->shm_zone->shm.name));
-    if (ngx_larkspur_has_file_changed(r))
-        larkspur_fetch_insist(fetch->call);
     const ngx_buf_t *head = r->upstream->request_bufs->buf;
     const u_char *end = end_of_first_line(r);
-    if (end[-1] == '0')
-        larkspur_fetch_use_http_10(fetch->call);
-    larkspur_text demand = larkspur_fetch_demand(fetch->call);
+    larkspur_text key[] = {text((ngx_str_t){sizeof r->cache->main, r->cache->main}), text(r->cache->file_cache->shm_zone->shm.name)};
+    larkspur_wishes wishes = {.insists = ngx_larkspur_has_file_changed(r), .is_http_10 = end[-1] == '0'};
+    larkspur_text demand = larkspur_ask_shield(fetch->refill, key, sizeof key / sizeof *key, wishes);
     ngx_chain_t *request = ngx_alloc_chain_link(r->pool);
     ngx_buf_t *longer = ngx_create_temp_buf(r->pool, head->last - head->pos + sizeof CRLF DEMAND_HEADER ": " + demand.length);
     if (!request || !longer)
@@ -161,7 +157,7 @@ ngx_int_t ngx_larkspur_init_peer(ngx_http_request_t *r, ngx_http_upstream_srv_co
     if (outcome != NGX_OK || !reader || !reader->fetch)
         return outcome;
     if (!is_for_shield(r)) {
-        larkspur_fetch_pass_over(reader->fetch->call);
+        larkspur_pass_over_shield(reader->fetch->refill);
         return NGX_OK;
     }
     if (u->conf->next_upstream_tries)
@@ -194,19 +190,17 @@ time_t ngx_larkspur_backdate(ngx_http_request_t *r, const fetch_t *fetch, time_t
     return date && ngx_parse_http_time(date->value.data, date->value.len) == expiry ? expiry : expiry - fetch->held_s;
 }
 
-/* Whether the config would not have kept the reply, or not until now. */
-static bool is_withheld(ngx_http_request_t *r, const reader_t *reader) {
+/* For how long the config would still keep the reply. It is negative if it would not. */
+static time_t lifetime_left(ngx_http_request_t *r, const reader_t *reader) {
     const ngx_http_upstream_t *u = r->upstream;
     if (!ngx_larkspur_would_store(r) || ngx_larkspur_is_intercepted(r) || u->headers_in.x_accel_redirect || !u->buffering)
-        return true;
+        return -1;
     time_t expiry = r->cache->valid_sec;
-    if (!expiry && u->headers_in.status_n == NGX_HTTP_NOT_MODIFIED && reader->is_judged) {
-        const ngx_http_file_cache_header_t *old = (ngx_http_file_cache_header_t *)r->cache->buf->pos;
-        expiry = ngx_time() + old->valid_sec - old->date;
-    } else if (!expiry) {
+    if (!expiry && u->headers_in.status_n == NGX_HTTP_NOT_MODIFIED && reader->is_judged)
+        expiry = ngx_time() + header_of(r->cache)->valid_sec - header_of(r->cache)->date;
+    else if (!expiry)
         expiry = ngx_time() + ngx_http_file_cache_valid(u->conf->cache_valid, u->headers_in.status_n);
-    }
-    return ngx_larkspur_backdate(r, reader->fetch, expiry) < ngx_time();
+    return ngx_larkspur_backdate(r, reader->fetch, expiry) - ngx_time();
 }
 
 void ngx_larkspur_wait_for_rest(ngx_http_request_t *r, const fetch_t *fetch) {
@@ -222,18 +216,16 @@ bool ngx_larkspur_accept_reply(ngx_http_request_t *r, reader_t *reader) {
         return true;
     detour->has_replied = true;
     u->conf = detour->origins_settings;
-    if (larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
-        fetch->held_s = ceil(larkspur_fetch_held_s(fetch->call));
-        ngx_larkspur_give_headers(r, fetch);
-        if (!larkspur_fetch_may_be_anothers(fetch->call, is_withheld(r, reader))) {
-            /* proxy_next_upstream would go round a shield that is sparing the origin. */
-            if (first_line(&u->headers_in.headers, "Larkspur-Overload"))
-                u->peer.tries = 1;
-            return true;
-        }
-    } else {
+    larkspur_shields_reply reply = larkspur_hear_shield(fetch->refill, lines_of(r->pool, &u->headers_in.headers));
+    fetch->is_shared = reply.is_shared;
+    fetch->held_s = ceil(reply.held_s);
+    if (!reply.is_labelled) {
         ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no label that fits",
                       u->headers_in.status_n);
+    } else if (!larkspur_may_be_anothers(fetch->refill, lifetime_left(r, reader))) {
+        if (reply.is_final)
+            u->peer.tries = 1;
+        return true;
     }
     u->conf = &detour->settings;
     u->keepalive = 0;

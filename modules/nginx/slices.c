@@ -62,10 +62,11 @@ larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next) {
     const ngx_table_elt_t *validator = validator_of(u);
     bool is_same = validator && (validator == u->headers_in.etag ? is_same_text(next.etag, validator->value)
                                                                  : next.last_modified == u->headers_in.last_modified_time);
-    /* An operator hides a validator on which an origin's mirrors disagree. Otherwise the origin's reply will decide. */
-    if (validator && !is_same && !is_hidden(u, validator))
-        return next.is_stored ? LARKSPUR_NEXT_IS_OLDER : LARKSPUR_FIRST_IS_PURGED;
-    return larkspur_check_joint(gate_of(r), &first->request, stamp_of(first), next.stamp, is_same);
+    larkspur_likeness likeness = is_same                                  ? LARKSPUR_LIKENESS_SAME
+                                 : !validator || is_hidden(u, validator) ? LARKSPUR_LIKENESS_UNKNOWN
+                                 : next.is_stored                        ? LARKSPUR_LIKENESS_COPY_DIFFERS
+                                                                         : LARKSPUR_LIKENESS_REPLY_DIFFERS;
+    return larkspur_check_joint(gate_of(r), &first->request, stamp_of(first), next.stamp, likeness);
 }
 
 ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r) {

@@ -3,7 +3,7 @@
 
 static ngx_int_t set(ngx_http_variable_value_t *value, larkspur_text to) {
     *value = (ngx_http_variable_value_t){.valid = 1, .data = (u_char *)to.data, .len = to.length};
-    return NGX_OK;
+    return to.data ? NGX_OK : NGX_ERROR;
 }
 
 static const larkspur_text EMPTY = {"", 0}, BYPASS = {"1", 1};
@@ -16,38 +16,26 @@ static ngx_int_t guard_variable(ngx_http_request_t *r, ngx_http_variable_value_t
     return set(value, BYPASS);
 }
 
-static const char *fate_of_reply(ngx_http_request_t *r, const fetch_t *fetch) {
-    if (!fetch)
-        return "; collapsed";
-    if (fetch->renewal)
-        return fetch->may_store_renewal ? "; fwd-status=304; stored" : "; fwd-status=304";
-    return !r->cached && r->upstream->buffering && ngx_larkspur_would_store(r) ? "; stored" : "";
+static larkspur_served how_served(ngx_http_request_t *r, const reader_t *reader) {
+    if (!reader || !reader->fetch)
+        return reader ? LARKSPUR_SERVED_HIT : LARKSPUR_SERVED_BYPASS;
+    if (reader->fetch->renewal)
+        return reader->fetch->may_store ? LARKSPUR_SERVED_RENEWED_AND_STORED : LARKSPUR_SERVED_RENEWED;
+    bool is_stored = !r->cached && r->upstream->buffering && ngx_larkspur_would_store(r);
+    return is_stored ? LARKSPUR_SERVED_FETCHED_AND_STORED : LARKSPUR_SERVED_FETCHED;
 }
 
 static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
-    const reader_t *reader = reader_of(r);
-    const char *status = "larkspur; fwd=bypass", *ending = "";
-    if (reader && !reader->fetch && !reader->finding.is_newer) {
-        status = larkspur_hit_status(reader->finding);
-        ending = r->error_page && r->upstream_states ? "; detail=after-error" : "";
-    } else if (reader) {
-        status = larkspur_forward_status(reader->finding);
-        ending = fate_of_reply(r, reader->fetch);
-    }
-    size_t length = ngx_strlen(status) + ngx_strlen(ending);
-    char *whole = ngx_pnalloc(r->pool, length + 1);
-    if (!whole)
-        return NGX_ERROR;
-    strcpy(stpcpy(whole, status), ending);
-    return set(value, (larkspur_text){whole, length});
+    reader_t *reader = reader_of(r);
+    larkspur_visit visit = reader ? reader->visit : larkspur_arrive();
+    larkspur_served served = how_served(r, reader);
+    if (served == LARKSPUR_SERVED_HIT && r->error_page && r->upstream_states)
+        served = LARKSPUR_SERVED_ERROR_PAGE;
+    return set(value, larkspur_cache_status(&visit, served, pool_of(r)));
 }
 
 static ngx_int_t sender_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
-    char *sender = ngx_pnalloc(r->pool, LARKSPUR_SENDER_SIZE);
-    if (!sender)
-        return NGX_ERROR;
-    larkspur_sender(gate_of(r), text(r->headers_in.server), text(r->connection->addr_text), sender);
-    return set(value, (larkspur_text){sender, ngx_strlen(sender)});
+    return set(value, larkspur_sender(gate_of(r), text(r->headers_in.server), text(r->connection->addr_text), pool_of(r)));
 }
 
 /* It only reserves a slot, which visit.c uses. */

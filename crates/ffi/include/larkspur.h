@@ -1,9 +1,11 @@
 /*
  * How a cache obeys a Larkspur agent. Link with liblarkspur_ffi.a. docs/agent.md has the whole contract.
+ * `UPDATE_HEADER=1 cargo test -p larkspur-ffi` generates this file.
  *
- * A larkspur_gate may be used by many threads at once, and across a fork. No call waits for the agent
- * or for another worker, and a process may be killed at any point in one.
+ * A larkspur_gate may be used by many threads at once, and across a fork. No call waits for the agent or for another
+ * worker, and a process may be killed at any point in one. No call keeps a pointer that it is given.
  */
+
 #ifndef LARKSPUR_H
 #define LARKSPUR_H
 
@@ -11,271 +13,277 @@
 #include <stddef.h>
 #include <stdint.h>
 
-typedef struct larkspur_gate larkspur_gate;
-typedef struct larkspur_fetch larkspur_fetch;
-typedef struct larkspur_vcl larkspur_vcl;
+typedef enum {
+  // Apply HTTP's own rules.
+  LARKSPUR_COPY_ALLOWED,
+  // Ask the origin. If that fails, refuse.
+  LARKSPUR_COPY_IN_DOUBT,
+  // The same, and the copy is of no more use.
+  LARKSPUR_COPY_DEAD,
+} larkspur_copy;
 
-/* Bytes, with no terminator. `data` may be NULL if `length` is 0. */
+typedef enum {
+  LARKSPUR_JOINT_SOUND,
+  // The next slice may be of an earlier version, and must be fetched again.
+  LARKSPUR_JOINT_NEXT_IS_OLDER,
+  // A purge says that the file has changed since the first slice, or the cache would not have heard of one.
+  LARKSPUR_JOINT_FIRST_IS_PURGED,
+} larkspur_joint;
+
+// How the next slice's validator compares with the first's.
+typedef enum {
+  LARKSPUR_LIKENESS_SAME,
+  // The first has none, or the operator hides it because an origin's mirrors disagree on it.
+  LARKSPUR_LIKENESS_UNKNOWN,
+  LARKSPUR_LIKENESS_COPY_DIFFERS,
+  LARKSPUR_LIKENESS_REPLY_DIFFERS,
+} larkspur_likeness;
+
+// Those of a copy's validators that may go to the origin.
+typedef enum {
+  LARKSPUR_USABLE_NONE,
+  // Origins say 304 to any date that is not before their page's, and so also after a rollback.
+  LARKSPUR_USABLE_ETAG_ONLY,
+  LARKSPUR_USABLE_ANY,
+} larkspur_usable;
+
+// What a reply does to the old copy.
+typedef enum {
+  // The reply is the page. A refused copy goes, even if this is not stored.
+  LARKSPUR_FATE_REPLACED,
+  // It gets the 304's headers and a new stamp. It goes unless [`Refill::may_store`].
+  LARKSPUR_FATE_RENEWED,
+  // The origin has failed, and the copy is only in doubt. It must stay, whatever the config would do.
+  LARKSPUR_FATE_SPARED,
+  // The origin has failed, and the config decides.
+  LARKSPUR_FATE_LEFT,
+  // The 304 is not about the copy. It must neither be stored nor renew that.
+  LARKSPUR_FATE_UNASKED,
+} larkspur_fate;
+
+// The best of the old copy's own validators that the request had. A reader's do not count.
+typedef enum {
+  LARKSPUR_SENT_NOTHING,
+  LARKSPUR_SENT_DATE,
+  LARKSPUR_SENT_ETAG,
+} larkspur_sent;
+
+// Where a reply came from.
+typedef enum {
+  LARKSPUR_SERVED_BYPASS,
+  LARKSPUR_SERVED_HIT,
+  // A hit that stands in for another request, which has failed.
+  LARKSPUR_SERVED_ERROR_PAGE,
+  LARKSPUR_SERVED_FETCHED,
+  LARKSPUR_SERVED_FETCHED_AND_STORED,
+  LARKSPUR_SERVED_RENEWED,
+  LARKSPUR_SERVED_RENEWED_AND_STORED,
+} larkspur_served;
+
+// Follows whichever agent has the path. It has no threads, so it may be made before a fork.
+typedef struct larkspur_gate larkspur_gate;
+
+// The reader who began it may always have its reply. A retry belongs to the same one, and so keeps the first date.
+typedef struct larkspur_refill larkspur_refill;
+
+// Bytes, with no terminator. `data` may be NULL if `length` is 0.
 typedef struct {
-    const char *data;
-    size_t length;
+  const char *data;
+  size_t length;
 } larkspur_text;
 
+// Where a call puts the text that it returns. That has no `data` if `allocate` gave NULL.
 typedef struct {
-    larkspur_text host, path_and_query;
+  void *context;
+  void *(*allocate)(void *context, size_t size);
+} larkspur_pool;
+
+typedef struct {
+  // Zero if the request is the config's to answer.
+  uint16_t status;
+  // Plain text, which lasts for ever.
+  larkspur_text body;
+} larkspur_answer;
+
+typedef struct {
+  larkspur_text host;
+  larkspur_text path_and_query;
 } larkspur_url;
 
 typedef struct {
-    larkspur_text name, value;
+  larkspur_text name;
+  larkspur_text value;
 } larkspur_header;
 
-/* One reader's request. Zero what does not apply. No call keeps a pointer into it. */
 typedef struct {
-    /* From larkspur_now(). */
-    uint64_t arrived;
-    /* The URL as the reader sent it, and as the config has rewritten it. Repeats do no harm. */
-    const larkspur_url *urls;
-    size_t url_count;
-    /* Stands in for those hosts if none has a publisher: X-Forwarded-Host, or a fragment's page's. Up to 3, with commas. */
-    larkspur_text front_host;
-    /* Lines of an earlier reply that led to this lookup, as by X-Accel-Redirect. Its tags purge what follows. */
-    const larkspur_header *headers;
-    size_t header_count;
-    /* The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy. */
-    bool is_last_url_canonical;
-} larkspur_request;
-
-typedef enum {
-    LARKSPUR_SERVE = 0,       /* Apply HTTP's own rules. No other verdict allows a stale fallback. */
-    LARKSPUR_SOFT_PURGED = 1, /* Ask the origin. If that fails, refuse. */
-    LARKSPUR_UNCONFIRMED = 2, /* The same. */
-    LARKSPUR_PURGED = 3       /* The same, and the copy is of no more use. */
-} larkspur_verdict;
-
-/* Those of a copy's validators that may go to the origin. */
-typedef enum { LARKSPUR_NO_VALIDATOR = 0, LARKSPUR_ETAG_ONLY = 1, LARKSPUR_ANY_VALIDATOR = 2 } larkspur_validators;
-
-typedef struct {
-    larkspur_verdict verdict;
-    larkspur_validators validators;
-    /* The copy's fetch began after this reader arrived, so this reader may have it whatever the verdict. */
-    bool is_newer;
-    bool is_confirmed;
-    /* No purge can reach the copy. */
-    bool lacks_publisher;
-    /* Its last fetch was answered by a 304, or from a shield's copy. So its headers may be from another reader's reply. */
-    bool is_second_hand;
-    /* It was answered from a shield's copy. */
-    bool is_shared;
-    /* An earlier release stamped it, so this finding holds only if larkspur_reads_alike(). */
-    bool is_inherited;
-    /* A check of every copy has come since its last fetch. So it is soft purged, though no purge need have named it. */
-    bool is_swept;
-    /* When the copy's last fetch began, as larkspur_now() counts. Zero if that is of no use to this reader. */
-    uint64_t began;
-} larkspur_finding;
-
-/* Never fails. Until an agent has made the file, every copy reads as purged. */
-larkspur_gate *larkspur_open(larkspur_text path);
-void larkspur_close(larkspur_gate *gate);
-
-/* If the file cannot be used, writes why as a C string, and returns true. `size` is at least 1. */
-bool larkspur_trouble(const larkspur_gate *gate, char *buffer, size_t size);
-
-/*
- * Tells the agent that this process takes readers, and consults the gate for all of them. Otherwise `fault` says why it
- * does not. Call it every LARKSPUR_ATTEND_MS, and not before a fork. A server counts in receipts only while some
- * process attends and none names a fault.
- */
-#define LARKSPUR_ATTEND_MS 50
-void larkspur_attend(const larkspur_gate *gate, larkspur_text fault);
-
-/* This process takes no new readers. Its end says so too. */
-void larkspur_leave(const larkspur_gate *gate);
-
-/* Writes the edge's name, for the reply header Larkspur-Edge, and returns its length. That is 0 if no agent has run. */
-#define LARKSPUR_NAME_BYTES 160
-size_t larkspur_name(const larkspur_gate *gate, char *buffer, size_t size);
-
-/* Read it once for each request, after the request has arrived. */
-uint64_t larkspur_now(void);
-
-/* Call it before every use of a copy. A missing or malformed stamp reads as purged. */
-larkspur_finding larkspur_check(const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
-
-/*
- * Which of a copy's validators to send. `head` holds its stored header lines, each name followed by a colon or a zero.
- * `growth` is how many bytes 304s have added to those.
- */
-larkspur_validators larkspur_validators_to_send(larkspur_finding finding, larkspur_text head, ptrdiff_t growth);
-
-/* Writes each name of two Vary lists once, and returns the length. The buffer must have room for their lengths together. */
-#define LARKSPUR_VARY_ROOM(length) (2 * (length) + 2)
-size_t larkspur_join_vary(larkspur_text first, larkspur_text second, char *buffer);
-
-/* Whether a Vary list has a name that an earlier one lacks. */
-bool larkspur_vary_adds(larkspur_text list, larkspur_text earlier);
-
-typedef struct {
-    /* Zero if the request is the config's to answer. */
-    uint16_t status;
-    /* Plain text, which lasts for ever. */
-    const char *body;
-} larkspur_answer;
-
-/* Call it before any rule of the config, with the request as it was sent. It answers health checks, and refuses demands. */
-larkspur_answer larkspur_own_answer(const larkspur_gate *gate, larkspur_text method, larkspur_url url,
-                                    larkspur_text forwarded_host, bool has_demand);
-
-typedef enum {
-    LARKSPUR_JOINT_SOUND = 0,
-    LARKSPUR_NEXT_IS_OLDER = 1,  /* Fetch the next slice again. */
-    LARKSPUR_FIRST_IS_PURGED = 2 /* End the download, and drop its first slice. */
-} larkspur_joint;
-
-/* For a cache that stores a file in slices. Give the stamps of a download's first slice and of its next, if that has one. */
-larkspur_joint larkspur_check_joint(const larkspur_gate *gate, const larkspur_request *request, larkspur_text first,
-                                    larkspur_text next, bool have_same_validator);
-
-/* Whether a reader's If-Modified-Since shows that it has this very copy, and not one that was rolled back. */
-bool larkspur_reader_has_date(larkspur_text since, larkspur_text last_modified, larkspur_text date);
-
-/* Whether a header lists tags. No reader may get it. In its place send `Larkspur-Tags: hidden`. */
-bool larkspur_is_tag_header(larkspur_text name);
-
-/* A Cache-Status member (RFC 9211) for a hit, and for a request that went to the origin after this finding. */
-const char *larkspur_hit_status(larkspur_finding finding);
-const char *larkspur_forward_status(larkspur_finding finding);
-
-/*
- * Call it before the origin request is sent, and only then choose validators, by a new check of the old copy.
- * One thread at a time may use the result.
- */
-larkspur_fetch *larkspur_fetch_begin(const larkspur_gate *gate, const larkspur_request *request);
-
-/* Names a further URL whose purge is to remove the copy, whoever reads it. It voids any demand made before. */
-void larkspur_fetch_url(larkspur_fetch *fetch, larkspur_text host, larkspur_text path_and_query);
-
-/* Names the old copy, if any, before a demand. Up to 16 other publishers whose readers shared that can share the new. */
-void larkspur_fetch_replaces(larkspur_fetch *fetch, larkspur_text stamp);
-
-/*
- * For a cache that cannot list a page's variants. Call the first for every fetch, with the key that they share. The second
- * says that another copy can hide the new one, and the third that the old copy may have hidden some. If that was purged,
- * those which are older read as purged too.
- */
-void larkspur_fetch_name_page(larkspur_fetch *fetch, larkspur_text cache_key);
-void larkspur_fetch_be_variant(larkspur_fetch *fetch);
-void larkspur_fetch_drop_variants(const larkspur_fetch *fetch);
-
-/* Give it every line of the reply's headers. It picks out the tags, and judges the validators. */
-void larkspur_fetch_header(larkspur_fetch *fetch, larkspur_text name, larkspur_text value);
-
-/* Ask after the stamp has been made. If it is false, store nothing, and give the reply to no reader that waits. */
-bool larkspur_fetch_may_store(const larkspur_fetch *fetch);
-
-/*
- * The stamp to store with the reply: printable ASCII with no full stop, valid until the next call on `fetch`.
- * For a 304, `renewed` points to the old copy's stamp, and `by_etag` says whether the request had an ETag.
- * To make another, as after a retry, give all the headers again.
- */
-larkspur_text larkspur_fetch_stamp(larkspur_fetch *fetch, const larkspur_text *renewed, bool by_etag);
-
-void larkspur_fetch_free(larkspur_fetch *fetch);
-
-/* Whether a reply with this status says nothing of the page, and so is no reason to drop a copy. */
-bool larkspur_is_passing_failure(unsigned status);
-
-/* Whether a request with this method is for an intake, and must never reach an origin. */
-bool larkspur_is_purge(larkspur_text method);
-
-#define LARKSPUR_SENDER_SIZE 96
-
-/* For the header Larkspur-Sender, on a PURGE that is passed to an intake. Writes a C string. */
-void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_text ip_address,
-                     char buffer[LARKSPUR_SENDER_SIZE]);
-
-/* For a cache that keeps each copy in a file, with the headers as they first came. */
-
-typedef struct {
-    const larkspur_header *first;
-    size_t count;
+  const larkspur_header *first;
+  size_t count;
 } larkspur_lines;
 
-/*
- * How a copy differs from its `stored` headers after the `earlier` changes and this 304. It writes as much of that as fits,
- * and returns the whole length.
- */
-size_t larkspur_changes_after(larkspur_lines stored, larkspur_text earlier, larkspur_lines renewal, char *buffer, size_t size);
-
-/* If so, drop the copy. It may no longer be for all of its readers. */
-bool larkspur_has_new_vary(larkspur_lines stored, larkspur_lines renewal);
-
-/* A reader gets the stored lines of which the first is false, and then those that the second takes off `changes`. */
-bool larkspur_is_changed(larkspur_text changes, larkspur_text name);
-bool larkspur_next_change(larkspur_text *changes, larkspur_header *line);
-
-/* It lies at the end of a file's head, and takes its `room` and LARKSPUR_FOOTER_BYTES. */
+// What a reader asks for. Zero what does not apply.
 typedef struct {
-    larkspur_text stamp, changes;
-    /* For both together. At most 65,535. */
-    size_t room;
-} larkspur_note;
-#define LARKSPUR_FOOTER_BYTES 16
+  // As the reader sent it, and as the config has rewritten it. Repeats do no harm.
+  const larkspur_url *urls;
+  size_t url_count;
+  // Stands in for those hosts if none has a publisher, as X-Forwarded-Host does. Up to 3, with commas.
+  larkspur_text front_host;
+  // Of an earlier reply that led to this lookup, as by X-Accel-Redirect. Its tags purge what follows.
+  larkspur_lines headers;
+  // The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy.
+  bool is_last_url_canonical;
+} larkspur_request;
 
-/* It points into `head`. It is empty if it is missing or torn, and that reads as purged. */
+// What a cache with files keeps at the end of each one's head.
+typedef struct {
+  larkspur_text stamp;
+  // What 304s have made of the stored headers.
+  larkspur_text changes;
+  // For both together.
+  size_t room;
+} larkspur_note;
+
+// One reader's request. It may be copied, and needs no freeing.
+typedef struct {
+  uint64_t opaque[8];
+} larkspur_visit;
+
+// What a child wants of its shield, beyond the purges.
+typedef struct {
+  // The shield's copy is known to be old, as when a file's slices differ.
+  bool insists;
+  // This cache would ask the origin in HTTP/1.0.
+  bool is_http_10;
+  // It cannot refuse a 304 once its config has judged that. So a copy with new headers must come whole.
+  bool cannot_refuse_304;
+} larkspur_wishes;
+
+typedef struct {
+  // If not, drop it and ask the origin.
+  bool is_labelled;
+  // The shield is sparing the origin, so the config must not retry.
+  bool is_final;
+  // It is a copy, and the config must see a hit.
+  bool is_shared;
+  // For how long the shield has held that. Make it that much older.
+  double held_s;
+} larkspur_shields_reply;
+
+// Never fails. Until an agent has made the file, every copy reads as purged.
+larkspur_gate *larkspur_open(larkspur_text path);
+
+void larkspur_close(larkspur_gate *gate);
+
+// Why the file cannot be used, for the cache's log. It is empty if it can.
+larkspur_text larkspur_trouble(const larkspur_gate *gate, larkspur_pool pool);
+
+// Tells the agent that this process takes readers, and consults the gate for all of them. Without that, its server
+// counts in no receipt. Call it only after any fork, and again after as many milliseconds as it returns.
+uint32_t larkspur_attend(const larkspur_gate *gate);
+
+// This process takes no new readers. Its end says so too.
+void larkspur_leave(const larkspur_gate *gate);
+
+// For the reply header Larkspur-Edge. It is empty if no agent has run.
+larkspur_text larkspur_name(const larkspur_gate *gate, larkspur_pool pool);
+
+// Call it before any rule of the config, with the request as it was sent. It answers health checks, and refuses demands.
+larkspur_answer larkspur_own_answer(const larkspur_gate *gate, larkspur_text method, const larkspur_request *request, bool has_demand);
+
+// Whether a request with this method is for an intake, and must never reach an origin.
+bool larkspur_is_purge(larkspur_text method);
+
+// For the header Larkspur-Sender, on such a request.
+larkspur_text larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_text ip_address, larkspur_pool pool);
+
+// Whether a header lists tags. No reader may get it. In its place send `Larkspur-Tags: hidden`.
+bool larkspur_is_tag_header(larkspur_text name);
+
+// Whether a reader's If-Modified-Since shows that it has this very copy, and not one that was rolled back.
+bool larkspur_reader_has_date(larkspur_text since, larkspur_text last_modified, larkspur_text date);
+
+// It points into `head`. It is empty if it is missing or torn, and that reads as purged.
 larkspur_note larkspur_note_read(larkspur_text head);
 
-/* Whether this release would have stored the copy with this head, and under no tag that the stamp in its note lacks. */
-bool larkspur_reads_alike(const larkspur_gate *gate, larkspur_text head);
-void larkspur_note_write(larkspur_note note, char *buffer);
+// Their length goes by the room alone. It is 0 if the note does not fit.
+larkspur_text larkspur_note_bytes(larkspur_note note, larkspur_pool pool);
 
-/* Fetching through a shield. docs/shields.md has the rules. */
+// As larkspur_judge, for the note that was read from `head`. It clears a stamp that an earlier release got wrong.
+larkspur_copy larkspur_judge_file(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_note *note, larkspur_text head);
 
-/* For Varnish. Given the text of each of a VCL's files, it tells what vcl_backend_response reads of a request. */
-larkspur_vcl *larkspur_vcl_read(const char *const *sources, size_t count);
-/* If so, keep requests apart by that header. */
-bool larkspur_vcl_goes_by(const larkspur_vcl *vcl, larkspur_text name);
-/* If so, ask no shield. */
-bool larkspur_vcl_goes_by_reader(const larkspur_vcl *vcl);
-/* If so, a miss cannot be turned into a hit, and must get no stored headers. */
-bool larkspur_vcl_remembers_misses(const larkspur_vcl *vcl);
-void larkspur_vcl_free(larkspur_vcl *vcl);
+// Adds a 304 to the `changes` of a copy. If it returns false, serve the copy to this reader and drop it.
+bool larkspur_add_changes(larkspur_text *changes, larkspur_lines stored, larkspur_lines renewal, larkspur_pool pool);
 
-/* Has the shield share its copy only among requests with the same texts. Give it the cache key, before the demand. */
-void larkspur_fetch_keep_apart(larkspur_fetch *fetch, larkspur_text text);
+// A reader gets the stored lines of which this is false, and then the changes.
+bool larkspur_is_changed(larkspur_text changes, larkspur_text name);
 
-/* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
-void larkspur_fetch_insist(larkspur_fetch *fetch);
+// Takes the first line off them, if there is one.
+bool larkspur_next_change(larkspur_text *changes, larkspur_header *line);
 
-/*
- * For a cache that cannot refuse a 304 once its config has judged it. The shield's copy then comes whole, unless the
- * config has accepted its headers before. Call it before the demand is made.
- */
-void larkspur_fetch_limit_304(larkspur_fetch *fetch);
+// All the Vary lines of a reply, as one.
+larkspur_text larkspur_vary(larkspur_lines reply, larkspur_pool pool);
 
-/* Has the shield ask the origin in HTTP/1.0, as this cache would. Call it before the demand is made. */
-void larkspur_fetch_use_http_10(larkspur_fetch *fetch);
+// Call it at the start of each refill, with the cache key that the page's variants share.
+void larkspur_name_page(larkspur_refill *refill, larkspur_text key);
 
-/* For the header Larkspur-Demand, which only a shield may get. It is valid until `fetch` is freed or given a URL. */
-larkspur_text larkspur_fetch_demand(larkspur_fetch *fetch);
+// The reply is a variant that the copy under that key can hide.
+void larkspur_be_variant(larkspur_refill *refill);
 
-/* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
-bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
+// Or else it replaces that copy, and the variants which that has hidden must not come back.
+void larkspur_uncover_variants(const larkspur_refill *refill, larkspur_text old_vary, larkspur_text new_vary);
 
-/* Whether the reply is a copy that the shield had. If not, the origin has made it for this very request. */
-bool larkspur_fetch_is_shared(const larkspur_fetch *fetch);
+// Whether a fetch that began later has made this stamp. If so, leave its file in place.
+bool larkspur_is_superseded(const larkspur_refill *refill, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
 
-/* For how many seconds the shield has held that copy. Once the config has judged it, make it that much older. */
-double larkspur_fetch_held_s(const larkspur_fetch *fetch);
+// Call it for each reply whose fate is to replace the page, with a hash of that one's cache key.
+void larkspur_note_keeping(uint64_t hash, bool may_store);
 
-/*
- * Whether to discard the shield's reply and ask the origin. Call it after giving the headers as the config has left them,
- * and before the stamp. `is_withheld` if the config would not store the reply.
- */
-bool larkspur_fetch_may_be_anothers(const larkspur_fetch *fetch, bool is_withheld);
+// If so, the page's readers have no fetch to share, and must not wait for each other.
+bool larkspur_is_unkept(uint64_t hash);
 
-/* Call it when a cache that has a shield asks the origin. It forgets any earlier reply. */
-void larkspur_fetch_pass_over(larkspur_fetch *fetch);
+// For a file that is stored in slices. Give the stamps of a download's first slice and of its next, if that has one.
+larkspur_joint larkspur_check_joint(const larkspur_gate *gate, const larkspur_request *request, larkspur_text first, larkspur_text next, larkspur_likeness likeness);
 
-#endif
+// Call it before the origin request is sent. One thread at a time may use the result.
+larkspur_refill *larkspur_refill_begin(const larkspur_gate *gate, const larkspur_request *request);
+
+// Names the old copy, if any, and returns which of its validators may be sent. `head` holds its stored header lines.
+larkspur_usable larkspur_refill_replaces(larkspur_refill *refill, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp, larkspur_text head);
+
+// Call it for each reply that is used, before the stamp is made.
+larkspur_fate larkspur_refill_fate(larkspur_refill *refill, uint16_t status, larkspur_sent sent);
+
+// Sets the stamp to store with the reply, which is valid until the next is made. If it returns false, store nothing,
+// and give the reply to no reader that waits.
+bool larkspur_refill_stamp(larkspur_refill *refill, larkspur_lines reply, larkspur_text *stamp);
+
+void larkspur_refill_free(larkspur_refill *refill);
+
+// The value of Larkspur-Demand, which only a shield may get. It lasts as long as the refill. The shield shares its
+// copy only among requests whose cache keys have the same parts.
+larkspur_text larkspur_ask_shield(larkspur_refill *refill, const larkspur_text *key, size_t parts, larkspur_wishes wishes);
+
+larkspur_shields_reply larkspur_hear_shield(larkspur_refill *refill, larkspur_lines reply);
+
+// Whether to drop a labelled reply all the same. Give the time for which the config would still keep it, which is
+// negative if it would not.
+bool larkspur_may_be_anothers(const larkspur_refill *refill, double lifetime_s);
+
+// Call it whenever a cache that has a shield asks the origin. It forgets any earlier reply.
+void larkspur_pass_over_shield(larkspur_refill *refill);
+
+// Call it once for each request, after that has arrived.
+larkspur_visit larkspur_arrive(void);
+
+// Call it before every use of a copy. A missing or malformed stamp reads as purged.
+larkspur_copy larkspur_judge(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
+
+// Whether a reader whose copy is refused is to wait for another's fetch. All its waits together get the limit.
+bool larkspur_begins_wait(larkspur_visit *visit, uint64_t limit_ms);
+
+// When to look again whether that fetch has ended. It is 0 once the time is up.
+uint64_t larkspur_pause_ms(larkspur_visit *visit, uint64_t limit_ms);
+
+// This cache's member of Cache-Status (RFC 9211).
+larkspur_text larkspur_cache_status(larkspur_visit *visit, larkspur_served served, larkspur_pool pool);
+
+#endif  /* LARKSPUR_H */

@@ -1,26 +1,25 @@
-//! What C holds.
+//! Texts and lists as C has them.
 
-use larkspur_shm::{HeaderLine, Spelling};
+use std::ffi::{c_char, c_void};
+
+use larkspur_policy::{HeaderLine, Request, Spelling};
 use smallvec::SmallVec;
 
+/// Bytes, with no terminator. `data` may be NULL if `length` is 0.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Text {
-    data: *const u8,
+    data: *const c_char,
     length: usize,
 }
 
 impl Text {
-    pub(crate) fn of(text: &str) -> Self {
-        Self::of_bytes(text.as_bytes())
-    }
-
-    pub(crate) fn of_bytes(bytes: &[u8]) -> Self {
-        Self { data: bytes.as_ptr(), length: bytes.len() }
+    pub(crate) fn of(bytes: &[u8]) -> Self {
+        Self { data: bytes.as_ptr().cast(), length: bytes.len() }
     }
 
     pub(crate) unsafe fn bytes<'a>(self) -> &'a [u8] {
-        unsafe { slice(self.data, self.length) }
+        unsafe { slice(self.data.cast(), self.length) }
     }
 }
 
@@ -29,64 +28,77 @@ pub(crate) unsafe fn slice<'a, T>(first: *const T, length: usize) -> &'a [T] {
     if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(first, length) } }
 }
 
+/// Where a call puts the text that it returns. That has no `data` if `allocate` gave NULL.
+#[repr(C)]
+pub struct Pool {
+    context: *mut c_void,
+    allocate: extern "C" fn(context: *mut c_void, size: usize) -> *mut c_void,
+}
+
+impl Pool {
+    pub(crate) fn keep(self, bytes: &[u8]) -> Text {
+        let data = (self.allocate)(self.context, bytes.len().max(1)).cast::<c_char>();
+        let length = if data.is_null() { 0 } else { bytes.len() };
+        // SAFETY: the allocation has that many bytes.
+        unsafe { data.copy_from(bytes.as_ptr().cast(), length) };
+        Text { data, length }
+    }
+}
+
 #[repr(C)]
 pub struct Url {
     host: Text,
     path_and_query: Text,
 }
 
-impl Url {
-    pub(crate) unsafe fn spelling<'a>(&self) -> Spelling<'a> {
-        unsafe { Spelling { host: self.host.bytes(), target: self.path_and_query.bytes() } }
-    }
-}
-
 #[repr(C)]
 pub struct Header {
-    name: Text,
-    value: Text,
+    pub(crate) name: Text,
+    pub(crate) value: Text,
 }
 
-impl Header {
-    pub(crate) fn of(line: HeaderLine<'_>) -> Self {
-        Self { name: Text::of_bytes(line.name), value: Text::of_bytes(line.value) }
-    }
-
-    pub(crate) unsafe fn line<'a>(&self) -> HeaderLine<'a> {
-        unsafe { HeaderLine { name: self.name.bytes(), value: self.value.bytes() } }
-    }
-}
-
+#[derive(Clone, Copy)]
 #[repr(C)]
-pub struct Request {
-    pub(crate) arrived: u64,
+pub struct Lines {
+    first: *const Header,
+    count: usize,
+}
+
+impl Lines {
+    pub(crate) unsafe fn to_vec<'a>(self) -> Vec<HeaderLine<'a>> {
+        let line = |it: &Header| unsafe { HeaderLine { name: it.name.bytes(), value: it.value.bytes() } };
+        unsafe { slice(self.first, self.count) }.iter().map(line).collect()
+    }
+}
+
+/// What a reader asks for. Zero what does not apply.
+#[repr(C)]
+pub struct CRequest {
+    /// As the reader sent it, and as the config has rewritten it. Repeats do no harm.
     urls: *const Url,
     url_count: usize,
+    /// Stands in for those hosts if none has a publisher, as X-Forwarded-Host does. Up to 3, with commas.
     front_host: Text,
-    headers: *const Header,
-    header_count: usize,
+    /// Of an earlier reply that led to this lookup, as by X-Accel-Redirect. Its tags purge what follows.
+    headers: Lines,
+    /// The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy.
     is_last_url_canonical: bool,
 }
 
-impl Request {
-    pub(crate) unsafe fn lend<T>(&self, to: impl FnOnce(&larkspur_shm::Request<'_>) -> T) -> T {
+impl CRequest {
+    pub(crate) unsafe fn lend<T>(&self, to: impl FnOnce(&Request<'_>) -> T) -> T {
+        let &Self { urls, url_count, front_host, headers, is_last_url_canonical } = self;
         // SAFETY: each pointer is null where the header allows that, and otherwise valid during the call.
         unsafe {
-            let urls: SmallVec<[_; 4]> =
-                slice(self.urls, self.url_count).iter().map(|url| url.spelling()).collect();
-            let headers: Vec<_> =
-                slice(self.headers, self.header_count).iter().map(|line| line.line()).collect();
-            to(&larkspur_shm::Request {
+            let spelling =
+                |url: &Url| Spelling { host: url.host.bytes(), target: url.path_and_query.bytes() };
+            let urls: SmallVec<[_; 4]> = slice(urls, url_count).iter().map(spelling).collect();
+            to(&Request {
                 urls: &urls,
-                front_host: self.front_host.bytes(),
-                headers: &headers,
-                is_last_url_canonical: self.is_last_url_canonical,
+                front_host: front_host.bytes(),
+                headers: &headers.to_vec(),
+                is_last_url_canonical,
             })
         }
     }
-}
-
-pub struct Fetch {
-    pub(crate) fetch: larkspur_shm::Fetch,
-    pub(crate) stamp: String,
 }

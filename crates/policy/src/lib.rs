@@ -30,6 +30,7 @@ mod head;
 pub mod note;
 mod refill;
 mod request;
+mod slices;
 mod status;
 pub mod unkept;
 pub mod vary;
@@ -38,10 +39,11 @@ mod visit;
 pub use delivery::{is_tag_header, reader_has_date};
 pub use larkspur_gate::validators::Usable;
 pub use larkspur_keys::is_purge_method;
-pub use larkspur_shm::{Gate, HeaderLine, Request, Spelling};
+pub use larkspur_shm::{Gate, HeaderLine, Joint, Request, Spelling};
 pub use refill::{Fate, Keeping, OldCopy, Refill, Sent, Wishes};
 pub use request::{
-    ATTEND_INTERVAL, DEFAULT_GATE, OwnAnswer, is_health_check, own_answer, sender, settles_purge,
+    ATTEND_INTERVAL, DEFAULT_GATE, NAME_BYTES, OwnAnswer, is_health_check, own_answer, sender, settles_purge,
 };
+pub use slices::{Likeness, joint};
 pub use status::{Forward, Reason, is_failure};
 pub use visit::{Candidate, Pick, Served, Visit};

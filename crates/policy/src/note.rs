@@ -7,7 +7,7 @@ use larkspur_shm::{Gate, Request};
 use crate::visit::Visit;
 use crate::{changes, head};
 
-pub const FOOTER_BYTES: usize = 16;
+const FOOTER_BYTES: usize = 16;
 /// No headers end in these bytes, so a file that the module did not write has no note.
 const MARK: u16 = 0x4c4c;
 
@@ -31,17 +31,17 @@ fn checksum(bytes: &[u8], stamp_length: usize) -> u64 {
 }
 
 impl<'a> FileNote<'a> {
-    /// They are its room and a footer.
-    pub fn to_bytes(self) -> Vec<u8> {
+    /// They are its room and a footer. `None` if it does not fit.
+    pub fn to_bytes(self) -> Option<Vec<u8>> {
         let Self { stamp, changes, room } = self;
         let mut note = [stamp, changes].concat();
-        assert!(note.len() <= room && room <= u16::MAX.into());
+        (note.len() <= room && room <= u16::MAX.into()).then_some(())?;
         let sum = checksum(&note, stamp.len());
         note.resize(room, 0);
         note.extend(sum.to_ne_bytes());
         let numbers = [stamp.len() as u16, changes.len() as u16, room as u16, MARK];
         note.extend(numbers.map(u16::to_ne_bytes).as_flattened());
-        note
+        Some(note)
     }
 
     /// `None` if it is missing or torn.
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn a_note_is_read_back_unless_it_is_torn() {
         let note = FileNote { stamp: b"0123456789", changes: b"Date\0today\0", room: 30 };
-        let head = [&b"headers\r\n\r\n"[..], &note.to_bytes()].concat();
+        let head = [&b"headers\r\n\r\n"[..], &note.to_bytes().unwrap()].concat();
         assert_eq!(FileNote::read(&head), Some(note));
         for place in (11..32).chain(41..head.len()) {
             let mut torn = head.clone();
@@ -98,12 +98,12 @@ mod tests {
         let (head, _body) = include_bytes!("../tests/0.4.0/renewed").split_last_chunk::<1>().unwrap();
         let note = FileNote::read(head).unwrap();
         assert!(note.stamp.starts_with(b"744a4887") && note.changes.ends_with(b"Edition\0second\0"));
-        assert!(head.ends_with(&note.to_bytes()));
+        assert!(head.ends_with(&note.to_bytes().unwrap()));
     }
 
     #[test]
     fn a_note_with_a_cookie_reads_as_none() {
         let note = FileNote { stamp: b"stamp", changes: b"Set-Cookie\0alice\0", room: 30 };
-        assert_eq!(FileNote::read(&note.to_bytes()), None);
+        assert_eq!(FileNote::read(&note.to_bytes().unwrap()), None);
     }
 }

@@ -1,9 +1,11 @@
 //! A request to the origin or a shield: what it may ask, and what becomes of its reply.
 
+use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
 use larkspur_gate::validators::Usable;
 use larkspur_shm::{Fetch, Gate, HeaderLine, Renewal, Request, Spelling};
 use larkspur_tier::LABEL_HEADER;
+use larkspur_types::Time;
 
 use crate::status::is_failure;
 use crate::{head, vary};
@@ -14,6 +16,8 @@ const MOST_GROWTH_BYTES: usize = 512;
 /// The reader who began it may always have its reply. A retry belongs to the same one, and so keeps the first date.
 pub struct Refill {
     fetch: Fetch,
+    /// No sooner than `fetch` did.
+    began: Time,
     old_stamp: Vec<u8>,
     old_verdict: Option<Verdict>,
     usable: Usable,
@@ -88,6 +92,7 @@ impl Refill {
     pub fn begin(gate: &Gate, request: &Request<'_>) -> Self {
         Self {
             fetch: gate.begin_fetch(request),
+            began: boot_time(),
             old_stamp: Vec::new(),
             old_verdict: None,
             usable: Usable::None,
@@ -216,6 +221,11 @@ impl Refill {
         let renewal = Renewal { stamp: &self.old_stamp, by_etag: self.confirmed == Sent::Etag };
         self.stamp = self.fetch.stamp((self.confirmed != Sent::Nothing).then_some(renewal));
         &self.stamp
+    }
+
+    /// Whether a fetch that began later has made this stamp. The reply must then not take that copy's place.
+    pub fn is_superseded_by(&self, gate: &Gate, request: &Request<'_>, stamp: &[u8]) -> bool {
+        gate.check(request, stamp).is_newer_than(self.began)
     }
 
     /// Ask after the stamp has been made. If not, store nothing, and give the reply to no reader that waits.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use larkspur_shm::{Gate, Readiness, Request};
 
 pub const DEFAULT_GATE: &str = "/run/larkspur/gate";
+/// Room for [`Gate::name`], which each reply gets as `Larkspur-Edge`.
+pub const NAME_BYTES: usize = 160;
 /// How often each process that takes readers calls [`Gate::attend`].
 pub const ATTEND_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -58,6 +58,8 @@ pub enum Pick {
 pub enum Served {
     Bypass,
     Hit,
+    /// A hit that stands in for another request, which has failed.
+    ErrorPage,
     Fetched,
     FetchedAndStored,
     Renewed,
@@ -96,6 +98,11 @@ impl Visit {
 
     pub fn is_refused(&self) -> bool {
         self.is_refused
+    }
+
+    /// Whether the copy is refused, and yet a 304 could renew it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_refused && self.found.is_some_and(|found| found.verdict != Verdict::Refetch)
     }
 
     /// Whether the copy was refused only because the cache is unconfirmed. That must cost no other copy either.
@@ -170,6 +177,7 @@ impl Visit {
         let collapsed = served == Served::Hit && self.found.is_some_and(|it| it.is_newer_than(self.arrived));
         match served {
             Served::Bypass => Forward::new(Reason::Bypass, None).to_string().into(),
+            Served::ErrorPage => self.cache_status(Served::Hit) + "; detail=after-error",
             Served::Hit if !collapsed && self.found.is_some_and(|found| found.lacks_publisher) => {
                 "larkspur; detail=no-publisher; hit".into()
             }

@@ -1,0 +1,142 @@
+//! For a cache such as nginx, which keeps each copy in a file, with the headers as they first came.
+
+use larkspur_policy::note::FileNote;
+use larkspur_policy::{Gate, Joint, Likeness, Refill, changes, joint, unkept, vary};
+
+use crate::handles::{CRequest, Header, Lines, Pool, Text};
+use crate::visit::{CVisit, Ruling};
+
+/// What a cache with files keeps at the end of each one's head.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct CNote {
+    stamp: Text,
+    /// What 304s have made of the stored headers.
+    changes: Text,
+    /// For both together.
+    room: usize,
+}
+
+impl CNote {
+    fn of(FileNote { stamp, changes, room }: FileNote<'_>) -> Self {
+        Self { stamp: Text::of(stamp), changes: Text::of(changes), room }
+    }
+
+    unsafe fn get<'a>(self) -> FileNote<'a> {
+        unsafe { FileNote { stamp: self.stamp.bytes(), changes: self.changes.bytes(), room: self.room } }
+    }
+}
+
+/// It points into `head`. It is empty if it is missing or torn, and that reads as purged.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_note_read(head: Text) -> CNote {
+    CNote::of(FileNote::read(unsafe { head.bytes() }).unwrap_or_default())
+}
+
+/// Their length goes by the room alone. It is 0 if the note does not fit.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_note_bytes(note: CNote, pool: Pool) -> Text {
+    pool.keep(&unsafe { note.get() }.to_bytes().unwrap_or_default())
+}
+
+/// As larkspur_judge, for the note that was read from `head`. It clears a stamp that an earlier release got wrong.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_judge_file(
+    visit: &mut CVisit,
+    gate: &Gate,
+    request: &CRequest,
+    note: &mut CNote,
+    head: Text,
+) -> Ruling {
+    let mut judged = unsafe { note.get() };
+    unsafe { request.lend(|request| judged.judge(visit.get(), gate, request, head.bytes())) };
+    *note = CNote::of(judged);
+    Ruling::of(visit.get())
+}
+
+/// Adds a 304 to the `changes` of a copy. If it returns false, serve the copy to this reader and drop it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_add_changes(
+    changes: &mut Text,
+    stored: Lines,
+    renewal: Lines,
+    pool: Pool,
+) -> bool {
+    let (stored, earlier, renewal) = unsafe { (stored.to_vec(), changes.bytes(), renewal.to_vec()) };
+    *changes = pool.keep(&changes::after(&stored, earlier, &renewal));
+    !changes::has_new_vary(&stored, &renewal)
+}
+
+/// A reader gets the stored lines of which this is false, and then the changes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_changed(changes: Text, name: Text) -> bool {
+    unsafe { changes::lines(changes.bytes()).any(|line| line.name.eq_ignore_ascii_case(name.bytes())) }
+}
+
+/// Takes the first line off them, if there is one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_next_change(changes: &mut Text, line: &mut Header) -> bool {
+    let mut rest = unsafe { changes.bytes() };
+    let Some(next) = changes::next(&mut rest) else { return false };
+    (*changes, *line) = (Text::of(rest), Header { name: Text::of(next.name), value: Text::of(next.value) });
+    true
+}
+
+/// All the Vary lines of a reply, as one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_vary(reply: Lines, pool: Pool) -> Text {
+    pool.keep(&vary::of(unsafe { reply.to_vec() }))
+}
+
+/// Call it at the start of each refill, with the cache key that the page's variants share.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_name_page(refill: &mut Refill, key: Text) {
+    refill.name_page(unsafe { key.bytes() });
+}
+
+/// The reply is a variant that the copy under that key can hide.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_be_variant(refill: &mut Refill) {
+    refill.be_variant();
+}
+
+/// Or else it replaces that copy, and the variants which that has hidden must not come back.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_uncover_variants(refill: &Refill, old_vary: Text, new_vary: Text) {
+    unsafe { refill.uncover_variants(old_vary.bytes(), new_vary.bytes()) }
+}
+
+/// Whether a fetch that began later has made this stamp. If so, leave its file in place.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_superseded(
+    refill: &Refill,
+    gate: &Gate,
+    request: &CRequest,
+    stamp: Text,
+) -> bool {
+    unsafe { request.lend(|request| refill.is_superseded_by(gate, request, stamp.bytes())) }
+}
+
+/// Call it for each reply whose fate is to replace the page, with a hash of that one's cache key.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_note_keeping(hash: u64, may_store: bool) {
+    unkept::note(hash, may_store);
+}
+
+/// If so, the page's readers have no fetch to share, and must not wait for each other.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_is_unkept(hash: u64) -> bool {
+    unkept::contains(hash)
+}
+
+/// For a file that is stored in slices. Give the stamps of a download's first slice and of its next, if that has one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_check_joint(
+    gate: &Gate,
+    request: &CRequest,
+    first: Text,
+    next: Text,
+    likeness: Likeness,
+) -> Joint {
+    unsafe { request.lend(|request| joint(gate, request, first.bytes(), next.bytes(), likeness)) }
+}

@@ -1,0 +1,93 @@
+use larkspur_policy::{Fate, Gate, Keeping, OldCopy, Refill, Sent, Usable, Wishes};
+
+use crate::handles::{CRequest, Lines, Text, slice};
+
+/// Call it before the origin request is sent. One thread at a time may use the result.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_refill_begin(gate: &Gate, request: &CRequest) -> Box<Refill> {
+    Box::new(unsafe { request.lend(|request| Refill::begin(gate, request)) })
+}
+
+/// Names the old copy, if any, and returns which of its validators may be sent. `head` holds its stored header lines.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_refill_replaces(
+    refill: &mut Refill,
+    gate: &Gate,
+    request: &CRequest,
+    stamp: Text,
+    head: Text,
+) -> Usable {
+    let old = unsafe { OldCopy { stamp: stamp.bytes(), head: head.bytes(), ..OldCopy::default() } };
+    unsafe { request.lend(|request| refill.replaces(gate, request, old)) }
+}
+
+/// Call it for each reply that is used, before the stamp is made.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_refill_fate(refill: &mut Refill, status: u16, sent: Sent) -> Fate {
+    refill.fate(status, sent)
+}
+
+/// Sets the stamp to store with the reply, which is valid until the next is made. If it returns false, store nothing,
+/// and give the reply to no reader that waits.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_refill_stamp(refill: &mut Refill, reply: Lines, stamp: &mut Text) -> bool {
+    refill.hear(unsafe { reply.to_vec() });
+    *stamp = Text::of(refill.stamp().as_bytes());
+    refill.may_store()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_refill_free(refill: Option<Box<Refill>>) {
+    drop(refill);
+}
+
+/// The value of Larkspur-Demand, which only a shield may get. It lasts as long as the refill. The shield shares its
+/// copy only among requests whose cache keys have the same parts.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_ask_shield(
+    refill: &mut Refill,
+    key: *const Text,
+    parts: usize,
+    wishes: Wishes,
+) -> Text {
+    refill.ask_shield(unsafe { slice(key, parts).iter().map(|part| part.bytes()) }, wishes);
+    Text::of(refill.demand().as_bytes())
+}
+
+#[repr(C)]
+pub struct ShieldsReply {
+    /// If not, drop it and ask the origin.
+    is_labelled: bool,
+    /// The shield is sparing the origin, so the config must not retry.
+    is_final: bool,
+    /// It is a copy, and the config must see a hit.
+    is_shared: bool,
+    /// For how long the shield has held that. Make it that much older.
+    held_s: f64,
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_hear_shield(refill: &mut Refill, reply: Lines) -> ShieldsReply {
+    let reply = unsafe { reply.to_vec() };
+    let is_labelled = refill.hear_shield(reply.iter().copied());
+    refill.hear(reply);
+    ShieldsReply {
+        is_labelled,
+        is_final: refill.is_final(),
+        is_shared: refill.is_shared(),
+        held_s: refill.held_s(),
+    }
+}
+
+/// Whether to drop a labelled reply all the same. Give the time for which the config would still keep it, which is
+/// negative if it would not.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_may_be_anothers(refill: &Refill, lifetime_s: f64) -> bool {
+    refill.may_be_anothers(Some(Keeping { lifetime_s, vary: &[] }))
+}
+
+/// Call it whenever a cache that has a shield asks the origin. It forgets any earlier reply.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_pass_over_shield(refill: &mut Refill) {
+    refill.pass_over_shield();
+}

@@ -1,0 +1,78 @@
+use std::mem::MaybeUninit;
+use std::time::Duration;
+
+use larkspur_policy::{Gate, Served, Visit};
+
+use crate::handles::{CRequest, Pool, Text};
+
+/// One reader's request. It may be copied, and needs no freeing.
+#[repr(C)]
+pub struct CVisit {
+    opaque: [MaybeUninit<u64>; 8],
+}
+
+impl CVisit {
+    pub(crate) fn get(&mut self) -> &mut Visit {
+        const { assert!(size_of::<Visit>() <= size_of::<Self>() && align_of::<Visit>() <= align_of::<Self>()) };
+        // SAFETY: only `larkspur_arrive` makes one.
+        unsafe { &mut *self.opaque.as_mut_ptr().cast() }
+    }
+}
+
+#[repr(C)]
+pub enum Ruling {
+    /// Apply HTTP's own rules.
+    Allowed,
+    /// Ask the origin. If that fails, refuse.
+    InDoubt,
+    /// The same, and the copy is of no more use.
+    Dead,
+}
+
+impl Ruling {
+    pub(crate) fn of(visit: &Visit) -> Self {
+        match visit.is_refused() {
+            false => Self::Allowed,
+            true if visit.is_in_doubt() => Self::InDoubt,
+            true => Self::Dead,
+        }
+    }
+}
+
+/// Call it once for each request, after that has arrived.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_arrive() -> CVisit {
+    let mut opaque = [MaybeUninit::<u64>::uninit(); _];
+    unsafe { opaque.as_mut_ptr().cast::<Visit>().write(Visit::arrive()) };
+    CVisit { opaque }
+}
+
+/// Call it before every use of a copy. A missing or malformed stamp reads as purged.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_judge(
+    visit: &mut CVisit,
+    gate: &Gate,
+    request: &CRequest,
+    stamp: Text,
+) -> Ruling {
+    unsafe { request.lend(|request| visit.get().judge(gate, request, stamp.bytes())) };
+    Ruling::of(visit.get())
+}
+
+/// Whether a reader whose copy is refused is to wait for another's fetch. All its waits together get the limit.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_begins_wait(visit: &mut CVisit, limit_ms: u64) -> bool {
+    visit.get().begins_wait(Duration::from_millis(limit_ms))
+}
+
+/// When to look again whether that fetch has ended. It is 0 once the time is up.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_pause_ms(visit: &mut CVisit, limit_ms: u64) -> u64 {
+    visit.get().pause(Duration::from_millis(limit_ms)).map_or(0, |pause| pause.as_millis() as u64)
+}
+
+/// This cache's member of Cache-Status (RFC 9211).
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_cache_status(visit: &mut CVisit, served: Served, pool: Pool) -> Text {
+    pool.keep(visit.get().cache_status(served).as_bytes())
+}

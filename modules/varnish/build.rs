@@ -1,0 +1,25 @@
+//! Varnish's inner structs differ by release, so their bindings are made from the installed headers.
+
+fn main() {
+    println!("cargo::rustc-check-cfg=cfg(names_successor)");
+    #[cfg(feature = "module")]
+    {
+        let varnish = pkg_config::Config::new().cargo_metadata(false).probe("varnishapi").unwrap();
+        if Vec::from_iter(varnish.version.split('.').flat_map(str::parse::<u32>)) >= vec![7, 5] {
+            println!("cargo::rustc-cfg=names_successor");
+        }
+        let headers = ["cache/cache_varnishd.h", "cache/cache_filter.h", "vcl.h", "vrt_obj.h", "vtim.h"];
+        bindgen::builder()
+            .header_contents("all.h", &headers.map(|name| format!("#include <{name}>\n")).concat())
+            .clang_args(varnish.include_paths.iter().map(|path| format!("-I{}", path.display())))
+            .allowlist_item("(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VFP|VMOD|VRT|VTIM|WS|vcl)_.*")
+            .allowlist_item("Obj.*|VSLb.*|cache_param|oc_flags")
+            .prepend_enum_name(false)
+            .derive_default(true)
+            .parse_callbacks(Box::new(bindgen::CargoCallbacks::new()))
+            .generate()
+            .unwrap()
+            .write_to_file(std::env::var("OUT_DIR").unwrap() + "/varnish.rs")
+            .unwrap();
+    }
+}

@@ -1,0 +1,101 @@
+//! The start of `vcl_deliver`.
+
+use larkspur_policy::{Served, is_tag_header, reader_has_date};
+
+use crate::config::Vcl;
+use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH};
+use crate::object::Stored;
+use crate::reader::ClientTask;
+use crate::relay::is_for_intake;
+use crate::sys::*;
+use crate::task::{Ctx, Ptr};
+
+const LAST_MODIFIED: Name = c"\x0eLast-Modified:";
+
+/// Varnish answers 304 after `vcl_deliver`, by rules under which a reader could keep a version that was purged.
+fn limit_conditions(request: Http, reply: Http, is_assembled: bool) {
+    if is_assembled {
+        // They are those of the template, and stay the same when a fragment changes.
+        reply.unset(c"\x05ETag:");
+        reply.unset(LAST_MODIFIED);
+        request.unset(IF_NONE_MATCH);
+    }
+    let has_reply = |since| reader_has_date(since, reply.value(LAST_MODIFIED), reply.value(DATE));
+    if !request.get(IF_MODIFIED_SINCE).is_none_or(has_reply) {
+        request.unset(IF_MODIFIED_SINCE);
+    }
+}
+
+/// Nothing that VCL can see may tell this read from a hit.
+fn turn_into_hit(ctx: Ctx, mut task: Ptr<ClientTask>, mut object: Ptr<objcore>) {
+    let (mut req, reply) = (task.req, Ptr(ctx.http_resp));
+    req.set_is_hit(1);
+    req.set_is_hitmiss(0);
+    // Lookups count under a lock that no module can take, so a race may lose one. It is never left at zero.
+    object.hits += 1;
+    // A hit names the transaction that fetched as well. With an origin's line in front, VCL cannot read this one.
+    if unsafe { http_CountHdr(reply.0, X_VARNISH.as_ptr().cast()) } == 1 {
+        let both = [reply.value(X_VARNISH); 2].join(&b' ');
+        reply.unset(X_VARNISH);
+        unsafe { http_PrintfHeader(reply.0, c"X-Varnish: %.*s".as_ptr(), both.len() as i32, both.as_ptr()) };
+    }
+    task.has_fresh_object = true;
+    let action = unsafe {
+        HTTP_Dup(req.http, task.as_looked_up.map_or(req.http0, |copy| copy.0));
+        // The reply is in the workspace already, and a rollback in `vcl_hit` must not free it.
+        req.ws_req = WS_Snapshot(ctx.ws);
+        VCL_hit_method(req.vcl, req.wrk, req.0, std::ptr::null_mut(), std::ptr::null_mut());
+        VRT_handled(ctx.0)
+    };
+    if matches!(action, VCL_RET_DELIVER | VCL_RET_PASS) {
+        // Only this takes a return back, so that `vcl_deliver` goes on.
+        unsafe { VCL_Req2Ctx(&mut vrt_ctx { magic: VRT_CTX_MAGIC, ..Default::default() }, req.0) };
+    }
+    if action == VCL_RET_PASS {
+        // `vcl_deliver` cannot pass. The start of `vcl_recv` can, before the operator's has rewritten the request again.
+        task.owes_pass = true;
+        unsafe { VRT_handling(ctx.0, VCL_RET_RESTART) };
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) {
+    let Some(mut task) = ClientTask::of(ctx, VCL_MET_DELIVER) else { return };
+    let (req, reply, gate) = (task.req, Ptr(ctx.http_resp), &vcl.settings().gate);
+    let object = Stored::new(req.wrk, req.objcore).expect("there is an object to deliver");
+    let served = match req.is_hit() != 0 {
+        true if task.settings.is_none() => {
+            return ctx.fail(c"this hit was not checked: include larkspur.vcl above your own vcl_hash");
+        }
+        _ if object.is_any(OC_F_PRIVATE) => Served::Bypass,
+        true => Served::Hit,
+        false if object.is_any(OC_F_HFM | OC_F_HFP) => Served::Fetched,
+        false => Served::FetchedAndStored,
+    };
+    let (is_assembled, mut had_tags) = (object.is_template() && req.disable_esi() == 0, false);
+    reply.retain(|name| {
+        let has_tags = is_tag_header(name);
+        had_tags |= has_tags;
+        !has_tags && name != b"Larkspur-Stamp"
+    });
+    if had_tags || served != Served::Bypass || is_assembled || req.restarts > 0 {
+        unsafe { http_SetHeader(reply.0, c"Larkspur-Tags: hidden".as_ptr()) };
+    }
+    reply.add(c"\x0dCache-Status:", task.visit.cache_status(served).as_bytes());
+    let (visit, request) = task.visit();
+    if !matches!(served, Served::Bypass | Served::Hit) && visit.is_reuse(gate, &request, object.stamp()) {
+        turn_into_hit(ctx, task, object.core);
+    }
+    limit_conditions(Ptr(req.http), reply, is_assembled);
+    let mut name = [0; larkspur_policy::NAME_BYTES];
+    let length = task.settings.map_or(0, |_| gate.name(&mut name));
+    if length > 0 {
+        reply.add(EDGE, &name[..length]);
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_is_final(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
+    let task = ClientTask::of(ctx, VCL_MET_DELIVER | VCL_MET_SYNTH);
+    task.is_some_and(|task| task.answer.is_some() || is_for_intake(ctx, vcl)).into()
+}

@@ -1,0 +1,179 @@
+//! A fetch, up to its request.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_void};
+use std::ptr::null;
+
+use larkspur_policy::{OldCopy, Refill, Spelling, Usable};
+
+use crate::config::{Vcl, VclSettings};
+use crate::handover::Handover;
+use crate::http::{ASKED, DEMAND, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH};
+use crate::object::Stored;
+use crate::sys::*;
+use crate::task::{Ctx, Ptr, StateKind, text};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Leg {
+    AtOrigin,
+    AtShield,
+    ShieldAnswered,
+    ShieldFailed,
+}
+
+/// A pass has none, nor has the fetch of a lookup that was not guarded.
+pub struct BackendTask {
+    pub bo: Ptr<busyobj>,
+    /// With `bo`, it tells this fetch from every other.
+    t_first: f64,
+    pub refill: Refill,
+    pub asked: Handover,
+    pub leg: Leg,
+    /// As `vcl_backend_fetch` first found it, as it was at `try_shield()`, and the one that stands in for that.
+    hinted: VCL_BACKEND,
+    pub origin: VCL_BACKEND,
+    pub shield: VCL_BACKEND,
+    /// For how long the shield had held its reply, until the object has been backdated by that.
+    pub held_s: f64,
+    /// The old object, while Varnish is not to know that the reply would replace it.
+    pub spared: Option<Stored>,
+}
+
+type State = Option<BackendTask>;
+
+thread_local! {
+    /// `std.rollback(bereq)` ends a task's state. A fetch keeps to one thread, so that waits here for the next call.
+    static ROLLED_BACK: Cell<Option<Box<State>>> = const { Cell::new(None) };
+}
+
+extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
+    let mut state = unsafe { Box::from_raw(state.cast::<State>()) };
+    let Some(task) = &mut *state else { return };
+    task.return_spared();
+    // After a 304 nothing runs sooner than this.
+    if Ptr(ctx.cast_mut()).method == 0 { task.backdate() } else { ROLLED_BACK.set(Some(state)) }
+}
+
+fn state<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut State> {
+    static KIND: StateKind = StateKind::new(c"larkspur fetch", end);
+    let is_this = |task: &BackendTask| task.bo.0 == ctx.bo && task.t_first == ctx.bo().t_first;
+    let resume = || ROLLED_BACK.take().filter(|state| state.iter().any(is_this)).unwrap_or_default();
+    unsafe { ctx.state(methods, &KIND, || Box::into_raw(resume()))?.0.as_mut() }
+}
+
+/// From `bereq0` too, so that no rollback brings it back.
+fn withhold(bo: Ptr<busyobj>, name: Name) {
+    Ptr(bo.bereq0).unset(name);
+    Ptr(bo.bereq).unset(name);
+}
+
+impl BackendTask {
+    pub fn of<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut Self> {
+        state(ctx, methods)?.as_mut()
+    }
+
+    fn begin(ctx: Ctx, settings: &VclSettings) -> Option<Self> {
+        let bo = ctx.bo();
+        let asked = Handover::read_from(Ptr(bo.bereq0)).filter(|_| bo.uncacheable() == 0)?;
+        settings.gate.trouble().inspect(|trouble| ctx.log(trouble));
+        let mut refill = Refill::begin(&settings.gate, &asked.request());
+        // `vcl_miss` may have changed it since the lookup.
+        if Ptr(bo.bereq0).url() != asked.urls[1] {
+            refill.add_url(Ptr(bo.bereq0).url());
+        }
+        let (t_first, hinted, leg) = (bo.t_first, bo.director_req, Leg::AtOrigin);
+        Some(Self {
+            bo,
+            t_first,
+            refill,
+            asked,
+            leg,
+            hinted,
+            origin: null(),
+            shield: null(),
+            held_s: 0.0,
+            spared: None,
+        })
+    }
+
+    pub fn old(&self) -> Option<Stored> {
+        Stored::new(self.bo.wrk, self.bo.stale_oc)
+    }
+
+    /// Varnish holds a reference to it, which it gives up at the end of the fetch.
+    fn return_spared(&mut self) {
+        if let Some(old) = self.spared.take() {
+            self.bo.stale_oc = old.core.0;
+        }
+    }
+
+    /// A ttl that VCL sets counts from now, so this comes after VCL.
+    pub fn backdate(&mut self) {
+        if self.held_s > 0.0 {
+            Ptr(self.bo.fetch_objcore).t_origin -= std::mem::take(&mut self.held_s);
+        }
+    }
+
+    /// Returns whether there was room.
+    pub fn write_demand(&mut self) -> bool {
+        Ptr(self.bo.bereq).unset(DEMAND);
+        Ptr(self.bo.bereq).add(DEMAND, self.refill.demand().as_bytes())
+    }
+
+    /// The operator's subroutines are about to run again, and must find all as if the shield had never been asked.
+    fn start_over(&mut self, ctx: Ctx) {
+        let (mut bo, request) = (self.bo, Ptr(self.bo.bereq));
+        ctx.set_backend(self.hinted);
+        bo.retries = 0;
+        // Varnish keeps these over a retry, and VCL cannot take them back.
+        bo.set_uncacheable(0);
+        Ptr(bo.fetch_objcore).flags &= !((OC_F_HFM | OC_F_HFP) as u8);
+        let transaction = request.get(X_VARNISH);
+        unsafe { HTTP_Clone(bo.bereq, bo.bereq0) };
+        transaction.inspect(|number| _ = request.add(X_VARNISH, number));
+    }
+
+    fn limit_validators(&mut self, settings: &VclSettings, old: Stored) {
+        let (stamp, head) = (old.stamp(), old.head());
+        // `vcl_backend_response` runs on its own output at each 304, so whatever it appends piles up.
+        let growth = head.len().saturating_sub(stamp.len() + old.first_size());
+        let old = OldCopy { stamp, head, growth, shows_miss: settings.reading.remembers_misses };
+        let usable = self.refill.replaces(&settings.gate, &self.asked.request(), old);
+        if usable != Usable::Any {
+            withhold(self.bo, IF_MODIFIED_SINCE);
+        }
+        if usable == Usable::None {
+            withhold(self.bo, IF_NONE_MATCH);
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_begin_fetch(ctx: Ctx, vcl: Vcl) {
+    let Some(state) = state(ctx, VCL_MET_BACKEND_FETCH) else { return };
+    if state.is_none() {
+        *state = BackendTask::begin(ctx, &vcl.settings());
+    }
+    withhold(ctx.bo(), ASKED);
+    let Some(task) = state else { return };
+    if task.leg == Leg::ShieldFailed {
+        task.start_over(ctx);
+    }
+    if task.leg != Leg::AtOrigin {
+        task.refill.pass_over_shield();
+    }
+    (task.leg, task.held_s) = (Leg::AtOrigin, 0.0);
+    task.return_spared();
+    if let Some(old) = task.old() {
+        task.limit_validators(&vcl.settings(), old);
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_add_url(ctx: Ctx, host: *const c_char, target: *const c_char) {
+    let Some(task) = BackendTask::of(ctx, VCL_MET_BACKEND_FETCH) else { return };
+    task.refill.add_url(Spelling { host: text(host), target: text(target) });
+    if task.leg == Leg::AtShield {
+        task.write_demand();
+    }
+}

@@ -1,0 +1,44 @@
+//! What a lookup tells its fetch, with which it shares nothing but headers. Only a guarded lookup does so.
+
+use larkspur_policy::{Request, Spelling};
+
+use crate::http::{ASKED, Http};
+
+/// Its texts lie in the task's workspace.
+#[derive(Clone, Copy)]
+pub struct Handover {
+    /// As sent, and as rewritten.
+    pub urls: [Spelling<'static>; 2],
+    pub front_host: &'static [u8],
+    /// The request wants a newer copy than the cache would otherwise give.
+    pub is_forced: bool,
+}
+
+impl Handover {
+    pub fn request(&self) -> Request<'_> {
+        Request { urls: &self.urls, front_host: self.front_host, ..Request::default() }
+    }
+
+    /// VCL may put any text in a URL, so each part has its length. It returns whether there was room.
+    pub fn write_to(self, request: Http) -> bool {
+        let urls = &self.urls[..if self.urls[0] == self.urls[1] { 1 } else { 2 }];
+        let mut value = vec![if self.is_forced { b'F' } else { b'-' }];
+        for part in [self.front_host].into_iter().chain(urls.iter().flat_map(|url| [url.host, url.target])) {
+            value.extend([format!("{}:", part.len()).as_bytes(), part].concat());
+        }
+        request.unset(ASKED);
+        request.add(ASKED, &value)
+    }
+
+    pub fn read_from(request: Http) -> Option<Self> {
+        let (&flag, mut rest) = request.get(ASKED)?.split_first()?;
+        let mut part = || {
+            let digits = rest.split_off(..=rest.iter().position(|&byte| byte == b':')?)?;
+            rest.split_off(..str::from_utf8(digits).ok()?.trim_end_matches(':').parse().ok()?)
+        };
+        let front_host = part()?;
+        let mut url = || Some(Spelling { host: part()?, target: part()? });
+        let sent = url()?;
+        Some(Self { urls: [sent, url().unwrap_or(sent)], front_host, is_forced: flag == b'F' })
+    }
+}

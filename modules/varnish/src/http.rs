@@ -1,0 +1,125 @@
+//! The headers of a request or a reply.
+
+use std::ffi::CStr;
+use std::ptr::null;
+
+use larkspur_policy::{HeaderLine, Spelling};
+
+use crate::sys::*;
+use crate::task::{Ptr, some, text};
+
+/// As Varnish spells it: a length, and the name with a colon.
+pub type Name = &'static CStr;
+
+pub const ASKED: Name = c"\x0fLarkspur-Asked:";
+pub const DATE: Name = c"\x05Date:";
+pub const DEMAND: Name = c"\x10Larkspur-Demand:";
+pub const EDGE: Name = c"\x0eLarkspur-Edge:";
+pub const HOST: Name = c"\x05Host:";
+pub const IF_MODIFIED_SINCE: Name = c"\x12If-Modified-Since:";
+pub const IF_NONE_MATCH: Name = c"\x0eIf-None-Match:";
+pub const STAMP: Name = c"\x0fLarkspur-Stamp:";
+pub const VARY: Name = c"\x05Vary:";
+pub const X_VARNISH: Name = c"\x0aX-Varnish:";
+
+/// For the headers that Varnish adds to a message after VCL has run.
+const SPARE_LINES: u16 = 3;
+
+pub type Http = Ptr<http>;
+
+pub fn split(line: &[u8]) -> HeaderLine<'_> {
+    let (name, rest) = line.split_at(line.iter().position(|&byte| byte == b':').unwrap_or(line.len()));
+    HeaderLine { name, value: rest.get(1..).unwrap_or_default() }
+}
+
+impl Http {
+    fn field<'a>(self, number: u32) -> &'a [u8] {
+        let txt { b, e } = unsafe { *self.hd.add(number as usize) };
+        if b.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(b.cast(), e.addr() - b.addr()) } }
+    }
+
+    pub fn method<'a>(self) -> &'a [u8] {
+        self.field(HTTP_HDR_METHOD)
+    }
+
+    pub fn url<'a>(self) -> Spelling<'a> {
+        Spelling { host: self.value(HOST), target: self.field(HTTP_HDR_URL) }
+    }
+
+    pub fn status(self) -> u16 {
+        self.status % 1000
+    }
+
+    pub fn whole_lines<'a>(self) -> impl Iterator<Item = &'a [u8]> {
+        (HTTP_HDR_FIRST..self.nhd.into()).map(move |number| self.field(number))
+    }
+
+    pub fn lines<'a>(self) -> impl Iterator<Item = HeaderLine<'a>> {
+        self.whole_lines().map(split)
+    }
+
+    pub fn get<'a>(self, name: Name) -> Option<&'a [u8]> {
+        let mut value = null();
+        (unsafe { http_GetHdr(self.0, name.as_ptr().cast(), &mut value) } != 0).then(|| text(value))
+    }
+
+    /// Empty if there is no such header.
+    pub fn value<'a>(self, name: Name) -> &'a [u8] {
+        self.get(name).unwrap_or_default()
+    }
+
+    pub fn has(self, name: Name) -> bool {
+        self.get(name).is_some()
+    }
+
+    pub fn unset(self, name: Name) {
+        unsafe { http_Unset(self.0, name.as_ptr().cast()) }
+    }
+
+    /// It leaves half of the workspace, since an overflow would fail the task.
+    fn allocate(self, size: usize) -> Option<Ptr<u8>> {
+        let room = unsafe { WS_ReserveAll(self.ws) };
+        unsafe { WS_Release(self.ws, 0) };
+        (size <= room as usize / 2).then(|| some(unsafe { WS_Alloc(self.ws, size as u32) }.cast()))?
+    }
+
+    /// Returns whether there was room.
+    pub fn add(self, name: Name, value: &[u8]) -> bool {
+        let parts = [&name.to_bytes()[1..], b" ", value, b"\0"];
+        let size = parts.iter().map(|part| part.len()).sum();
+        let Some(line) = (self.nhd + SPARE_LINES < self.shd).then(|| self.allocate(size)).flatten() else {
+            return false;
+        };
+        parts.into_iter().fold(line.0, |place, part| unsafe {
+            place.copy_from_nonoverlapping(part.as_ptr(), part.len());
+            place.add(part.len())
+        });
+        unsafe { http_SetHeader(self.0, line.0.cast()) };
+        true
+    }
+
+    pub fn copy(self) -> Option<Self> {
+        unsafe {
+            let size = HTTP_estimate(self.nhd.into());
+            let copy = HTTP_create(self.allocate(size as usize)?.0.cast(), self.nhd, size);
+            HTTP_Dup(copy, self.0);
+            Some(Ptr(copy))
+        }
+    }
+
+    /// It takes one pass. Each [`Self::unset`] compares every line, for over 1% of a hit.
+    pub fn retain(mut self, mut is_kept: impl FnMut(&[u8]) -> bool) {
+        let mut kept = HTTP_HDR_FIRST as usize;
+        for (line, number) in self.lines().zip(kept..) {
+            unsafe {
+                if is_kept(line.name) {
+                    (*self.hd.add(kept), *self.hdf.add(kept)) = (*self.hd.add(number), *self.hdf.add(number));
+                    kept += 1;
+                } else {
+                    VSLbt(self.vsl, SLT_RespUnset, *self.hd.add(number));
+                }
+            }
+        }
+        self.nhd = kept as u16;
+    }
+}

@@ -1,0 +1,25 @@
+//! Translates Varnish's hooks into the calls of `larkspur-policy`. `vmod_larkspur.vcc` describes each function, and
+//! `larkspur.vcl` calls them.
+//!
+//! Varnish keeps all that it passes to a hook alive and unchanged by others until the hook returns, and a task's
+//! workspace until the task ends or is rolled back. Every `unsafe` block here rests on that.
+#![cfg(feature = "module")]
+
+mod config;
+mod delivery;
+mod fetch;
+mod handover;
+mod http;
+mod lookup;
+mod object;
+mod reader;
+mod relay;
+mod reply;
+mod shield;
+mod task;
+mod watch;
+
+#[allow(warnings, unsafe_op_in_unsafe_fn, clippy::all, reason = "it is generated")]
+mod sys {
+    include!(concat!(env!("OUT_DIR"), "/varnish.rs"));
+}

@@ -1,0 +1,73 @@
+//! A stored object. Its stamp is one of its headers.
+
+use crate::http::{Name, STAMP};
+use crate::sys::*;
+use crate::task::{Ptr, some, text};
+
+/// That header begins with the size that the object's others had before any 304, in this many hexadecimal digits.
+pub const SIZE_DIGITS: usize = 6;
+
+#[derive(Clone, Copy)]
+pub struct Stored {
+    worker: *mut worker,
+    pub core: Ptr<objcore>,
+}
+
+impl Stored {
+    pub fn new(worker: *mut worker, core: *mut objcore) -> Option<Self> {
+        Some(Self { worker, core: some(core)? })
+    }
+
+    pub fn is_any(self, flags: u32) -> bool {
+        u32::from(self.core.flags) & flags != 0
+    }
+
+    pub fn status(self) -> u16 {
+        unsafe { HTTP_GetStatusPack(self.worker, self.core.0) % 1000 }
+    }
+
+    /// Each line ends in a zero.
+    pub fn head<'a>(self) -> &'a [u8] {
+        let mut length = 0;
+        let start = unsafe { ObjGetAttr(self.worker, self.core.0, OA_HEADERS, &mut length) };
+        if start.is_null() {
+            &[]
+        } else {
+            unsafe { std::slice::from_raw_parts(start.cast(), length as usize) }
+        }
+    }
+
+    pub fn value<'a>(self, name: Name) -> &'a [u8] {
+        text(unsafe { HTTP_GetHdrPack(self.worker, self.core.0, name.as_ptr().cast()) })
+    }
+
+    pub fn stamp<'a>(self) -> &'a [u8] {
+        self.value(STAMP).get(SIZE_DIGITS..).unwrap_or_default()
+    }
+
+    pub fn first_size(self) -> usize {
+        let digits = self.value(STAMP).get(..SIZE_DIGITS).and_then(|digits| str::from_utf8(digits).ok());
+        digits.and_then(|digits| usize::from_str_radix(digits, 16).ok()).unwrap_or(0)
+    }
+
+    pub fn is_template(self) -> bool {
+        unsafe { ObjHasAttr(self.worker, self.core.0, OA_ESIDATA) != 0 }
+    }
+
+    /// The next under the same hash. Only a lookup holds the lock for this, and for [`Self::discard`].
+    pub fn older(&self) -> Option<Self> {
+        Self::new(self.worker, self.core.hsh_list.vtqe_next)
+    }
+
+    /// What a lookup does with a banned object.
+    pub fn discard(mut self) {
+        self.core.flags |= OC_F_DYING as u8;
+        unsafe {
+            EXP_Remove(
+                self.core.0,
+                #[cfg(names_successor)]
+                std::ptr::null(),
+            );
+        }
+    }
+}

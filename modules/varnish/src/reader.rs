@@ -1,0 +1,161 @@
+//! A reader's request, up to its lookup.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_void};
+use std::ptr::null_mut;
+
+use larkspur_policy::{OwnAnswer, Request, Visit, own_answer};
+
+use crate::config::{Vcl, VclSettings};
+use crate::handover::Handover;
+use crate::http::{ASKED, DEMAND, Http};
+use crate::object::Stored;
+use crate::sys::*;
+use crate::task::{Ctx, Ptr, StateKind, text};
+
+/// It lies in the request's workspace.
+#[derive(Clone, Copy)]
+pub struct ClientTask {
+    pub req: Ptr<req>,
+    pub visit: Visit,
+    pub asked: Handover,
+    is_last_url_canonical: bool,
+    pub filter: vcf,
+    /// `None` until a lookup is guarded.
+    pub settings: Option<Ptr<VclSettings>>,
+    /// What this lookup's fetch is to replace. It is valid only while the lookup holds its lock.
+    pub refused: Option<Stored>,
+    /// The request's own `t_req` and `hash_ignore_busy`, while a lookup has others.
+    pub own_terms: Option<(f64, u32)>,
+    /// A lookup has met an object, and may meet more.
+    pub is_walking: bool,
+    /// If not, even a hit may begin a fetch.
+    pub has_fresh_object: bool,
+    /// The request before `vcl_miss` could change it.
+    pub as_looked_up: Option<Http>,
+    pub answer: Option<OwnAnswer>,
+    has_decided_answer: bool,
+    /// The request was restarted only so that it can pass.
+    pub owes_pass: bool,
+}
+
+thread_local! {
+    /// `std.rollback(req)` ends a task's state. It waits here for the next call, which comes on the same thread.
+    static ROLLED_BACK: Cell<Option<(Identity, *mut ClientTask)>> = const { Cell::new(None) };
+}
+
+/// A request's address and its transaction's ID, whose type differs by release.
+type Identity = (*mut req, String);
+
+fn identity(req: Ptr<req>) -> Identity {
+    (req.0, format!("{:?}", req.vsl[0].wid))
+}
+
+extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
+    let (ctx, mut task) = (Ptr(ctx.cast_mut()), Ptr(state.cast::<ClientTask>()));
+    let mut req = task.req;
+    // VCL is rolling the request back after its lookup, which the fetch and the delivery must still know of.
+    if task.settings.is_some() && ctx.method & (VCL_MET_MISS | VCL_MET_HIT) != 0 {
+        if !task.hand_over(Ptr(req.http0)) {
+            ctx.fail(c"no room to roll this request back: raise http_max_hdr or workspace_client");
+        }
+        req.ws_req = unsafe { WS_Snapshot(ctx.ws) };
+        task.is_last_url_canonical = false;
+        ROLLED_BACK.set(Some((identity(req), task.0)));
+    }
+    // A pass never reaches the lookup, which would otherwise clear the filter.
+    if req.vcf == &raw mut task.filter {
+        req.vcf = null_mut();
+    }
+}
+
+fn front_hosts(ctx: Ctx) -> &'static [u8] {
+    let page = Ptr(Ptr(ctx.req().top).topreq);
+    let forwarded = Ptr(page.http0).value(c"\x11X-Forwarded-Host:");
+    let first = forwarded.split(|&byte| byte == b',').next().unwrap_or_default();
+    if ctx.req().esi_level == 0 {
+        return first;
+    }
+    text(ctx.string(&[first, Ptr(page.http0).url().host, Ptr(page.http).url().host].join(&b',')))
+}
+
+impl ClientTask {
+    pub fn of(ctx: Ctx, methods: u32) -> Option<Ptr<Self>> {
+        static KIND: StateKind = StateKind::new(c"larkspur reader", end);
+        ctx.state(methods, &KIND, || match ROLLED_BACK.take() {
+            Some((owner, task)) if owner == identity(ctx.req()) => task,
+            _ => ctx.keep(Self::new(ctx)),
+        })
+    }
+
+    fn new(ctx: Ctx) -> Self {
+        let urls = [Ptr(ctx.req().http0).url(); 2];
+        Self {
+            req: ctx.req(),
+            visit: Visit::arrive(),
+            asked: Handover { urls, front_host: front_hosts(ctx), is_forced: false },
+            is_last_url_canonical: false,
+            filter: vcf::default(),
+            settings: None,
+            refused: None,
+            own_terms: None,
+            is_walking: false,
+            has_fresh_object: false,
+            as_looked_up: None,
+            answer: None,
+            has_decided_answer: false,
+            owes_pass: false,
+        }
+    }
+
+    /// With what it asks for.
+    pub fn visit(&mut self) -> (&mut Visit, Request<'_>) {
+        (
+            &mut self.visit,
+            Request { is_last_url_canonical: self.is_last_url_canonical, ..self.asked.request() },
+        )
+    }
+
+    /// Returns whether there was room.
+    pub fn hand_over(&self, request: Http) -> bool {
+        let is_forced = self.req.hash_always_miss() != 0 || self.req.d_ttl >= 0.0;
+        Handover { is_forced, ..self.asked }.write_to(request)
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_arrive(ctx: Ctx) {
+    // A request that is piped after a restart would take this to the origin.
+    if ClientTask::of(ctx, VCL_MET_RECV).is_some() && ctx.req().restarts > 0 {
+        Ptr(ctx.http_req).unset(ASKED);
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_own_status(ctx: Ctx, vcl: Vcl) -> VCL_INT {
+    let Some(mut task) = ClientTask::of(ctx, VCL_MET_TASK_C) else { return 0 };
+    if task.req.esi_level == 0 && !std::mem::replace(&mut task.has_decided_answer, true) {
+        let (sent, asked) = (Ptr(task.req.http0), task.asked);
+        let request = Request { urls: &asked.urls[..1], ..asked.request() };
+        task.answer = own_answer(&vcl.settings().gate, sent.method(), &request, sent.has(DEMAND));
+    }
+    task.answer.map_or(0, |answer| answer.status.into())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_own_text(ctx: Ctx) -> *const c_char {
+    let answer = ClientTask::of(ctx, VCL_MET_SYNTH).and_then(|task| task.answer);
+    ctx.string(answer.map_or("", |answer| answer.body).as_bytes())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_owes_pass(ctx: Ctx) -> VCL_BOOL {
+    ClientTask::of(ctx, VCL_MET_RECV).is_some_and(|mut task| std::mem::take(&mut task.owes_pass)).into()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_share_across_publishers(ctx: Ctx) {
+    if let Some(mut task) = ClientTask::of(ctx, VCL_MET_RECV) {
+        task.is_last_url_canonical = true;
+    }
+}

@@ -1,0 +1,99 @@
+//! Stamps the object that a fetch makes.
+
+use larkspur_policy::{Fate, Sent, vary};
+
+use crate::fetch::{BackendTask, Leg};
+use crate::http::{EDGE, IF_NONE_MATCH, STAMP, VARY, split};
+use crate::object::{SIZE_DIGITS, Stored};
+use crate::sys::*;
+use crate::task::{Ctx, Ptr, some};
+
+/// It takes itself out of the chain when it is opened, and so sees no body.
+static mut STAMPER: vfp =
+    vfp { name: c"larkspur".as_ptr(), init: Some(stamp_last), ..unsafe { std::mem::zeroed() } };
+
+impl BackendTask {
+    /// An object that can be no hit becomes a hit-for-miss marker, so that its readers neither share it nor queue.
+    fn write_stamp(&mut self, ctx: Ctx, renewed: Option<Stored>) {
+        let reply = Ptr(self.bo.beresp);
+        reply.unset(STAMP);
+        let size =
+            renewed.map_or_else(|| reply.whole_lines().map(|line| line.len() + 1).sum(), Stored::first_size);
+        let fits = reply
+            .add(STAMP, format!("{:0SIZE_DIGITS$x}{}", size & 0xff_ffff, self.refill.stamp()).as_bytes());
+        if !fits {
+            ctx.log("no room to cache this object: raise workspace_backend or http_max_hdr");
+        }
+        if !fits || !self.refill.may_store() {
+            self.bo.set_uncacheable(1);
+        }
+    }
+
+    fn renew(&mut self, ctx: Ctx, old: Stored) {
+        let reply = Ptr(self.bo.beresp);
+        let sent = if Ptr(self.bo.bereq).has(IF_NONE_MATCH) { Sent::Etag } else { Sent::Date };
+        if self.refill.fate(304, sent) != Fate::Renewed {
+            return ctx.fail(c"the backend said 304 to a request with no validator");
+        }
+        if !old.value(VARY).is_empty() {
+            let both = vary::join([old.value(VARY), reply.value(VARY)]);
+            reply.unset(VARY);
+            if !reply.add(VARY, &both) {
+                self.bo.set_uncacheable(1);
+            }
+        }
+        self.write_stamp(ctx, Some(old));
+    }
+}
+
+/// Varnish opens the filters after all of `vcl_backend_response`, which may have added tags, and before it stores.
+extern "C" fn stamp_last(ctx: *const vrt_ctx, filters: *mut vfp_ctx, entry: *mut vfp_entry) -> vfp_status {
+    let (ctx, mut task) = (Ptr(ctx.cast_mut()), Ptr(Ptr(entry).priv1.cast::<BackendTask>()));
+    let (mut bo, reply) = (task.bo, Ptr(task.bo.beresp));
+    task.refill.hear(reply.lines());
+    let ttl = (bo.uncacheable() == 0).then(|| Ptr(bo.fetch_objcore).ttl);
+    if task.leg == Leg::ShieldAnswered && task.may_be_anothers(ctx, ttl) {
+        // `vcl_backend_error` follows, and retries.
+        return unsafe {
+            VFP_Error(filters, c"larkspur: the shield's copy may be another reader's page".as_ptr())
+        };
+    }
+    task.backdate();
+    if task.refill.fate(reply.status(), Sent::Nothing) == Fate::Spared {
+        // Its own reader gets the reply. It leaves a marker, which a lookup knows by its lack of a stamp.
+        (task.spared, bo.stale_oc) = (task.old(), std::ptr::null_mut());
+        bo.set_uncacheable(1);
+    } else {
+        task.write_stamp(ctx, None);
+    }
+    VFP_NULL
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_stamp(ctx: Ctx) {
+    if !ctx.is_in(VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR) {
+        return;
+    }
+    let (bo, reply) = (ctx.bo(), Ptr(ctx.http_beresp));
+    [STAMP, c"\x0fLarkspur-Label:", EDGE].into_iter().for_each(|name| reply.unset(name));
+    let Some(task) = BackendTask::of(ctx, ctx.method) else { return };
+    // A subroutine above the include may have removed tags. Varnish has ended each line in its buffer with a zero.
+    if let Some(htc) =
+        some(bo.htc).filter(|it| ctx.method == VCL_MET_BACKEND_RESPONSE && !it.rxbuf_b.is_null())
+    {
+        let length = htc.rxbuf_e.addr() - htc.rxbuf_b.addr();
+        let received: &[u8] = unsafe { std::slice::from_raw_parts(htc.rxbuf_b.cast(), length) };
+        task.refill.hear(received.split(|&byte| byte == 0).map(|line| split(line.trim_ascii_start())));
+    }
+    task.refill.hear(reply.lines());
+    if ctx.method == VCL_MET_BACKEND_ERROR {
+        task.refill.fate(reply.status(), Sent::Nothing);
+        task.write_stamp(ctx, None);
+    } else if let Some(old) = task.old().filter(|_| bo.was_304() != 0) {
+        task.renew(ctx, old);
+    } else if some(Ptr(bo.vfc).vfp.vtqh_first).is_none_or(|first| first.vfp != &raw const STAMPER)
+        && let Some(mut entry) = ctx.allocated(unsafe { VFP_Push(bo.vfc, &raw const STAMPER) })
+    {
+        entry.priv1 = std::ptr::from_mut(task).cast();
+    }
+}
