@@ -34,9 +34,7 @@ impl Responder {
     ) {
         let to = [asker];
         let mut packer = cx.outbox.pack(&to, &Body::Repair, network);
-        for frame in
-            pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).history.overlapping(span).rev())
-        {
+        for frame in pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).repairs(span).rev()) {
             if !self.budget.is_ready(now) {
                 cx.counters.repair_requests_dropped += 1;
                 break;

@@ -18,7 +18,7 @@ use super::runs::Run;
 use crate::frame::{CHUNK_FRAMES, FrameRef};
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
-use crate::timing::{LONG_HISTORY, WARY_FOR};
+use crate::timing::{LONG_HISTORY, UNVOUCHED_PASSED_ON_FOR, WARY_FOR, WORD_TRUSTED_FOR};
 use crate::trailer::{Link, Tip};
 
 /// Past this many, frames in doubt are forgotten and fetched again, and further wanted ones are not remembered.
@@ -56,14 +56,16 @@ pub(crate) struct Proof {
     strays: BTreeMap<Tip, Time>,
     /// The starts of the last proven links, by position. In a split, later frames push those out of the history.
     recent_links: Vec<[u8; 4]>,
-    /// The last wanted position for which a chunk has brought another frame.
-    contested: Position,
+    /// The last wanted position for which a chunk has brought another frame, and when.
+    contested: (Position, Time),
     /// Those that have yet to be checked.
     junctions: Vec<Junction>,
     /// The last position that has been counted as proven without its frame.
     skipped: Position,
     false_frames: u64,
     wary_until: Time,
+    /// The last vouch fell short of frames that came long before it.
+    has_strays: bool,
     /// Rises whenever what is proven, doubted or claimed may have changed.
     edition: u64,
 }
@@ -171,6 +173,12 @@ impl Proof {
         now < self.wary_until
     }
 
+    /// If so, it hands out no frame in doubt. Edges keep a false one for much longer than they hand it out, so none that
+    /// has forgotten it can get it back.
+    pub(super) fn has_strays(&self) -> bool {
+        self.has_strays
+    }
+
     /// Whether a frame that is not wanted may be put in doubt.
     fn is_plausible(&self, span: Span) -> bool {
         span.len() == 1
@@ -227,9 +235,10 @@ impl Proof {
         self.recent_links.get(tip.position.0 as usize % RECENT_LINKS) == tip.link.0.first_chunk()
     }
 
-    /// Whether a frame that it wants has come only as a rival. After a fork, a log can hold the other branch's for good.
-    pub(super) fn is_contested(&self) -> bool {
-        self.wanted.contains_key(&self.contested)
+    /// Whether a frame that it wants keeps coming only as a rival. After a fork, a log can hold the other branch's for good.
+    pub(super) fn is_contested(&self, now: Time) -> bool {
+        let (position, last) = self.contested;
+        self.wanted.contains_key(&position) && now - last < WORD_TRUSTED_FOR
     }
 
     pub(super) fn skipped(&self) -> Position {
@@ -302,7 +311,7 @@ impl Proof {
             if link != tip.link {
                 // One relay's lie says nothing of what the logs hold, however long they take to answer.
                 if is_in_chunk {
-                    self.contested = tip.position;
+                    self.contested = (tip.position, now);
                 }
                 self.notice_lies(now, 1);
                 return Reception::Refused;
@@ -353,12 +362,12 @@ impl Proof {
             self.ends.insert(tip.position, tip.link);
         }
         self.prove(now, tip);
+        let last = self.doubted.last_key_value().filter(|(last, _)| last.position > tip.position);
+        let unvouched_for = last.map(|(_, frame)| now - frame.came);
+        self.has_strays = unvouched_for > Some(UNVOUCHED_PASSED_ON_FOR);
         // A false frame far ahead would otherwise leave a gap for good.
-        let is_stray = |span: Span, came| span.through > tip.position && now - came > LONG_HISTORY;
-        if self.doubted.last_key_value().is_some_and(|(last, frame)| {
-            is_stray(Span { after: frame.after, through: last.position }, frame.came)
-        }) {
-            self.forget(.., is_stray);
+        if unvouched_for > Some(LONG_HISTORY) {
+            self.forget(.., |span, came| span.through > tip.position && now - came > LONG_HISTORY);
         }
     }
 

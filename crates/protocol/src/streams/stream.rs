@@ -127,7 +127,13 @@ impl Stream {
 
     /// What it tells its peers that it has.
     pub(super) fn offered(&self, now: Time) -> &SpanSet {
-        if self.proof.is_wary(now) { self.proof.proven() } else { &self.held }
+        if self.proof.is_wary(now) || self.proof.has_strays() { self.proof.proven() } else { &self.held }
+    }
+
+    /// What it gives a peer that asks for this span.
+    pub fn repairs(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
+        let is_given = |frame: &&Frame| !self.proof.has_strays() || frame.position <= self.proof.vouched();
+        self.history.overlapping(span).filter(is_given)
     }
 
     pub(super) fn note_end(&mut self) {

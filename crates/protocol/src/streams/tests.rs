@@ -386,7 +386,6 @@ fn rivals_of_a_frame_that_is_slow_to_come_show_a_fork_only_if_chunks_bring_them(
 }
 
 #[test]
-#[should_panic(expected = "a lie passed for a fork")]
-fn known_issue_one_forged_chunk_passes_for_a_fork_if_the_true_one_is_slow_to_come() {
+fn one_forged_chunk_passes_for_no_fork_if_the_true_one_is_slow_to_come() {
     assert!(!sees_a_fork(Via::Chunk, 1), "a lie passed for a fork");
 }

@@ -19,6 +19,9 @@ pub(crate) const CLOCK_TRUSTED_FOR: Duration = secs(2);
 pub(crate) const CLOCK_LEAP: Duration = secs(1);
 /// How long an edge that has met a false frame distrusts its peers.
 pub(crate) const WARY_FOR: Duration = secs(10);
+/// An edge hands out a frame for this long, if the vouches that it hears fall short of it.
+pub(crate) const UNVOUCHED_PASSED_ON_FOR: Duration = secs(10);
 
+fits!(UNVOUCHED_PASSED_ON_FOR.saturating_mul(5) => LONG_HISTORY);
 // What a clock that is a tenth fast gains meanwhile is within the margin.
 fits!(CLOCK_TRUSTED_FOR => DATING_MARGIN.saturating_mul(10));

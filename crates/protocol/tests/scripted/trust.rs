@@ -1,6 +1,7 @@
 //! A node that has an edge's keys, and so can send datagrams, has none of an intake's powers.
 
-use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Symptom};
+use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, Frame, IntakeKeys, Payload, Position, Symptom};
+use larkspur_push::batch::Batches;
 
 use crate::network::{Net, NodeId, Packet, Told, intake_keys, kind, ms, secs};
 
@@ -172,6 +173,39 @@ fn known_issue_a_stolen_edge_can_empty_other_caches_with_false_purges() {
     pushes.for_each(|packet| net.inject(member, &packet.bytes));
     let has_purges = |(_, told): &(_, Told)| matches!(told, Told::Apply { frame, .. } if frame.borrowed().purges().len() > 0);
     assert!(!net[member].host.told.iter().any(has_purges), "an edge has applied a purge that no intake made");
+}
+
+/// No vouch ever reaches them, so each edge forgets them after a minute, and must not then get them back from another.
+#[test]
+fn forged_frames_die_out_once_their_liar_is_silent() {
+    for ahead in [2, 1 << 30] {
+        let (mut net, [head, member]) = honest();
+        let edges = [[head, member], net.add_city("south"), net.add_city("east")].concat();
+        let (mut random, mut batches) = (fastrand::Rng::with_seed(ahead), Batches::new(1000));
+        (net.checks_promises, net.step) = (false, ms(5));
+        net.drop_if(move |_| random.u8(..10) == 0);
+        let of_liar = net.record(|net| net.run(secs(1))).into_iter().find(|it| it.from == member).unwrap();
+        let last = net[head].edge().unwrap().bookmark().unwrap().positions[0];
+        for position in (0..20).map(|number| Position(last.0 + ahead + number)) {
+            let payload = Payload(&[9; 8]);
+            batches.add_whole(Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload });
+        }
+        for batch in batches.finish() {
+            net.inject(head, &[of_liar.header(), &[kind::REPAIR, 0], &batch].concat());
+        }
+        let effects = |net: &Net| {
+            let applied = edges.iter().flat_map(|&edge| net[edge].host.applied());
+            let refused: u64 = (0..3).map(|intake| net.status(intake).counters.false_frames).sum();
+            (applied.filter(|frame| *frame.payload == [9; 8]).count(), refused)
+        };
+        net.run_with_purges(secs(20), 1, ms(20));
+        let early = effects(&net);
+        assert!(early.0 > 20, "the script has missed its aim");
+        net.run_with_purges(secs(130), 1, ms(20));
+        assert_eq!(effects(&net), early, "{ahead} ahead");
+        let purge = net.submit(0, 1);
+        net.run_until(secs(2), |net| edges.iter().all(|&edge| net.has_applied(edge, purge)));
+    }
 }
 
 /// Whether a purge gets a receipt that says done, while an edge that has no cache at all calls it unguarded.
