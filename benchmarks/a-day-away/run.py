@@ -34,7 +34,8 @@ def run(line: str) -> str:
 
 def start(name: str) -> subprocess.Popen[bytes]:
     command = [LARKSPUR, name.split("-")[0], "--config", f"{name}.toml"]
-    NODES.append(subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL))
+    with Path(folder, "log").open("ab") as log:
+        NODES.append(subprocess.Popen(command, cwd=folder, stderr=log))
     return NODES[-1]
 
 
@@ -45,7 +46,9 @@ def await_lease(what: str, admin: str) -> None:
         status = subprocess.run(
             [LARKSPUR, "status", "--json", admin], check=False, capture_output=True, text=True
         ).stdout
-        assert time.monotonic() - began < 900, status
+        assert time.monotonic() - began < 1800, status
+        ended = [(node.args, node.returncode) for node in NODES if node.poll() is not None]
+        assert not ended, f"{ended}\n{Path(folder, 'log').read_text()[-3000:]}"
     print(f"{what}: {time.monotonic() - began:.1f} s", *re.findall(r'"last_resorts": ?\d+', status))
     for node in NODES:
         if node.poll() is None:
@@ -76,6 +79,7 @@ def measure() -> None:
     urllib.request.urlopen(urllib.request.Request(f"http://{INTAKE}:7402/v1/purges", body, headers))
     intake.kill()
     intake.wait()
+    NODES.remove(intake)
     subprocess.run([LENGTHEN, f"{folder}/data/intake-oslo", sys.argv[3]], check=True)
     start("intake-oslo")
     await_lease("the intake starts", f"{INTAKE}:7401")
