@@ -15,8 +15,8 @@ pub const MAX_FRAME_PURGES: usize = 137;
 pub const FRAME_HEADER_BYTES: usize = 16;
 /// Logs may hold frames this large, which travel in fragments.
 pub const MAX_STORED_FRAME_PURGES: usize = 160;
-/// Begins a frame of notes. Fingerprints are keyed, so a purge is no likelier to be this than to be any other.
-pub const NOTES_MARK: [u8; Purge::BYTES] = *b"\xffnotes\xff\xff";
+/// Begins a frame of memos. Fingerprints are keyed, so a purge is no likelier to be this than to be any other.
+pub const MEMOS_MARK: [u8; Purge::BYTES] = *b"\xffmemos\xff\xff";
 
 /// A forger gets one guess for each datagram.
 pub const FRAME_TAG_BYTES: usize = 8;
@@ -86,16 +86,16 @@ impl<P: AsRef<[u8]>> Frame<P> {
     }
 
     pub fn purges(&self) -> impl ExactSizeIterator<Item = Purge> + Clone {
-        let words = if self.notes().is_some() { &[] } else { self.words() };
+        let words = if self.memos().is_some() { &[] } else { self.words() };
         words.iter().map(|bytes| Purge::from_bytes(*bytes))
     }
 
     /// What it tells the intakes, if it has that in place of purges. Edges only pass it on.
-    pub fn notes(&self) -> Option<&[u8]> {
-        self.words().strip_prefix(&[NOTES_MARK]).map(<[_]>::as_flattened)
+    pub fn memos(&self) -> Option<&[u8]> {
+        self.words().strip_prefix(&[MEMOS_MARK]).map(<[_]>::as_flattened)
     }
 
-    /// Its purges or its notes.
+    /// Its purges or its memos.
     pub fn words(&self) -> &[[u8; Purge::BYTES]] {
         split_payload(self.payload.as_ref()).0.as_chunks().0
     }

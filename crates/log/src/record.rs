@@ -47,6 +47,8 @@ pub enum Record<'a> {
     Voted(u64),
     /// Follows each state and each checkpoint, once some intake has skipped epochs.
     Branches(Box<Branches>),
+    /// Follows each state. Releases up to 0.4.0 wrote none.
+    Repeated(Box<Positions>),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.

@@ -253,6 +253,7 @@ impl Recovered {
                     self.stored.marks.owes_sweep = false;
                     branches.restore(&mut self.stored.marks);
                 }
+                Record::Repeated(repeated) => self.stored.marks.repeated = *repeated,
                 Record::Network(network) => self.stored.marks.network = network,
             }
         }
@@ -283,7 +284,7 @@ impl Recovered {
         let marks =
             Marks { network: self.stored.marks.network, roster: self.stored.marks.roster.take(), ..marks };
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
-        self.stored.marks.owes_sweep = earlier.owes_sweep;
+        (self.stored.marks.owes_sweep, self.stored.marks.repeated) = (earlier.owes_sweep, earlier.repeated);
         for (fence, earlier) in self.stored.marks.fences.iter_mut().zip(&earlier.fences) {
             fence.branch = earlier.branch;
         }

@@ -374,6 +374,9 @@ impl Log {
             if let Some(branches) = Branches::of(&self.state.marks) {
                 encoder.push(&Record::Branches(branches));
             }
+            if !self.state.marks.repeated.is_empty() {
+                encoder.push(&Record::Repeated(self.state.marks.repeated.clone().into()));
+            }
         }
         let place = |frame: Frame| {
             let extent = encoder.push(&Record::Frame(frame.borrowed())).into();

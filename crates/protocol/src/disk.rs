@@ -71,6 +71,9 @@ pub struct Marks {
     /// Absent until the intake has recovered under its config's, or has been shown another.
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
+    /// Every repeat that was asked for up to here is done. It is empty in a log from before there were repeats.
+    #[serde(skip)]
+    pub repeated: Positions,
     /// The intake is in no working majority, so its log must not age: a frame that expired before a majority had it
     /// would cost every edge its cache. It is not stored.
     #[serde(skip)]
@@ -88,6 +91,7 @@ impl Marks {
             owes_sweep: false,
             mileages: Mileages::default(),
             roster: None,
+            repeated: Positions::default(),
             is_cut_off: false,
         }
     }

@@ -39,6 +39,13 @@ pub struct PurgeId {
 }
 
 impl PurgeId {
+    /// In `frames`. The ID is then that of the memos which ask for a repeat, and which follow the purges themselves.
+    pub(crate) const TWICE: u8 = 0x80;
+
+    pub fn has_repeat(&self) -> bool {
+        self.frames & Self::TWICE != 0
+    }
+
     pub fn is_within(&self, positions: &Positions) -> bool {
         positions.get(usize::from(self.stream)).is_some_and(|&reached| reached >= self.position)
     }

@@ -254,6 +254,8 @@ pub struct Receipt {
     pub done: bool,
     /// Every server that is in touch has applied it.
     pub connected: bool,
+    /// It asked to be sent again, and that is done too.
+    pub is_repeated: bool,
     pub applied: u32,
     pub barred: u32,
     pub pending: u32,

@@ -147,7 +147,7 @@ fn parse_wait(query: &[u8]) -> Result<Option<Wait>, Failure> {
 
 fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: Option<Wait>) -> Reply {
     let gave_up = wait.is_some_and(|wait| !wait.is_met(&receipt));
-    let Receipt { done, connected, applied, barred, pending, unguarded, lagging } = receipt;
+    let Receipt { done, connected, applied, barred, pending, unguarded, lagging, .. } = receipt;
     let servers = Servers { applied, barred, pending, unguarded: NonZeroU32::new(unguarded) };
     let message = gave_up.then(|| {
         format!(

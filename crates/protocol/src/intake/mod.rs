@@ -243,6 +243,12 @@ impl Intake {
         self.publish_sealed(now);
     }
 
+    /// Saves that these purges, of which there are some, are to be sent again after so many seconds. Its ID also speaks
+    /// for all that was acknowledged here before.
+    pub fn submit_repeat(&mut self, ticket: u64, purges: &[Purge], after_s: u16) {
+        self.replication.repeats.submit(ticket, purges, after_s);
+    }
+
     /// The intake's own frames are pushed and saved like any others.
     fn publish_sealed(&mut self, now: Time) {
         for frame in self.replication.take_sealed() {
@@ -369,6 +375,10 @@ impl Intake {
                 self.node.cx.events.emit(now, Event::Swept);
             }
         }
+        if self.next_tick <= now {
+            let horizon = |wait| self.node.clocks.horizon(now, wait);
+            self.replication.tick_repeats(now, &horizon, &self.receipts.done().positions, host);
+        }
         if self.replication.has_failed() {
             self.table.give_up(host);
             self.ask_for_roster(now, host);
@@ -402,7 +412,9 @@ impl Intake {
         if let Some(batch) = self.replication.take_batch(now, &self.node.streams, &mut self.node.cx.events) {
             host.write(batch);
         }
-        while let Some(read) = self.node.catch_up.take_log_read() {
+        while let Some(read) =
+            self.node.catch_up.take_log_read().or_else(|| self.replication.repeats.take_read())
+        {
             host.read(read);
         }
     }

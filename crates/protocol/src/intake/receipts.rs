@@ -65,6 +65,8 @@ impl Intake {
         let is_connected = id.is_within(&applied.positions) && applied.table >= self.receipts.version_for(id);
         let mut receipt = self.fleet.receipt(now, id, are_leases_done, &self.receipts);
         (receipt.done, receipt.connected) = (is_done, is_done || is_connected);
+        let synced = self.replication.quorum().synced();
+        receipt.is_repeated = is_done && !self.is_held(now) && self.replication.repeats.is_done(id, synced);
         let misrouting = self.misrouting(rerouted_at);
         receipt.lagging.retain(|city| !misrouting.contains(city));
         receipt.lagging.extend(misrouting);

@@ -110,24 +110,50 @@ impl Framer {
         if self.unsaved_purges + purges.len() > MAX_UNSAVED_PURGES {
             return Err(Refusal::Overloaded);
         }
-        let first = self.open.len() / Purge::BYTES;
-        self.open.extend(purges.iter().flat_map(|purge| purge.to_bytes()));
-        let [first_frame, last_frame] = [first, first + purges.len() - 1].map(|it| it / MAX_FRAME_PURGES);
-        let id = PurgeId {
-            stream: self.stream,
-            position: Position(self.next.0 + last_frame as u64),
-            frames: (last_frame - first_frame + 1) as u8,
-            index: (first % MAX_FRAME_PURGES) as u8,
-            branch: self.branch,
-        };
-        self.unsaved.push_back(Unsaved { ticket, id, purges: purges.len(), deadline: now + SAVE_TIMEOUT });
-        self.unsaved_purges += purges.len();
+        let id = self.append(purges);
+        self.hold(now, ticket, id, purges.len());
         Ok(())
     }
 
-    /// Takes purges that nobody waits for.
-    pub fn add_orphans(&mut self, purges: &[Purge]) {
+    /// Takes purges that nobody waits for. There is at least one.
+    pub fn append(&mut self, purges: &[Purge]) -> PurgeId {
+        let first = self.open.len() / Purge::BYTES;
         self.open.extend(purges.iter().flat_map(|purge| purge.to_bytes()));
+        let [first_frame, last_frame] = [first, first + purges.len() - 1].map(|it| it / MAX_FRAME_PURGES);
+        let frames = (last_frame - first_frame + 1) as u8;
+        self.id(Position(self.next.0 + last_frame as u64), frames, (first % MAX_FRAME_PURGES) as u8)
+    }
+
+    pub fn id(&self, position: Position, frames: u8, index: u8) -> PurgeId {
+        PurgeId { stream: self.stream, position, frames, index, branch: self.branch }
+    }
+
+    /// Settles the ticket once the stream is saved that far.
+    pub fn hold(&mut self, now: Time, ticket: u64, id: PurgeId, purges: usize) {
+        self.unsaved.push_back(Unsaved { ticket, id, purges, deadline: now + SAVE_TIMEOUT });
+        self.unsaved_purges += purges;
+    }
+
+    /// Whether a frame of this or an earlier epoch is saved, or may have been covered by an empty one. `None` so far.
+    pub fn outcome(&self, position: Position) -> Option<bool> {
+        (position <= self.saved.max(self.written_off)).then_some(position > self.written_off)
+    }
+
+    /// Seals them behind every purge taken so far, and returns the first one's position.
+    pub fn seal_memos(&mut self, now: Time, payloads: impl Iterator<Item = Vec<u8>>) -> Position {
+        let mut count = 0;
+        for payload in payloads {
+            self.seal_open(now);
+            self.seal(now, 0, self.links.back().copied(), &payload);
+            count += 1;
+        }
+        Position(self.next.0 - count)
+    }
+
+    fn seal_open(&mut self, now: Time) {
+        for payload in std::mem::take(&mut self.open).chunks(MAX_FRAME_PURGES * Purge::BYTES) {
+            self.seal(now, 0, self.links.back().copied(), payload);
+        }
     }
 
     fn seal(&mut self, now: Time, skipped: u64, follows: Option<Link>, purges: &[u8]) {
@@ -154,9 +180,7 @@ impl Framer {
         if !self.open.is_empty() && self.next_seal <= now {
             let is_quiet = self.open.len() < BUSY_FRAME_PURGES * Purge::BYTES;
             self.next_seal = now + if is_quiet { self.spacing / 2 } else { self.spacing };
-            for payload in std::mem::take(&mut self.open).chunks(MAX_FRAME_PURGES * Purge::BYTES) {
-                self.seal(now, 0, self.links.back().copied(), payload);
-            }
+            self.seal_open(now);
         }
         // Some edges have applied the frames of refused requests, so the rest must get them too, or a child could refill
         // from a shield that lacks one. Only if the log has dropped any does an empty frame cover their positions from

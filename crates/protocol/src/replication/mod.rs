@@ -7,7 +7,9 @@ mod backfill;
 mod birth;
 mod claimer;
 mod copies;
+mod countdown;
 mod framer;
+mod memo;
 mod mileage;
 mod networks;
 mod orphans;
@@ -15,9 +17,11 @@ mod patience;
 mod pending;
 mod quorum;
 mod recovery_guard;
+mod repeats;
 mod reporter;
 mod reports;
 mod vote_record;
+mod walk;
 mod writer;
 
 use std::sync::Arc;
@@ -50,12 +54,14 @@ use backfill::Backfill;
 use birth::Birth;
 use claimer::Claimer;
 use copies::Copies;
+use countdown::Horizon;
 use framer::Framer;
 use orphans::Orphans;
 use patience::{Patience, epochs_to_skip};
 use pending::PendingQueue;
 use quorum::Phase;
 use recovery_guard::{RecoveryGuard, avoid_forgotten_epoch};
+use repeats::Repeats;
 use reporter::Reporter;
 use vote_record::DiskVerdict;
 use writer::Writer;
@@ -89,6 +95,7 @@ pub(crate) struct Replication {
     /// The epoch that it last claimed by a skip, and the one before.
     skip: (u32, u32),
     orphans: Orphans,
+    pub repeats: Repeats,
     backfill: Backfill,
     copies: Copies,
     /// How far its own stream is saved, and whether a majority is in touch. Each request needs both, so they are
@@ -150,6 +157,7 @@ impl Replication {
             vote_record: None,
             skip: (0, 0),
             orphans: Orphans::default(),
+            repeats: Repeats::new(&stored),
             writer: Writer::new(stored, now),
             reporter: Reporter::new(own.index, intakes),
             framer: None,
@@ -334,15 +342,35 @@ impl Replication {
     }
 
     fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
-        let taken = match (self.state(), &mut self.framer) {
-            (IntakeState::Accepting, _) if self.writer.is_full() => Err(Refusal::Overloaded),
-            (IntakeState::Accepting, Some(framer)) => framer.add(now, ticket, purges),
-            (IntakeState::DiskFailed, _) => Err(Refusal::DiskFailed),
-            (IntakeState::NoMajority, _) => Err(Refusal::NoMajority),
-            _ => Err(Refusal::Recovering),
-        };
+        let taken = self
+            .check_open()
+            .and_then(|()| self.framer.as_mut().ok_or(Refusal::Recovering)?.add(now, ticket, purges));
         if let Err(refusal) = taken {
             host.settle(ticket, Err(refusal));
+        }
+    }
+
+    fn check_open(&self) -> Result<(), Refusal> {
+        match self.state() {
+            IntakeState::Accepting if self.writer.is_full() => Err(Refusal::Overloaded),
+            IntakeState::Accepting => Ok(()),
+            IntakeState::DiskFailed => Err(Refusal::DiskFailed),
+            IntakeState::NoMajority => Err(Refusal::NoMajority),
+            _ => Err(Refusal::Recovering),
+        }
+    }
+
+    pub fn tick_repeats(
+        &mut self,
+        now: Time,
+        horizon: Horizon,
+        done: &Positions,
+        host: &mut impl IntakeHost,
+    ) {
+        self.repeats.review(now, self.quorum.synced(), done);
+        match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {
+            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, horizon),
+            Err(refusal) => self.repeats.refuse(refusal, host),
         }
     }
 
@@ -398,19 +426,22 @@ impl Replication {
     /// Queues a frame of any stream for the disk.
     pub fn save(&mut self, frame: Frame) {
         self.orphans.notice(&frame, self.quorum.synced());
+        self.repeats.notice(&frame);
         self.writer.add(frame);
     }
 
     /// Seals the orphans that have been read, and says which to read next.
     pub fn adopt_orphans(&mut self) -> Option<Read> {
-        let is_ready = self.state() == IntakeState::Accepting && !self.writer.is_full();
-        self.framer.as_mut().filter(|_| is_ready)?.add_orphans(&self.orphans.take_purges());
+        let framer = self.check_open().ok().and(self.framer.as_mut())?;
+        if let purges @ [_, ..] = &self.orphans.take_purges()[..] {
+            framer.append(purges);
+        }
         self.orphans.take_read()
     }
 
-    /// Returns whether the read was for orphans.
+    /// Returns whether the read was for orphans or repeats.
     pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
-        self.orphans.handle_read(read, frames)
+        self.orphans.handle_read(read, frames) || self.repeats.handle_read(read, frames)
     }
 
     pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
@@ -428,6 +459,7 @@ impl Replication {
             owes_sweep: self.quorum.owes_sweep,
             mileages: self.mileages,
             roster: self.roster.clone(),
+            repeated: self.repeats.finished().clone(),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
         let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);

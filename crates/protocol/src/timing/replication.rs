@@ -55,3 +55,15 @@ pub(crate) const SAVE_TIMEOUT: Duration = secs(2);
 
 // A request is refused before its frames are written off.
 fits!(SAVE_TIMEOUT => INTAKE_DOWN_AFTER);
+
+// ---- Repeats ----
+
+/// A wait is timed in such steps, each of which a peer's clock must show too. Each loses a round trip to that peer.
+pub(crate) const REPEAT_STEP: Duration = secs(8);
+/// How long an intake leaves a repeat to each that comes before it.
+pub(crate) const REPEAT_TURN: Duration = secs(2);
+/// How often an intake with repeats to come writes down that time has passed.
+pub(crate) const REPEAT_MEMO_INTERVAL: Duration = secs(2);
+pub(crate) const REPEAT_REVIEW_INTERVAL: Duration = ms(100);
+
+fits!(REPEAT_STEP => larkspur_types::STALENESS_BOUND);

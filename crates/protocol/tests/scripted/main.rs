@@ -26,6 +26,7 @@ mod proofs;
 mod quorum;
 mod receipts;
 mod repair;
+mod repeats;
 mod rosters;
 mod routes;
 mod starts;

@@ -1,0 +1,232 @@
+//! A purge that is to be sent again: never early, never lost, and with a true receipt.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use larkspur_protocol::{IntakeState, PurgeId};
+use larkspur_types::Purge;
+
+use crate::network::{Disk, Net, NodeId, Told, ms, secs};
+
+/// Only the second purge is asked for, so that any frame with these numbers is a repeat.
+struct Repeat {
+    id: PurgeId,
+    purges: Range<u64>,
+    due: Duration,
+}
+
+impl Repeat {
+    fn try_ask(net: &mut Net, intake: NodeId, requests: &[(u64, u16)]) -> Option<Vec<Self>> {
+        let asked = net.now();
+        let mut next = (1 << 50) + asked.as_nanos() as u64;
+        let tickets = Vec::from_iter(requests.iter().map(|&(count, after_s)| {
+            let (ticket, numbers) = (next, next..next + count);
+            let purges = Vec::from_iter(numbers.clone().map(|it| Purge::from_bytes(it.to_le_bytes())));
+            net.with_intake(intake, |intake, _, _| intake.submit_repeat(ticket, &purges, after_s));
+            next += count;
+            (ticket, numbers, asked + secs(after_s.into()))
+        }));
+        net.run_until(secs(30), |net| tickets.iter().all(|it| net.outcome(it.0).is_some()));
+        let saved = |(ticket, purges, due)| Some(Self { id: net.outcome(ticket)?.ok()?, purges, due });
+        tickets.into_iter().map(saved).collect()
+    }
+
+    fn ask(net: &mut Net, intake: NodeId, after_s: u16) -> Self {
+        Self::try_ask(net, intake, &[(1, after_s)]).expect("it is saved").remove(0)
+    }
+
+    /// When the edge applied each of its purges, in true time.
+    fn arrivals(&self, net: &Net, edge: NodeId) -> Vec<Duration> {
+        let mut arrivals = Vec::new();
+        for (at, told) in &net[edge].host.told {
+            let Told::Apply { frame, .. } = told else { continue };
+            let numbers = frame.purges().map(|purge| u64::from_le_bytes(purge.to_bytes()));
+            arrivals.extend(numbers.filter(|number| self.purges.contains(number)).map(|_| *at));
+        }
+        arrivals
+    }
+
+    fn is_done_at(&self, net: &Net, node: NodeId) -> bool {
+        net[node].intake().is_some_and(|intake| intake.receipt(net[node].now(), self.id, None, 0).is_repeated)
+    }
+
+    fn check(&self, net: &Net, edge: NodeId) {
+        let arrivals = self.arrivals(net, edge);
+        assert!(
+            arrivals.iter().all(|&at| at >= self.due),
+            "it came at {:?}, before {:?}",
+            arrivals[0],
+            self.due
+        );
+        if net.is_serving(edge) && arrivals.len() < self.purges.clone().count() {
+            assert!(!net.ids().any(|node| self.is_done_at(net, node)), "{:?}: a false receipt", net.now());
+        }
+    }
+
+    /// Runs until every running intake calls it done. Returns how late it came, each time that it did.
+    fn finish(&self, net: &mut Net, edge: NodeId) -> Vec<Duration> {
+        let deadline = net.now().max(self.due) + secs(60);
+        while !net.ids().all(|node| net[node].intake().is_none() || self.is_done_at(net, node)) {
+            assert!(net.now() < deadline, "it was never done: {:?}", self.arrivals(net, edge));
+            net.run(ms(20));
+            self.check(net, edge);
+        }
+        net.run_until(secs(10), |net| net.is_serving(edge));
+        self.check(net, edge);
+        self.arrivals(net, edge).into_iter().map(|at| at - self.due).collect()
+    }
+
+    #[track_caller]
+    fn comes_once(&self, net: &mut Net, edge: NodeId, within: Duration) {
+        let late = self.finish(net, edge)[0];
+        println!("{late:?} late");
+        assert!(late < within, "it came {late:?} late");
+        net.run(secs(10));
+        assert_eq!(self.arrivals(net, edge).len(), self.purges.clone().count());
+    }
+}
+
+fn network(intakes: usize) -> (Net, NodeId) {
+    let mut net = Net::new(intakes);
+    let [edge] = net.add_city("north");
+    (net, edge)
+}
+
+#[test]
+fn requests_of_any_size_and_wait_share_frames_and_each_comes_once() {
+    let (mut net, edge) = network(3);
+    let requests = [(1, 9), (134, 1), (135, 2), (136, 3), (1, 1), (10_000, 2), (1, 20), (270, 4)];
+    let repeats = Repeat::try_ask(&mut net, 0, &requests).unwrap();
+    for _ in 0..60 {
+        net.run(ms(100));
+        repeats.iter().for_each(|repeat| repeat.check(&net, edge));
+    }
+    // A long wait holds up no other's receipt.
+    let done = Vec::from_iter(repeats.iter().map(|repeat| repeat.is_done_at(&net, 2)));
+    assert_eq!(done, requests.map(|(_, after_s)| after_s < 6));
+    for (repeat, (_, after_s)) in repeats.iter().zip(requests) {
+        repeat.comes_once(&mut net, edge, ms(400) + secs(after_s.into()) / 10);
+    }
+}
+
+#[test]
+fn it_outlives_its_intake() {
+    let faults: [fn(&mut Net); 4] = [
+        |net| net.crash(0),
+        |net| net.restart(0),
+        |net| {
+            net[0].host.disk = Disk::empty(3);
+            net.restart(0);
+        },
+        |net| {
+            net.isolate(&[0]);
+            net.run(secs(12));
+            net.heal();
+        },
+    ];
+    for fault in faults {
+        let (mut net, edge) = network(3);
+        let repeat = Repeat::ask(&mut net, 0, 5);
+        fault(&mut net);
+        repeat.comes_once(&mut net, edge, secs(3));
+    }
+}
+
+#[test]
+fn power_cuts_do_not_begin_a_wait_again_nor_send_a_finished_one_again() {
+    for intakes in [1, 3] {
+        let (mut net, edge) = network(intakes);
+        let (long, short) = (Repeat::ask(&mut net, 0, 60), Repeat::ask(&mut net, intakes - 1, 1));
+        for _ in 0..3 {
+            // Enough for several chunks.
+            net.run_with_purges(secs(15), 0, ms(20));
+            net.run(secs(1));
+            (0..intakes).for_each(|intake| net.restart(intake));
+            net.settle();
+        }
+        long.comes_once(&mut net, edge, secs(25));
+        short.comes_once(&mut net, edge, secs(1));
+        (0..intakes).for_each(|intake| net.restart(intake));
+        let reads = net[0].host.log_reads;
+        net.settle();
+        assert!(net[0].host.log_reads - reads < 8, "a start reads all of the finished wait's frames");
+    }
+}
+
+#[test]
+fn no_clock_makes_it_early() {
+    let faults: [fn(&mut Net); 4] = [
+        |net| net[0].set_clock_rate(5.0),
+        |net| net[1].set_clock_rate(5.0),
+        |net| net[0].jump_clock(secs(3600)),
+        |net| net.ids().for_each(|node| net[node].set_clock_rate(1.1)),
+    ];
+    for fault in faults {
+        let (mut net, edge) = network(3);
+        let repeat = Repeat::ask(&mut net, 0, 30);
+        net.run(secs(1));
+        fault(&mut net);
+        assert!(repeat.finish(&mut net, edge)[0] < secs(10));
+    }
+}
+
+#[test]
+fn a_repeat_that_died_with_its_intake_is_sent_again() {
+    let (mut net, edge) = network(5);
+    let repeat = Repeat::ask(&mut net, 0, 2);
+    net.run(ms(2150));
+    // Only one other intake hears it from now on.
+    net.isolate(&[0, 4]);
+    let has_it = |net: &Net| net[4].host.disk.frames.iter().any(|frame| frame.purges().len() > 0);
+    net.run_until(secs(1), has_it);
+    net.run(ms(200));
+    [0, 4].into_iter().for_each(|intake| net.crash(intake));
+    net.heal();
+    net[0].host.disk = Disk::empty(5);
+    net.restart(0);
+    net.run_until(secs(5), |net| net.state(0) == IntakeState::Accepting);
+    net.restart(4);
+    assert_eq!(repeat.finish(&mut net, edge).len(), 1);
+}
+
+/// Set `SEEDS` for more.
+#[test]
+fn under_random_faults_none_is_early_or_lost_and_no_receipt_is_false() {
+    for seed in 0..std::env::var("SEEDS").map_or(6, |seeds| seeds.parse().unwrap()) {
+        println!("seed {seed}");
+        let ((mut net, edge), mut rng) = (network(5), fastrand::Rng::with_seed(seed));
+        let mut repeats = vec![Repeat::ask(&mut net, 0, 15)];
+        for _ in 0..10 {
+            let request = (rng.u64(1..300), rng.u16(1..12));
+            let (taker, other) = (rng.usize(..5), rng.usize(..5));
+            repeats.extend(Repeat::try_ask(&mut net, taker, &[request]).into_iter().flatten());
+            let victim = if rng.bool() { taker } else { other };
+            match rng.u8(..7) {
+                0 => net.crash(victim),
+                1 => (0..5).for_each(|intake| net.crash(intake)),
+                2 => {
+                    net.crash(victim);
+                    net[victim].host.disk = Disk::empty(5);
+                }
+                3 => net.isolate(&[taker, other]),
+                4 => net.isolate(&[edge]),
+                5 => net[victim].set_clock_rate(4.0),
+                _ => net[victim].is_paused = true,
+            }
+            for _ in 0..rng.u32(1..100) {
+                net.run(ms(50));
+                repeats.iter().for_each(|repeat| repeat.check(&net, edge));
+            }
+            net.heal();
+            net[victim].set_clock_rate(1.0);
+            net[victim].is_paused = false;
+            for intake in 0..5 {
+                if !net[intake].is_running() {
+                    net.restart(intake);
+                }
+            }
+            net.settle();
+        }
+        repeats.iter().for_each(|repeat| _ = repeat.finish(&mut net, edge));
+    }
+}
