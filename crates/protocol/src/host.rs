@@ -47,6 +47,10 @@ pub trait EdgeHost: TableHost {
     /// While it is not confirmed, an edge that [uses origins](crate::Edge::use_origins) may ask them until this time, and
     /// not a moment longer: changes of origin count on it. It replaces the last, and may be earlier.
     fn lease_origins(&mut self, _until: Time) {}
+
+    /// While it is not confirmed, a cache may serve stale until the second time at most, and counts a publisher's cap from
+    /// the first at the latest: receipts count on it. They replace the last.
+    fn lease_grace(&mut self, _overdue: Time, _until: Time) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -29,19 +29,25 @@ impl Edge {
 
     /// Its cache asks the origins that the table names, and so needs an [origin lease](EdgeHost::lease_origins).
     pub fn use_origins(&mut self) {
-        self.origin_lease.get_or_insert_default();
+        self.origin_lease.asks_origins = true;
     }
 
     pub(super) fn void_origin_lease(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if let Some(lease) = &mut self.origin_lease {
-            lease.void(now);
-            host.lease_origins(Time::ZERO);
-        }
+        self.origin_lease.void(now);
+        self.hand_on_origin_lease((Time::ZERO, Time::ZERO), host);
     }
 
     fn adopt_origin_lease(&mut self, now: Time, grant: OriginGrant, host: &mut impl EdgeHost) {
-        let lease = self.origin_lease.as_mut().filter(|_| self.node.lease.is_valid(now));
-        if let Some(until) = lease.and_then(|lease| lease.adopt(now, grant)) {
+        if self.node.lease.is_valid(now)
+            && let Some(times) = self.origin_lease.adopt(now, grant)
+        {
+            self.hand_on_origin_lease(times, host);
+        }
+    }
+
+    fn hand_on_origin_lease(&self, (overdue, until): (Time, Time), host: &mut impl EdgeHost) {
+        host.lease_grace(overdue, until);
+        if self.origin_lease.asks_origins {
             host.lease_origins(until);
         }
     }
@@ -62,7 +68,7 @@ impl Edge {
 
     /// Asks unbidden if that is due, and gives the courier its tick.
     pub(super) fn ask_for_lease(&mut self, now: Time, network: &mut impl Network) {
-        let state = (self.node.lease.is_valid(now), self.remarks.health, self.wants_origin_lease(now));
+        let state = (self.node.lease.is_valid(now), self.remarks.health, self.origin_lease.is_due(now));
         let has_news = std::mem::replace(&mut self.remarks.announced, state) != state;
         if let Some(courier) =
             self.schedule.take_turn(now, self.node.cx.address(), self.city.couriers(), has_news)
@@ -161,14 +167,10 @@ impl Edge {
         if self.start.is_resuming() || is_far_behind { Wants::Goal } else { Wants::Lease }
     }
 
-    fn wants_origin_lease(&self, now: Time) -> bool {
-        self.origin_lease.as_ref().is_some_and(|lease| lease.is_due(now))
-    }
-
     /// The one for the next ask, if any is due.
     fn take_about(&mut self, now: Time) -> Option<About> {
         let longest_gap = match self.city.is_feeder() {
-            _ if self.wants_origin_lease(now) || !self.node.lease.is_valid(now) => ABOUT_INTERVAL,
+            _ if self.origin_lease.is_due(now) || !self.node.lease.is_valid(now) => ABOUT_INTERVAL,
             true if self.node.table.aged() != self.remarks.aged_table => ABOUT_INTERVAL,
             true => FEEDER_ABOUT_INTERVAL,
             false => QUIET_ABOUT_INTERVAL,
@@ -193,9 +195,10 @@ impl Edge {
             repaired_frames_per_s: ((repaired - before) as f64 / (now - since).as_secs_f64()) as u32,
             health: self.remarks.health,
             name: self.keys().name.clone(),
-            wants_origin_lease: self.wants_origin_lease(now),
+            wants_origin_lease: self.origin_lease.is_due(now),
             ended: self.past.ended,
-            predecessor: self.origin_lease.as_ref().and_then(|lease| lease.predecessor),
+            predecessor: self.origin_lease.predecessor,
+            asks_origins: self.origin_lease.asks_origins,
         }
     }
 

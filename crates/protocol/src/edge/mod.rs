@@ -41,7 +41,7 @@ pub struct Edge {
     remarks: Remarks,
     courier: Courier,
     /// `None` unless its cache asks the origins that the table names.
-    origin_lease: Option<OriginLease>,
+    origin_lease: OriginLease,
     /// When it learned where the streams stand. Before that it pulls nothing.
     started: Option<Time>,
     start: Start,
@@ -73,7 +73,7 @@ impl Edge {
             schedule: Schedule::new(now),
             remarks: Remarks::default(),
             courier: Courier::new(),
-            origin_lease: None,
+            origin_lease: OriginLease::default(),
             started: None,
             past: Past {
                 latest: bookmark.as_ref().map(|it| it.network).unwrap_or_default(),

@@ -13,7 +13,7 @@ use crate::fence::Fence;
 use crate::lease::{Asker, Recognition};
 use crate::multicast::send_to_intake;
 use crate::origins::OriginAsk;
-use crate::position::{Positions, Progress};
+use crate::position::{Position, Positions, Progress};
 use crate::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
 use crate::wire::{
     Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, FleetNews, Glimpse, Grant, GrantBatch,
@@ -30,6 +30,7 @@ fn origin_ask(Sighting { edge, nonce, progress, about, .. }: &Sighting) -> Origi
         address: about.address,
         sent: nonce.sent,
         table: progress.table,
+        asks_origins: about.asks_origins,
         predecessor: about.predecessor,
     }
 }
@@ -128,9 +129,9 @@ impl Intake {
             let (is_shared, mut is_wanted) =
                 entry.map_or((false, true), |it| (it.take_turn(reply.period), it.is_wanted));
             if is_shared {
-                is_wanted |= !self.glimpse(now, ask.edge, ask.nonce, &progress);
+                is_wanted |= !self.glimpse(now, ask.edge, ask.nonce, &progress, &progress);
                 let glimpses = vec![Glimpse::new(ask.edge, ask.nonce)];
-                self.unshared.push(FleetNews::Glimpses(Box::new(progress.clone()), glimpses));
+                self.unshared.push(FleetNews::Glimpses(Box::new(progress.clone()), 0, glimpses));
             }
             reply.strangers.extend(is_wanted.then(|| Alias::of(ask.nonce.incarnation)));
         }
@@ -177,7 +178,7 @@ impl Intake {
             askers.extend(is_early.then_some(asker));
             if is_shared {
                 shown.table = progress.table;
-                is_wanted |= !self.glimpse(now, asker.edge, nonce, &shown);
+                is_wanted |= !self.glimpse(now, asker.edge, nonce, &shown, &progress);
                 glimpses.entry(shown.table).or_default().push(Glimpse::new(asker.edge, nonce));
             }
             reply.strangers.extend(is_wanted.then_some(ask.alias));
@@ -187,8 +188,14 @@ impl Intake {
             }
         }
         self.early_claims.keep(now, &call.mark, askers);
+        let streams = (0..shown.positions.len()).filter(|&it| shown.positions[it] != progress.positions[it]);
+        let unchecked = streams.fold(0, |bits, stream| bits | 1 << stream);
         for (table, glimpses) in glimpses {
-            self.unshared.push(FleetNews::Glimpses(Box::new(Progress { table, ..shown.clone() }), glimpses));
+            self.unshared.push(FleetNews::Glimpses(
+                Box::new(Progress { table, ..shown.clone() }),
+                unchecked,
+                glimpses,
+            ));
         }
     }
 
@@ -226,8 +233,15 @@ impl Intake {
         for news in sightings.news {
             match news {
                 FleetNews::Sighting(sighting) => self.hear_sighting(now, *sighting),
-                FleetNews::Glimpses(progress, glimpses) => {
-                    glimpses.into_iter().for_each(|glimpse| self.hear_glimpse(now, glimpse, &progress))
+                FleetNews::Glimpses(progress, unchecked, glimpses) => {
+                    let mut checked = Progress::clone(&progress);
+                    for stream in (0..progress.positions.len()).filter(|stream| unchecked >> stream & 1 == 1)
+                    {
+                        checked.positions[stream] = Position(0);
+                    }
+                    glimpses
+                        .into_iter()
+                        .for_each(|glimpse| self.hear_glimpse(now, glimpse, &progress, &checked))
                 }
                 FleetNews::Stranger(alias) => self.aliases.want(alias),
             }
@@ -246,31 +260,43 @@ impl Intake {
         }
     }
 
-    fn hear_glimpse(&mut self, now: Time, glimpse: Glimpse, progress: &Progress) {
+    fn hear_glimpse(&mut self, now: Time, glimpse: Glimpse, progress: &Progress, checked: &Progress) {
         let is_known = self.aliases.identify(now, glimpse).is_some_and(|asker| {
-            // The progress has not all been checked, so no receipt goes by it.
+            // The progress has not all been checked, so no lease is settled by it.
             self.hear_asker(now, asker, (glimpse.sent(), Time::ZERO), &Progress::default(), false);
             self.glimpse(
                 now,
                 asker.edge,
                 Nonce { incarnation: asker.incarnation, sent: glimpse.sent() },
                 progress,
+                checked,
             )
         });
         self.unshared.extend((!is_known).then_some(FleetNews::Stranger(glimpse.alias)));
     }
 
     /// Takes a sign of life. Returns whether it is from a process that has said who it is.
-    fn glimpse(&mut self, now: Time, edge: EdgeId, nonce: Nonce, progress: &Progress) -> bool {
+    fn glimpse(
+        &mut self,
+        now: Time,
+        edge: EdgeId,
+        nonce: Nonce,
+        progress: &Progress,
+        checked: &Progress,
+    ) -> bool {
         let Some(about) = self.fleet.glimpse(now, edge, nonce, progress) else { return false };
         let (id, address) = ((edge, nonce.incarnation), about.address);
-        self.origins.hear_edge(&OriginAsk {
-            id,
-            address,
-            sent: nonce.sent,
-            table: progress.table,
-            predecessor: None,
-        });
+        self.origins.hear_edge(
+            &OriginAsk {
+                id,
+                address,
+                sent: nonce.sent,
+                table: progress.table,
+                asks_origins: about.asks_origins,
+                predecessor: None,
+            },
+            checked,
+        );
         true
     }
 
@@ -293,7 +319,7 @@ impl Intake {
 
     fn count_server(&mut self, now: Time, sighting: Sighting, is_newest: bool) {
         if is_newest {
-            self.origins.hear_edge(&origin_ask(&sighting));
+            self.origins.hear_edge(&origin_ask(&sighting), &sighting.progress);
         }
         // A goodbye goes straight to each intake, and overtakes the asks that couriers still carry.
         let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };

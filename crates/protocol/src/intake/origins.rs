@@ -6,8 +6,10 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use super::Intake;
 use crate::datagram::Network;
+use crate::lease::Terms;
 use crate::multicast::send_to_intake;
 use crate::origins::{OriginMessage, Outlook, StoredOriginLeases};
+use crate::position::Positions;
 use crate::timing::ORIGIN_STEP;
 use crate::wire::Body;
 
@@ -45,6 +47,21 @@ impl Intake {
         if is_restored {
             self.origins.notice_restore(now);
         }
+    }
+
+    /// Call it for each table that is installed, with whether any publisher serves stale or has done so.
+    pub fn notice_graces(&mut self, has_any: bool) {
+        self.origins.has_graces = has_any;
+    }
+
+    /// How far no purge that [is done](Self::done_for_readers) leaves a copy to be served stale for these seconds.
+    pub fn grace_over(&self, now: Time, seconds: u32, terms: Option<Terms>, is_soft: bool) -> Positions {
+        self.origins.graces.over(now, seconds, terms, is_soft, &self.node.clocks).positions
+    }
+
+    /// The same for a setting that held before this version of the table. `None` once no cache can go by it.
+    pub fn former_grace_over(&self, now: Time, version: u64, seconds: u32) -> Option<Positions> {
+        self.origins.graces.former(now, version, seconds, &self.node.clocks)
     }
 
     /// What is to replace the stored leases. Take it after each poll, and call [`Self::handle_origin_write`] once it is synced.
@@ -87,6 +104,8 @@ impl Intake {
             self.origins.notice_birth();
         }
         self.origins.tick(now, &outlook);
+        self.origins.graces.tick(now, quorum.saved(), self.receipts.done(), clocks);
+        self.origins.report_graces(now, &outlook, self.receipts.done(), clocks);
         self.places.tick(now, self.node.table.installed(), &self.origins, &self.fleet);
     }
 

@@ -5,6 +5,7 @@
 
 mod aliases;
 mod early_claims;
+mod graces;
 mod granter;
 mod holders;
 mod own;
@@ -16,6 +17,7 @@ mod unguarded;
 
 pub(crate) use aliases::{Aliases, Recognition};
 pub(crate) use early_claims::EarlyClaims;
+pub(crate) use graces::{GraceReport, Graces, RUNGS_S, Rungs};
 pub(crate) use granter::{Asker, Granter};
 pub(crate) use own::Lease;
 pub(crate) use peer_clocks::PeerClocks;

@@ -166,6 +166,16 @@ impl PeerClocks {
         witnessed.unwrap_or(Time::ZERO).min(now - wait)
     }
 
+    /// How much time has passed since a local one, on this node's clock and on a peer's too. It counts no further back
+    /// than [`STALENESS_BOUND`].
+    pub fn shown_since(&self, now: Time, since: Time) -> Duration {
+        let shown = |peer: &Peer| {
+            let first = peer.samples.get(peer.samples.partition_point(|sample| sample.asked < since))?;
+            Some(peer.newest().shown - first.shown)
+        };
+        self.peers.iter().filter_map(shown).max().unwrap_or_default().min(now - since)
+    }
+
     pub fn disagreements(&self, now: Time) -> Vec<ClockDisagreement> {
         let recent = |peer: &Peer| {
             let (_, gained_ms) = peer.disagreement.filter(|&(seen, _)| now - seen < PEER_CLOCK_COMPARISON)?;

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use larkspur_credentials::EdgeId;
 
 use super::messages::{EARLIER_RELEASE, HolderId, OriginHolder};
+use crate::position::Progress;
 
 /// A goodbye is kept for so long even if its process is unknown, since it may have overtaken the note.
 const GOODBYE_STEPS: u32 = 3;
@@ -21,6 +22,9 @@ struct Entry {
     /// The steps that the next process would wait for it, at the least, and what the file being written says.
     stored: u32,
     writing: u32,
+    /// The step at which this process last heard that it has a lease, and what it has applied since. Neither is stored.
+    raised: u64,
+    applied: Progress,
 }
 
 #[derive(Default)]
@@ -45,8 +49,18 @@ impl Holders {
     }
 
     fn raise(&mut self, OriginHolder { id, address, table, steps }: OriginHolder) -> &mut Entry {
-        let new = Entry { address, table, ends: 0, noted: None, stored: 0, writing: 0 };
+        let new = Entry {
+            address,
+            table,
+            ends: 0,
+            noted: None,
+            stored: 0,
+            writing: 0,
+            raised: 0,
+            applied: Progress::default(),
+        };
         let entry = self.entries.entry(id).or_insert(new);
+        entry.raised = self.step;
         (entry.table, entry.ends) = (entry.table.max(table), entry.ends.max(self.step + u64::from(steps)));
         entry
     }
@@ -69,6 +83,20 @@ impl Holders {
                 entry.table = u64::MAX;
             }
         }
+    }
+
+    pub fn record(&mut self, id: HolderId, applied: &Progress) {
+        self.entries.entry(id).and_modify(|entry| entry.applied.raise_to(applied));
+    }
+
+    /// Lowers `progress` to what all have applied whose leases were renewed in the last `steps`. A lease that outlasts
+    /// `full` steps is from an intake with a longer term, and counts as that much newer.
+    pub fn applied(&self, mut progress: Progress, steps: u32, full: u32) -> Progress {
+        let renewed = |entry: &Entry| entry.raised.max(entry.ends.saturating_sub(full.into()));
+        let is_recent = |entry: &&Entry| self.step <= renewed(entry) + u64::from(steps);
+        let staying = self.entries.values().filter(|entry| entry.table != u64::MAX);
+        staying.filter(is_recent).for_each(|entry| progress.lower_to(&entry.applied));
+        progress
     }
 
     /// A goodbye may come late, so it speaks only for its own process. Returns whether that had a lease.

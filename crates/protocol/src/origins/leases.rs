@@ -4,15 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{Time, grace_wait};
 
 use super::copying::{self, Copying};
 use super::holders::Holders;
-use super::messages::{HolderId, Knowledge, OriginHolder, OriginMessage, StoredOriginLeases, Topic};
+use super::messages::{
+    ANY_TABLE, HolderId, Knowledge, OriginHolder, OriginMessage, StoredOriginLeases, Topic,
+};
 use super::outlook::Outlook;
-use super::own::{OriginGrant, length, renewal_interval};
+use super::own::{OriginGrant, length, overdue_after, renewal_interval};
 use super::rounds::Rounds;
+use crate::lease::{GraceReport, Graces, PeerClocks, RUNGS_S, Rungs};
 use crate::network_id::NetworkId;
+use crate::position::Progress;
 use crate::roster::Voters;
 use crate::timing::{INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
 
@@ -28,6 +32,8 @@ pub(crate) struct OriginAsk {
     /// On the edge's clock. It is endless in a goodbye.
     pub sent: Time,
     pub table: u64,
+    /// An agent's cache does not, and outlives the agent's goodbye.
+    pub asks_origins: bool,
     /// An earlier process that it knows to have ended.
     pub predecessor: Option<u64>,
 }
@@ -70,6 +76,12 @@ pub(crate) struct OriginLeases {
     /// The version that a majority has released. It only rises.
     done: u64,
     next_progress: Time,
+    /// The same words for graces, and what they add up to.
+    graces_released: BTreeMap<u8, Rungs>,
+    pub graces: Graces,
+    /// Whether any publisher has had one. Until then nothing is said of them.
+    pub has_graces: bool,
+    next_grace_report: Time,
     has_news_for_disk: bool,
     /// It is endless while a write is under way.
     next_write: Time,
@@ -104,6 +116,10 @@ impl OriginLeases {
             released: BTreeMap::new(),
             done: 0,
             next_progress: Time::ZERO,
+            graces_released: BTreeMap::new(),
+            graces: Graces::default(),
+            has_graces: false,
+            next_grace_report: Time::ZERO,
             has_news_for_disk: false,
             next_write: Time::ZERO,
             rng: fastrand::Rng::with_seed(incarnation),
@@ -151,6 +167,7 @@ impl OriginLeases {
         if network != self.network {
             // Leases of the former network are unknown here. Versions keep their meaning only along one line.
             self.done = if network.line() == self.network.line() { self.done } else { 0 };
+            self.graces = Graces::default();
             (self.network, self.knowledge, self.holders) = (network, Knowledge::Partial, Holders::default());
         }
         (self.step_began, self.epoch) = (now, epoch);
@@ -171,6 +188,7 @@ impl OriginLeases {
         self.unknown_until = None;
         self.unanswered.clear();
         self.released.clear();
+        self.graces_released.clear();
         self.copied_by.clear();
         self.has_news_for_disk = true;
     }
@@ -196,17 +214,20 @@ impl OriginLeases {
         }
     }
 
-    /// Takes an ask that came to any intake.
-    pub fn hear_edge(&mut self, ask: &OriginAsk) {
+    /// Takes an ask that came to any intake, and as much of its progress as that intake has checked.
+    pub fn hear_edge(&mut self, ask: &OriginAsk, applied: &Progress) {
+        self.holders.record(ask.id, applied);
+        let has_left = ask.sent == Time::NEVER && ask.asks_origins;
         self.holders.advance(ask.id.0, ask.address, ask.table);
-        for ended in ask.predecessor.into_iter().chain((ask.sent == Time::NEVER).then_some(ask.id.1)) {
+        for ended in ask.predecessor.into_iter().chain(has_left.then_some(ask.id.1)) {
             self.has_news_for_disk |= self.holders.leave((ask.id.0, ended), ask.address);
         }
     }
 
     /// Takes an ask that this intake answers.
     pub fn hear_request(&mut self, now: Time, ask: &OriginAsk, wants_lease: bool) {
-        let OriginAsk { id, address, sent, table, .. } = *ask;
+        let OriginAsk { id, address, sent, .. } = *ask;
+        let table = if ask.asks_origins { ask.table } else { ANY_TABLE };
         if wants_lease {
             self.rounds.request(now, OriginHolder { id, address, table, steps: self.full_steps() }, sent);
         } else {
@@ -247,6 +268,7 @@ impl OriginLeases {
                 *known = released.max(*known);
                 self.count_releases(done);
             }
+            Topic::Graces(report) => self.hear_of_graces(index, *report),
         }
     }
 
@@ -324,11 +346,43 @@ impl OriginLeases {
 
     /// `by_others` is what another intake has found to be done.
     fn count_releases(&mut self, by_others: u64) {
-        let reaching = |version| self.released.iter().filter(move |it| *it.1 >= version).map(|it| *it.0);
-        let agreed = self.released.values().copied().filter(|&it| self.voters.are_most(reaching(it)));
-        let done = agreed.fold(by_others, u64::max);
+        let done = agreed(self.voters, self.released.iter().map(|it| (*it.0, *it.1)), by_others);
         self.has_news_for_disk |= done > self.done;
         self.done = self.done.max(done);
+    }
+
+    /// Call it after each tick.
+    pub fn report_graces(&mut self, now: Time, outlook: &Outlook, done: &Progress, clocks: &PeerClocks) {
+        if !self.has_graces || now < self.next_grace_report {
+            return;
+        }
+        self.next_grace_report = now + ORIGIN_PROGRESS_INTERVAL;
+        let release = |seconds| {
+            let steps = steps_in(overdue_after(self.term) * 11 / 9 + grace_wait(seconds));
+            let knows_all = self.knowledge == Knowledge::Whole;
+            if knows_all {
+                self.holders.applied(done.clone(), steps, self.full_steps())
+            } else {
+                Progress::default()
+            }
+        };
+        let outwaited = RUNGS_S.map(|seconds| self.graces.outwaited(now, seconds, clocks));
+        let topic = Topic::Graces(Box::new(GraceReport { released: RUNGS_S.map(release), outwaited }));
+        outlook.processes.keys().for_each(|&index| self.send(now, index, topic.clone()));
+    }
+
+    fn hear_of_graces(&mut self, from: u8, report: GraceReport) {
+        self.graces_released.insert(from, report.released);
+        for (rung, outwaited) in report.outwaited.iter().enumerate() {
+            self.graces.outwaited[rung].raise_to(outwaited);
+            let words = || self.graces_released.iter().map(|(&index, rungs)| (index, &rungs[rung]));
+            let released = &mut self.graces.released[rung];
+            released.table = agreed(self.voters, words().map(|it| (it.0, it.1.table)), released.table);
+            for stream in 0..self.graces_released[&from][rung].positions.len() {
+                let words = words().map(|it| (it.0, it.1.positions[stream]));
+                released.positions[stream] = agreed(self.voters, words, released.positions[stream]);
+            }
+        }
     }
 
     /// No edge asks an origin by an earlier version of the table, or ever will again.
@@ -394,6 +448,12 @@ impl OriginLeases {
             self.note(now, from, round, holders);
         }
     }
+}
+
+/// The most that a majority has reached by these words, or else `least`.
+fn agreed<T: Ord + Copy>(voters: Voters, words: impl Iterator<Item = (u8, T)> + Clone, least: T) -> T {
+    let reaching = |value| words.clone().filter(move |it| it.1 >= value).map(|it| it.0);
+    words.clone().map(|it| it.1).filter(|&value| voters.are_most(reaching(value))).fold(least, T::max)
 }
 
 fn steps_in(time: Duration) -> u32 {

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use larkspur_credentials::EdgeId;
 use serde::{Deserialize, Serialize};
 
+use crate::lease::GraceReport;
 use crate::network_id::NetworkId;
 use crate::roster::Voters;
 
@@ -13,6 +14,9 @@ pub(super) const HOLDERS_IN_A_MESSAGE: usize = 20;
 
 /// In place of the address of an edge that an earlier release waited for. It is over once that edge runs this one.
 pub(crate) const EARLIER_RELEASE: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
+
+/// An agent's version, since its cache has origins of its own.
+pub(super) const ANY_TABLE: u64 = u64::MAX - 1;
 
 /// An edge, and the incarnation of one of its processes.
 pub(crate) type HolderId = (EdgeId, u64);
@@ -81,6 +85,7 @@ pub(crate) enum Topic {
         /// Whether it has yet to read the leases of an intake that works, and needs to.
         is_copying: bool,
     },
+    Graces(Box<GraceReport>),
 }
 
 /// What an intake keeps on disk. A process that starts without it copies the others'.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{STALENESS_BOUND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::timing::ORIGIN_ROUND_TIMEOUT;
@@ -26,8 +26,15 @@ pub(super) fn length(term: Duration) -> Duration {
     term + renewal_interval(term)
 }
 
+/// How long after its date an edge that stays confirmed has surely renewed a lease, or else has lost its confirmation.
+pub(super) fn overdue_after(term: Duration) -> Duration {
+    renewal_interval(term) + STALENESS_BOUND
+}
+
 #[derive(Default)]
 pub(crate) struct OriginLease {
+    /// Whether its cache asks the origins in the table.
+    pub asks_origins: bool,
     /// Only a later grant is adopted.
     date: Time,
     renewal: Time,
@@ -40,14 +47,14 @@ impl OriginLease {
         self.renewal <= now
     }
 
-    /// Returns when the lease ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
+    /// Returns when the lease is overdue and ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
     /// that an intake released before it noted the lease.
-    pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<Time> {
+    pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<(Time, Time)> {
         let OriginGrant { date, term_s, predecessor } = grant;
         let term = Duration::from_secs(term_s.into());
         (self.date < date && date <= now).then(|| {
             (self.date, self.renewal, self.predecessor) = (date, date + renewal_interval(term), predecessor);
-            date + length(term)
+            (date + overdue_after(term), date + length(term))
         })
     }
 

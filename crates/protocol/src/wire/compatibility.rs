@@ -224,6 +224,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         loss_percent: Some(1.5),
         repaired_frames_per_s: 12,
         wants_origin_lease: true,
+        asks_origins: true,
         predecessor: Some(8),
         ended: Some(9),
         health: 3,
@@ -280,7 +281,7 @@ fn lease_messages() -> [(&'static str, Body); 6] {
     let grants = Some((confirmation.clone(), vec![grant.clone(), short]));
     let news = vec![
         FleetNews::Sighting(Box::new(Sighting::of(&lease_ask(Wants::Lease).ask).unwrap())),
-        FleetNews::Glimpses(Box::new(progress(30)), vec![Glimpse::new(EdgeId(5), NONCE)]),
+        FleetNews::Glimpses(Box::new(progress(30)), 2, vec![Glimpse::new(EdgeId(5), NONCE)]),
         FleetNews::Stranger(Alias::of(7)),
     ];
     [

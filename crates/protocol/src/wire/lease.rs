@@ -69,6 +69,8 @@ pub(crate) struct About {
     /// The name that it was enrolled under.
     pub name: String,
     pub wants_origin_lease: bool,
+    /// Whether its cache asks the origins in the table, and stops when it does.
+    pub asks_origins: bool,
     /// From its last origin lease.
     pub predecessor: Option<u64>,
     /// An earlier process of this edge, which this one has proven to serve no more.

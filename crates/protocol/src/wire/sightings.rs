@@ -71,8 +71,8 @@ impl Glimpse {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum FleetNews {
     Sighting(Box<Sighting>),
-    /// All have come this far, by their own word.
-    Glimpses(Box<Progress>, Vec<Glimpse>),
+    /// All have come this far, by their own word. It has a bit for each stream in which the sender could not check that.
+    Glimpses(Box<Progress>, u16, Vec<Glimpse>),
     /// The sender does not know this process, so whoever answers it should call for a full ask.
     Stranger(Alias),
 }
@@ -96,7 +96,7 @@ impl Sightings {
             FleetNews::Sighting(it) => {
                 it.progress.positions.len() == intakes && it.about.city.name.len() <= MAX_CITY_NAME_BYTES
             }
-            FleetNews::Glimpses(progress, _) => progress.positions.len() == intakes,
+            FleetNews::Glimpses(progress, ..) => progress.positions.len() == intakes,
             FleetNews::Stranger(_) => true,
         })
     }

@@ -1,5 +1,7 @@
 //! When a change of origin is done. The network fails any script in which an edge has an origin lease without such a change.
 
+mod graces;
+
 use std::time::Duration;
 
 use larkspur_protocol::{Credentials, EdgeId, StoredOriginLeases};
