@@ -17,6 +17,7 @@ pub mod publishers;
 #[path = "../../../crates/protocol/src/replication/quorum/mod.rs"]
 #[allow(dead_code, reason = "the model has no use for its timeouts")]
 mod quorum;
+pub mod repeats;
 pub mod rosters;
 mod sampler;
 pub mod shields;

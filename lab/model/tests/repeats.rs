@@ -1,0 +1,41 @@
+//! Repeats: searches, and each rule removed in turn.
+
+use larkspur_model::repeats::{Bounds, NEVER_EARLY, NEVER_LOST, RECEIPT_IS_TRUE, Rule};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const BOUNDS: Bounds = Bounds { wait: 2, restarts: 1, without: None };
+
+fn search(bounds: Bounds) {
+    let checker = bounds.checker().spawn_dfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn a_restart_and_a_racing_clock() {
+    search(BOUNDS);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn three_restarts() {
+    search(Bounds { restarts: 3, ..BOUNDS });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (rule, broken) in [
+        (Rule::TwoClocks, NEVER_EARLY),
+        (Rule::OneStreamsTime, NEVER_EARLY),
+        (Rule::MemoAfterSaving, NEVER_LOST),
+        (Rule::MemoAfterSaving, RECEIPT_IS_TRUE),
+        (Rule::ForgottenWhenDone, RECEIPT_IS_TRUE),
+    ] {
+        let checker = Bounds { without: Some(rule), ..BOUNDS }
+            .checker()
+            .finish_when(HasDiscoveries::AnyOf([broken].into()))
+            .spawn_bfs()
+            .join();
+        println!("without {rule:?}: {:?}", checker.assert_any_discovery(broken).into_actions());
+    }
+}
