@@ -13,7 +13,7 @@ pub fn printable(text: &str) -> String {
 
 /// A line for each of the first `most` keys, and one for the rest.
 pub fn key_lines(understood: &Understood, most: usize) -> Vec<String> {
-    let Understood { urls, tags, prefixes, hosts, all, soft, omitted } = understood;
+    let Understood { urls, tags, prefixes, hosts, all, soft, omitted, again_after_s } = understood;
     let lists = [("host", hosts), ("prefix", prefixes), ("tag", tags), ("url", urls)];
     let keys = lists
         .into_iter()
@@ -23,5 +23,6 @@ pub fn key_lines(understood: &Understood, most: usize) -> Vec<String> {
     let more = lines.len().saturating_sub(most) + *omitted as usize;
     lines.truncate(most);
     lines.extend((more > 0).then(|| format!("and {more} more")));
+    lines.extend(again_after_s.map(|seconds| format!("and again after {seconds} s")));
     lines
 }

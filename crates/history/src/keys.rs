@@ -10,8 +10,11 @@ pub const BRIEF_KEY_BYTES: usize = 2 << 10;
 const MAX_LIST_BYTES: usize = 1 << 20;
 /// UTF-8 never has this byte.
 const END: u8 = 0xff;
-/// In place of a [`KeyKind`], it begins the digits of [`KeyList::tenure`].
+/// In place of a [`KeyKind`], each begins a label. Labels go before the keys, and a release passes over those it does not know.
 const TENURE: u8 = b'n';
+const REASON: u8 = b'r';
+const AGAIN: u8 = b'a';
+const LABELS: [u8; 3] = [TENURE, REASON, AGAIN];
 
 /// The values are part of the format on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +49,8 @@ pub struct Understood {
     pub soft: bool,
     /// How many more keys there were.
     pub omitted: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub again_after_s: Option<u16>,
 }
 
 impl KeyList {
@@ -94,19 +99,59 @@ impl KeyList {
         self.packed.push(END);
     }
 
-    /// Names the holder of a reused publisher ID. It goes before the keys, where earlier releases pass it over.
-    pub fn in_tenure(mut self, tenure: u64) -> Self {
-        if tenure > 0 {
-            self.packed = [&[TENURE], tenure.to_string().as_bytes(), &[END], &self.packed].concat();
-        }
-        self
+    /// Names the holder of a reused publisher ID.
+    pub fn in_tenure(self, tenure: u64) -> Self {
+        self.with_label(TENURE, (tenure > 0).then_some(tenure))
+    }
+
+    pub fn with_reason(self, reason: Option<&str>) -> Self {
+        self.with_label(REASON, reason)
+    }
+
+    pub fn again_after(self, seconds: Option<u16>) -> Self {
+        self.with_label(AGAIN, seconds)
     }
 
     /// Each holder of a publisher's ID has a greater one than the last, and the first has 0.
     pub fn tenure(&self) -> u64 {
-        let digits =
-            self.packed.strip_prefix(&[TENURE]).and_then(|rest| rest.split(|&byte| byte == END).next());
-        digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok()).unwrap_or(0)
+        self.label(TENURE).and_then(|digits| digits.parse().ok()).unwrap_or(0)
+    }
+
+    pub fn reason(&self) -> Option<&str> {
+        self.label(REASON)
+    }
+
+    fn with_label(mut self, name: u8, value: Option<impl ToString>) -> Self {
+        if let Some(value) = value {
+            self.packed = [&[name], value.to_string().as_bytes(), &[END], &self.packed].concat();
+        }
+        self
+    }
+
+    fn with_labels_of(self, other: &Self, names: &[u8]) -> Self {
+        names.iter().fold(self, |list, &name| list.with_label(name, other.label(name)))
+    }
+
+    fn label(&self, name: u8) -> Option<&str> {
+        let mut rest = &self.packed[..];
+        loop {
+            let (&found, after) = rest.split_first().filter(|(found, _)| LABELS.contains(found))?;
+            let end = memchr::memchr(END, after)?;
+            if found == name {
+                return str::from_utf8(&after[..end]).ok();
+            }
+            rest = &after[end + 1..];
+        }
+    }
+
+    /// Whether both would keep all their text as one list.
+    pub fn has_room_for(&self, other: &Self) -> bool {
+        self.bytes() + other.bytes() <= MAX_LIST_BYTES
+    }
+
+    /// The other's labels are left out.
+    pub fn extend(&mut self, other: &Self) {
+        other.iter().for_each(|(kind, text)| self.push(kind, [text]));
     }
 
     pub fn bytes(&self) -> usize {
@@ -135,17 +180,17 @@ impl KeyList {
         let mut short = Self::with_capacity(bytes.min(self.bytes()));
         self.first(bytes).for_each(|(kind, text)| short.push(kind, [text]));
         Self { count: self.count, omitted: self.count.saturating_sub(short.count), ..short }
-            .in_tenure(self.tenure())
+            .with_labels_of(self, &LABELS)
     }
 
-    /// With no sign of the other keys, or `None` if it lists only those.
+    /// With no sign of the other keys, which a reason might name, or `None` if it lists only those.
     pub(crate) fn only(&self, is_kept: impl Fn((KeyKind, &[u8])) -> bool) -> Option<Self> {
         if self.iter().all(&is_kept) {
             return Some(self.clone());
         }
         let mut kept = Self::default();
         self.iter().filter(|&key| is_kept(key)).for_each(|(kind, text)| kept.push(kind, [text]));
-        (kept.count > 0).then(|| kept.in_tenure(self.tenure()))
+        (kept.count > 0).then(|| kept.with_labels_of(self, &[TENURE, AGAIN]))
     }
 
     fn first(&self, bytes: usize) -> impl Iterator<Item = (KeyKind, &[u8])> {
@@ -163,7 +208,8 @@ impl KeyList {
 
     /// Lists the first keys that fit in so many bytes.
     pub fn understood(&self, soft: bool, bytes: usize) -> Understood {
-        let mut understood = Understood { soft, omitted: self.count, ..Understood::default() };
+        let again_after_s = self.label(AGAIN).and_then(|digits| digits.parse().ok());
+        let mut understood = Understood { soft, omitted: self.count, again_after_s, ..Understood::default() };
         for (kind, text) in self.first(bytes) {
             understood.omitted = understood.omitted.saturating_sub(1);
             match kind {

@@ -18,7 +18,7 @@ pub struct Outcome {
     pub found: Vec<Found>,
     /// Where the next page begins, if the search has not reached the end.
     pub next: Option<Spot>,
-    /// Purges before this have expired, or came before the history began.
+    /// Purges before this may have expired or been dropped, or came before the history began.
     pub kept_since_ms: u64,
     pub doubts: Vec<Doubt>,
 }
@@ -68,8 +68,9 @@ impl Outcome {
         }
         // A restored history can hold the streams of a network that had more intakes.
         doubts.extend((answers.len() as u8..MAX_INTAKES as u8).flat_map(|stream| audit.doubts(stream, None)));
-        let gaps = covered.span_of(all().flat_map(|findings| &findings.gaps).map(|gap| gap.times_ms));
-        doubts.extend(gaps.map(|Range { first, last }| Doubt::Dropped { first, last }));
+        let gaps = all().flat_map(|findings| &findings.gaps).map(|gap| gap.times_ms);
+        kept_since_ms = gaps.clone().map(|gap| gap.last + 1).fold(kept_since_ms, u64::max);
+        doubts.extend(covered.span_of(gaps).map(|Range { first, last }| Doubt::Dropped { first, last }));
         let abridged = covered.span_of(all().filter_map(|findings| findings.abridged_ms));
         doubts.extend(abridged.map(|Range { first, last }| Doubt::Abridged { first, last }));
         Self { found, next, kept_since_ms, doubts }

@@ -141,7 +141,7 @@ async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
     assert_eq!(search(&[&owner], &query(Some("p1"))).await.doubts, []);
     let flood = search(&[&owner], &query(Some("flood"))).await;
     assert!((10..100).contains(&flood.found.len()) && flood.found[0].record.spot.id() == id(900));
-    assert!(matches!(flood.doubts[..], [Doubt::Dropped { .. }]));
+    assert!(matches!(flood.doubts[..], [Doubt::Dropped { last, .. }] if flood.kept_since_ms > last));
 
     // The others' copy does not wait behind the flood's.
     let next = start(options(folders[1].path(), 1));
