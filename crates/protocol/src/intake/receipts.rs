@@ -57,7 +57,8 @@ impl Intake {
     }
 
     pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>, rerouted_at: u64) -> Receipt {
-        let is_done = id.is_within(&self.done_for_readers(now, terms, rerouted_at));
+        let done = self.done_for_readers(now, terms, rerouted_at);
+        let is_done = id.is_within(&done);
         // Servers whose leases have run out are barred, even while an unguarded one keeps the receipt open.
         let are_leases_done = is_done
             || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
@@ -65,8 +66,8 @@ impl Intake {
         let is_connected = id.is_within(&applied.positions) && applied.table >= self.receipts.version_for(id);
         let mut receipt = self.fleet.receipt(now, id, are_leases_done, &self.receipts);
         (receipt.done, receipt.connected) = (is_done, is_done || is_connected);
-        let synced = self.replication.quorum().synced();
-        receipt.is_repeated = is_done && !self.is_held(now) && self.replication.repeats.is_done(id, synced);
+        let repeat = self.replication.repeats.bound(id, self.replication.quorum().synced());
+        receipt.is_repeated = is_done && repeat.is_some_and(|bound| done.covers(bound));
         let misrouting = self.misrouting(rerouted_at);
         receipt.lagging.retain(|city| !misrouting.contains(city));
         receipt.lagging.extend(misrouting);

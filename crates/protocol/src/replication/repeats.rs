@@ -19,10 +19,14 @@ use crate::frame::{Frame, PurgeId};
 use crate::host::{IntakeHost, Refusal};
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::span::{Span, SpanSet};
-use crate::timing::{INTAKE_UNHEARD_AFTER, REPEAT_MEMO_INTERVAL, REPEAT_REVIEW_INTERVAL, REPEAT_TURN};
+use crate::timing::{
+    INTAKE_UNHEARD_AFTER, REPEAT_MEMO_INTERVAL, REPEAT_REVIEW_INTERVAL, REPEAT_STEP, REPEAT_TURN,
+};
 
 /// 100,000 a second, so that what fell due in an outage does not crowd out fresh purges.
 const PURGES_PER_TICK: usize = 2000;
+/// At one for each step, they outlast the longest time for which a publisher may serve stale.
+const MAX_PAST: usize = 12_000;
 
 #[derive(Default)]
 pub(crate) struct Repeats {
@@ -42,6 +46,10 @@ pub(crate) struct Repeats {
     sent: Vec<(Position, Vec<MemoId>)>,
     /// Where each request's repeat was saved.
     repeated: BTreeMap<MemoId, MemoId>,
+    /// Every repeat that has been forgotten lies within this.
+    forgotten: Positions,
+    /// `finished` and `forgotten` as they were at some times, so that later repeats do not hold up an old one's receipt.
+    past: VecDeque<(Time, Positions, Positions)>,
     unsealed: Memos,
     /// Each with the frame and index of its first memo among the unsealed, and the frame of its last.
     tickets: Vec<(u64, (u64, u8), u64)>,
@@ -57,6 +65,7 @@ impl Repeats {
         if repeats.finished.is_empty() {
             repeats.finished = stored.held.iter().map(SpanSet::prefix).collect();
         }
+        repeats.forgotten = repeats.finished.clone();
         for (stream, held) in (0..).zip(&stored.held) {
             let unfinished = Span { after: repeats.finished[usize::from(stream)], through: held.highest() };
             let spans = held.spans().filter_map(|span| span.intersection(unfinished));
@@ -191,7 +200,16 @@ impl Repeats {
         let read = if self.has_read_log() { synced } else { &self.finished };
         self.repeated.retain(|request, repeat| {
             self.countdown.forget(request);
-            !(repeat.is_within(done) && (self.waiting.remove(request).is_some() || request.is_within(read)))
+            let is_over =
+                repeat.is_within(done) && (self.waiting.remove(request).is_some() || request.is_within(read));
+            if is_over && !repeat.is_within(&self.forgotten) {
+                if self.past.back().is_none_or(|&(at, ..)| now - at >= REPEAT_STEP) {
+                    self.past.push_back((now, self.finished.clone(), self.forgotten.clone()));
+                    self.past.drain(..self.past.len().saturating_sub(MAX_PAST));
+                }
+                self.forgotten[usize::from(repeat.stream)] = repeat.position;
+            }
+            !is_over
         });
         if !self.later.back().unwrap_or(&self.finished).covers(read) {
             self.later.push_back(read.clone());
@@ -204,10 +222,14 @@ impl Repeats {
         }
     }
 
-    /// Whether the repeat that this ID asked for is done.
-    pub fn is_done(&self, id: PurgeId, synced: &Positions) -> bool {
-        id.has_repeat()
+    /// Once the repeat that this ID asked for is done by leases, positions within which it lies.
+    pub fn bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
+        let is_forgotten = id.has_repeat()
             && id.is_within(if self.has_read_log() { synced } else { &self.finished })
-            && self.waiting.range(MemoId::all_of(id)).next().is_none()
+            && self.waiting.range(MemoId::all_of(id)).next().is_none();
+        is_forgotten.then(|| {
+            let first = self.past.partition_point(|(_, finished, _)| !id.is_within(finished));
+            self.past.get(first).map_or(&self.forgotten, |(.., forgotten)| forgotten)
+        })
     }
 }
