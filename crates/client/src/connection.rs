@@ -1,27 +1,36 @@
-//! The options by which a publisher reaches the intakes.
+//! The options by which a command reaches the intakes.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use larkspur_service::{files, tls};
+use reqwest::blocking::ClientBuilder;
 use url::Url;
 
+use crate::publishers::Intakes;
 use crate::sender::Sender;
 
+const INTAKES_VARIABLE: &str = "LARKSPUR_INTAKES";
 const TOKEN_VARIABLE: &str = "LARKSPUR_TOKEN";
 
 #[derive(clap::Args)]
-pub struct Connection {
+pub struct Access {
     /// An intake's base URL. Give several, nearest first, to fail over
-    #[arg(long = "intake", value_name = "URL", env = "LARKSPUR_INTAKES", hide_env_values = true, value_delimiter = ',', value_parser = intake_url)]
-    pub intakes: Vec<Url>,
-    /// A file that holds the publisher's token
-    #[arg(long, value_name = "FILE", env = "LARKSPUR_TOKEN_FILE")]
+    #[arg(long = "intake", value_name = "URL", global = true, env = INTAKES_VARIABLE, hide_env_values = true, value_delimiter = ',', value_parser = intake_url)]
+    intakes: Vec<Url>,
+    /// A file that holds the token. Without it, that is read from LARKSPUR_TOKEN
+    #[arg(long, global = true, value_name = "FILE", env = "LARKSPUR_TOKEN_FILE")]
     token_file: Option<PathBuf>,
     /// Also trust the certificate authorities in this PEM file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, global = true, value_name = "FILE")]
     ca: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Connection {
+    #[command(flatten)]
+    access: Access,
     /// How long to keep trying each request, and how long to wait
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
@@ -29,10 +38,36 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(&self) -> Result<Sender> {
-        ensure!(!self.intakes.is_empty(), "there is no intake: give --intake, or set LARKSPUR_INTAKES");
-        let client = reqwest::blocking::Client::builder()
-            .tls_backend_preconfigured(tls::client_config(self.ca.as_deref())?);
-        Sender::new(client, self.intakes.clone(), &self.token()?, Duration::from_secs(self.timeout.into()))
+        self.access.sender(self.timeout)
+    }
+}
+
+impl Access {
+    pub fn is_given(&self) -> bool {
+        !self.intakes.is_empty()
+    }
+
+    pub fn is_on_command_line(&self) -> bool {
+        let set = std::env::var(INTAKES_VARIABLE).unwrap_or_default();
+        self.is_given() && !set.split(',').flat_map(intake_url).eq(self.intakes.iter().cloned())
+    }
+
+    pub fn sender(&self, timeout_s: u32) -> Result<Sender> {
+        Sender::new(
+            self.client()?,
+            self.intakes.clone(),
+            &self.token()?,
+            Duration::from_secs(timeout_s.into()),
+        )
+    }
+
+    pub fn intakes(&self) -> Result<Intakes> {
+        Intakes::at(self.client()?, self.intakes.iter().map(Url::to_string), &self.token()?)
+    }
+
+    fn client(&self) -> Result<ClientBuilder> {
+        ensure!(self.is_given(), "there is no intake: give --intake, or set {INTAKES_VARIABLE}");
+        Ok(ClientBuilder::new().tls_backend_preconfigured(tls::client_config(self.ca.as_deref())?))
     }
 
     /// There is no option for the token itself, since other users can read a command line.

@@ -1,4 +1,4 @@
-//! The clients of an intake: a publisher's, with a token, and an operator's, through the admin port.
+//! The clients of an intake: one for purges, and one for the operators' API.
 
 mod connection;
 pub mod publishers;
@@ -6,5 +6,5 @@ pub mod purge;
 mod sender;
 pub mod text;
 
-pub use connection::Connection;
+pub use connection::{Access, Connection};
 pub use sender::Sender;

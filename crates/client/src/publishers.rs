@@ -1,249 +1,218 @@
-//! The commands' side of the admin port: find an intake that can save a change, and follow the change.
+//! The commands' side of the operators' API: find an intake that can answer, and ask it.
 
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
+pub use http::Method;
 use http::StatusCode;
-use http::header::AUTHORIZATION;
-pub use larkspur_intake::publishers::messages::{Action, FileState, Saved};
+use larkspur_intake::Settings;
 use larkspur_intake::publishers::messages::{
-    CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest, READ_PATH, Standing,
+    Changed, FileQuery, IN_DOUBT, LOCAL_TOKEN_FILE, ListPage, ListQuery, MAX_LISTED, Operations,
 };
-use larkspur_protocol::IntakeStatus;
-use larkspur_publishers::PublishersFile;
-use larkspur_runtime::Report;
-use larkspur_service::{Secrets, Status, random_u64, sign};
-use reqwest::blocking::Client;
+use larkspur_publishers::{Operation, PublishersFile};
+use larkspur_service::{files, random_u64};
+use reqwest::blocking::{Client, ClientBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::text::printable;
 
-const RELEASE: &str = env!("CARGO_PKG_VERSION");
-const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_PATIENCE: Duration = Duration::from_secs(3);
 /// Enough to take over a very large file first.
 const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
 /// How long it goes on trying intakes that run but have no majority.
 const RETRY_TIME: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
-#[derive(Clone)]
-pub struct Endpoint {
-    /// Such as `http://127.0.0.1:7401`.
-    pub admin: String,
-    pub secrets: Secrets,
+enum Bearer {
+    Given(String),
+    /// An intake writes a new one at each start, so it is read for each try.
+    Local(PathBuf),
 }
 
 pub struct Intakes {
-    endpoints: Vec<Endpoint>,
+    /// Each with its base URL.
+    endpoints: Vec<(String, Bearer)>,
     http: Client,
 }
 
-/// How far a version has spread.
-pub struct Outcome {
-    pub is_everywhere: bool,
-    /// The last that any intake reported.
-    pub status: Option<IntakeStatus>,
-}
-
-enum Probe {
-    Answered(Challenge),
-    /// Nothing listens, or a release that has no table.
-    Absent,
-    Silent,
-}
+/// Intakes run, but none could do what was asked. A later try may succeed.
+#[derive(Debug, thiserror::Error)]
+#[error("no intake that can reach a majority has answered: see `larkspur status`{0}")]
+pub struct Unanswered(String);
 
 impl Intakes {
-    pub fn new(endpoints: Vec<Endpoint>) -> Result<Self> {
-        // Admin ports have no TLS, and a minimal machine has no authorities to load.
-        Ok(Self { endpoints, http: Client::builder().tls_certs_only([]).no_proxy().build()? })
+    pub fn at(client: ClientBuilder, urls: impl IntoIterator<Item = String>, token: &str) -> Result<Self> {
+        let endpoint = |url: String| (url.trim_end_matches('/').to_owned(), Bearer::Given(token.into()));
+        let http = client.redirect(reqwest::redirect::Policy::none()).build()?;
+        Ok(Self { endpoints: urls.into_iter().map(endpoint).collect(), http })
     }
 
-    /// The latest table with its version, or `None` if no network is running.
+    /// Those with these settings that have run on this machine.
+    pub fn local(settings: impl IntoIterator<Item = Settings>) -> Result<Self> {
+        let endpoint = |Settings { listen, tls, data, .. }| {
+            // The unspecified address, which a config may give, leads to this machine too.
+            let url = format!("http{}://{listen}", if tls.is_some() { "s" } else { "" });
+            let token = data.join(LOCAL_TOKEN_FILE);
+            token.try_exists().unwrap_or(true).then_some((url, Bearer::Local(token)))
+        };
+        let endpoints = settings.into_iter().filter_map(endpoint).collect();
+        Ok(Self { endpoints, ..Self::at(Self::local_client(), [], "")? })
+    }
+
+    /// It checks no certificate. A local token is good only for the process that holds the port, so any other that
+    /// answers there learns nothing. A minimal machine has no authorities to load, either.
+    pub fn local_client() -> ClientBuilder {
+        Client::builder().tls_certs_only([]).tls_danger_accept_invalid_certs(true).no_proxy()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.endpoints.is_empty()
+    }
+
+    /// The latest table with its version. Here and below, `None` means that no intake runs on this machine.
     pub fn read(&self) -> Result<Option<(u64, PublishersFile)>> {
         self.pull(false)
     }
 
-    /// Likewise. `is_watched` says that it will be written over the file that these intakes watch.
-    pub fn pull(&self, is_watched: bool) -> Result<Option<(u64, PublishersFile)>> {
-        let Some(text) = self.send(READ_PATH, serde_json::to_vec(&is_watched)?)? else { return Ok(None) };
+    /// Likewise. `watched` says that it will be written over the file that these intakes watch.
+    pub fn pull(&self, watched: bool) -> Result<Option<(u64, PublishersFile)>> {
+        let Some(text) = self.text(&FileQuery { watched, ..FileQuery::default() })? else { return Ok(None) };
         let file = PublishersFile::parse(&text)?;
         Ok(Some((file.revision.context("the reply is cut short")?.version, file)))
     }
 
-    /// Saves a change on a majority. `None` means that no network is running, and nothing was sent.
-    pub fn change(&self, action: Action, file: Option<FileState>) -> Result<Option<Saved>> {
-        let body = serde_json::to_vec(&ChangeRequest { request: random_u64(), action, file })?;
-        Ok(self.send(CHANGE_PATH, body)?.map(|reply| serde_json::from_slice(&reply)).transpose()?)
+    pub fn text(&self, query: &FileQuery) -> Result<Option<Vec<u8>>> {
+        self.send(Method::GET, &format!("/v1/table?{}", serde_urlencoded::to_string(query)?), Vec::new(), 0)
     }
 
-    /// Puts a question to the first intake that answers, with or without a majority.
-    pub fn ask<T: DeserializeOwned>(&self, path: &str, question: &impl Serialize) -> Result<Option<T>> {
-        let body = serde_json::to_vec(question)?;
-        for (index, probe) in self.probe_all() {
-            if let Probe::Answered(Challenge { challenge, .. }) = probe
-                && let Some(reply) = self.post(&self.endpoints[index], path, &challenge, &body)?
-            {
-                return Ok(Some(serde_json::from_slice(&reply)?));
+    /// Saves a change on a majority, and then waits so long for it to be in force.
+    pub fn change(&self, operations: Vec<Operation>, wait_s: u32) -> Result<Option<Changed>> {
+        self.ask(Method::POST, "/v1/changes?", serde_json::to_vec(&Operations { operations })?, wait_s)
+    }
+
+    /// Likewise for a file. `force` is the version that it replaces whatever it was made from.
+    pub fn push(&self, file: &PublishersFile, force: Option<u64>, wait_s: u32) -> Result<Option<Changed>> {
+        let force = force.map(|version| format!("force={version}&")).unwrap_or_default();
+        self.ask(Method::PUT, &format!("/v1/table?{force}"), file.to_text().into(), wait_s)
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<Option<T>> {
+        parsed(self.send(
+            Method::GET,
+            &format!("{path}?{}", serde_urlencoded::to_string(query)?),
+            Vec::new(),
+            0,
+        )?)
+    }
+
+    /// Reads pages until it has so many items, or all.
+    pub fn list<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        publisher: Option<String>,
+        most: usize,
+    ) -> Result<Option<Vec<T>>> {
+        let (mut items, mut query) = (Vec::new(), ListQuery { publisher, ..ListQuery::default() });
+        loop {
+            query.limit = Some(MAX_LISTED.min(most - items.len()));
+            let Some(page) = self.get::<ListPage<T>>(path, &query)? else { return Ok(None) };
+            items.extend(page.items);
+            query.cursor = page.next;
+            if query.cursor.is_none() || items.len() >= most {
+                return Ok(Some(items));
             }
         }
-        Ok(None)
     }
 
-    /// Waits until no node can serve a copy or take a token without `version`.
-    pub fn await_version(&self, version: u64, patience: Duration) -> Outcome {
-        self.await_status(patience, |status| status.table_done >= version)
+    /// `target` ends where another parameter can follow.
+    pub fn ask<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        target: &str,
+        body: Vec<u8>,
+        wait_s: u32,
+    ) -> Result<Option<T>> {
+        parsed(self.send(method, &format!("{target}timeout_s={wait_s}"), body, wait_s)?)
     }
 
-    /// Also waits for each edge that is out of touch, and would go on asking a former origin.
-    pub fn await_saved(&self, saved: &Saved, patience: Duration) -> Outcome {
-        let is_everywhere = |status: &IntakeStatus| {
-            status.table_done >= saved.version && status.routes_done >= saved.rerouted_at
-        };
-        self.await_status(patience, is_everywhere)
-    }
-
-    fn await_status(&self, patience: Duration, is_everywhere: impl Fn(&IntakeStatus) -> bool) -> Outcome {
-        let deadline = Instant::now() + patience;
-        let (sender, reports) = mpsc::channel();
-        self.for_each_endpoint(move |http, _, admin| {
-            while sender.send(intake_status(&http, &admin)).is_ok() {
-                thread::sleep(STATUS_INTERVAL);
-            }
-        });
-        let mut status = None;
-        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            status = reports.recv_timeout(left).ok().flatten().or(status);
-            if status.as_ref().is_some_and(&is_everywhere) {
-                return Outcome { is_everywhere: true, status };
-            }
-        }
-        Outcome { is_everywhere: false, status }
-    }
-
-    /// Each in a thread that nobody joins, so that a frozen intake holds up nothing.
-    fn for_each_endpoint(&self, work: impl Fn(Client, usize, String) + Clone + Send + 'static) {
-        for (index, endpoint) in self.endpoints.iter().enumerate() {
-            let (work, http, admin) = (work.clone(), self.http.clone(), endpoint.admin.clone());
-            thread::spawn(move || work(http, index, admin));
-        }
-    }
-
-    fn probe_all(&self) -> mpsc::Receiver<(usize, Probe)> {
+    /// Whether each answers at all, in the order of their answers. Nobody joins the threads, so that a frozen intake
+    /// holds up nothing.
+    fn probe_all(&self) -> mpsc::Receiver<(usize, reqwest::Result<()>)> {
         let (sender, probes) = mpsc::channel();
-        self.for_each_endpoint(move |http, index, admin| _ = sender.send((index, probe(&http, &admin))));
+        for (index, (url, _)) in self.endpoints.iter().enumerate() {
+            let (sender, probe) =
+                (sender.clone(), self.http.get(format!("{url}/readyz")).timeout(PROBE_PATIENCE));
+            thread::spawn(move || _ = sender.send((index, probe.send().map(drop))));
+        }
         probes
     }
 
-    fn send(&self, path: &str, body: Vec<u8>) -> Result<Option<Vec<u8>>> {
-        let (began, mut was_sent) = (Instant::now(), false);
+    fn send(&self, method: Method, target: &str, body: Vec<u8>, wait_s: u32) -> Result<Option<Vec<u8>>> {
+        // A second more for each MiB.
+        let patience = REQUEST_PATIENCE + Duration::from_secs(u64::from(wait_s) + (body.len() >> 20) as u64);
+        let (key, mut first_failure, mut is_in_doubt) = (random_u64(), None, false);
         loop {
-            let mut is_running = was_sent;
+            let mut causes = String::new();
             for (index, probe) in self.probe_all() {
-                match probe {
-                    Probe::Answered(Challenge { challenge, standing: Standing::Ready }) => {
-                        (was_sent, is_running) = (true, true);
-                        if let Some(reply) = self.post(&self.endpoints[index], path, &challenge, &body)? {
-                            return Ok(Some(reply));
+                let (url, bearer) = &self.endpoints[index];
+                let token = match (probe, bearer) {
+                    (Err(error), Bearer::Local(_)) if error.is_connect() && !error.is_timeout() => continue,
+                    (Err(error), _) => {
+                        causes += &format!("\n  {url}: {}", root_cause(error));
+                        continue;
+                    }
+                    (_, Bearer::Given(token)) => token.clone(),
+                    (_, Bearer::Local(path)) => {
+                        files::read_text(path).context("run this as root or as the intake's user")?
+                    }
+                };
+                let request = self.http.request(method.clone(), format!("{url}{target}")).timeout(patience);
+                let reply =
+                    request.bearer_auth(token).header("idempotency-key", key).body(body.clone()).send();
+                let (cause, may_be_made) = match reply.and_then(|reply| Ok((reply.status(), reply.bytes()?)))
+                {
+                    Ok((StatusCode::OK, bytes)) => return Ok(Some(bytes.into())),
+                    Ok((status, bytes)) => {
+                        let said: Value = serde_json::from_slice(&bytes).unwrap_or_default();
+                        match said["error"].as_str().map(printable) {
+                            // It is saved, and the reply says what it waits for.
+                            Some(_) if status == StatusCode::GATEWAY_TIMEOUT => {
+                                return Ok(Some(bytes.into()));
+                            }
+                            Some(error) if status.is_client_error() => bail!(error),
+                            Some(error) => (error, said["code"] == IN_DOUBT),
+                            None => (format!("{status}, and the reply is not an intake's"), true),
                         }
                     }
-                    Probe::Answered(_) | Probe::Silent => is_running = true,
-                    Probe::Absent => {}
-                }
+                    Err(error) => (root_cause(error), true),
+                };
+                causes += &format!("\n  {url}: {cause}");
+                is_in_doubt |= may_be_made && method != Method::GET;
             }
-            if !is_running {
+            if causes.is_empty() && !is_in_doubt {
                 return Ok(None);
             }
-            if began.elapsed() > RETRY_TIME {
-                let doubt =
-                    if was_sent && path == CHANGE_PATH { ". The change may still take effect" } else { "" };
-                bail!("no intake here can reach a majority of intakes: see `larkspur status`{doubt}");
+            if first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIME {
+                bail!(Unanswered(if is_in_doubt {
+                    format!(". The change may still take effect{causes}")
+                } else {
+                    causes
+                }));
             }
             thread::sleep(RETRY_INTERVAL);
         }
     }
-
-    /// `None` if another try may succeed.
-    fn post(&self, endpoint: &Endpoint, path: &str, challenge: &str, body: &[u8]) -> Result<Option<Vec<u8>>> {
-        let request = (self.http.post(format!("{}{path}", endpoint.admin)))
-            .header(AUTHORIZATION, sign(&endpoint.secrets, challenge, path, body))
-            .timeout(REQUEST_PATIENCE);
-        let reply =
-            request.body(body.to_owned()).send().and_then(|reply| Ok((reply.status(), reply.bytes()?)));
-        match reply {
-            Ok((StatusCode::OK, bytes)) => Ok(Some(bytes.into())),
-            Ok((StatusCode::SERVICE_UNAVAILABLE, _)) | Err(_) => Ok(None),
-            Ok((StatusCode::CONFLICT, reason)) => Err(anyhow!("{}", String::from_utf8_lossy(&reason))),
-            Ok((status, reason)) => {
-                let mismatch =
-                    (status == StatusCode::UNAUTHORIZED).then(|| other_release(&self.http, &endpoint.admin));
-                let reason = mismatch.flatten().unwrap_or_else(|| String::from_utf8_lossy(&reason).into());
-                Err(anyhow!("{}: {reason}", endpoint.admin))
-            }
-        }
-    }
 }
 
-fn probe(http: &Client, admin: &str) -> Probe {
-    match http.get(format!("{admin}{CHALLENGE_PATH}")).timeout(PROBE_PATIENCE).send() {
-        Ok(reply) if reply.status() == StatusCode::NOT_FOUND => Probe::Absent,
-        Ok(reply) => reply.json().map_or(Probe::Silent, Probe::Answered),
-        Err(error) if error.is_connect() && !error.is_timeout() => Probe::Absent,
-        Err(_) => Probe::Silent,
-    }
+fn parsed<T: DeserializeOwned>(reply: Option<Vec<u8>>) -> Result<Option<T>> {
+    reply.map(|reply| serde_json::from_slice(&reply)).transpose().context("the reply is not an intake's")
 }
 
-/// Releases may sign in different ways, and an intake cannot tell that from a wrong key.
-fn other_release(http: &Client, admin: &str) -> Option<String> {
-    let status: serde_json::Value =
-        http.get(format!("{admin}/status")).timeout(PROBE_PATIENCE).send().ok()?.json().ok()?;
-    let theirs = printable(status["version"].as_str().filter(|&theirs| theirs != RELEASE)?);
-    Some(format!(
-        "the intake refused the signature. It is of release {theirs}, and this command of {RELEASE}: use a command \
-         of its release, or upgrade it. If that does not help, check the secrets"
-    ))
-}
-
-fn intake_status(http: &Client, admin: &str) -> Option<IntakeStatus> {
-    let status: Status =
-        http.get(format!("{admin}/status")).timeout(PROBE_PATIENCE).send().ok()?.json().ok()?;
-    if let Report::Intake(intake) = status.report { Some(intake) } else { None }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::{BufRead, BufReader, Write};
-    use std::net::TcpListener;
-
-    use super::*;
-
-    /// What a command says of an intake of this release that refuses its signature.
-    fn refusal(release: &'static str) -> String {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let admin = format!("http://{}", listener.local_addr().unwrap());
-        thread::spawn(move || {
-            let status = format!(r#"{{"version": "{release}"}}"#);
-            for mut stream in listener.incoming().flatten() {
-                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
-                let head: String = lines.take_while(|line| !line.is_empty()).collect();
-                let (code, body) = match head.split(' ').nth(1) {
-                    Some(CHALLENGE_PATH) => (200, r#"{"challenge": "1", "standing": "ready"}"#),
-                    Some("/status") => (200, &*status),
-                    _ => (401, "wrong secrets"),
-                };
-                _ = write!(stream, "HTTP/1.1 {code} X\r\nConnection: close\r\n\r\n{body}");
-            }
-        });
-        let intakes = Intakes::new(vec![Endpoint { admin, secrets: Secrets::generate() }]).unwrap();
-        intakes.read().err().unwrap().to_string()
-    }
-
-    #[test]
-    fn a_refused_signature_is_put_down_to_the_release_if_that_differs() {
-        assert!(refusal("0.3.0").contains("of release 0.3.0"));
-        assert!(refusal(RELEASE).ends_with("wrong secrets"));
-    }
+fn root_cause(error: reqwest::Error) -> String {
+    anyhow::Error::from(error).root_cause().to_string()
 }

@@ -17,18 +17,19 @@ pub struct Body {
     unread: Option<Incoming>,
     finished: bool,
     timeout: Duration,
+    most_bytes: usize,
 }
 
 impl Body {
     pub fn new(incoming: Incoming, timeout: Duration) -> Self {
         let finished = incoming.is_end_stream();
-        Self { unread: (!finished).then_some(incoming), finished, timeout }
+        Self { unread: (!finished).then_some(incoming), finished, timeout, most_bytes: MAX_BODY_BYTES }
     }
 
     /// `None` if the body does not state its length.
     pub fn length(&self) -> Result<Option<usize>, Failure> {
         match self.unread.as_ref().map_or(Some(0), |incoming| incoming.size_hint().exact()) {
-            Some(bytes) if bytes > MAX_BODY_BYTES as u64 => Err(Failure::BodyTooLarge),
+            Some(bytes) if bytes > self.most_bytes as u64 => Err(Failure::BodyTooLarge(self.most_bytes)),
             length => Ok(length.map(|bytes| bytes as usize)),
         }
     }
@@ -47,10 +48,16 @@ impl Body {
             }
             Ok(())
         };
-        let gathered = timeout(self.timeout, gather(incoming, declared, make_room)).await;
+        let gathered = timeout(self.timeout, gather(incoming, self.most_bytes, declared, make_room)).await;
         let bytes = gathered.map_err(|_| Failure::SlowBody(self.timeout))??;
         self.finished = true;
         Ok((bytes, memory))
+    }
+
+    /// For an upload with limits of its own.
+    pub async fn read_large(&mut self, most_bytes: usize, patience: Duration) -> Result<Bytes, Failure> {
+        (self.most_bytes, self.timeout) = (most_bytes, patience);
+        Ok(self.read(|_| Ok(())).await?.0)
     }
 
     /// Discards a body that nobody read. Returns whether the connection can take another request, as after a small one.
@@ -67,14 +74,15 @@ impl Body {
 /// Copies as it goes: keeping each piece would let tiny chunks pin far more memory than they count for.
 async fn gather(
     incoming: Incoming,
+    most_bytes: usize,
     declared: Option<usize>,
     mut make_room: impl FnMut(usize) -> Result<(), Failure>,
 ) -> Result<Bytes, Failure> {
-    let mut limited = Limited::new(incoming, MAX_BODY_BYTES);
+    let mut limited = Limited::new(incoming, most_bytes);
     let mut whole = Vec::new();
     while let Some(frame) = limited.frame().await {
         let frame = frame.map_err(|error| match error.is::<LengthLimitError>() {
-            true => Failure::BodyTooLarge,
+            true => Failure::BodyTooLarge(most_bytes),
             false => Failure::BadRequest("the body is cut short or wrongly chunked".into()),
         })?;
         let Ok(piece) = frame.into_data() else { continue };

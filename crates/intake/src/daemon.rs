@@ -21,19 +21,19 @@ use serde_json::json;
 use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
+use crate::desk::Desk;
 use crate::disk::DiskFailure;
 use crate::health::record::Health;
 use crate::health::watch::watch;
+use crate::history::History;
 use crate::history::messages::ROWS_TO_REFILL;
-use crate::history::{self, History};
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
 use crate::metrics::Metrics;
 use crate::origin_file::OriginFile;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
-use crate::publishers::admin::Port;
-use crate::publishers::{Confirmation, Editor, Watcher};
+use crate::publishers::{Confirmation, Editor};
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
@@ -134,6 +134,13 @@ impl Daemon {
             .inspect_err(|error| tracing::warn!(%error, "cannot record votes in /dev/shm, so a restart will count as a reboot"))
             .map_or((None, None), |(file, last)| (Some(file), last));
         let confirmation = Arc::new(Confirmation::new(node.clock.clone()));
+        let editor = Editor::start(
+            node.publishers.clone(),
+            Arc::clone(&confirmation),
+            node.clock.clone(),
+            protocol.clone(),
+        );
+        let desk = Desk::open(config, intake_config.index, editor, settings.data.join(TABLE_FOLDER));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let peers =
             Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
@@ -151,6 +158,7 @@ impl Daemon {
             delivering.push(worker.spawn(deliver));
             services.push(Arc::new(Service {
                 history: Arc::clone(&history),
+                desk: Arc::clone(&desk),
                 outcomes,
                 disk_failure: Arc::clone(&failure),
                 limits: limits.clone(),
@@ -201,8 +209,7 @@ impl Daemon {
         let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
-        let admin = take_changes(config, intake_config, &node, service);
-        let routes = admin.routes.merge(roster::routes(config, protocol.clone(), Arc::clone(&node.verifier)));
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(Arc::clone(&desk.watcher).run()));
         tokio::spawn(
             shutdown
                 .clone()
@@ -210,7 +217,7 @@ impl Daemon {
         );
         let stop = index::stop_when_shown(protocol.clone(), shutdown.clone());
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(stop));
-        let admin = Admin { details, routes, ..admin };
+        let admin = Admin { details, file_error: Box::new(move || desk.watcher.error()) };
         let succession = SuccessionFile(settings.data.join(HISTORY_FOLDER).join(SUCCESSION_FILE));
         node.run_with(
             protocol.clone(),
@@ -270,31 +277,6 @@ impl Daemon {
         tracing::info!("stopped");
         Ok(shown_index.map_or(Ending::Stopped, Ending::IndexShown))
     }
-}
-
-/// Starts to follow the publishers file, and gives the admin port the commands' paths.
-fn take_changes(
-    config: &Config<Settings>,
-    intake_config: IntakeConfig,
-    node: &Node,
-    service: &Service,
-) -> Admin {
-    let editor = Arc::new(Editor {
-        publishers: node.publishers.clone(),
-        confirmation: Arc::clone(&service.confirmation),
-        clock: node.clock.clone(),
-        protocol: service.protocol.clone(),
-        turn: Default::default(),
-        offered: Default::default(),
-    });
-    let folder = config.role.data.join(TABLE_FOLDER);
-    let watcher =
-        Arc::new(Watcher::new(Arc::clone(&editor), intake_config.index, &config.publishers, folder));
-    tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(Arc::clone(&watcher).run()));
-    let port = Port { editor, watcher: Arc::clone(&watcher), verifier: Arc::clone(&node.verifier) };
-    let routes =
-        port.routes().merge(history::admin::routes(Arc::clone(&service.history), Arc::clone(&node.verifier)));
-    Admin { routes, file_error: Box::new(move || watcher.error()), ..Admin::default() }
 }
 
 fn start_recorder(settings: &Settings, stream: u8, node: &Node) -> Result<Recorder> {

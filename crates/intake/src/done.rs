@@ -44,9 +44,7 @@ impl Done {
     pub fn misrouted(&mut self, intake: &Intake) -> &Exceptions {
         let (table, done) = (self.publishers.current(), intake.routes_done());
         if self.misrouted.0 != [table.version(), done] {
-            let all = (table.last_rerouted_at() > done).then(|| table.iter().map(|it| &it.id));
-            let misrouted = all.into_iter().flatten().filter(|id| table.rerouted_at(id) > done);
-            self.misrouted = ([table.version(), done], misrouted.cloned().collect());
+            self.misrouted = ([table.version(), done], table.rerouted_after(done).cloned().collect());
         }
         &self.misrouted.1
     }

@@ -6,7 +6,6 @@ use http::StatusCode;
 use larkspur_protocol::Refusal;
 
 use crate::meaning::{MAX_READINGS, MAX_READINGS_BYTES, Unclear};
-use crate::settings::MAX_BODY_BYTES;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -30,8 +29,8 @@ pub enum Failure {
     WrongMethod { allow: &'static str },
     #[error("the body did not arrive within the limit of {} s", .0.as_secs())]
     SlowBody(Duration),
-    #[error("the body is larger than the limit of {MAX_BODY_BYTES} bytes; split the request")]
-    BodyTooLarge,
+    #[error("the body is larger than the limit of {0} bytes; split the request")]
+    BodyTooLarge(usize),
     #[error("the request names more than the limit of {limit} keys; split it")]
     TooManyKeys { limit: usize },
     #[error(
@@ -61,6 +60,9 @@ pub enum Failure {
     ShuttingDown,
     #[error("this publisher's tokens changed while the request was in progress; send it again")]
     PublisherChanged,
+    /// With its status and its code.
+    #[error("{2}")]
+    Other(StatusCode, &'static str, String),
 }
 
 impl Failure {
@@ -79,6 +81,7 @@ impl Failure {
 
     fn class(&self) -> (StatusCode, &'static str) {
         match self {
+            Self::Other(status, code, _) => (*status, code),
             Self::BadRequest(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             Self::BadKey { .. } => (StatusCode::BAD_REQUEST, "bad_key"),
             Self::NoToken { .. } | Self::WrongToken | Self::ExpiredToken => {
@@ -88,7 +91,7 @@ impl Failure {
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
             Self::SlowBody(_) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
-            Self::BodyTooLarge | Self::TooManyKeys { .. } | Self::TooManyReadings => {
+            Self::BodyTooLarge(_) | Self::TooManyKeys { .. } | Self::TooManyReadings => {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
             }
             Self::OverRate { .. } | Self::TooManyUploads | Self::TooManyQuestions => {
@@ -107,15 +110,7 @@ impl Failure {
     pub fn retry_after_s(&self) -> Option<u64> {
         match self {
             Self::OverRate { retry_after, .. } => Some(retry_after.as_secs_f64().ceil() as u64),
-            Self::TooManyUploads
-            | Self::TooManyQuestions
-            | Self::Unavailable(_)
-            | Self::LacksTable
-            | Self::AwaitingApproval
-            | Self::RecordOutOfReach
-            | Self::ShuttingDown
-            | Self::PublisherChanged => Some(1),
-            _ => None,
+            _ => matches!(self.status().as_u16(), 429 | 503).then_some(1),
         }
     }
 }

@@ -10,6 +10,7 @@ mod api;
 mod body;
 mod caller;
 mod daemon;
+mod desk;
 mod disk;
 mod done;
 mod failure;
@@ -23,6 +24,7 @@ mod machine;
 mod meaning;
 mod metrics;
 mod old_register;
+mod operator;
 mod order;
 mod origin_file;
 mod outcomes;
@@ -41,7 +43,7 @@ pub use daemon::{Daemon, Ending, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};
 pub use order::count_readings;
-pub use roster::{GIVE_UP_PATH, ROSTER_PATH, check_company};
+pub use roster::check_company;
 pub use settings::{HistorySettings, Limits, MAX_BODY_BYTES, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.

@@ -244,6 +244,11 @@ impl IntakeMachine {
     }
 
     fn free_waiters(&mut self, now: Time) {
+        let in_force = [self.intake.table_done(), self.intake.routes_done()];
+        self.table
+            .confirmation
+            .in_force
+            .send_if_modified(|shown| std::mem::replace(shown, in_force) != in_force);
         self.waiters.connected.raise(self.intake.connected());
         let has_risen = self.announced_done != *self.intake.done();
         if has_risen {

@@ -1,28 +1,18 @@
 //! Lets an operator change who the intakes are, and stops one that has been removed or is left alone.
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use axum::extract::Request;
-use axum::routing::post;
-use axum::{Json, Router};
-use http::StatusCode;
 use larkspur_history::Recorder;
 use larkspur_protocol::{IntakeState, PeerStatus, Roster, RosterChange, Standing};
 use larkspur_runtime::{Machine, Protocol, Report};
-use larkspur_service::{CancellationToken, Config, Verifier, check_city};
+use larkspur_service::{CancellationToken, Config, check_city};
 use larkspur_types::Time;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::Settings;
 use crate::machine::IntakeMachine;
 
-/// Takes a [`RosterChange`] or `null`, and gives each intake's status. The change is asked for until that shows it.
-pub const ROSTER_PATH: &str = "/intakes";
-/// Takes `null`, gives up the missing intakes, and says whether the intake now takes purges and changes.
-pub const GIVE_UP_PATH: &str = "/intakes/give-up";
 /// Long enough for the command that removed an intake to hear of that from it, and for one that has started on an old
 /// roster to hear that it has been added again.
 const NOTICE: Duration = Duration::from_secs(1);
@@ -36,40 +26,64 @@ pub fn check_company(config: &Config<Settings>) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// For the admin port.
-pub fn routes(
-    config: &Config<Settings>,
-    protocol: Protocol<IntakeMachine>,
-    verifier: Arc<Verifier>,
-) -> Router {
-    let lone_config: Option<PathBuf> = config.path.clone().filter(|_| founds_alone(config));
-    let is_trial = config.role.one_disk_trial;
-    let (word_to, word_verifier) = (protocol.clone(), Arc::clone(&verifier));
-    let give_up = async move |signed: Request| {
-        let () = word_verifier.signed_json(signed).await?;
-        let is_done =
-            word_to.call(give_up).await.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it is stopping".into()))?;
-        is_done.map(Json).map_err(|error| (StatusCode::CONFLICT, error.to_string()))
-    };
-    let change = async move |signed: Request| {
-        let change: Option<RosterChange> = verifier.signed_json(signed).await?;
-        if let (Some(RosterChange::Add { .. }), Some(path)) = (&change, lone_config.clone()) {
-            let checked = spawn_blocking(move || check_lone_config(&path))
-                .await
-                .unwrap_or_else(|error| Err(error.into()));
-            checked.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))?;
+/// What this intake's config has to say on a change of the intakes.
+#[derive(Clone)]
+pub struct RosterRules {
+    /// Its path, if it founds a network alone.
+    lone_config: Option<PathBuf>,
+    is_trial: bool,
+}
+
+impl RosterRules {
+    pub fn of(config: &Config<Settings>) -> Self {
+        Self {
+            lone_config: config.path.clone().filter(|_| founds_alone(config)),
+            is_trial: config.role.one_disk_trial,
         }
-        let call = protocol.call(move |machine, now| answer(machine, now, change, is_trial));
-        let not_ready =
-            || (StatusCode::SERVICE_UNAVAILABLE, "this intake is not accepting purges".to_owned());
-        let intakes = call.await.flatten().ok_or_else(not_ready)?;
-        intakes.map(Json).map_err(|error| (StatusCode::CONFLICT, error.to_string()))
-    };
-    Router::new().route(ROSTER_PATH, post(change)).route(GIVE_UP_PATH, post(give_up))
+    }
+
+    /// On an empty or old disk only the config can say that the network has grown. It counts from the next start, so
+    /// the file is read afresh and nothing need restart.
+    pub fn check_growth(&self) -> anyhow::Result<()> {
+        let Some(path) = &self.lone_config else { return Ok(()) };
+        anyhow::ensure!(
+            !founds_alone(&Config::load(path)?),
+            "first put `index = 0` at the top of {}, with no restart. Without it, that intake would start a \
+             network of its own if it lost its disk",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// `None` if another intake should be asked. One that is out of touch would refuse what the others can do.
+    pub fn ask_for(
+        &self,
+        machine: &mut IntakeMachine,
+        now: Time,
+        change: RosterChange,
+    ) -> Option<anyhow::Result<Vec<PeerStatus>>> {
+        let status = machine.core().status(now);
+        (status.state == IntakeState::Accepting).then(|| {
+            check(&change, status.present().all(|intake| intake.address.is_ipv4()))?;
+            anyhow::ensure!(
+                self.is_trial || !leaves_one(&change, machine.core().roster()),
+                "that would leave one intake, and a purge must be saved in two cities. Add another first, or for a \
+                 trial restart both with `one_disk_trial = true` under [intake]"
+            );
+            machine.change_roster(now, change)?;
+            Ok(status.intakes)
+        })
+    }
+}
+
+pub fn list(machine: &mut IntakeMachine, now: Time) -> Option<anyhow::Result<Vec<PeerStatus>>> {
+    // Unlike the protocol's own status, it knows whose disk hangs.
+    let Report::Intake(status) = machine.report(now) else { return None };
+    (status.state != IntakeState::Unlisted).then_some(Ok(status.intakes))
 }
 
 /// A word that could not be used at once would lie in wait for a later outage, so it is refused.
-fn give_up(machine: &mut IntakeMachine, now: Time) -> anyhow::Result<bool> {
+pub fn give_up(machine: &mut IntakeMachine, now: Time) -> anyhow::Result<bool> {
     let status = machine.core().status(now);
     let heard = (0..).zip(&status.intakes).filter(|(_, peer)| peer.is_heard()).map(|(index, _)| index);
     anyhow::ensure!(
@@ -80,30 +94,6 @@ fn give_up(machine: &mut IntakeMachine, now: Time) -> anyhow::Result<bool> {
     Ok(status.state == IntakeState::Accepting && !status.is_table_frozen)
 }
 
-/// `None` if another intake should be asked. One that is out of touch would refuse what the others can do.
-fn answer(
-    machine: &mut IntakeMachine,
-    now: Time,
-    change: Option<RosterChange>,
-    is_trial: bool,
-) -> Option<anyhow::Result<Vec<PeerStatus>>> {
-    // Unlike the protocol's own status, it knows whose disk hangs.
-    let Report::Intake(status) = machine.report(now) else { return None };
-    let Some(change) = change else {
-        return (status.state != IntakeState::Unlisted).then_some(Ok(status.intakes));
-    };
-    (status.state == IntakeState::Accepting).then(|| {
-        check(&change, status.present().all(|intake| intake.address.is_ipv4()))?;
-        anyhow::ensure!(
-            is_trial || !leaves_one(&change, machine.core().roster()),
-            "that would leave one intake, and a purge must be saved in two cities. Add another first, or for a \
-             trial restart both with `one_disk_trial = true` under [intake]"
-        );
-        machine.change_roster(now, change)?;
-        Ok(status.intakes)
-    })
-}
-
 fn leaves_one(change: &RosterChange, roster: &Roster) -> bool {
     let RosterChange::Remove { city } = change else { return false };
     let voters = roster.voters();
@@ -112,18 +102,6 @@ fn leaves_one(change: &RosterChange, roster: &Roster) -> bool {
 
 fn founds_alone(config: &Config<Settings>) -> bool {
     config.index.is_none() && config.intakes.len() == 1
-}
-
-/// On an empty or old disk only the config can say that the network has grown. It counts from the next start, so the
-/// file is read afresh and nothing need restart.
-fn check_lone_config(path: &Path) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        !founds_alone(&Config::load(path)?),
-        "first put `index = 0` at the top of {}, with no restart. Without it, that intake would start a \
-         network of its own if it lost its disk",
-        path.display()
-    );
-    Ok(())
 }
 
 fn check(change: &RosterChange, is_ipv4: bool) -> anyhow::Result<()> {

@@ -20,6 +20,7 @@ use crate::Limits;
 use crate::admission::{Admission, Verdict};
 use crate::body::Body;
 use crate::caller::{Caller, has_expired};
+use crate::desk::Desk;
 use crate::disk::DiskFailure;
 use crate::failure::Failure;
 use crate::head::Head;
@@ -87,6 +88,7 @@ pub struct Service {
     pub disk_failure: DiskFailure,
     pub waiters: Arc<Waiters>,
     pub history: Arc<History>,
+    pub desk: Arc<Desk>,
     pub metrics: Arc<Metrics>,
     pub shutdown: CancellationToken,
 }

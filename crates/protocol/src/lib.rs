@@ -77,7 +77,8 @@ pub use status::{
 pub use streams::{Dates, Holding, LinkedRun, MAX_LINKED_RUNS};
 pub use symptom::Symptom;
 pub use table::{
-    MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
+    MAX_OFFER_BYTES, MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal,
+    TableUpdate,
 };
 pub use timing::{BEAT, BULK_BURST, next_beat};
 pub use trailer::{Link, Tip};

@@ -36,6 +36,11 @@ impl Publishers {
 
     /// The version that a recent request made, if it made one.
     pub fn version_made_by(&self, request: u64) -> Option<u64> {
-        self.provenance.requests.iter().rfind(|made| made.0 == request).map(|made| made.1)
+        self.made_requests().find(|made| made.0 == request).map(|made| made.1)
+    }
+
+    /// The recent requests, each with the version that it made, newest first.
+    pub fn made_requests(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.provenance.requests.iter().rev().copied()
     }
 }

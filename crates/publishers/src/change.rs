@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::former::{FormerHost, FormerPublisher};
-use crate::{Publisher, RevokedEdges, Token, TokenHash};
+use crate::{
+    AuditAction, AuditEntry, OperatorRole, OperatorToken, Publisher, RevokedEdges, Token, TokenHash,
+};
 
 /// A publisher's id, and its whole new record. With no record, it is removed.
 pub type Update = (String, Option<Arc<Publisher>>);
@@ -17,6 +19,14 @@ pub type Update = (String, Option<Arc<Publisher>>);
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Operation {
     Add(Publisher),
+    /// Adds it, or replaces all but its tokens. Those that it names are added to the ones that it has.
+    Put(Publisher),
+    /// Refuses the request unless the publisher has one of these [ETags](Publisher::etag), or exists if one is `*`.
+    /// With none, it must not exist.
+    Expect {
+        id: String,
+        etags: Vec<String>,
+    },
     Set {
         id: String,
         fields: Fields,
@@ -28,15 +38,41 @@ pub enum Operation {
         id: String,
         token: Token,
     },
-    /// By [`TokenHash::id`].
+    /// By [`TokenHash::id`], with every token that was made from it.
     RevokeToken {
+        /// The publisher, if it matters whose the token is.
+        id: Option<String>,
+        token_id: String,
+    },
+    AddOperator(OperatorToken),
+    RevokeOperator {
         token_id: String,
     },
     RevokeEdges {
         names: Vec<String>,
     },
     /// An operator's word that the table lacks no revocation. See [`crate::Publishers::awaits_approval`].
-    Approve,
+    Approve {},
+    /// Puts on record what was done outside the table.
+    #[serde(skip)]
+    Note(AuditAction, String),
+}
+
+impl Operation {
+    /// The least that an operator needs for it.
+    pub fn role(&self) -> OperatorRole {
+        use Operation::{Add, AddToken, Expect, Put, Remove, RevokeToken, Set};
+        match self {
+            Add(_)
+            | Put(_)
+            | Expect { .. }
+            | Set { .. }
+            | Remove { .. }
+            | AddToken { .. }
+            | RevokeToken { .. } => OperatorRole::Manager,
+            _ => OperatorRole::Administrator,
+        }
+    }
 }
 
 /// The fields to replace.
@@ -47,6 +83,7 @@ pub struct Fields {
     pub origin: Option<Url>,
     /// Zero restores the intake's default.
     pub purges_per_s: Option<u32>,
+    #[serde(deserialize_with = "crate::publisher::some_networks")]
     pub purge_from: Option<Vec<IpNet>>,
     pub purge_at_edges: Option<bool>,
     pub staleness_bound_s: Option<u32>,
@@ -98,6 +135,8 @@ pub struct Change {
     /// Tokens that can never be added again.
     pub(crate) revoked: Vec<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
+    pub(crate) operators: Vec<OperatorToken>,
+    pub(crate) audit: Vec<AuditEntry>,
     /// What a file or a clock adds to the table's own record of former publishers.
     pub(crate) former_publishers: Vec<FormerPublisher>,
     pub(crate) former_hosts: Vec<FormerHost>,
@@ -118,7 +157,12 @@ impl Change {
 
     /// Whether the table already is as it was asked to be.
     pub fn is_empty(&self) -> bool {
+        self.alters_nothing() && self.audit.is_empty()
+    }
+
+    pub(crate) fn alters_nothing(&self) -> bool {
         self.updates.is_empty()
+            && self.operators.is_empty()
             && self.revoked.is_empty()
             && self.revoked_edges.is_empty()
             && self.former_publishers.is_empty()
@@ -132,6 +176,10 @@ impl Change {
 
     pub fn revoked_tokens(&self) -> &[TokenHash] {
         &self.revoked
+    }
+
+    pub fn operators(&self) -> &[OperatorToken] {
+        &self.operators
     }
 
     pub fn revoked_edges(&self) -> &RevokedEdges {

@@ -2,7 +2,7 @@
 //!
 //! Each has a public part, which is all that an edge needs, and a secret part for intakes. A part is a byte for the
 //! format, and then [items](crate::items) in Postcard up to its end. Both list the same publishers in the same order.
-//! A large public part is wrapped in Zstandard, behind a byte of its own.
+//! A large part, unless it is a snapshot's secret one, is wrapped in Zstandard, behind a byte of its own.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -11,14 +11,16 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::append;
-use crate::items::{Origins, Public, PublicField, Secret, fill_in, public_of, secret_of};
+use crate::items::{
+    Origins, Public, PublicField, Secret, fill_in, operator_of, public_of, secret_of, token_from,
+};
 use crate::snapshot::Snapshot;
-use crate::{Change, Publisher, Publishers, TokenHash, legacy};
+use crate::{Change, OperatorToken, Publisher, Publishers, TokenHash, legacy};
 
 const FORMAT: u8 = 2;
 const COMPRESSED: u8 = 0x80;
-/// A smaller part travels in a few datagrams anyway.
-const COMPRESSED_FROM_BYTES: usize = 16 << 10;
+/// A smaller part travels in one datagram anyway.
+const COMPRESSED_FROM_BYTES: usize = 400;
 const UNREADABLE: &str = "the publishers are damaged, or use something of a later release: upgrade this node";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,8 +34,7 @@ fn part(items: impl Iterator<Item = impl Serialize>) -> Vec<u8> {
     items.fold(vec![FORMAT], |part, item| append(part, &item))
 }
 
-/// Every new edge fetches the public part, and every node keeps it to pass on.
-fn compressed(part: Vec<u8>) -> Vec<u8> {
+pub(crate) fn compressed(part: Vec<u8>) -> Vec<u8> {
     if part.len() < COMPRESSED_FROM_BYTES {
         return part;
     }
@@ -41,7 +42,7 @@ fn compressed(part: Vec<u8>) -> Vec<u8> {
     [&[COMPRESSED], &frame[..]].concat()
 }
 
-fn decompressed(part: &[u8]) -> Result<Cow<'_, [u8]>> {
+pub(crate) fn decompressed(part: &[u8]) -> Result<Cow<'_, [u8]>> {
     match part {
         [COMPRESSED, frame @ ..] => Ok(zstd::decode_all(frame).context(UNREADABLE)?.into()),
         _ => Ok(part.into()),
@@ -72,9 +73,11 @@ impl Change {
             .chain(self.requests.iter().copied().map(Secret::Request))
             .chain(self.file.map(Secret::File))
             .chain(self.is_approval.then_some(Secret::Approval))
-            .chain(self.rerouted.iter().map(|id| Secret::Rerouted(id)));
+            .chain(self.rerouted.iter().map(|id| Secret::Rerouted(id)))
+            .chain(self.operators.iter().map(operator_of))
+            .chain(self.audit.iter().map(Cow::Borrowed).map(Secret::AuditEntry));
         let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
-        Encoded { public: compressed(part(updates.chain(edges))), secret: part(secrets) }
+        Encoded { public: compressed(part(updates.chain(edges))), secret: compressed(part(secrets)) }
     }
 }
 
@@ -134,6 +137,8 @@ impl Publishers {
             .chain(
                 provenance.last_file.map(|(fingerprint, version)| Secret::LastFile { fingerprint, version }),
             )
+            .chain(self.operators().map(operator_of))
+            .chain(self.audit().next().map(|_| Secret::Audit(Arc::clone(&self.audit))))
             .chain(provenance.lost_after.map(Secret::LostAfter))
             .chain(self.rerouted.iter().map(|(id, &version)| Secret::ReroutedAt(id, version)))
             .chain(self.former_graces.iter().map(|(id, graces)| Secret::FormerGraces(id, graces.into())));
@@ -145,7 +150,7 @@ impl Publishers {
 fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let public = decompressed(public)?;
     let (mut snapshot, mut origins) = (Snapshot::default(), Origins::default());
-    let Snapshot { content, dates, provenance, rerouted, former_graces } = &mut snapshot;
+    let Snapshot { content, dates, provenance, audit, rerouted, former_graces } = &mut snapshot;
     for item in items(&public)? {
         match item? {
             Public::Publisher { id, hosts, origin, fields } => {
@@ -164,7 +169,7 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
         }
     }
     let mut publishers = content.updates.iter_mut().flat_map(|(_, publisher)| publisher).map(Arc::make_mut);
-    for item in items(secret)? {
+    for item in items(&decompressed(secret)?)? {
         match item? {
             Secret::Publisher(fields) => match publishers.next() {
                 Some(publisher) => fill_in(publisher, fields),
@@ -181,8 +186,15 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             Secret::Table { id, changed_at, is_edited } => {
                 (provenance.id, provenance.changed_at, provenance.is_edited) = (id, changed_at, is_edited);
             }
-            Secret::MadeRequest { request, version } => provenance.requests.push_back((request, version)),
+            Secret::MadeRequest { request, version } => {
+                Arc::make_mut(&mut provenance.requests).push_back((request, version))
+            }
             Secret::LastFile { fingerprint, version } => provenance.last_file = Some((fingerprint, version)),
+            Secret::Audit(log) => *audit = log,
+            Secret::AuditEntry(entry) => content.audit.push(entry.into_owned()),
+            Secret::Operator(hash, role, fields) => {
+                content.operators.push(OperatorToken { token: token_from(hash, fields), role })
+            }
             Secret::LostAfter(version) => provenance.lost_after = Some(version),
             Secret::ReroutedAt(id, version) => _ = rerouted.insert(id.into(), version),
             Secret::FormerGraces(id, graces) => _ = former_graces.insert(id.into(), graces.into()),

@@ -13,12 +13,13 @@ use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher};
 use crate::items::RECENT_ORIGINS;
 use crate::revoked_edges::check_revoked_name;
-use crate::{Operation, Publisher, Publishers, Revision, TokenHash};
+use crate::{Operation, OperatorToken, Publisher, Publishers, Revision, TokenHash};
 
 /// Follows the revision on the first line. A file that lacks the last line, which repeats it, is cut short.
 const CONTINUES: &str = "...";
 /// A line with none of these is a publisher's.
-const OTHER_KEYS: [&str; 5] = ["\"revision\"", "\"revoked_", "\"removed_", "\"former_", "\"rerouted_"];
+const OTHER_KEYS: [&str; 6] =
+    ["\"operator_", "\"revision\"", "\"revoked_", "\"removed_", "\"former_", "\"rerouted_"];
 
 #[derive(Clone, Default)]
 pub struct PublishersFile {
@@ -121,6 +122,7 @@ impl PublishersFile {
             .map(|former| FormerHostLine { former_host: former.name.clone(), owners: former.owners.clone() });
         write(&mut text, revision(CONTINUES));
         write(&mut text, table.iter());
+        write(&mut text, table.operators());
         write(&mut text, table.revoked_edges.names().iter().map(|name| json!({"revoked_edge": name})));
         write(&mut text, table.revoked_tokens().iter().map(|token| json!({"revoked_token": token})));
         write(&mut text, removed);
@@ -207,6 +209,12 @@ impl Parser {
                 let RemovedLine { removed_publisher: id, reused_at_ms } = read(fields.into())?;
                 let reused_at_ms = reused_at_ms.unwrap_or(0);
                 table.note_former_publisher(FormerPublisher { id, reused_at_ms, stopped_tokens: Vec::new() });
+            }
+            _ if fields.contains_key("operator_token") => {
+                let operator: OperatorToken = read(fields.into())?;
+                operator.check()?;
+                table.require_unused(&operator.token.hash)?;
+                table.put_operator(operator)?;
             }
             _ if fields.contains_key("former_host") => {
                 let FormerHostLine { former_host: name, owners } = read(fields.into())?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 
 use crate::change::Descent;
-use crate::{Change, Publishers, PublishersFile, TokenHash};
+use crate::{Change, OperatorToken, Publishers, PublishersFile, TokenHash};
 
 const TOKENS_NAMED: usize = 10;
 
@@ -18,9 +18,18 @@ impl Publishers {
     /// word that the file is meant to replace this version, whatever it was made from.
     pub fn plan_file(&self, request: u64, file: &PublishersFile, is_forced: bool) -> Result<Change> {
         let wanted = &file.publishers;
-        let change = Change { file: Some(file.fingerprint()), ..self.plan_replacement(request, wanted)? };
-        let revived = wanted.tokens().find(|token| self.is_revoked(token)).filter(|_| !is_forced);
+        let mut change = Change { file: Some(file.fingerprint()), ..self.plan_replacement(request, wanted)? };
+        let revived = wanted
+            .tokens()
+            .chain(wanted.operators.keys())
+            .find(|token| self.is_revoked(token))
+            .filter(|_| !is_forced);
         let revision = file.revision.unwrap_or_default();
+        // A generator knows nothing of operators, and must not lock them out.
+        let operators = self.operators.keys().filter(|_| revision.version > 0);
+        change.revoked.extend(operators.filter(|hash| wanted.operator(hash).is_none()));
+        change.revoked.sort_unstable();
+        change.revoked.dedup();
         let cause = match revived {
             None if self.is_unused() && revision.version > 0 && !revision.is_of(self) => {
                 let rerouted = file.rerouted_for_restore();
@@ -45,7 +54,7 @@ impl Publishers {
         let mut updates = wanted.updates_since(self);
         for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
             if publisher.tokens.iter().any(|token| self.is_revoked(&token.hash)) {
-                Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(&token.hash));
+                Arc::make_mut(publisher).take_tokens(|token| self.is_revoked(&token.hash), None);
             }
         }
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
@@ -59,13 +68,31 @@ impl Publishers {
             let old = self.former_hosts.get(&new.name);
             old.is_none_or(|old| new.owners.iter().any(|owner| !old.owners.contains(owner)))
         });
+        let is_news = |new: &&OperatorToken| {
+            self.operator(&new.token.hash) != Some(new) && !self.is_revoked(&new.token.hash)
+        };
         Ok(Change {
             revoked_edges: wanted.revoked_edges.without(&self.revoked_edges),
             former_publishers: former_publishers.into_iter().cloned().collect(),
             former_hosts: former_hosts.into_iter().cloned().collect(),
-            revoked: self.revocations(&change, wanted, wanted.revoked_tokens()),
+            revoked: self.revocations(&change, wanted),
+            operators: wanted.operators().filter(is_news).cloned().collect(),
             ..change
         })
+    }
+
+    /// Each token that a change takes from a publisher is revoked too. Those of a publisher that it removes are only
+    /// stopped, since a line can go missing by accident.
+    fn revocations(&self, change: &Change, wanted: &Self) -> Vec<TokenHash> {
+        let mut revoked = wanted.revoked_tokens();
+        for (id, _) in change.updates.iter().filter(|(_, new)| new.is_some()) {
+            match self.by_id(id) {
+                Some(old) => revoked.extend(old.tokens.iter().map(|token| token.hash)),
+                None => revoked.extend(self.stopped_tokens(id)),
+            }
+        }
+        revoked.retain(|token| wanted.by_token_hash(token).is_none() && !self.is_revoked(token));
+        revoked
     }
 
     /// The version that this very file made, if it is the last that the table took.

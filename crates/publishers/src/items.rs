@@ -13,10 +13,14 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use crate::audit::AuditLog;
 use crate::change::Descent;
 use crate::checksum::{append, checksum_of};
 use crate::former::{FormerHost, FormerPublisher};
-use crate::{FormerGrace, Publisher, Scope, ScopeKind, ScopePrefix, Token, TokenHash, TokenTerms};
+use crate::{
+    AuditEntry, FormerGrace, OperatorRole, OperatorToken, Publisher, Scope, ScopeKind, ScopePrefix, Token,
+    TokenHash, TokenTerms,
+};
 
 /// The most that a version takes, with its tag.
 const VERSION_BYTES: usize = 11;
@@ -70,6 +74,11 @@ pub enum Secret<'a> {
     LostAfter(u64),
     ReroutedAt(&'a str, u64),
     FormerGraces(&'a str, Cow<'a, [FormerGrace]>),
+    Audit(Arc<AuditLog>),
+    // In changes.
+    AuditEntry(Cow<'a, AuditEntry>),
+    // In both.
+    Operator([u8; 32], OperatorRole, Vec<TokenField>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,6 +144,10 @@ pub fn secret_of(publisher: &Publisher) -> Secret<'_> {
         www_alias.then_some(SecretField::WwwAlias),
     ];
     Secret::Publisher(tokens.chain(others.into_iter().flatten()).collect())
+}
+
+pub fn operator_of(OperatorToken { token, role }: &OperatorToken) -> Secret<'_> {
+    Secret::Operator(token.hash.0, *role, fields_of(token))
 }
 
 /// One publisher's share of [`crate::Publishers::digest`], and the most that it takes in a snapshot, now or once removed.

@@ -152,7 +152,7 @@ pub fn snapshot(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     };
     let mut content = content(updates, rest, records, revoked)?;
     (content.descent, content.former_publishers) = (Some(descent), former_publishers(former));
-    let requests = steps.iter().map(|&(version, request, ..)| (request, version)).collect();
+    let requests = Arc::new(steps.iter().map(|&(version, request, ..)| (request, version)).collect());
     let changed_at = steps.last().map_or(0, |step| step.0);
     add_departures(&mut content, steps);
     let provenance = Provenance { id, changed_at, is_edited, lost_after, requests, ..Provenance::default() };

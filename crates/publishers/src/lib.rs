@@ -19,8 +19,11 @@
 //! ```
 
 mod approval;
+mod audit;
 mod change;
 mod checksum;
+mod deeds;
+mod draft;
 mod encoding;
 mod file;
 mod former;
@@ -30,9 +33,11 @@ mod items;
 mod legacy;
 mod limits;
 mod offer;
+mod operators;
 mod plan;
 mod provenance;
 mod publisher;
+mod request;
 mod reroutes;
 mod revision;
 mod revoked_edges;
@@ -40,16 +45,20 @@ mod scope;
 mod shards;
 mod snapshot;
 mod sources;
+mod step;
 mod table;
 mod tenures;
 mod token;
 
+pub use audit::{AuditAction, AuditEntry, AuthorKind, MAX_AUDIT_BYTES};
 pub use change::{Change, Fields, Operation, Update};
 pub use encoding::Encoded;
 pub use file::PublishersFile;
 pub use graces::FormerGrace;
 pub use limits::{MAX_HOSTS, MAX_TABLE_BYTES};
+pub use operators::{OperatorRole, OperatorToken};
 pub use publisher::{MAX_SERVE_STALE_S, Publisher};
+pub use request::{Author, ChangeRequest, Credential, Denial, Objection};
 pub use revision::Revision;
 pub use revoked_edges::{RevokedEdges, check_edge_name};
 pub use scope::{Scope, ScopeKind, ScopePrefix};

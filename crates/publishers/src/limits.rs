@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{Change, Encoded, Publishers, TokenHash};
+use crate::Objection::Limit;
+use crate::items::measure;
+use crate::{Change, Encoded, Publishers, RevokedEdges, TokenHash};
 
 /// Names and wildcards, of all publishers together.
 pub const MAX_HOSTS: usize = 3_000_000;
@@ -11,7 +13,31 @@ pub const MAX_TABLE_BYTES: usize = 256 << 20;
 /// A full table still takes a change that adds no more than this to its revocations.
 const SMALL_REVOCATION_BYTES: usize = 64 << 10;
 
+/// The hosts and bytes that a table is sure to have room for.
+pub(crate) struct Headroom(usize, usize);
+
+impl Headroom {
+    /// It counts nothing that the change frees. So near a limit each request is checked in a change of its own.
+    pub fn take(&mut self, change: &Change) -> bool {
+        let records = change.updates.iter().flat_map(|(_, record)| record);
+        let hosts: usize = records.clone().map(|record| record.hosts.len()).sum();
+        let bytes = records.map(|record| 2 * measure(record).1).sum::<usize>()
+            + revoked_bytes(change.revoked.len(), &change.revoked_edges);
+        let fits = hosts <= self.0 && bytes <= self.1;
+        fits.then(|| *self = Self(self.0 - hosts, self.1 - bytes)).is_some()
+    }
+}
+
+fn revoked_bytes(tokens: usize, edges: &RevokedEdges) -> usize {
+    tokens * (1 + size_of::<TokenHash>()) + edges.names().iter().map(|name| name.len() + 3).sum::<usize>()
+}
+
 impl Publishers {
+    pub(crate) fn headroom(&self) -> Headroom {
+        let bytes = MAX_TABLE_BYTES.saturating_sub(self.record_bytes + self.revoked_bytes());
+        Headroom(MAX_HOSTS.saturating_sub(self.hosts.len()), bytes)
+    }
+
     /// Encodes a change to this version, having made sure that every node can read it back, apply it and hold the
     /// result. A full table can still be revoked from and removed from.
     pub fn encode_checked(&self, change: &Change) -> Result<Encoded> {
@@ -34,24 +60,18 @@ impl Publishers {
 
     fn check_hosts(&self) -> Result<()> {
         let hosts = self.hosts.len();
-        ensure!(
-            hosts <= MAX_HOSTS,
-            "the table of publishers would have {hosts} hosts, and its limit is {MAX_HOSTS}. A wildcard counts as one"
-        );
-        Ok(())
+        Ok(Limit.unless(hosts <= MAX_HOSTS, || {
+            format!("the table of publishers would have {hosts} hosts, and its limit is {MAX_HOSTS}. A wildcard counts as one")
+        })?)
     }
 
     fn check_bytes(&self) -> Result<()> {
-        ensure!(
-            self.record_bytes + self.revoked_bytes() <= MAX_TABLE_BYTES,
-            "the table of publishers would be larger than its limit of {} MiB",
-            MAX_TABLE_BYTES >> 20
-        );
-        Ok(())
+        Ok(Limit.unless(self.record_bytes + self.revoked_bytes() <= MAX_TABLE_BYTES, || {
+            format!("the table of publishers would be larger than its limit of {} MiB", MAX_TABLE_BYTES >> 20)
+        })?)
     }
 
     fn revoked_bytes(&self) -> usize {
-        let edges: usize = self.revoked_edges.names().iter().map(|name| name.len() + 3).sum();
-        edges + self.revoked.len() * (1 + size_of::<TokenHash>())
+        revoked_bytes(self.revoked.len(), &self.revoked_edges)
     }
 }

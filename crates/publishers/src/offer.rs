@@ -3,36 +3,42 @@
 //! An offer is carried only on the version that it was made on or the next, and only if it would succeed there
 //! alone. So a request that its own intake then finds refused or needless is never made behind its back.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use anyhow::Result;
-use serde::{Deserialize, Serialize};
+use rustc_hash::FxHashSet;
 
-use crate::{Change, Encoded, Operation, Publishers, TokenHash};
-
-#[derive(Serialize, Deserialize)]
-struct Offer {
-    base: u64,
-    request: u64,
-    operations: Vec<Operation>,
-    /// The tokens that the operations revoke, which spares the carrier a search of all.
-    revoked: Vec<TokenHash>,
-}
+use crate::encoding::{compressed, decompressed};
+use crate::plan::Gathering;
+use crate::{ChangeRequest, Encoded, Publishers};
 
 impl Publishers {
-    /// The request as bytes for [`Self::carry`], unless this version refuses it or has no need of it.
-    /// An approval, and a change that must be [dated](Self::dated), are left to their own intake too.
-    pub fn offer(&self, request: u64, operations: &[Operation]) -> Option<Vec<u8>> {
-        let change = self
-            .plan(request, operations)
-            .ok()
-            .filter(|it| !it.is_empty() && !it.is_approval && self.reusers(it).next().is_none())?;
-        let offer =
-            Offer { base: self.version, request, operations: operations.to_vec(), revoked: change.revoked };
-        serde_json::to_vec(&offer).ok()
+    /// The requests that this version needs and would take, as bytes for [`Self::carry`]. One that does not fit
+    /// `most_bytes` is left to its own intake. None of them may have been made yet.
+    pub fn offers(&self, requests: &[Arc<ChangeRequest>], most_bytes: usize) -> Vec<Vec<u8>> {
+        let open = Vec::from_iter(requests.iter().filter(|request| self.is_open_to(request)));
+        let (mut offers, mut rest) = (Vec::new(), &open[..]);
+        // No request packs into less than 24 bytes.
+        let mut count = most_bytes / 24;
+        while !rest.is_empty() {
+            let some = &rest[..count.clamp(1, rest.len())];
+            match serde_json::to_vec(&(self.version, some)).map(compressed) {
+                Ok(offer) if offer.len() <= most_bytes => offers.push(offer),
+                _ if some.len() > 1 => {
+                    count = some.len() * 2 / 3;
+                    continue;
+                }
+                _ => {}
+            }
+            rest = &rest[some.len()..];
+        }
+        offers
     }
 
-    /// Extends an encoded change to version `base`, which must be this one, by each offer that can follow it.
+    fn is_open_to(&self, request: &ChangeRequest) -> bool {
+        self.plan_alone(request).is_ok_and(|alone| !alone.is_empty())
+    }
+
+    /// Extends an encoded change to version `base`, which must be this one, by each request that can follow it.
     /// The rest are left to their own intakes. `None` if it carries none.
     pub fn carry(
         &self,
@@ -41,41 +47,21 @@ impl Publishers {
         secret: &[u8],
         offers: &[impl AsRef<[u8]>],
     ) -> Option<Encoded> {
-        // A file is taken whole, so the version that it makes has nothing else.
-        let mut change =
-            self.decode(public, secret).ok().filter(|it| base == self.version && it.file.is_none())?;
-        let (mut next, own) = (self.after(self.version + 1, &change).ok()?, change.requests.len());
-        for offer in offers.iter().filter_map(|offer| serde_json::from_slice::<Offer>(offer.as_ref()).ok()) {
-            let is_open = (offer.base..=offer.base.saturating_add(1)).contains(&self.version)
-                && next.version_made_by(offer.request).is_none()
-                && offer.plan(self).is_ok_and(|alone| !alone.is_empty());
-            if is_open
-                && let Ok(step) = offer.plan(&next)
-                && next.reusers(&step).next().is_none()
-                && let Ok(after) = next.after(next.version, &step)
-            {
-                next = after;
-                change.append(step);
+        let change = self.decode(public, secret).ok().filter(|_| base == self.version)?;
+        let (own, mut made) = (change.requests.len(), FxHashSet::from_iter(change.requests.clone()));
+        made.extend(self.made_requests().take_while(|made| made.1 == base).map(|made| made.0));
+        let mut gathering = Gathering::new(self, change)?;
+        let read =
+            |offer| serde_json::from_slice::<(u64, Vec<ChangeRequest>)>(&decompressed(offer).ok()?).ok();
+        let offers = offers.iter().filter_map(|offer| read(offer.as_ref()));
+        for request in
+            offers.filter(|(on, _)| (*on..=on.saturating_add(1)).contains(&base)).flat_map(|it| it.1)
+        {
+            if made.insert(request.number) && self.is_open_to(&request) {
+                gathering.join(&request);
             }
         }
+        let change = gathering.into_change();
         (change.requests.len() > own).then(|| self.encode_checked(&change).ok())?
-    }
-}
-
-impl Offer {
-    fn plan(&self, table: &Publishers) -> Result<Change> {
-        table.plan_among(self.request, &self.operations, Some(&self.revoked))
-    }
-}
-
-impl Change {
-    /// `later` was planned on the table that this change leads to.
-    fn append(&mut self, later: Self) {
-        let replaced: BTreeSet<_> = later.updates.iter().map(|(id, _)| id).collect();
-        self.updates.retain(|(id, _)| !replaced.contains(id));
-        self.updates.extend(later.updates);
-        self.revoked.extend(later.revoked);
-        self.revoked_edges.extend(later.revoked_edges.names());
-        self.requests.extend(later.requests);
     }
 }

@@ -1,134 +1,84 @@
-//! What an operator's requests come to on one version of the table.
+//! What the requests that wait at an intake come to on one version of the table. One change makes as many as it can.
+//!
+//! A request is refused, or found needless, only for what it would do alone. It goes into a change only if it would
+//! succeed alone too. So two intakes never disagree on it, whichever other requests each has.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 
-use crate::table::unknown;
-use crate::{Change, Operation, Publisher, Publishers, RevokedEdges, TokenHash};
+use crate::draft::Draft;
+use crate::limits::Headroom;
+use crate::{Change, ChangeRequest, Encoded, Operation, Publishers};
+
+/// Further requests wait for the next version, so that this one is soon in force.
+const MAX_JOINED_UPDATES: usize = 20_000;
+
+/// A change that is open to further requests.
+pub(crate) struct Gathering<'a> {
+    draft: Draft<'a>,
+    headroom: Headroom,
+}
+
+impl<'a> Gathering<'a> {
+    /// `None` if the change must make a version of its own.
+    pub fn new(table: &'a Publishers, first: Change) -> Option<Self> {
+        let (mut draft, mut headroom) = (Draft::new(table), table.headroom());
+        if first.file.is_some() || first.descent.is_some() || !headroom.take(&first) {
+            return None;
+        }
+        draft.append(first);
+        Some(Self { draft, headroom })
+    }
+
+    /// Adds a request that is needed and would succeed alone, unless it clashes with those before it.
+    pub fn join(&mut self, request: &ChangeRequest) {
+        if self.draft.change.updates.len() < MAX_JOINED_UPDATES
+            && let Ok(step) = dated_plan(&self.draft, request)
+            && step.descent.is_none()
+            && self.headroom.take(&step)
+        {
+            self.draft.append(step);
+        }
+    }
+
+    pub fn into_change(self) -> Change {
+        self.draft.change
+    }
+}
+
+fn dated_plan(draft: &Draft, request: &ChangeRequest) -> Result<Change> {
+    Ok(draft.table.dated(draft.plan(request)?, request.author.as_ref().map_or(0, |author| author.at_ms)))
+}
 
 impl Publishers {
-    /// Checks operations against this version. They take effect together or not at all.
-    pub fn plan(&self, request: u64, operations: &[Operation]) -> Result<Change> {
-        self.plan_among(request, operations, None)
+    /// Checks operations that have no author against this version.
+    pub fn plan(&self, number: u64, operations: &[Operation]) -> Result<Change> {
+        Draft::new(self).plan(&ChangeRequest { number, author: None, operations: operations.to_vec() })
     }
 
-    /// If `candidates` are given, a token's ID is looked up among them alone.
-    pub(crate) fn plan_among(
-        &self,
-        request: u64,
-        operations: &[Operation],
-        candidates: Option<&[TokenHash]>,
-    ) -> Result<Change> {
-        let mut draft = Draft {
-            table: self,
-            candidates,
-            touched: BTreeMap::new(),
-            revoked: Vec::new(),
-            revoked_edges: RevokedEdges::default(),
-            is_approval: false,
-        };
-        operations.iter().try_for_each(|operation| draft.apply(operation))?;
-        let mut touched: Vec<_> = draft.touched.into_iter().collect();
-        touched.sort_unstable_by_key(|(_, (order, _))| *order);
-        let updates = touched.into_iter().map(|(id, (_, mut publisher))| {
-            publisher.as_mut().map(Publisher::normalise).transpose()?;
-            Ok((id, publisher.map(Arc::new)))
-        });
-        let mut change = Change::new(request, updates.collect::<Result<_>>()?);
-        change.updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
-        change.revoked = self.revocations(&change, &self.updated(self.version + 1, &change)?, draft.revoked);
-        let change = Change { revoked_edges: draft.revoked_edges.without(&self.revoked_edges), ..change };
-        Ok(if draft.is_approval { self.provenance.approving(change) } else { change })
+    pub(crate) fn plan_alone(&self, request: &ChangeRequest) -> Result<Change> {
+        dated_plan(&Draft::new(self), request)
     }
 
-    /// What a change revokes, beyond `revoked`, if it leads to the tokens of `next`: each token that it takes from a
-    /// publisher. Those of a publisher that is removed are only stopped, since a line can go missing by accident.
-    pub(crate) fn revocations(
-        &self,
-        change: &Change,
-        next: &Self,
-        mut revoked: Vec<TokenHash>,
-    ) -> Vec<TokenHash> {
-        for (id, _) in change.updates.iter().filter(|(_, new)| new.is_some()) {
-            match self.by_id(id) {
-                Some(old) => revoked.extend(old.tokens.iter().map(|token| token.hash)),
-                None => revoked.extend(self.stopped_tokens(id)),
+    /// The next change, if any is needed, and the outcome of each request that is refused or needless on this version.
+    /// The others are in the change, or must wait for a later one. No two may have the same number.
+    pub fn plan_all(&self, requests: &[Arc<ChangeRequest>]) -> (Option<Encoded>, Vec<(u64, Result<()>)>) {
+        let (mut outcomes, mut first, mut gathering) = (Vec::new(), None, None::<Gathering>);
+        for request in requests {
+            match (self.plan_alone(request), &first) {
+                (Err(error), _) => outcomes.push((request.number, Err(error))),
+                (Ok(alone), _) if alone.is_empty() => outcomes.push((request.number, Ok(()))),
+                (Ok(_), Some(_)) => gathering.iter_mut().for_each(|gathering| gathering.join(request)),
+                (Ok(alone), None) => match self.encode_checked(&alone) {
+                    Ok(encoded) => (first, gathering) = (Some(encoded), Gathering::new(self, alone)),
+                    Err(error) => outcomes.push((request.number, Err(error))),
+                },
             }
         }
-        revoked.retain(|token| next.by_token_hash(token).is_none() && !self.is_revoked(token));
-        revoked.sort_unstable();
-        revoked.dedup();
-        revoked
-    }
-}
-
-struct Draft<'a> {
-    table: &'a Publishers,
-    candidates: Option<&'a [TokenHash]>,
-    /// Each record as it now is, with the order in which it was first touched.
-    touched: BTreeMap<String, (usize, Option<Publisher>)>,
-    revoked: Vec<TokenHash>,
-    revoked_edges: RevokedEdges,
-    is_approval: bool,
-}
-
-impl Draft<'_> {
-    fn apply(&mut self, operation: &Operation) -> Result<()> {
-        match operation {
-            Operation::Add(publisher) => {
-                let record = self.record(&publisher.id);
-                ensure!(record.is_none(), "there is already a publisher {}", publisher.id);
-                *record = Some(publisher.clone());
-            }
-            Operation::Set { id, fields } => fields.apply(self.existing(id)?),
-            Operation::Remove { id } => {
-                let tokens = std::mem::take(&mut self.existing(id)?.tokens);
-                self.revoked.extend(tokens.iter().map(|token| token.hash));
-                *self.record(id) = None;
-            }
-            Operation::AddToken { id, token } => self.existing(id)?.tokens.push(token.clone()),
-            Operation::RevokeToken { token_id } => self.revoke(token_id)?,
-            Operation::RevokeEdges { names } => {
-                names.iter().try_for_each(|name| crate::check_edge_name(name))?;
-                self.revoked_edges.extend(names);
-            }
-            Operation::Approve => self.is_approval = true,
-        }
-        Ok(())
-    }
-
-    /// Revoking a token again succeeds, so that the command can be repeated to wait for the first.
-    fn revoke(&mut self, token_id: &str) -> Result<()> {
-        let (table, prefix) = (self.table, TokenHash::parse_id(token_id));
-        let is_named = |token: &TokenHash| prefix.is_some_and(|prefix| token.0.starts_with(&prefix));
-        // The token of a publisher that a file removed could come back with it.
-        let stopped = table.former_publishers.iter().flat_map(|former| &former.stopped_tokens);
-        let named: Vec<_> = match self.candidates {
-            Some(candidates) => candidates.iter().copied().filter(is_named).collect(),
-            None => table.tokens().chain(stopped).copied().filter(is_named).collect(),
-        };
-        ensure!(
-            !named.is_empty() || table.revoked.iter().any(is_named),
-            "no publisher has that token: `larkspur token list` shows the IDs"
-        );
-        for token in &named {
-            self.revoked.push(*token);
-            if let Some(Some(owner)) = table.by_token_hash(token).map(|owner| self.record(&owner.id)) {
-                owner.tokens.retain(|held| held.hash != *token);
-            }
-        }
-        Ok(())
-    }
-
-    fn record(&mut self, id: &str) -> &mut Option<Publisher> {
-        let order = self.touched.len();
-        let current = || (order, self.table.by_id(id).map(|publisher| Publisher::clone(publisher)));
-        &mut self.touched.entry(id.to_owned()).or_insert_with(current).1
-    }
-
-    fn existing(&mut self, id: &str) -> Result<&mut Publisher> {
-        self.record(id).as_mut().with_context(|| unknown(id))
+        let joined = gathering.map(Gathering::into_change).filter(|change| change.requests.len() > 1);
+        let joined = joined.map(|change| self.encode_checked(&change));
+        debug_assert!(joined.as_ref().is_none_or(Result::is_ok), "requests that were joined clash");
+        (joined.and_then(Result::ok).or(first), outcomes)
     }
 }

@@ -1,13 +1,14 @@
 //! Where a table came from, when it last changed, and whether it may lack changes that were once confirmed.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use larkspur_types::{reports_loss, reports_own_loss};
 
 use crate::change::{Change, Descent};
 
-/// A retry comes within a minute, so this allows for dozens of requests a second.
-const REQUESTS_KEPT: usize = 4096;
+/// A retry comes within a minute, so this allows for a thousand requests a second.
+const REQUESTS_KEPT: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Provenance {
@@ -22,7 +23,7 @@ pub(crate) struct Provenance {
     pub descent: Descent,
     pub lost_after: Option<u64>,
     /// The latest requests, oldest first, each with the version that made it.
-    pub requests: VecDeque<(u64, u64)>,
+    pub requests: Arc<VecDeque<(u64, u64)>>,
 }
 
 impl Provenance {
@@ -30,6 +31,13 @@ impl Provenance {
     pub fn note(&mut self, version: u64, change: &Change, was_unused: bool) {
         if self.changed_at == 0 {
             self.id = change.requests.first().copied().unwrap_or(0);
+        }
+        let requests = Arc::make_mut(&mut self.requests);
+        requests.extend(change.requests.iter().map(|&request| (request, version)));
+        requests.drain(..requests.len().saturating_sub(REQUESTS_KEPT));
+        // A mere note outdates no file.
+        if change.alters_nothing() && !change.is_empty() {
+            return;
         }
         self.changed_at = version;
         // Earlier releases marked each change that was no edit as a file's, whatever the table had.
@@ -39,8 +47,6 @@ impl Provenance {
         if change.is_approval {
             self.lost_after = None;
         }
-        self.requests.extend(change.requests.iter().map(|&request| (request, version)));
-        self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
     }
 
     /// Intakes skip versions to report that changes were lost. Before any edit, those may be an earlier table's.

@@ -9,7 +9,8 @@ use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
-use crate::{Token, TokenHash};
+use crate::checksum::checksum_of;
+use crate::{Token, TokenHash, TokenTerms};
 
 const MAX_ID_BYTES: usize = 64;
 pub const MAX_SERVE_STALE_S: u32 = 86_400;
@@ -69,6 +70,50 @@ impl Publisher {
         self.tokens.iter().find(|token| token.hash == *hash)
     }
 
+    /// Those that one of its tokens may list and revoke: all, unless that has a scope or an expiry. Then they are itself
+    /// and those that were made from it.
+    pub fn tokens_under(&self, own: &Token) -> impl Iterator<Item = &Token> {
+        let (is_whole, mut line) = (TokenTerms::default().is_within(own), Vec::new());
+        self.tokens.iter().filter(move |token| {
+            let is_under = token.hash == own.hash || line.contains(&token.parent);
+            line.extend(is_under.then(|| Some(token.hash.id())));
+            is_whole || is_under
+        })
+    }
+
+    /// Takes out some tokens, and all that were made from them. `spared` outlives its makers, so that a token can replace
+    /// the one that made it. It then counts as made by the nearest that is left.
+    pub(crate) fn take_tokens(
+        &mut self,
+        is_named: impl Fn(&Token) -> bool,
+        spared: Option<TokenHash>,
+    ) -> Vec<TokenHash> {
+        // Each with its nearest maker that is left.
+        let mut taken: Vec<(TokenHash, Option<String>)> = Vec::new();
+        self.tokens.retain_mut(|token| {
+            let maker = token.parent.as_deref().and_then(TokenHash::parse_id);
+            let above =
+                maker.and_then(|id| taken.iter().find(|it| it.0.id_bytes() == id)).map(|it| it.1.clone());
+            let is_kept = !is_named(token) && (above.is_none() || spared == Some(token.hash));
+            match above {
+                _ if !is_kept => taken.push((token.hash, above.unwrap_or(token.parent.clone()))),
+                Some(parent) => *token = Token::new(token.hash, TokenTerms { parent, ..(**token).clone() }),
+                None => {}
+            }
+            is_kept
+        });
+        taken.into_iter().map(|(hash, _)| hash).collect()
+    }
+
+    pub fn without_tokens(&self) -> Self {
+        Self { tokens: Vec::new(), ..self.clone() }
+    }
+
+    /// With its quotes. It stands for all but the tokens, which a publisher may change at any time.
+    pub fn etag(&self) -> String {
+        format!("\"{:016x}\"", checksum_of(serde_json::json!(self.without_tokens()).to_string().as_bytes()))
+    }
+
     /// How long edges may serve its copies without a confirmation.
     pub fn staleness_bound(&self) -> Duration {
         self.staleness_bound_s.map_or(STALENESS_BOUND, |seconds| Duration::from_secs(seconds.into()))
@@ -121,7 +166,15 @@ impl Publisher {
             self.serve_stale_s <= Some(MAX_SERVE_STALE_S),
             "`serve_stale_s` of {id} must be at most {MAX_SERVE_STALE_S}"
         );
-        self.tokens.iter().try_for_each(|token| token.check())?;
+        for (index, token) in self.tokens.iter().enumerate() {
+            token.check()?;
+            let is_earlier = |id: &String| self.tokens[..index].iter().any(|it| it.hash.id() == *id);
+            ensure!(
+                token.parent.as_ref().is_none_or(is_earlier),
+                "the `parent` of the token {} is no earlier token of {id}: take that token out too, or its `parent`",
+                token.hash.id()
+            );
+        }
         ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
         for host in &mut self.hosts {
             let parsed = Host::parse_pattern(&*host).map_err(|error| match error {
@@ -143,6 +196,14 @@ impl Publisher {
 }
 
 fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
-    let texts = Vec::<String>::deserialize(deserializer)?;
-    texts.iter().map(|text| Publisher::parse_network(text).map_err(serde::de::Error::custom)).collect()
+    some_networks(deserializer).map(Option::unwrap_or_default)
+}
+
+pub(crate) fn some_networks<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<IpNet>>, D::Error> {
+    let parse = |text: &String| Publisher::parse_network(text).map_err(serde::de::Error::custom);
+    Option::<Vec<String>>::deserialize(deserializer)?
+        .map(|texts| texts.iter().map(parse).collect())
+        .transpose()
 }

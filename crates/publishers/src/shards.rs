@@ -6,8 +6,11 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-/// A write to a copy clones one shard: about 4,000 items out of a million.
-const SHARDS: usize = 256;
+/// So many groups, each of so many shards. A write to a copy clones one group and one shard: about 190 pointers, if there
+/// are a million items.
+const WIDTH: usize = 128;
+
+type Fan<T> = [Arc<T>; WIDTH];
 
 pub(crate) trait Keyed: Clone {
     type Key: Hash + Eq + ?Sized;
@@ -17,7 +20,7 @@ pub(crate) trait Keyed: Clone {
 
 #[derive(Clone)]
 pub(crate) struct Shards<T> {
-    shards: Box<[Arc<Shard<T>>; SHARDS]>,
+    groups: Arc<Fan<Fan<Shard<T>>>>,
     len: usize,
 }
 
@@ -37,16 +40,26 @@ struct Slot {
 
 impl<T> Default for Shards<T> {
     fn default() -> Self {
-        let empty = Arc::new(Shard { slots: HashTable::new(), items: Vec::new() });
-        Self { shards: Box::new(std::array::from_fn(|_| Arc::clone(&empty))), len: 0 }
+        Self { groups: fan(fan(Arc::new(Shard { slots: HashTable::new(), items: Vec::new() }))), len: 0 }
     }
+}
+
+fn fan<T>(each: Arc<T>) -> Arc<Fan<T>> {
+    Arc::new(std::array::from_fn(|_| Arc::clone(&each)))
+}
+
+fn differing<'a, T>((own, other): (&'a Fan<T>, &'a Fan<T>)) -> impl Iterator<Item = (&'a T, &'a T)> {
+    own.iter()
+        .zip(other)
+        .filter(|(own, other)| !Arc::ptr_eq(own, other))
+        .map(|(own, other)| (&**own, &**other))
 }
 
 /// A key's shard, and its hash within that.
 #[inline]
 fn locate(key: &(impl Hash + ?Sized)) -> (usize, u32) {
     let hash = FxBuildHasher.hash_one(key);
-    ((hash >> 32) as usize % SHARDS, hash as u32)
+    ((hash >> 32) as usize % (WIDTH * WIDTH), hash as u32)
 }
 
 /// A hash table uses both the lowest bits and the highest.
@@ -63,9 +76,27 @@ impl<T: Keyed> Shards<T> {
     #[inline]
     pub fn get(&self, key: &T::Key) -> Option<&T> {
         let (shard, hash) = locate(key);
-        let Shard { slots, items } = &*self.shards[shard];
+        let Shard { slots, items } = self.shard(shard);
         let slot = slots.find(widen(hash), |it| it.hash == hash && items[it.item as usize].key() == key)?;
         Some(&items[slot.item as usize])
+    }
+
+    #[inline]
+    fn shard(&self, number: usize) -> &Shard<T> {
+        &self.groups[number / WIDTH][number % WIDTH]
+    }
+
+    fn shard_mut(&mut self, number: usize) -> &mut Shard<T> {
+        Arc::make_mut(
+            &mut Arc::make_mut(&mut Arc::make_mut(&mut self.groups)[number / WIDTH])[number % WIDTH],
+        )
+    }
+
+    /// The keys that hash as this one does, and perhaps a few more.
+    pub fn near<'a>(&'a self, key: &T::Key) -> impl Iterator<Item = &'a T::Key> + use<'a, T> {
+        let (shard, hash) = locate(key);
+        let Shard { slots, items } = self.shard(shard);
+        slots.iter_hash(widen(hash)).map(|slot| items[slot.item as usize].key())
     }
 
     /// Returns the item that it replaces.
@@ -78,15 +109,16 @@ impl<T: Keyed> Shards<T> {
     /// The key must not be present.
     pub fn insert(&mut self, item: T) {
         let (shard, hash) = locate(item.key());
-        let Shard { slots, items } = Arc::make_mut(&mut self.shards[shard]);
+        let Shard { slots, items } = self.shard_mut(shard);
         slots.insert_unique(widen(hash), Slot { hash, item: items.len() as u32 }, |it| widen(it.hash));
         items.push(item);
         self.len += 1;
     }
 
     pub fn remove(&mut self, key: &T::Key) -> Option<T> {
+        self.get(key)?;
         let (shard, hash) = locate(key);
-        let Shard { slots, items } = Arc::make_mut(&mut self.shards[shard]);
+        let Shard { slots, items } = self.shard_mut(shard);
         let found =
             slots.find_entry(widen(hash), |it| it.hash == hash && items[it.item as usize].key() == key);
         let gap = found.ok()?.remove().0.item;
@@ -100,7 +132,8 @@ impl<T: Keyed> Shards<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.shards.iter().flat_map(|shard| &shard.items)
+        let groups = self.groups.iter().filter(|_| self.len > 0);
+        groups.flat_map(|group| group.iter()).flat_map(|shard| &shard.items)
     }
 
     /// In the order of their keys, so that equal sets are written alike.
@@ -115,7 +148,6 @@ impl<T: Keyed> Shards<T> {
 
     /// Every item that `other` may lack or hold differently. Shards that the two share are skipped.
     pub fn unshared<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a T> {
-        let pairs = self.shards.iter().zip(other.shards.iter());
-        pairs.filter(|(own, other)| !Arc::ptr_eq(own, other)).flat_map(|(own, _)| &own.items)
+        differing((&self.groups, &other.groups)).flat_map(differing).flat_map(|(own, _)| &own.items)
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::audit::AuditLog;
 use crate::items::Dates;
 use crate::provenance::Provenance;
 use crate::{Change, Entry, FormerGrace, Publishers};
@@ -16,18 +17,20 @@ pub(crate) struct Snapshot {
     /// One for each of its publishers.
     pub dates: Vec<Dates>,
     pub provenance: Provenance,
+    pub audit: Arc<AuditLog>,
     pub rerouted: BTreeMap<String, u64>,
     pub former_graces: BTreeMap<String, Vec<FormerGrace>>,
 }
 
 impl Snapshot {
     pub fn into_table(self, version: u64, is_public: bool) -> Result<Publishers> {
-        let Self { mut content, dates, mut provenance, rerouted, former_graces } = self;
+        let Self { mut content, dates, mut provenance, audit, rerouted, former_graces } = self;
         let publishers = std::mem::take(&mut content.updates);
         ensure!(publishers.len() == dates.len(), "the snapshot's publishers are damaged");
         provenance.descent = content.descent.unwrap_or_default();
         let (rerouted, former_graces) = (Arc::new(rerouted), Arc::new(former_graces));
-        let empty = Publishers { is_public, provenance, rerouted, former_graces, ..Publishers::default() };
+        let empty =
+            Publishers { is_public, provenance, audit, rerouted, former_graces, ..Publishers::default() };
         let mut table = empty.updated(version, &content)?;
         for ((_, publisher), Dates { generations, since, bound_since }) in publishers.into_iter().zip(dates) {
             let publisher = publisher.context("a snapshot removes a publisher")?;

@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use larkspur_keys::Host;
 
+use crate::audit::{AuditEntry, AuditLog};
+use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher};
-use crate::items::measure;
+use crate::items::{measure, operator_of};
 use crate::provenance::Provenance;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
-use crate::{Change, FormerGrace, Publisher, RevokedEdges, Token, TokenHash, Update};
+use crate::{
+    Change, Denial, FormerGrace, Objection, OperatorToken, Publisher, RevokedEdges, Token, TokenHash, Update,
+};
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
 #[derive(Clone, Default)]
@@ -30,6 +34,8 @@ pub struct Publishers {
     pub(crate) record_bytes: usize,
     pub(crate) revoked: Shards<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
+    pub(crate) operators: Arc<BTreeMap<TokenHash, OperatorToken>>,
+    pub(crate) audit: Arc<AuditLog>,
     pub(crate) former_publishers: Shards<FormerPublisher>,
     pub(crate) former_hosts: Shards<FormerHost>,
     /// See [`Self::rerouted_at`].
@@ -107,6 +113,11 @@ impl Publishers {
         self.entries().into_iter().map(|entry| &entry.publisher)
     }
 
+    /// In no order.
+    pub fn ids(&self) -> impl Iterator<Item = &str> {
+        self.ids.iter().map(Keyed::key)
+    }
+
     pub fn entry(&self, id: &str) -> Option<&Entry> {
         self.ids.get(id)
     }
@@ -116,7 +127,7 @@ impl Publishers {
     }
 
     pub fn require(&self, id: &str) -> Result<&Arc<Publisher>> {
-        self.by_id(id).with_context(|| unknown(id))
+        Ok(self.by_id(id).ok_or_else(|| unknown(id))?)
     }
 
     /// Who lists `host`, or else the narrowest wildcard over it. It is in lower case and punycode, with
@@ -231,6 +242,7 @@ impl Publishers {
             next.note_lower_graces(self, change);
             next.note_reroutes(self, change);
             next.note_departures(self, change);
+            change.audit.iter().for_each(|entry| Arc::make_mut(&mut next.audit).note(version, entry));
             next.provenance.note(version, change, self.is_unused());
         }
         Ok(next)
@@ -249,6 +261,7 @@ impl Publishers {
         former_hosts.for_each(|host| next.hand_to_wildcard(host));
         next.revoked_edges.extend(change.revoked_edges.names());
         change.revoked.iter().for_each(|&token| next.revoke(token));
+        change.operators.iter().try_for_each(|operator| next.put_operator(operator.clone()))?;
         change.former_publishers.iter().for_each(|former| next.note_former_publisher(former.clone()));
         change.former_hosts.iter().for_each(|former| next.note_former_host(former.clone()));
         Ok(next)
@@ -292,15 +305,12 @@ impl Publishers {
         let publisher = &entry.publisher;
         for ((index, host), generation) in publisher.hosts.iter().enumerate().zip(generations) {
             if let Some(site) = self.listed(host) {
-                bail!("the host {host} already belongs to {}", site.publisher.id);
+                bail!(taken("host", host, &site.publisher.id));
             }
             self.hosts.insert(HostEntry { publisher: Arc::clone(publisher), index, generation });
         }
         for (index, token) in publisher.tokens.iter().map(|token| &token.hash).enumerate() {
-            if let Some(owner) = self.by_token_hash(token) {
-                bail!("the token {} already belongs to {}", token.id(), owner.id);
-            }
-            ensure!(!self.is_revoked(token), "the token {} has been revoked, which is for good", token.id());
+            self.require_unused(token)?;
             self.tokens.insert(TokenEntry { publisher: Arc::clone(publisher), index });
         }
         if !self.is_public {
@@ -311,6 +321,15 @@ impl Publishers {
             self.serving_stale.insert(entry.clone());
         }
         self.ids.insert(entry);
+        Ok(())
+    }
+
+    pub(crate) fn require_unused(&self, token: &TokenHash) -> Result<()> {
+        let operator = self.operator(token).map(|_| "an operator");
+        if let Some(owner) = self.by_token_hash(token).map(|owner| &*owner.id).or(operator) {
+            bail!(taken("token", &token.id(), owner));
+        }
+        ensure!(!self.is_revoked(token), revoked_for_good(token));
         Ok(())
     }
 
@@ -325,6 +344,36 @@ impl Publishers {
         }
     }
 
+    /// It may have expired.
+    pub fn operator(&self, hash: &TokenHash) -> Option<&OperatorToken> {
+        self.operators.get(hash)
+    }
+
+    pub fn operators(&self) -> impl ExactSizeIterator<Item = &OperatorToken> {
+        self.operators.values()
+    }
+
+    pub(crate) fn put_operator(&mut self, operator: OperatorToken) -> Result<()> {
+        let hash = operator.token.hash;
+        self.take_out_operator(&hash);
+        self.require_unused(&hash)?;
+        self.digest = self.digest.wrapping_add(checksum(&operator_of(&operator)));
+        Arc::make_mut(&mut self.operators).insert(hash, operator);
+        Ok(())
+    }
+
+    fn take_out_operator(&mut self, hash: &TokenHash) {
+        if let Some(digest) = self.operator(hash).map(|it| checksum(&operator_of(it))) {
+            self.digest = self.digest.wrapping_sub(digest);
+            Arc::make_mut(&mut self.operators).remove(hash);
+        }
+    }
+
+    /// Every entry that is still kept, in no one order.
+    pub fn audit(&self) -> impl Iterator<Item = AuditEntry> {
+        self.audit.entries()
+    }
+
     pub fn revoked_edges(&self) -> &RevokedEdges {
         &self.revoked_edges
     }
@@ -334,6 +383,7 @@ impl Publishers {
     }
 
     pub(crate) fn revoke(&mut self, token: TokenHash) {
+        self.take_out_operator(&token);
         if !self.is_revoked(&token) {
             self.revoked.insert(token);
         }
@@ -344,8 +394,16 @@ impl Publishers {
     }
 }
 
-pub(crate) fn unknown(id: &str) -> String {
-    format!("there is no publisher {id:?}: `larkspur publisher list` shows them")
+pub(crate) fn unknown(id: &str) -> Denial {
+    Objection::NotFound.because(format!("there is no publisher {id:?}: `larkspur publisher list` shows them"))
+}
+
+pub(crate) fn taken(kind: &str, name: &str, owner: &str) -> Denial {
+    Objection::Conflict.because(format!("the {kind} {name} already belongs to {owner}"))
+}
+
+pub(crate) fn revoked_for_good(token: &TokenHash) -> Denial {
+    Objection::Conflict.because(format!("the token {} has been revoked, which is for good", token.id()))
 }
 
 fn same_source(one: &Publisher, other: &Publisher) -> bool {

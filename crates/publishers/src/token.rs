@@ -1,6 +1,7 @@
 //! What the table keeps of a token: its hash, and the terms on which it was given.
 
 use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 use std::sync::{Arc, LazyLock};
 
@@ -15,6 +16,8 @@ use crate::{Scope, ScopeKind, ScopePrefix};
 const TOKEN_ID_BYTES: usize = 6;
 const MAX_LABEL_BYTES: usize = 200;
 
+pub(crate) type TokenId = [u8; TOKEN_ID_BYTES];
+
 /// In a file it is its hash alone, or an object if it has terms.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Token {
@@ -23,7 +26,6 @@ pub struct Token {
     terms: Option<Arc<TokenTerms>>,
 }
 
-/// They never change, so a token that is still in the table has the rights that it had.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TokenTerms {
     pub label: Option<String>,
@@ -70,15 +72,25 @@ impl TokenTerms {
         self.scope.is_within(&wider.scope) && wider.expires_at_ms.is_none_or(|at| self.is_expired(at))
     }
 
+    /// What these terms leave open is as their maker has it.
+    pub fn made_by(&self, maker: &Token) -> Self {
+        let prefixes = self.scope.prefixes.clone().or(maker.scope.prefixes.clone());
+        let mut scope = Scope { kinds: self.scope.kinds.clone(), prefixes };
+        if let (None, Some(kinds)) = (&scope.kinds, &maker.scope.kinds) {
+            scope.kinds = Some(match self.scope.prefixes {
+                Some(_) => scope.effective_kinds().filter(|kind| kinds.contains(kind)).collect(),
+                None => kinds.clone(),
+            });
+        }
+        let expires_at_ms = self.expires_at_ms.or(maker.expires_at_ms);
+        Self { label: self.label.clone(), expires_at_ms, scope, parent: Some(maker.hash.id()) }
+    }
+
     pub fn check(&self) -> Result<()> {
         let label = self.label.as_deref().unwrap_or_default();
         ensure!(
             label.len() <= MAX_LABEL_BYTES && !label.contains(char::is_control),
             "a token's `label` may have up to {MAX_LABEL_BYTES} bytes, and no control character"
-        );
-        ensure!(
-            self.parent.as_deref().is_none_or(|id| TokenHash::parse_id(id).is_some()),
-            "a token's `parent` must be a token's ID"
         );
         self.scope.check()
     }
@@ -122,12 +134,23 @@ impl<'de> Deserialize<'de> for Token {
 }
 
 /// The SHA-256 of a token. Tokens are 256 random bits, so a slow hash would add nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TokenHash(
     #[serde(serialize_with = "hex::serialize", deserialize_with = "digest")] pub(crate) [u8; 32],
 );
 
+/// Of its ID alone, so that an index finds it by that.
+impl Hash for TokenHash {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.id_bytes().hash(state);
+    }
+}
+
 impl TokenHash {
+    pub(crate) fn least_with(id: TokenId) -> Self {
+        Self(std::array::from_fn(|index| id.get(index).copied().unwrap_or(0)))
+    }
+
     pub fn of(token: &[u8]) -> Self {
         Self(digest::digest(&digest::SHA256, token).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
@@ -137,12 +160,12 @@ impl TokenHash {
         hex::encode(self.id_bytes())
     }
 
-    pub fn id_bytes(&self) -> [u8; TOKEN_ID_BYTES] {
+    pub fn id_bytes(&self) -> TokenId {
         std::array::from_fn(|index| self.0[index])
     }
 
     /// The first bytes of the hash that an ID names.
-    pub fn parse_id(text: &str) -> Option<[u8; TOKEN_ID_BYTES]> {
+    pub fn parse_id(text: &str) -> Option<TokenId> {
         hex::FromHex::from_hex(text).ok()
     }
 }

@@ -23,7 +23,7 @@ mod secrets;
 pub mod tls;
 pub mod workers;
 
-pub use admin::{Admin, Status, Verifier, sign};
+pub use admin::{Admin, Status};
 pub use bulk::{Bulk, ChunkHost};
 pub use cache_keys::{CacheKeys, sender_key};
 pub use calls::Calls;

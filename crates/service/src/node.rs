@@ -27,7 +27,7 @@ use crate::files::Watch;
 use crate::memory::Memory;
 use crate::rekeying::{self, Rekeyer};
 use crate::reload::Reloader;
-use crate::{Admin, Config, KeysInForce, LivePublishers, NodeKeys, Questions, RoleSettings, Verifier, http};
+use crate::{Admin, Config, KeysInForce, LivePublishers, NodeKeys, Questions, RoleSettings, http};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const READINESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,7 +57,6 @@ pub struct Node {
     /// Empty until the role's [`crate::Installer`] puts the network's table in force.
     pub publishers: LivePublishers,
     /// For the role's signed paths on the admin port.
-    pub verifier: Arc<Verifier>,
     /// Fires on SIGINT or SIGTERM.
     pub shutdown: CancellationToken,
     pub observer: Option<Arc<dyn Observer>>,
@@ -84,7 +83,6 @@ impl Node {
 
         let secrets_file = Watch::new(&config.secrets);
         let secrets = NodeKeys::of(config)?;
-        let verifier = Arc::new(Verifier::new(secrets.credentials.intake()));
 
         let memory = Memory::open(config, &secrets);
         let remembered_table = memory.table();
@@ -147,7 +145,6 @@ impl Node {
             stored_table: Vec::new(),
             fingerprint_key: secrets.fingerprint_key.0,
             publishers,
-            verifier,
             shutdown,
             observer: wiring.seams.observer.clone(),
             registry: Registry::with_prefix(METRIC_PREFIX),

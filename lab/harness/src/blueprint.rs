@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
 use larkspur_emulator::{Faults, LabConfig, Map};
 use larkspur_protocol::Tuning;
-use larkspur_publishers::{Publisher, Token};
+use larkspur_publishers::{
+    Operation, OperatorRole, OperatorToken, Publisher, Publishers, PublishersFile, Token,
+};
 use larkspur_service::{
     Config, IntakeEntry, Key, RoleSettings, Secrets, city_in_name, files, publishers_file,
 };
@@ -159,6 +161,17 @@ impl Blueprint {
         self.folder.join("publishers.jsonl")
     }
 
+    pub fn operator_token(&self) -> String {
+        self.key.token("the operator")
+    }
+
+    pub fn operator(&self) -> OperatorToken {
+        OperatorToken {
+            token: Token::of(self.operator_token().as_bytes()),
+            role: OperatorRole::Administrator,
+        }
+    }
+
     pub fn map_path(&self) -> PathBuf {
         self.folder.join("map.json")
     }
@@ -173,10 +186,9 @@ impl Blueprint {
         self.secrets().write(&secrets)?;
         // An earlier run's file goes with the table that its intakes have saved.
         if !publishers.exists() {
-            publishers_file::generate(
-                &publishers,
-                (0..self.publishers).map(|number| self.publisher(number)),
-            )?;
+            let table = Publishers::new((0..self.publishers).map(|number| self.publisher(number)))?;
+            let table = table.after(2, &table.plan(0, &[Operation::AddOperator(self.operator())])?)?;
+            publishers_file::write(&publishers, &PublishersFile::new(table))?;
         }
         let nodes = self.addresses.iter().map(|addresses| addresses.service).collect();
         Map { world: self.world.clone(), addresses: nodes }.write(&map)?;

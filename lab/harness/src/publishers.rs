@@ -1,17 +1,17 @@
 //! Gives a cluster the publishers that this run asks for, on top of those that an earlier run saved.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_client::publishers::{Action, Endpoint, Intakes};
-use larkspur_publishers::{Fields, Operation, Publisher, Publishers, PublishersFile};
-use larkspur_service::publishers_file;
+use larkspur_client::publishers::Intakes;
+use larkspur_intake::Settings;
+use larkspur_publishers::{Fields, Operation, OperatorToken, Publisher, Publishers, PublishersFile};
+use larkspur_service::{Config, publishers_file};
 
-use crate::blueprint::{Addresses, Blueprint};
+use crate::blueprint::Blueprint;
 use crate::fleet::Fleet;
 
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE_S: u32 = 90;
 
 /// Returns once they are in force on every node.
 pub async fn bring_up_to_date(fleet: &Arc<Fleet>) -> Result<()> {
@@ -23,30 +23,36 @@ pub async fn bring_up_to_date(fleet: &Arc<Fleet>) -> Result<()> {
 
 /// For commands to these intakes.
 pub fn client_of(blueprint: &Blueprint, intakes: impl IntoIterator<Item = usize>) -> Result<Intakes> {
-    let endpoint =
-        |node: &Addresses| Endpoint { admin: format!("http://{}", node.admin), secrets: blueprint.secrets() };
-    Intakes::new(intakes.into_iter().map(|intake| endpoint(&blueprint.addresses[intake])).collect())
+    let urls = intakes.into_iter().map(|intake| format!("http://{}", blueprint.addresses[intake].service));
+    Intakes::at(Intakes::local_client(), urls, &blueprint.operator_token())
 }
 
 fn update(blueprint: &Blueprint) -> Result<()> {
-    let intakes = client_of(blueprint, blueprint.lineup.present().into_keys())?;
+    // An earlier run's table may lack the operator's token. With no intake on this machine there was no earlier run.
+    let present = || blueprint.lineup.present().into_keys();
+    let configs = present().flat_map(|intake| Config::<Settings>::load(&blueprint.files(intake).config));
+    let local = Intakes::local(configs.map(|config| config.role))?;
+    let intakes = if local.is_empty() { client_of(blueprint, present())? } else { local };
     let read = || intakes.read()?.context("the intakes have stopped");
     let (version, PublishersFile { publishers: saved, .. }) = read()?;
     let wanted = (0..blueprint.publishers).map(|number| blueprint.publisher(number));
-    let operations: Vec<_> = wanted.filter_map(|publisher| operation(&saved, publisher)).collect();
+    let mut operations: Vec<_> = wanted.filter_map(|publisher| operation(&saved, publisher)).collect();
+    let is_new =
+        |it: &OperatorToken| saved.operator(&it.token.hash).is_none() && !saved.is_revoked(&it.token.hash);
+    operations.extend(Some(blueprint.operator()).filter(is_new).map(Operation::AddOperator));
     if operations.is_empty() {
         return Ok(());
     }
     // As a replacement, which takes any number of publishers in one text.
     let wanted = saved.after(version + 1, &saved.plan(0, &operations)?)?;
-    let text = PublishersFile::new(wanted).to_text();
-    if let Err(error) = intakes.change(Action::Replace { text, version }, None) {
+    let changed = match intakes.push(&PublishersFile::new(wanted), Some(version), PATIENCE_S) {
+        Ok(changed) => changed.context("the intakes have stopped")?,
         // Intakes that have just started make changes of their own, and a replacement is for one version only.
-        return if read()?.0 == version { Err(error) } else { update(blueprint) };
-    }
-    let (version, table) = intakes.pull(true)?.context("the intakes have stopped")?;
+        Err(error) => return if read()?.0 == version { Err(error) } else { update(blueprint) },
+    };
+    let (_, table) = intakes.pull(true)?.context("the intakes have stopped")?;
     publishers_file::write(&blueprint.publishers_path(), &table)?;
-    ensure!(intakes.await_version(version, PATIENCE).is_everywhere, "some nodes do not take them up");
+    ensure!(changed.error.is_none(), "some nodes do not take them up");
     Ok(())
 }
 

@@ -232,7 +232,9 @@ impl Table {
             fields: Fields { hosts: Some(vec![host]), ..Fields::default() },
         };
         match (self.changes[change].tenure, self.changes[change].wish.change) {
-            (None, _) => vec![Operation::RevokeToken { token_id: Self::spare_hash(change, tokens).id() }],
+            (None, _) => {
+                vec![Operation::RevokeToken { id: None, token_id: Self::spare_hash(change, tokens).id() }]
+            }
             (Some(tenure), Edit::SetBound) => vec![set_bound(tenure)],
             (Some(Tenure { owner, .. }), Edit::SetOrigin) => {
                 let origin = format!("http://{NEW_ORIGIN}{change}.example").parse().ok();

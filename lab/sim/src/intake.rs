@@ -8,9 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_log::{Error, Log, Options, TableStore};
 use larkspur_protocol::{
-    Batch, Config, Intake, IntakeConfig, IntakeHost, IntakeState, Network, Positions, PurgeId, Read, Refusal,
-    RosterChange, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
+    Batch, Config, Intake, IntakeConfig, IntakeHost, IntakeState, MAX_OFFER_BYTES, Network, Positions,
+    PurgeId, Read, Refusal, RosterChange, Standing, TableBatch, TableContent, TableHost, TableRefusal,
+    TableUpdate, Terms,
 };
+use larkspur_publishers::ChangeRequest;
 use larkspur_scenario::{Owner, Table, TokenTry};
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
@@ -284,10 +286,12 @@ fn offer(core: &mut Intake, edit: TableEdit, host: &mut DiskHost) {
     }
     let (table, request) = (&host.daemon.table, edit.request());
     let operations = table::operations(&host.host.env.shared.plan.table, edit);
-    if let Some(offer) =
-        table.offer(request, &operations).filter(|_| table.version_made_by(request).is_none())
-    {
-        core.offer_edit(host.now, &offer, host);
+    let requests = [ChangeRequest { number: request, author: None, operations }.into()];
+    if table.version_made_by(request).is_none() {
+        table
+            .offers(&requests, MAX_OFFER_BYTES)
+            .iter()
+            .for_each(|offer| core.offer_edit(host.now, offer, host));
     }
 }
 

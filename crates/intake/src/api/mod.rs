@@ -8,6 +8,7 @@ mod fastly_lookups;
 mod headers;
 mod json;
 pub mod native;
+mod operators;
 mod plain;
 mod questions;
 mod readiness;
@@ -41,6 +42,8 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body) -> Reply {
             (Box::pin(fastly::purge_service(service, head, body, rest)).await, fastly::word)
         } else if let Some(rest) = path.strip_prefix(b"/client/v4/") {
             (Box::pin(cloudflare::answer(service, head, body, rest)).await, cloudflare::word)
+        } else if operators::has_path(path) {
+            (Box::pin(operators::answer(service, head, body, path)).await, native::word)
         } else {
             (native::answer(service, head, body, path).await, native::word)
         };

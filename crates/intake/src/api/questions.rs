@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 use http::StatusCode;
+use larkspur_publishers::{OperatorRole, TokenHash};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::common::{BEARER_HEADER, Reply, bearer_token, json_bytes_reply, require_own_id, to_json};
+use super::common::{
+    BEARER_HEADER, Reply, bearer_token, json_bytes_reply, json_reply, require_own_id, to_json,
+};
 use crate::body::SMALL_BYTES;
 use crate::caller::Caller;
 use crate::failure::Failure;
@@ -17,6 +20,9 @@ use crate::settings::MAX_BODY_BYTES;
 const MAX_MESSAGE_CHARS: usize = 300;
 
 pub async fn list(service: &Service, head: &Head, query: &[u8]) -> Result<Reply, Failure> {
+    if is_operators(service, head)? {
+        return Ok(json_reply(StatusCode::OK, &service.history.list(parameters(query)?, None).await?));
+    }
     let caller = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
     let mut search: Search = parameters(query)?;
     if let Some(named) = search.publisher.replace(caller.id.clone()) {
@@ -27,10 +33,18 @@ pub async fn list(service: &Service, head: &Head, query: &[u8]) -> Result<Reply,
 }
 
 pub async fn explain(service: &Service, head: &Head, query: &[u8]) -> Result<Reply, Failure> {
+    if is_operators(service, head)? {
+        return Ok(json_reply(StatusCode::OK, &service.history.explain(parameters(query)?, None).await?));
+    }
     let caller = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
     let ticket = parameters(query)?;
     let _turn = service.admit_search(&caller).await?;
     reply(service, &caller, &service.history.explain(ticket, Some(&caller)).await?)
+}
+
+fn is_operators(service: &Service, head: &Head) -> Result<bool, Failure> {
+    let Some(token) = bearer_token(head) else { return Ok(false) };
+    Ok(service.operator(head, &TokenHash::of(token), OperatorRole::ReadOnly)?.is_some())
 }
 
 /// A large reply takes of its publisher's memory for bodies, until it has been sent.

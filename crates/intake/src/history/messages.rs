@@ -7,8 +7,6 @@ pub use larkspur_history::{Api, Match, Relation, Understood};
 use larkspur_service::inquiry::CopyView;
 use serde::{Deserialize, Serialize};
 
-pub const HISTORY_PATH: &str = "/history";
-pub const EXPLAIN_PATH: &str = "/explain";
 /// Among the `details` of an intake's status. It is null until the others have said what they hold.
 pub const ROWS_TO_REFILL: &str = "history_rows_to_refill";
 pub const MAX_PAGE: usize = 1000;

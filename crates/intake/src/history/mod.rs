@@ -1,9 +1,8 @@
 //! The history of purges, and `larkspur explain`, as an intake answers them.
 //!
 //! `keeping` keeps the copies, and `asking` puts questions to the intakes. `listing` and `explain` turn a person's question into
-//! those calls, and `diagnosis` words what the edges said. `admin` is the operator's way in.
+//! those calls, and `diagnosis` words what the edges said.
 
-pub(crate) mod admin;
 mod asking;
 mod diagnosis;
 mod explain;

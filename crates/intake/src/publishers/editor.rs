@@ -1,17 +1,19 @@
-//! Has changes saved, one at a time.
+//! Has changes saved. The requests that wait go into one change together, and a file into one of its own.
 
-use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_history::wall_ms;
-use larkspur_protocol::TableRefusal;
-use larkspur_publishers::{Change, Operation, Publishers};
+use larkspur_protocol::{MAX_OFFER_BYTES, TableRefusal};
+use larkspur_publishers::{Author, Change, ChangeRequest, Encoded, Publishers};
 use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::{LivePublishers, table_content};
 use larkspur_types::Time;
-use tokio::sync::{Mutex, oneshot};
+use rustc_hash::FxHashSet;
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use super::Confirmation;
 use crate::machine::{Command, IntakeMachine};
@@ -19,13 +21,15 @@ use crate::machine::{Command, IntakeMachine};
 /// Several round trips to a majority, with loss.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(2);
 /// A change that has waited this long, as for a disk, is dropped. It could undo what its sender has done since it gave up.
-pub const CHANGE_PATIENCE: Duration = Duration::from_secs(50);
+const CHANGE_PATIENCE: Duration = Duration::from_secs(50);
+/// Requests that come within this time of an offer share the next one's datagrams.
+const OFFER_GAP: Duration = Duration::from_millis(20);
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum EditError {
     /// It was not made, and would not be on another try.
     #[error("{0:#}")]
-    Refused(anyhow::Error),
+    Refused(Arc<anyhow::Error>),
     /// It was not made, and none can be for now.
     #[error("{}", TableRefusal::Frozen)]
     Frozen,
@@ -34,20 +38,47 @@ pub enum EditError {
     Unavailable,
 }
 
+/// A table that has the change.
+type Edited = Result<Arc<Publishers>, EditError>;
+
+struct QueuedChange {
+    request: Arc<ChangeRequest>,
+    came: Time,
+    outcome: oneshot::Sender<Edited>,
+}
+
 pub struct Editor {
-    pub publishers: LivePublishers,
+    publishers: LivePublishers,
     pub confirmation: Arc<Confirmation>,
     pub clock: Clock,
-    pub protocol: Protocol<IntakeMachine>,
+    protocol: Protocol<IntakeMachine>,
     /// The protocol takes one proposal at a time.
-    pub turn: Mutex<()>,
-    /// The requests that were offered, and have yet to have their turn.
-    pub offered: parking_lot::Mutex<BTreeMap<u64, Vec<Operation>>>,
+    turn: Mutex<()>,
+    queue: mpsc::UnboundedSender<QueuedChange>,
 }
 
 impl Editor {
+    pub fn start(
+        publishers: LivePublishers,
+        confirmation: Arc<Confirmation>,
+        clock: Clock,
+        protocol: Protocol<IntakeMachine>,
+    ) -> Arc<Self> {
+        let ((queue, mut arrivals), stopped) = (mpsc::unbounded_channel(), protocol.stopped());
+        let editor = Arc::new(Self { publishers, confirmation, clock, protocol, turn: ().into(), queue });
+        let (worker, mut waiting) = (Arc::clone(&editor), Vec::new());
+        tokio::spawn(stopped.run_until_cancelled_owned(async move {
+            while !waiting.is_empty() || arrivals.recv_many(&mut waiting, usize::MAX).await > 0 {
+                if let Err(error) = worker.take_turn(&mut waiting, &mut arrivals).await {
+                    settle(&mut waiting, |_| true, &Err(error));
+                }
+            }
+        }));
+        editor
+    }
+
     /// A table with every change that was saved before this call.
-    pub async fn latest(&self) -> Result<Arc<Publishers>, EditError> {
+    pub async fn latest(&self) -> Edited {
         let is_current = self.confirmation.renew(&self.clock, CONFIRMATION_PATIENCE).await;
         is_current.then(|| self.table()).ok_or(EditError::Unavailable)
     }
@@ -56,71 +87,98 @@ impl Editor {
         Arc::clone(&self.publishers.current())
     }
 
-    /// Lets any intake's next change make the request too. [`Self::commit`] must follow, and finds out if one did.
-    pub async fn offer(&self, request: u64, operations: Vec<Operation>) {
-        let request = BTreeMap::from([(request, operations)]);
-        self.send_offers(self.table(), request.clone()).await;
-        self.offered.lock().extend(request);
+    pub async fn make(&self, request: Arc<ChangeRequest>, came: Time) -> Edited {
+        let (outcome, settled) = oneshot::channel();
+        _ = self.queue.send(QueuedChange { request, came, outcome });
+        settled.await.unwrap_or(Err(EditError::Unavailable))
     }
 
-    async fn send_offers(&self, table: Arc<Publishers>, requests: BTreeMap<u64, Vec<Operation>>) {
-        let offers = move || {
-            let open = requests.iter().filter(|&(&request, _)| table.version_made_by(request).is_none());
-            Vec::from_iter(open.filter_map(|(&request, operations)| table.offer(request, operations)))
+    /// Offers the requests to every intake and proposes them too, and ends with the next version, whoever made it.
+    /// An offer is carried only on the version that it was made on or the next, so each turn renews them. Since
+    /// nothing else offers, none is made after its request was refused.
+    async fn take_turn(
+        &self,
+        waiting: &mut Vec<QueuedChange>,
+        arrivals: &mut mpsc::UnboundedReceiver<QueuedChange>,
+    ) -> Result<(), EditError> {
+        let _turn = self.turn.lock().await;
+        waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
+        let (as_of, table, now) = (self.confirmation.as_of(), self.table(), self.clock.now());
+        let mut seen = FxHashSet::from_iter(table.made_requests().map(|made| made.0));
+        settle(waiting, |it| seen.contains(&it.request.number), &Ok(Arc::clone(&table)));
+        settle(waiting, |it| now - it.came > CHANGE_PATIENCE, &Err(EditError::Unavailable));
+        let requests = self.offer(&table, waiting, &mut seen).await?;
+        let (change, outcomes) = on(&table, move |table| table.plan_all(&requests)).await?;
+        for (number, outcome) in outcomes {
+            // No proposal shows that this table was the latest, so a confirmation must.
+            let outcome =
+                outcome.map(|()| Arc::clone(&table)).map_err(|error| EditError::Refused(error.into()));
+            settle(waiting, |it| it.request.number == number && as_of > Some(it.came), &outcome);
+        }
+        let Some(change) = change else {
+            settle(waiting, |it| now - it.came > CONFIRMATION_PATIENCE, &Err(EditError::Unavailable));
+            _ = timeout(OFFER_GAP, arrivals.recv_many(waiting, usize::MAX)).await;
+            return Ok(());
         };
-        for edit in spawn_blocking(offers).await.unwrap_or_default() {
-            self.protocol.send(Command::Offer { edit });
+        let mut proposal = pin!(self.propose(table.version(), change));
+        let offer_later_ones = async {
+            while let count @ 1.. = arrivals.recv_many(waiting, usize::MAX).await {
+                self.offer(&table, &waiting[waiting.len() - count..], &mut seen).await?;
+                sleep(OFFER_GAP).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            outcome = &mut proposal => outcome.map(drop),
+            failure = offer_later_ones => proposal.await.and(failure),
         }
     }
 
-    /// Saves the change that `plan` gives for the latest table, and returns a table that has it.
-    /// Whenever another change comes first, it plans again.
-    pub async fn commit(
+    /// Returns those whose numbers had not been seen.
+    async fn offer(
         &self,
-        request: u64,
-        plan: impl Fn(&Publishers) -> anyhow::Result<Change> + Send + Sync + 'static,
-    ) -> Result<Arc<Publishers>, EditError> {
-        self.commit_by(self.clock.now() + CHANGE_PATIENCE, request, plan).await
+        table: &Arc<Publishers>,
+        queued: &[QueuedChange],
+        seen: &mut FxHashSet<u64>,
+    ) -> Result<Vec<Arc<ChangeRequest>>, EditError> {
+        let requests =
+            Vec::from_iter(queued.iter().map(|it| &it.request).filter(|it| seen.insert(it.number)).cloned());
+        let (offers, requests) =
+            on(table, move |table| (table.offers(&requests, MAX_OFFER_BYTES), requests)).await?;
+        offers.into_iter().for_each(|edit| self.protocol.send(Command::Offer { edit }));
+        Ok(requests)
     }
 
-    /// As [`Self::commit`], but nothing is offered or proposed after the deadline.
-    pub async fn commit_by(
+    /// Saves the change that `plan` gives for the latest table. Whenever another change comes first, it plans again.
+    pub async fn commit(
         &self,
-        deadline: Time,
+        author: Author,
+        came: Time,
         request: u64,
         plan: impl Fn(&Publishers) -> anyhow::Result<Change> + Send + Sync + 'static,
-    ) -> Result<Arc<Publishers>, EditError> {
-        let (_turn, plan) = (self.turn.lock().await, Arc::new(plan));
-        let own = self.offered.lock().remove_entry(&request);
+    ) -> Edited {
+        let _turn = self.turn.lock().await;
+        let encode = Arc::new(move |base: &Publishers| {
+            let change = base.audited(base.dated(plan(base)?, wall_ms()), &author)?;
+            // The first change is made even if it is empty, since nodes wait for a first version.
+            (!change.is_empty() || base.version() == 0).then(|| base.encode_checked(&change)).transpose()
+        });
         let mut is_latest = false;
         loop {
-            let table = self.table();
+            let (table, encode) = (self.table(), Arc::clone(&encode));
             if table.version_made_by(request).is_some() {
                 return Ok(table);
             }
-            self.require_before(deadline)?;
-            // An offer is carried only on the version that it was made on, or the next. Renewing offers under the
-            // turn ensures that none is made after its request was refused.
-            let offered = self.offered.lock().clone().into_iter().chain(own.clone()).collect();
-            self.send_offers(Arc::clone(&table), offered).await;
-            let (base, plan) = (Arc::clone(&table), Arc::clone(&plan));
-            // The first change is made even if it is empty, since nodes wait for a first version.
-            let is_needed =
-                move |change: &Change, base: &Publishers| !change.is_empty() || base.version() == 0;
-            let encode = move || {
-                let change = base.dated(plan(&base)?, wall_ms());
-                is_needed(&change, &base).then(|| base.encode_checked(&change)).transpose()
-            };
-            let outcome = match spawn_blocking(encode).await.map_err(|_| EditError::Unavailable)? {
-                Ok(Some(change)) => match self.propose(table.version(), change).await {
-                    Ok(_) => return Ok(self.table()),
-                    Err(TableRefusal::Conflict) => continue,
-                    Err(refusal @ TableRefusal::TooLarge) => return Err(EditError::Refused(refusal.into())),
-                    Err(TableRefusal::Frozen) => return Err(EditError::Frozen),
-                    Err(_) => return Err(EditError::Unavailable),
+            if self.clock.now() - came > CHANGE_PATIENCE {
+                return Err(EditError::Unavailable);
+            }
+            let outcome = match on(&table, move |table| encode(table)).await? {
+                Ok(Some(change)) => match self.propose(table.version(), change).await? {
+                    true => return Ok(self.table()),
+                    false => continue,
                 },
                 Ok(None) => Ok(()),
-                Err(error) => Err(EditError::Refused(error)),
+                Err(error) => Err(EditError::Refused(error.into())),
             };
             // With no proposal, nothing has shown that the table which gave this outcome was the latest.
             if std::mem::replace(&mut is_latest, true) || self.latest().await?.version() == table.version() {
@@ -129,13 +187,29 @@ impl Editor {
         }
     }
 
-    pub fn require_before(&self, deadline: Time) -> Result<(), EditError> {
-        (self.clock.now() < deadline).then_some(()).ok_or(EditError::Unavailable)
-    }
-
-    async fn propose(&self, base: u64, change: larkspur_publishers::Encoded) -> Result<u64, TableRefusal> {
+    /// Returns false if another change came first.
+    async fn propose(&self, base: u64, change: Encoded) -> Result<bool, EditError> {
         let (outcome, settled) = oneshot::channel();
         self.protocol.send(Command::Propose { base, change: table_content(change), outcome });
-        settled.await.unwrap_or(Err(TableRefusal::Unknown))
+        match settled.await.unwrap_or(Err(TableRefusal::Unknown)) {
+            Ok(_) => Ok(true),
+            Err(TableRefusal::Conflict) => Ok(false),
+            Err(refusal @ TableRefusal::TooLarge) => Err(EditError::Refused(Arc::new(refusal.into()))),
+            Err(TableRefusal::Frozen) => Err(EditError::Frozen),
+            Err(_) => Err(EditError::Unavailable),
+        }
     }
+}
+
+fn settle(waiting: &mut Vec<QueuedChange>, is_settled: impl Fn(&QueuedChange) -> bool, outcome: &Edited) {
+    waiting.extract_if(.., |it| is_settled(it)).for_each(|it| _ = it.outcome.send(outcome.clone()));
+}
+
+/// Work on a table can take long, so it has a thread of its own.
+pub async fn on<T: Send + 'static>(
+    table: &Arc<Publishers>,
+    work: impl FnOnce(&Publishers) -> T + Send + 'static,
+) -> Result<T, EditError> {
+    let table = Arc::clone(table);
+    spawn_blocking(move || work(&table)).await.map_err(|_| EditError::Unavailable)
 }

@@ -1,88 +1,157 @@
-//! What the commands and an intake's admin port say to each other, as JSON.
+//! What the commands and the operators' API say to each other. `openapi.json` describes it for other clients.
 
-use larkspur_publishers::{Operation, Publishers, PublishersFile};
+use std::collections::BTreeSet;
+
+use anyhow::ensure;
+use larkspur_publishers::{
+    Operation, OperatorRole, OperatorToken, Publisher, PublishersFile, Scope, ScopeKind, ScopePrefix, Token,
+    TokenTerms,
+};
+use larkspur_service::new_token;
 use serde::{Deserialize, Serialize};
 
-pub const CHALLENGE_PATH: &str = "/publishers/challenge";
-pub const READ_PATH: &str = "/publishers/read";
-pub const CHANGE_PATH: &str = "/publishers/change";
+/// In an intake's data folder. It holds a token for commands on that machine.
+pub const LOCAL_TOKEN_FILE: &str = "local-token";
+/// The `code` of a 503 after which the change may still take effect.
+pub const IN_DOUBT: &str = "in_doubt";
+pub const MAX_LISTED: usize = 10_000;
+pub const MAX_TIMEOUT_S: u32 = 7200;
+const MAX_EXPIRES_IN_S: u32 = 10 * 366 * 86_400;
 
 #[derive(Serialize, Deserialize)]
-pub struct Challenge {
-    pub challenge: String,
-    pub standing: Standing,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Standing {
-    Ready,
-    Unavailable,
+#[serde(deny_unknown_fields)]
+pub struct Operations {
+    pub operations: Vec<Operation>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ChangeRequest {
-    /// The same in every retry.
-    pub request: u64,
-    pub action: Action,
-    pub file: Option<FileState>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Action {
-    Apply(Vec<Operation>),
-    /// With the text of a publishers file, against the version that it names.
-    Push(String),
-    /// Likewise whatever it names, if the table is still at that version.
-    Replace {
-        text: String,
-        version: u64,
-    },
-}
-
-impl Action {
-    /// The newest change of origin among the publishers that this has routed, in making `table` out of `before`.
-    /// A command that is repeated changes nothing, and so waits for the same servers.
-    pub(crate) fn rerouted_at(&self, before: &Publishers, table: &Publishers) -> u64 {
-        let Self::Apply(operations) = self else { return table.last_rerouted_at() };
-        let routed = operations.iter().filter_map(|operation| match operation {
-            Operation::Add(publisher) => Some(&publisher.id),
-            Operation::Set { id, fields } if fields.hosts.is_some() || fields.origin.is_some() => Some(id),
-            Operation::Remove { id } => Some(id),
-            _ => None,
-        });
-        // A wildcard's owner can inherit a host, and with it a wait.
-        let hosts = routed.clone().filter_map(|id| before.by_id(id)).flat_map(|publisher| &publisher.hosts);
-        let heirs = hosts.filter_map(|host| table.by_host(host)).map(|site| &site.publisher.id);
-        let present = routed.filter(|id| table.by_id(id).is_some());
-        present.chain(heirs).map(|id| table.rerouted_at(id)).max().unwrap_or(0)
-    }
-}
-
-/// Describes the command's own publishers file, which it would like to replace with the table.
-#[derive(Serialize, Deserialize)]
-pub struct FileState {
-    pub fingerprint: u64,
-    /// Its revision, if nobody has edited it since a command wrote it.
-    pub unedited: Option<String>,
-    /// It is the file that the intake watches.
-    pub is_watched: bool,
-}
-
-impl FileState {
-    pub fn new(file: &PublishersFile, is_watched: bool) -> Self {
-        let unedited = file.revision.filter(|_| file.is_unedited()).map(|revision| revision.to_string());
-        Self { fingerprint: file.fingerprint(), unedited, is_watched }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Saved {
+pub struct Changed {
     /// A version that has the change.
     pub version: u64,
-    /// That version as a file. `None` if the command has no file, or one with edits that the table has not taken.
-    pub text: Option<String>,
-    /// The change is not in force until the servers that are out of touch have had this version too. It may be zero.
-    pub rerouted_at: u64,
+    /// What it waits for, unless it is in force.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    pub label: Option<String>,
+    pub expires_in_s: Option<u32>,
+    pub kinds: Option<BTreeSet<ScopeKind>>,
+    pub prefixes: Option<Vec<ScopePrefix>>,
+    /// Of an operator's token.
+    pub role: Option<OperatorRole>,
+}
+
+impl NewToken {
+    /// The token itself, and what the table keeps of it.
+    pub fn make(self, now_ms: u64) -> anyhow::Result<(String, Token)> {
+        let Self { label, expires_in_s, kinds, prefixes, .. } = self;
+        ensure!(
+            expires_in_s.is_none_or(|seconds| (1..=MAX_EXPIRES_IN_S).contains(&seconds)),
+            "`expires_in_s` must be from 1 to {MAX_EXPIRES_IN_S}, or be left out"
+        );
+        let ((text, hash), expires_at_ms) =
+            (new_token(), expires_in_s.map(|it| now_ms + 1000 * u64::from(it)));
+        Ok((
+            text,
+            Token::new(
+                hash,
+                TokenTerms { label, expires_at_ms, scope: Scope { kinds, prefixes }, parent: None },
+            ),
+        ))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShownPublisher {
+    /// Without its tokens.
+    #[serde(flatten)]
+    pub publisher: Publisher,
+    pub token_count: usize,
+}
+
+impl From<&Publisher> for ShownPublisher {
+    fn from(publisher: &Publisher) -> Self {
+        Self { publisher: publisher.without_tokens(), token_count: publisher.tokens.len() }
+    }
+}
+
+/// All but its hash.
+#[derive(Serialize, Deserialize)]
+pub struct ShownToken {
+    pub id: String,
+    pub publisher: Option<String>,
+    pub role: Option<OperatorRole>,
+    pub label: Option<String>,
+    pub expires_at_ms: Option<u64>,
+    #[serde(flatten)]
+    pub scope: Scope,
+    pub parent: Option<String>,
+}
+
+impl ShownToken {
+    pub fn new(token: &Token, publisher: Option<&str>, role: Option<OperatorRole>) -> Self {
+        let TokenTerms { label, expires_at_ms, mut scope, parent } = (**token).clone();
+        scope.kinds = publisher.map(|_| scope.effective_kinds().collect());
+        Self {
+            id: token.hash.id(),
+            publisher: publisher.map(String::from),
+            role,
+            label,
+            expires_at_ms,
+            scope,
+            parent,
+        }
+    }
+
+    pub fn all_of(publisher: &Publisher) -> impl Iterator<Item = Self> {
+        publisher.tokens.iter().map(|token| Self::new(token, Some(&publisher.id), None))
+    }
+}
+
+impl From<&OperatorToken> for ShownToken {
+    fn from(operator: &OperatorToken) -> Self {
+        Self::new(&operator.token, None, Some(operator.role))
+    }
+}
+
+/// A page of any list. A reply names its items for what they are.
+#[derive(Deserialize)]
+pub struct ListPage<T> {
+    #[serde(alias = "publishers", alias = "tokens", alias = "entries", alias = "intakes")]
+    pub items: Vec<T>,
+    pub next: Option<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListQuery {
+    pub limit: Option<usize>,
+    pub cursor: Option<String>,
+    pub publisher: Option<String>,
+}
+
+/// For reading the table as a file.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FileQuery {
+    /// Any version from this one on will do, which can save a round trip to a majority.
+    pub version: Option<u64>,
+    /// The fingerprint of a file that the reply will replace. It is refused if edits would be lost by that.
+    pub replaces: Option<u64>,
+    /// That file's revision, if nobody has edited it since a command wrote it.
+    pub unedited: Option<String>,
+    /// The reply will be written over the file that the intake watches.
+    pub watched: bool,
+}
+
+impl FileQuery {
+    pub fn replacing(self, file: &PublishersFile) -> Self {
+        let unedited = file.revision.filter(|_| file.is_unedited()).map(|revision| revision.to_string());
+        Self { replaces: Some(file.fingerprint()), unedited, ..self }
+    }
 }

@@ -1,9 +1,8 @@
 //! The table of publishers, as an intake holds and changes it.
 //!
-//! A change comes from a command (through `admin`) or from an edit of the file (`watcher`).
+//! A change comes from the operators' API or from an edit of the file (`watcher`).
 //! Either way `editor` has the protocol save it.
 
-pub(crate) mod admin;
 mod editor;
 pub mod messages;
 mod note;
@@ -14,9 +13,10 @@ use std::time::Duration;
 
 use larkspur_runtime::{Clock, FreezeWatch};
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use editor::Editor;
+pub(crate) use editor::{EditError, Editor, on};
 pub(crate) use watcher::Watcher;
 
 pub const APPROVAL_ADVICE: &str = "the table of publishers may lack changes that were confirmed before a restore or a \
@@ -32,12 +32,21 @@ pub(crate) struct Confirmation {
     clock: Clock,
     /// None comes until the intake has a later table that it has been shown. It only words a refusal.
     pub lacks_table: AtomicBool,
+    /// The version that is in force everywhere, and the one through which changes of origin are done.
+    pub in_force: watch::Sender<[u64; 2]>,
 }
 
 impl Confirmation {
     pub fn new(clock: Clock) -> Self {
         let freezes = FreezeWatch::new(clock.clone());
-        Self { as_of: 0.into(), void_through: 0.into(), freezes, clock, lacks_table: false.into() }
+        Self {
+            as_of: 0.into(),
+            void_through: 0.into(),
+            freezes,
+            clock,
+            lacks_table: false.into(),
+            in_force: Default::default(),
+        }
     }
 
     pub fn raise(&self, as_of: Time) {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use larkspur_publishers::{Publishers, PublishersFile};
+use larkspur_history::wall_ms;
+use larkspur_publishers::{Author, Credential, Publishers, PublishersFile};
 use larkspur_service::files::Watch;
-use larkspur_service::{publishers_file, random_u64};
+use larkspur_service::{Config, publishers_file, random_u64};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::editor::{EditError, Editor};
 use super::note::{Note, Stamp};
 use super::{APPROVAL_ADVICE, wait_until};
+use crate::Settings;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Intakes may all get one edit at once. Each waits for the seats before it, so that one proposes it.
@@ -33,6 +35,7 @@ const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table
 pub struct Watcher {
     editor: Arc<Editor>,
     seat: u8,
+    city: String,
     note_folder: Arc<Path>,
     /// Held by the write of a note, which may outlast the wait for it.
     writing: Arc<Mutex<()>>,
@@ -64,14 +67,15 @@ enum Task {
 }
 
 impl Watcher {
-    pub fn new(editor: Arc<Editor>, seat: u8, path: &Path, note_folder: PathBuf) -> Self {
+    pub fn new(editor: Arc<Editor>, seat: u8, config: &Config<Settings>, note_folder: PathBuf) -> Self {
         Self {
             editor,
             seat,
+            city: config.city.clone(),
             note_folder: note_folder.into(),
             writing: Arc::default(),
             expected: Default::default(),
-            state: Mutex::new(State { watch: Watch::new(path), task: Task::Read, note: None }),
+            state: Mutex::new(State { watch: Watch::new(&config.publishers), task: Task::Read, note: None }),
             error: Default::default(),
         }
     }
@@ -168,7 +172,7 @@ impl Watcher {
                 0 => table.plan_file(request, &PublishersFile::default(), false),
                 _ => table.plan(request, &[]),
             };
-            self.editor.commit(request, plan).await?;
+            self.editor.commit(self.author(), self.editor.clock.now(), request, plan).await?;
         }
         Ok(())
     }
@@ -235,11 +239,15 @@ impl Watcher {
             Ok(change) => self.give_way(&table, change.updates().len(), seats_ahead).await,
             Err(_) => {}
         }
-        let table = self.editor.commit(request, plan).await?;
+        let table = self.editor.commit(self.author(), self.editor.clock.now(), request, plan).await?;
         if let Some(version) = table.version_made_by(request) {
             tracing::info!(version, "saved the publishers file as the table");
         }
         Ok(table.version())
+    }
+
+    fn author(&self) -> Author {
+        Author { credential: Credential::File(self.city.clone()), from: None, at_ms: wall_ms() }
     }
 
     async fn load_note(&self, note: &mut Option<Note>, table: &Arc<Publishers>) {

@@ -2,7 +2,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
-use larkspur_client::publishers::{Action, Endpoint, Intakes};
+use larkspur_client::publishers::Intakes;
 use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
 use larkspur_log::{Log, MemoryDisk, Options};
@@ -126,13 +126,17 @@ impl Fixture {
 
     /// Makes [`Self::publishers`] the table.
     pub fn push_publishers(&self) {
-        let (admin, secrets) =
-            (format!("http://{}", self.config.admin), Secrets::load(&self.config.secrets).unwrap());
-        let commands = Intakes::new(vec![Endpoint { admin, secrets }]).unwrap();
-        let text = PublishersFile::new(Publishers::new(self.publishers.clone()).unwrap()).to_text();
-        commands
-            .change(Action::Replace { text, version: commands.read().unwrap().unwrap().0 }, None)
-            .unwrap();
+        let (commands, file) =
+            (self.commands(), PublishersFile::new(Publishers::new(self.publishers.clone()).unwrap()));
+        commands.push(&file, Some(commands.read().unwrap().unwrap().0), 0).unwrap();
+    }
+
+    pub fn commands(&self) -> Intakes {
+        Intakes::local([Settings { listen: self.address, ..self.config.role.clone() }]).unwrap()
+    }
+
+    pub fn local_token(&self) -> String {
+        std::fs::read_to_string(self.config.role.data.join("local-token")).unwrap()
     }
 
     pub fn bearer(&self, publisher: usize) -> String {

@@ -8,12 +8,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
-use larkspur_client::publishers::{Endpoint, Intakes};
 use larkspur_intake::Settings;
-use larkspur_intake::publishers::messages::{Action, CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest};
+use larkspur_intake::publishers::messages::Operations;
 use larkspur_publishers::Operation;
 use larkspur_runtime::{Clock, ClockSource, Seams};
-use larkspur_service::{Secrets, sign};
 use larkspur_types::Time;
 
 use crate::fixture::{Fixture, eventually};
@@ -47,21 +45,23 @@ fn a_command_that_has_waited_a_minute_is_dropped() {
     let intake = Fixture::launch_with(Settings::default(), 1, false, seams);
     let await_ready = || eventually("it is ready", || intake.admin("/readyz").status == 200);
     await_ready();
-    let (path, secrets) = (&intake.config.publishers, Secrets::load(&intake.config.secrets).unwrap());
+    let path = &intake.config.publishers;
     let pipe = path.with_extension("pipe");
     assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     fs::rename(pipe, path).unwrap();
     let pipe = File::options().write(true).open(path).unwrap();
 
-    let action = Action::Apply(vec![Operation::Remove { id: "p1".into() }]);
-    let body = serde_json::to_vec(&ChangeRequest { request: 7, action, file: None }).unwrap();
-    let Challenge { challenge, .. } = serde_json::from_str(&intake.admin(CHALLENGE_PATH).text).unwrap();
-    let signature = format!("Authorization: {}", sign(&secrets, &challenge, CHANGE_PATH, &body));
-    let command = request(format!("POST {CHANGE_PATH}"), &[&signature, "Connection: close"], &body);
-    // A challenge counts once, so the refusal of one copy shows that the other has been taken.
+    let mut operations = vec![Operation::Expect { id: "p0".into(), etags: vec!["*".into()] }; 2000];
+    operations[0] = Operation::Remove { id: "p1".into() };
+    let (body, bearer) = (
+        serde_json::to_vec(&Operations { operations }).unwrap(),
+        format!("Authorization: Bearer {}", intake.local_token()),
+    );
+    let command = request("POST /v1/changes", &[&bearer, "Connection: close"], &body);
+    // Ten copies fill the queue, so the refusal of one shows that the others have been taken.
     let (sender, replies) = mpsc::channel();
-    for _ in 0..2 {
-        let mut stream = TcpStream::connect(intake.config.admin).unwrap();
+    for _ in 0..11 {
+        let mut stream = TcpStream::connect(intake.address).unwrap();
         stream.write_all(&command).unwrap();
         let (sender, mut reply) = (sender.clone(), String::new());
         std::thread::spawn(move || {
@@ -69,15 +69,14 @@ fn a_command_that_has_waited_a_minute_is_dropped() {
             sender.send(reply)
         });
     }
-    assert!(replies.recv_timeout(PATIENCE).unwrap().contains("401"));
+    assert!(replies.recv_timeout(PATIENCE).unwrap().contains("lets up to 20000"));
     ahead.store(60, SeqCst);
     await_ready();
     fs::remove_file(path).unwrap();
     drop(pipe);
-    assert!(replies.recv_timeout(PATIENCE).unwrap().contains("503"));
+    (0..10).for_each(|_| assert!(replies.recv_timeout(PATIENCE).unwrap().contains("503")));
 
-    let commands =
-        Intakes::new(vec![Endpoint { admin: format!("http://{}", intake.config.admin), secrets }]).unwrap();
-    commands.change(Action::Apply(vec![Operation::Remove { id: "p2".into() }]), None).unwrap();
+    let commands = intake.commands();
+    commands.change(vec![Operation::Remove { id: "p2".into() }], 0).unwrap();
     assert!(commands.read().unwrap().unwrap().1.publishers.by_id("p1").is_some(), "it was made late");
 }

@@ -2,12 +2,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use clap::{Args, FromArgMatches};
-use larkspur_client::publishers::{Endpoint, Intakes};
 use larkspur_client::purge;
-use larkspur_intake::{Daemon, Limits, ROSTER_PATH, Settings};
+use larkspur_intake::publishers::messages::ListPage;
+use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_protocol::PeerStatus;
-use larkspur_service::{Config, Secrets, TlsFiles};
+use larkspur_service::{Config, TlsFiles};
 use larkspur_types::Time;
 use serde_json::json;
 
@@ -146,10 +146,8 @@ fn an_intake_whose_disk_hangs_is_not_ready_until_it_answers() {
     intake.admin("/status").expect(200, "the disk does not answer");
     intake.admin("/metrics").expect(200, r#"larkspur_intake_up{city="city-0"} 0"#);
     intake.purge(0, json!({"all": true})).expect(503, "disk has failed");
-    let secrets = Secrets::load(&intake.config.secrets).unwrap();
-    let commands = Intakes::new(vec![Endpoint { admin: format!("http://{}", intake.config.admin), secrets }]);
-    let listed: Vec<PeerStatus> = commands.unwrap().ask(ROSTER_PATH, &()).unwrap().unwrap();
-    assert!(!listed[0].is_up(), "`intakes list` calls it up");
+    let listed: ListPage<PeerStatus> = intake.commands().get("/v1/intakes", &()).unwrap().unwrap();
+    assert!(!listed.items[0].is_up(), "`intakes list` calls it up");
 
     intake.disk.set_syncs_hang(false);
     eventually("the intake is ready", || intake.admin("/readyz").status == 200);

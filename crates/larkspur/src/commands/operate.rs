@@ -1,4 +1,5 @@
 mod asker;
+mod audit;
 mod explain;
 mod files;
 mod history;
@@ -9,6 +10,7 @@ mod node;
 mod publisher;
 mod status;
 mod table;
+mod token;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -31,7 +33,11 @@ pub enum Command {
     /// Add, change, list and remove publishers. It waits until a change is in force on every node
     Publisher(publisher::Args<publisher::PublisherAction>),
     /// Add, list and revoke publishers' tokens. It waits until a change is in force on every node
-    Token(publisher::Args<publisher::TokenAction>),
+    Token(publisher::Args<token::TokenAction>),
+    /// Add, list and revoke operators' tokens, with which the commands and the API work from anywhere
+    Operator(publisher::Args<token::OperatorAction>),
+    /// List who changed the publishers, the tokens and the intakes
+    Audit(audit::Args),
     /// List, add, remove and move the intakes of a running network
     #[command(subcommand)]
     Intakes(intakes::Action),
@@ -60,6 +66,8 @@ impl Command {
             Self::Status(args) => return status::run(args),
             Self::Publisher(args) => return args.action.run(&args.network),
             Self::Token(args) => return args.action.run(&args.network),
+            Self::Operator(args) => return args.action.run(&args.network),
+            Self::Audit(args) => audit::run(args)?,
             Self::Intakes(action) => return intakes::run(action),
             Self::Node(action) => return action.run(),
             Self::Rekey { old, new, rolling } => files::rekey(&old, &new, rolling)?,

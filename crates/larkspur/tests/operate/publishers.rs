@@ -408,15 +408,19 @@ fn a_publishers_own_bound_ends_its_receipts_before_anyone_elses() {
 }
 
 #[test]
-fn a_change_needs_the_secrets_and_a_majority() {
+fn a_change_needs_a_token_and_a_majority() {
     let mut machines = Machines::start();
     let before = machines.file(0);
-    let unsigned =
-        client().post(format!("http://{}/publishers/read", machines.site.admin(0))).send().unwrap();
-    assert_eq!(unsigned.status(), 401);
-    let other = Site::init();
-    let error = other.refused(&format!("publisher remove a --admin {}", machines.site.admin(0)));
-    assert!(error.contains("not signed with this intake's secrets"), "{error}");
+    let bare = client().get(format!("http://{}:7402/v1/table", machines.site.ip(0))).send().unwrap();
+    assert_eq!(bare.status(), 401);
+    // Another network's administrator, and another intake's local token.
+    let neighbours =
+        fs::read_to_string(machines.site.path().join("intake-tokyo/data/intake-tokyo/local-token"));
+    for token in [Site::init().ok("operator add --role administrator"), neighbours.unwrap()] {
+        let error =
+            machines.site.refused(&format!("publisher remove a {}", machines.site.remotely(0, &token)));
+        assert!(error.contains("the token is wrong"), "{error}");
+    }
 
     (machines.daemons[1], machines.daemons[2]) = (None, None);
     assert!(machines.site.refused(&machines.on(0, "token add a")).contains("majority"));

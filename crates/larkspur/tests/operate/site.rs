@@ -97,6 +97,12 @@ impl Site {
         format!("{}:{}", self.ip(machine), if machine == 3 { 7411 } else { 7401 })
     }
 
+    /// The options by which a command reaches an intake from elsewhere.
+    pub fn remotely(&self, machine: usize, token: &str) -> String {
+        fs::write(self.path().join("token"), token).unwrap();
+        format!("--intake http://{}:7402 --token-file token", self.ip(machine))
+    }
+
     /// Null if the node does not answer.
     pub fn status(&self, machine: usize) -> Value {
         serde_json::from_slice(&self.run(&format!("status --json {}", self.admin(machine))).stdout)

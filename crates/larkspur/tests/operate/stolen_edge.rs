@@ -115,13 +115,10 @@ fn it_can_neither_read_the_history_nor_make_admin_requests_nor_start_an_intake()
     }
 
     let commands = ["publisher list", "token add a", "history", "node revoke lima-1"];
-    for command in commands.map(|command| format!("{command} --admin {} --secrets", site.admin(0))) {
-        assert!(site.refused(&format!("{command} lima-1.secrets.toml")).contains("holds an edge's keys"));
-        for intake_key in stolen {
-            Secrets { intake_key, ..secrets.clone() }.write(&site.path().join("guess.toml")).unwrap();
-            let error = site.refused(&format!("{command} guess.toml"));
-            assert!(error.contains("not signed with this intake's secrets"), "{command}: {error}");
-        }
+    for (command, key) in commands.into_iter().flat_map(|command| stolen.map(|key| (command, key))) {
+        let token = format!("lk_{}", key.0.map(|byte| format!("{byte:02x}")).concat());
+        let error = site.refused(&format!("{command} {}", site.remotely(0, &token)));
+        assert!(error.contains("the token is wrong"), "{command}: {error}");
     }
     assert!(site.refused("node enrol other --secrets lima-1.secrets.toml").contains("holds an edge's keys"));
     site.edit("intake-tokyo/intake-tokyo.toml", "\"secrets.toml", "\"../lima-1.secrets.toml");

@@ -11,7 +11,7 @@ use super::rules::Revision;
 use crate::roster::Roster;
 
 /// The most that a change can hold, in both parts together. A host keeps its snapshots below half as much again.
-pub const MAX_TABLE_BYTES: usize = 256 << 20;
+pub const MAX_TABLE_BYTES: usize = 280 << 20;
 const HEADER_BYTES: usize = 41;
 /// In the header's first byte. A roster in postcard then follows the header.
 const HAS_ROSTER: u8 = 2;

@@ -17,6 +17,7 @@ mod voter;
 
 pub use disk::{StoredTable, TableBatch};
 pub use entry::{MAX_TABLE_BYTES, TableContent, TableEntry};
+pub use offers::MAX_OFFER_BYTES;
 pub(crate) use offers::Offers;
 pub(crate) use parcel::{Outgoing, Parcel, TableParcel, TablePiece, TableRequest};
 pub(crate) use proof::is_vouched_for;

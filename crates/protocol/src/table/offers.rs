@@ -11,6 +11,9 @@ use crate::timing::CHANGE_DUE_AFTER;
 /// Bounds the host's work for one proposal.
 const MAX_OFFERS: usize = 16;
 
+/// An offer is one datagram.
+pub const MAX_OFFER_BYTES: usize = LIMITS.piece_bytes;
+
 struct Offer {
     edit: Bytes,
     until: Time,
@@ -25,7 +28,7 @@ pub(crate) struct Offers(Vec<Offer>);
 impl Offers {
     /// Returns whether it was taken. When there are too many the oldest goes, as the likeliest to be made already.
     pub fn add(&mut self, now: Time, edit: &[u8], made_at: Option<u64>) -> bool {
-        let is_new = edit.len() <= LIMITS.piece_bytes && self.0.iter().all(|offer| offer.edit != edit);
+        let is_new = edit.len() <= MAX_OFFER_BYTES && self.0.iter().all(|offer| offer.edit != edit);
         if is_new {
             self.0.drain(..self.0.len().saturating_sub(MAX_OFFERS - 1));
             self.0.push(Offer { edit: Bytes::copy_from_slice(edit), until: now + CHANGE_DUE_AFTER, made_at });

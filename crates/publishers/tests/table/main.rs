@@ -38,7 +38,7 @@ fn add_token(id: &str, token: &str) -> Operation {
 }
 
 fn revoke(token: &str) -> Operation {
-    Operation::RevokeToken { token_id: TokenHash::of(token.as_bytes()).id() }
+    Operation::RevokeToken { id: None, token_id: TokenHash::of(token.as_bytes()).id() }
 }
 
 fn remove(id: &str) -> Operation {

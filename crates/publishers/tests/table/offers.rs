@@ -1,10 +1,11 @@
-use larkspur_publishers::{Operation, Publishers, PublishersFile, TokenHash};
+use larkspur_publishers::{ChangeRequest, Operation, Publishers, PublishersFile, TokenHash};
 
 use crate::{Network, add_token, publisher, revoke, set_bound, set_hosts};
 
 impl Network {
     fn offer(&self, request: u64, operation: Operation) -> Vec<u8> {
-        self.intake.offer(request, &[operation]).unwrap()
+        let request = ChangeRequest { number: request, author: None, operations: vec![operation] };
+        self.intake.offers(&[request.into()], 1000).remove(0)
     }
 
     /// Makes `own` with all the offers that it can carry.
@@ -76,4 +77,16 @@ fn a_carried_request_cannot_bring_back_a_token_that_the_change_revokes() {
     network.run_carrying(revoke("a"), &offers);
     assert_eq!(network.made([1]), [None]);
     assert!(network.intake.is_revoked(&TokenHash::of(b"a")));
+}
+
+#[test]
+fn a_carried_request_that_reuses_an_id_begins_a_new_tenure() {
+    let again = || Operation::Add(publisher("a").without_tokens());
+    let mut network = Network::with(&["a", "b"]);
+    assert!(
+        network.run(&[Operation::Remove { id: "a".into() }, again()]).unwrap_err().contains("only after")
+    );
+    network.run(&[Operation::Remove { id: "a".into() }]).unwrap();
+    network.run_carrying(set_bound("b", 2), &[network.offer(1, again())]);
+    assert!(network.intake.by_id("a").is_some() && network.intake.tenure_began_ms("a") > 0);
 }

@@ -30,10 +30,10 @@ fn a_backup_waits_for_an_approval_and_nothing_else_stands_in_for_one() {
     network.push(&first_file(), true).unwrap();
     network.reload();
     assert!(network.intake.awaits_approval() && network.intake.is_restored());
-    network.run(&[Operation::Approve]).unwrap();
+    network.run(&[Operation::Approve {}]).unwrap();
     network.reload();
     assert!(!network.intake.awaits_approval() && network.intake.is_restored());
-    assert!(network.intake.plan(1, &[Operation::Approve]).unwrap().is_empty());
+    assert!(network.intake.plan(1, &[Operation::Approve {}]).unwrap().is_empty());
 
     // An edge of the lost network returns.
     network.pass_a_replaced_table();
@@ -47,7 +47,7 @@ fn no_approval_stands_for_a_later_loss_of_the_tables_own_changes() {
     lost_its_first_edit.skip_versions();
     for mut network in [restored, lost_its_first_edit] {
         for _ in 0..2 {
-            network.run(&[Operation::Approve]).unwrap();
+            network.run(&[Operation::Approve {}]).unwrap();
             network.pass_a_replaced_table();
             assert!(!network.intake.awaits_approval());
             network.skip_versions();
@@ -76,7 +76,7 @@ fn a_first_file_needs_no_approval_until_an_edge_shows_an_earlier_table() {
 #[test]
 fn an_approval_says_that_a_file_which_was_never_pulled_was_a_backup() {
     let mut network = Network::founded_on(&first_file());
-    network.run(&[Operation::Approve]).unwrap();
+    network.run(&[Operation::Approve {}]).unwrap();
     assert!(network.intake.is_restored());
     // One that was given by mistake must not stand for a later loss.
     network.skip_versions();
@@ -91,7 +91,7 @@ fn each_loss_of_changes_waits_for_an_approval() {
         network.skip_versions();
         network.run(&[set_bound("a", seconds)]).unwrap();
         assert_eq!((network.intake.lost_after(), network.intake.awaits_approval()), (Some(version), true));
-        network.run(&[Operation::Approve]).unwrap();
+        network.run(&[Operation::Approve {}]).unwrap();
         assert_eq!((network.intake.lost_after(), network.intake.awaits_approval()), (None, false));
     }
     assert!(!network.intake.is_restored());

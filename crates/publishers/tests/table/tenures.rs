@@ -13,7 +13,6 @@ fn add_again(id: &str) -> Operation {
 fn its_time_is_noted_and_outlasts_snapshots_and_restores() {
     let mut network = Network::with(&["a", "b"]);
     network.run(&[remove("a")]).unwrap();
-    assert!(network.intake.offer(1, &[add_again("a")]).is_none());
     let began = network.now_ms();
     network.run(&[add_again("a"), add_again("c")]).unwrap();
     network.reload();

@@ -1,9 +1,8 @@
-//! The admin port. Reading needs no authentication. A role's paths that do more take only signed requests.
+//! The admin port. It changes nothing, and needs no authentication.
 
 mod findings;
 mod metrics;
 mod page;
-mod signature;
 mod status;
 
 use std::net::SocketAddr;
@@ -26,7 +25,6 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-pub use signature::{Verifier, sign};
 pub use status::Status;
 
 use crate::http;
@@ -43,16 +41,11 @@ pub struct Admin {
     pub details: Box<dyn Fn() -> serde_json::Value + Send + Sync>,
     /// Joins [`Status::reload_errors`].
     pub file_error: Box<dyn Fn() -> Option<String> + Send + Sync>,
-    pub routes: Router,
 }
 
 impl Default for Admin {
     fn default() -> Self {
-        Self {
-            details: Box::new(|| serde_json::Value::Null),
-            file_error: Box::new(|| None),
-            routes: Router::new(),
-        }
+        Self { details: Box::new(|| serde_json::Value::Null), file_error: Box::new(|| None) }
     }
 }
 
@@ -75,15 +68,14 @@ type Failure = (StatusCode, String);
 impl<M: Machine> Port<M> {
     /// Serves until the protocol thread has stopped.
     pub async fn serve(self, listener: TcpListener) {
-        let (stopped, role_routes) = (self.protocol.stopped(), self.role.routes.clone());
+        let stopped = self.protocol.stopped();
         let routes = Router::new()
             .route("/healthz", get(Self::healthz))
             .route("/readyz", get(Self::readyz))
             .route("/status", get(Self::json))
             .route("/metrics", get(Self::metrics))
             .with_state(Arc::new(self))
-            .merge(page::routes())
-            .merge(role_routes);
+            .merge(page::routes());
         let service = TowerToHyperService::new(routes);
         let capacity = http::Capacity::new(256, 32 << 20);
         http::serve(listener, None, http::Limits::default(), capacity, stopped, move |request, _| {

@@ -8,7 +8,10 @@ use larkspur_publishers::{Encoded, Publishers};
 
 use super::LivePublishers;
 
-const _: () = assert!(larkspur_publishers::MAX_TABLE_BYTES <= larkspur_protocol::MAX_TABLE_BYTES);
+const _: () = assert!(
+    larkspur_publishers::MAX_TABLE_BYTES + larkspur_publishers::MAX_AUDIT_BYTES
+        < larkspur_protocol::MAX_TABLE_BYTES
+);
 
 pub fn table_content(Encoded { public, secret }: Encoded) -> TableContent {
     TableContent { public: public.into(), secret: secret.into() }

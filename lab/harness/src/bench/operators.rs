@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use http::StatusCode;
-use larkspur_client::publishers::{Action, Intakes};
+use larkspur_client::publishers::Intakes;
 use larkspur_runtime::Report;
 use larkspur_scenario::{
     ChangeRecord, MILLISECOND, Micros, OPERATOR_GAP_US, Record, Save, Sighting, Table, TokenTry,
@@ -21,7 +21,7 @@ use super::stage::Stage;
 use crate::client::{self, Client};
 use crate::fleet::Fleet;
 use crate::machine_time::now_us;
-use crate::publishers::{PATIENCE, client_of};
+use crate::publishers::{PATIENCE_S, client_of};
 
 const STATUS_GAP_US: Micros = 20 * MILLISECOND;
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
@@ -74,12 +74,9 @@ impl Operators {
         if operations.is_empty() {
             return Ok(());
         }
-        let change = |intakes: &Intakes| {
-            let saved = intakes.change(Action::Apply(operations), None)?;
-            Ok(saved.map(|saved| intakes.await_version(saved.version, PATIENCE).is_everywhere))
-        };
+        let change = |intakes: &Intakes| intakes.change(operations, PATIENCE_S);
         ensure!(
-            self.command(self.intakes(), change).await?,
+            self.command(self.intakes(), change).await?.error.is_none(),
             "some nodes do not take up the plan's publishers"
         );
         Ok(())
@@ -119,9 +116,9 @@ impl Operators {
             self.stage.sleep_until(change.at_us).await;
             _ = saves.subscribe().wait_for(|saves| change.follows.is_none_or(|it| saves[it].is_some())).await;
             for intake in self.intakes().cycle().skip(change.intake) {
-                let (sent_us, action) = (now_us(), Action::Apply(operations.clone()));
+                let (sent_us, operations) = (now_us(), operations.clone());
                 if let Ok(saved) =
-                    self.command(intake..intake + 1, |intakes| intakes.change(action, None)).await
+                    self.command(intake..intake + 1, |intakes| intakes.change(operations, 0)).await
                 {
                     let save = Save { intake, sent_us, at_us: now_us(), version: saved.version };
                     return saves.send_modify(|saves| saves[number] = Some(save));

@@ -1,73 +1,131 @@
-//! Whom `history` and `explain` ask: the API with a publisher's token, or else an admin port as an operator.
+//! Whom a command asks: intakes anywhere with a token, or those on this machine with their local tokens.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use larkspur_client::Connection;
+use larkspur_client::Access;
+use larkspur_client::publishers::Intakes;
+use larkspur_intake::Settings;
+use larkspur_service::{Config, files};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::network::find_intakes;
+use super::status::admin_url;
 
-pub const HELP: &str = "With --intake or LARKSPUR_INTAKES it asks as a publisher, whose token comes from --token-file or \
-    LARKSPUR_TOKEN. Otherwise it asks as an operator, beside a running intake or through --admin.\n\
+pub const HELP: &str = "With --intake or LARKSPUR_INTAKES it asks with a publisher's or an operator's token, from \
+    --token-file or LARKSPUR_TOKEN. Otherwise it asks as an operator, beside a running intake.\n\
     Exit status: 0 with a whole answer, 1 if something may be missing from it, 2 on an error.";
 
 #[derive(clap::Args)]
 pub struct Operator {
-    /// As an operator: the publishers file, beside which the intakes' configs are found
-    #[arg(long, env = "LARKSPUR_PUBLISHERS", default_value = "publishers.jsonl")]
+    #[command(flatten)]
+    access: Access,
+    /// The publishers file. The intakes on this machine are found by their configs, in its folder or one below
+    #[arg(long, global = true, env = "LARKSPUR_PUBLISHERS", default_value = "publishers.jsonl")]
     file: PathBuf,
-    /// As an operator: an intake's admin port, such as the near end of an SSH tunnel
-    #[arg(long, value_name = "ADDRESS")]
+    /// Of the intakes on this machine, use the one that has this admin port, whichever file it names
+    #[arg(long, global = true, value_name = "ADDRESS")]
     admin: Option<String>,
-    /// The secrets that go with --admin [default: secrets.toml beside the file]
-    #[arg(long, value_name = "FILE", requires = "admin")]
+    /// Look for that intake's config beside its secrets, and not beside the publishers file
+    #[arg(long, global = true, value_name = "FILE", requires = "admin")]
     secrets: Option<PathBuf>,
-    /// As an operator: ask the cluster that `larkspur up` runs in this folder
-    #[arg(long, value_name = "FOLDER", conflicts_with = "admin", hide = !cfg!(feature = "lab"))]
+    /// Act on the cluster that `larkspur up` runs in this folder
+    #[arg(long, global = true, value_name = "FOLDER", hide = !cfg!(feature = "lab"))]
     pub dir: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    pub json: bool,
 }
 
 impl Operator {
-    /// `None` if no intake answered.
-    pub fn ask<T: DeserializeOwned>(&self, path: &str, question: &impl Serialize) -> Result<Option<T>> {
-        let file = self.dir.as_ref().map_or(self.file.clone(), |dir| dir.join("nodes/publishers.jsonl"));
-        find_intakes(&file, self.admin.as_deref(), self.secrets.as_deref())?.ask(path, question)
+    pub fn file(&self) -> PathBuf {
+        self.dir.as_ref().map_or(self.file.clone(), |dir| dir.join("nodes/publishers.jsonl"))
+    }
+
+    /// The environment may be set up for purging, so it does not lead away from intakes on this machine.
+    pub fn intakes(&self) -> Result<Intakes> {
+        let local = self.local_intakes()?;
+        let is_remote = self.access.is_on_command_line() || local.is_empty() && self.may_be_remote();
+        if is_remote { self.access.intakes() } else { Ok(local) }
+    }
+
+    fn may_be_remote(&self) -> bool {
+        self.access.is_given() && self.admin.is_none() && self.dir.is_none()
+    }
+
+    fn local_intakes(&self) -> Result<Intakes> {
+        let Some(admin) = &self.admin else {
+            return Intakes::local(self.watchers().map(|config| config.role));
+        };
+        let mut configs = configs_near(&self.secrets.clone().unwrap_or(self.file()));
+        Intakes::local(
+            configs.find(|config| admin_url(&config.admin.to_string()) == admin_url(admin)).map(|it| it.role),
+        )
+    }
+
+    /// The configs that name the publishers file.
+    pub fn watchers(&self) -> impl Iterator<Item = Config<Settings>> {
+        configs_near(&self.file()).filter(|config| real_path(&config.publishers) == real_path(&self.file()))
+    }
+
+    pub fn names_intakes(&self) -> bool {
+        self.admin.is_some() || self.access.is_on_command_line()
+    }
+
+    pub fn no_intake(&self) -> String {
+        let sought = match &self.admin {
+            Some(admin) => format!("on this machine has the admin port {admin}"),
+            None => format!("has its config beside {}", self.file().display()),
+        };
+        format!("no running intake {sought}: run this on an intake's machine, or give --intake and a token")
+    }
+
+    /// Returns whether it was asked for.
+    pub fn print_json(&self, answer: &impl Serialize) -> Result<bool> {
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(answer)?);
+        }
+        crate::output::ensure_written().map(|()| self.json)
     }
 }
 
+fn configs_near(file: &Path) -> impl Iterator<Item = Config<Settings>> + use<> {
+    let entries = |folder: &Path| folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    entries(files::folder_of(file))
+        .flat_map(move |path| entries(&path).chain([path]))
+        .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
+        .filter_map(|path| Config::<Settings>::load(&path).ok())
+}
+
+/// The file itself need not exist.
+fn real_path(path: &Path) -> Option<PathBuf> {
+    let in_real_folder = || Some(files::folder_of(path).canonicalize().ok()?.join(path.file_name()?));
+    path.canonicalize().ok().or_else(in_real_folder)
+}
+
+/// For the questions that publishers may ask too.
 #[derive(clap::Args)]
 pub struct Asker {
     #[command(flatten)]
-    connection: Connection,
-    #[command(flatten)]
     operator: Operator,
-    /// Print the intake's JSON
-    #[arg(long)]
-    json: bool,
+    /// With --intake, how long to keep trying
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    timeout: u32,
 }
 
 impl Asker {
-    pub fn ask<T: DeserializeOwned>(
-        &self,
-        api_path: &str,
-        admin_path: &str,
-        question: &impl Serialize,
-    ) -> Result<T> {
-        if !self.connection.intakes.is_empty() && self.operator.admin.is_none() && self.operator.dir.is_none()
-        {
-            return self.connection.open()?.get(api_path, question);
+    pub fn ask<T: DeserializeOwned>(&self, path: &str, question: &impl Serialize) -> Result<T> {
+        if self.operator.may_be_remote() {
+            return self.operator.access.sender(self.timeout)?.get(path, question);
         }
-        self.operator.ask(admin_path, question)?.context(
-            "no intake answered: give --intake and a token, run this beside a running intake, or give --admin",
-        )
+        self.operator.local_intakes()?.get(path, question)?.with_context(|| self.operator.no_intake())
     }
 
     /// `lines` must be printable.
     pub fn print(&self, answer: &impl Serialize, lines: Vec<String>) -> Result<()> {
-        let lines = if self.json { vec![serde_json::to_string_pretty(answer)?] } else { lines };
-        lines.iter().for_each(|line| println!("{line}"));
+        if !self.operator.print_json(answer)? {
+            lines.iter().for_each(|line| println!("{line}"));
+        }
         crate::output::ensure_written()
     }
 }

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use larkspur_client::text::printable;
-use larkspur_intake::history::messages::{EXPLAIN_PATH, EdgeReport, Explanation, Ticket};
+use larkspur_intake::history::messages::{EdgeReport, Explanation, Ticket};
 
 use super::asker::{Asker, HELP};
 
@@ -24,7 +24,7 @@ pub struct Args {
 }
 
 pub fn run(Args { url, city, edge, asker }: Args) -> Result<ExitCode> {
-    let answer: Explanation = asker.ask("/v1/explain", EXPLAIN_PATH, &Ticket { url, city, edge })?;
+    let answer: Explanation = asker.ask("/v1/explain", &Ticket { url, city, edge })?;
     let mut lines = vec![printable(&format!("{}, of {}", answer.url, answer.publisher))];
     // Edges without a copy are the most, and the least of interest.
     let (holding, mut rest): (Vec<_>, Vec<_>) =

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use larkspur_client::text::{key_lines, printable};
-use larkspur_intake::history::messages::{Entry, HISTORY_PATH, Listing, MAX_PAGE, Search};
+use larkspur_intake::history::messages::{Entry, Listing, MAX_PAGE, Search};
 
 use super::asker::{Asker, HELP};
 
@@ -47,11 +47,7 @@ pub fn run(Args { url, page, tag, id, since, publisher, limit, cursor, asker }: 
     let (limit, keys_shown) = (limit as usize, if id.is_some() { usize::MAX } else { KEYS_SHOWN });
     let search = Search { url: url.or(page), tag, id, since, cursor, limit: None, publisher };
     let ask = |cursor, left: usize| -> Result<Listing> {
-        asker.ask(
-            "/v1/purges",
-            HISTORY_PATH,
-            &Search { cursor, limit: Some(left.min(MAX_PAGE)), ..search.clone() },
-        )
+        asker.ask("/v1/purges", &Search { cursor, limit: Some(left.min(MAX_PAGE)), ..search.clone() })
     };
     let mut listing = ask(search.cursor.clone(), limit)?;
     for _ in 1..MAX_PAGES {

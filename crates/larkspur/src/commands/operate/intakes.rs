@@ -6,10 +6,14 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use larkspur_client::publishers::{Method, Unanswered};
 #[cfg(feature = "lab")]
 use larkspur_harness::{IntakeStep, change_intake};
-use larkspur_intake::{GIVE_UP_PATH, ROSTER_PATH};
-use larkspur_protocol::{PeerStatus, RosterChange, Standing};
+use larkspur_intake::publishers::messages::{ListPage, ListQuery};
+use larkspur_protocol::{PeerStatus, Standing};
+use serde::Deserialize;
+use serde_json::json;
+use url::form_urlencoded::byte_serialize;
 
 use super::asker::Operator;
 use super::status::print_intakes;
@@ -17,7 +21,8 @@ use super::status::print_intakes;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// An intake that restarts is back within this. After it, none is taken to be running.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
-const NO_ANSWER: &str = "no intake answered: run this beside a running intake, or give --admin";
+/// For one intake to make a change. After it, another may be asked.
+const WAIT_S: u32 = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -66,12 +71,15 @@ pub struct Network {
 pub fn run(action: Action) -> Result<ExitCode> {
     let is_done = match action {
         Action::List(operator) => {
-            print_intakes(list(&operator)?.iter().filter(|intake| intake.standing != Standing::Removed))?;
+            let intakes = list(&operator)?;
+            if !operator.print_json(&json!({"intakes": intakes}))? {
+                print_intakes(intakes.iter().filter(|intake| intake.standing != Standing::Removed))?;
+            }
             true
         }
         Action::Add { new, no_wait, network } => network.add(&new, !no_wait)?,
-        Action::Remove { city, network } => network.remove(&city)?,
-        Action::GiveUp(network) => network.give_up()?,
+        Action::Remove { city, network } => network.shown(network.remove(&city)?)?,
+        Action::GiveUp(network) => network.shown(network.give_up()?)?,
         Action::Move { old, new, network } => {
             ensure!(find(&list(&network.operator)?, &old).is_some(), "there is no intake in {old:?}");
             ensure!(
@@ -85,7 +93,8 @@ pub fn run(action: Action) -> Result<ExitCode> {
 }
 
 fn list(operator: &Operator) -> Result<Vec<PeerStatus>> {
-    (operator.ask(ROSTER_PATH, &None::<RosterChange>)?).context(NO_ANSWER)
+    let page = operator.intakes()?.get::<ListPage<_>>("/v1/intakes", &ListQuery::default())?;
+    Ok(page.with_context(|| operator.no_intake())?.items)
 }
 
 fn find(intakes: &[PeerStatus], city: &str) -> Option<(u8, Standing)> {
@@ -94,18 +103,26 @@ fn find(intakes: &[PeerStatus], city: &str) -> Option<(u8, Standing)> {
 }
 
 impl Network {
+    fn shown(&self, is_done: bool) -> Result<bool> {
+        self.operator.print_json(&json!({"in_force": is_done})).map(|_| is_done)
+    }
+
     /// Returns whether it is done.
     fn add(&self, new: &str, waits: bool) -> Result<bool> {
         let intakes = list(&self.operator)?;
         let (city, address) = self.locate(new, intakes.iter().all(|intake| intake.address.is_ipv4()))?;
-        let addition = RosterChange::Add { city: city.clone(), address };
-        let is_listed = |standing| matches!(standing, Standing::Joining | Standing::Voting);
+        larkspur_service::check_city(&city)?;
         // A city that has just been removed is listed for a moment longer.
         if find(&intakes, &city).is_some_and(|(_, standing)| standing == Standing::Leaving) {
-            self.wait_for(&city, None, |standing| standing != Standing::Leaving)?;
+            self.wait_for(&city, |standing| standing != Standing::Leaving)?;
         }
-        let Some(index) = self.wait_for(&city, Some(addition), is_listed)? else { return Ok(false) };
-        println!("index = {index}");
+        let body = json!({"address": address}).to_string().into();
+        let Some((index, _)) = self.repeat(Method::PUT, &city, body, |intakes| find(intakes, &city))? else {
+            return Ok(false);
+        };
+        if !self.operator.print_json(&json!({"index": index}))? {
+            println!("index = {index}");
+        }
         #[cfg(feature = "lab")]
         if let Some(dir) = &self.operator.dir {
             change_intake(dir, &city, IntakeStep::Start { index })?;
@@ -116,9 +133,9 @@ impl Network {
             );
         }
         if waits {
-            let Some(_) = self.wait_for(&city, None, |standing| standing == Standing::Voting)? else {
+            if !self.wait_for(&city, |standing| standing == Standing::Voting)? {
                 return Ok(false);
-            };
+            }
             eprintln!("The intake in {} has caught up, and votes.", city.escape_debug());
         }
         Ok(true)
@@ -126,16 +143,12 @@ impl Network {
 
     /// Returns whether it is done.
     fn give_up(&self) -> Result<bool> {
-        let began = Instant::now();
-        while !self.operator.ask(GIVE_UP_PATH, &())?.context(NO_ANSWER)? {
-            if began.elapsed().as_secs() >= self.timeout_s.into() {
-                eprintln!("The intakes have yet to go on. See `larkspur status`, and run this again.");
-                return Ok(false);
-            }
-            sleep(POLL_INTERVAL);
+        list(&self.operator)?;
+        let is_done = self.repeat(Method::POST, "give-up", Vec::new(), |_| Some(()))?.is_some();
+        if is_done {
+            eprintln!("The intakes take purges and changes. Replace or remove each missing one.");
         }
-        eprintln!("The intakes take purges and changes. Replace or remove each missing one.");
-        Ok(true)
+        Ok(is_done)
     }
 
     fn locate(&self, new: &str, is_ipv4: bool) -> Result<(String, SocketAddr)> {
@@ -161,8 +174,7 @@ impl Network {
     /// Returns whether it is done.
     fn remove(&self, city: &str) -> Result<bool> {
         list(&self.operator)?;
-        let has_left = |standing| matches!(standing, Standing::Leaving | Standing::Removed);
-        if self.wait_for(city, Some(RosterChange::Remove { city: city.into() }), has_left)?.is_none() {
+        if self.repeat(Method::DELETE, city, Vec::new(), |_| Some(()))?.is_none() {
             return Ok(false);
         }
         #[cfg(feature = "lab")]
@@ -185,20 +197,35 @@ impl Network {
         Ok(true)
     }
 
-    /// Asks for the change until the city's intake has a wanted standing. Returns its index, unless time ran out.
-    fn wait_for(
+    /// Until the city's intake has a wanted standing. Returns whether it came to that in time.
+    fn wait_for(&self, city: &str, is_wanted: impl Fn(Standing) -> bool) -> Result<bool> {
+        let found = |intakes: &[PeerStatus]| find(intakes, city).filter(|&(_, standing)| is_wanted(standing));
+        Ok(self.repeat(Method::GET, "", Vec::new(), found)?.is_some())
+    }
+
+    /// Sends a request until something is found in the list of intakes that comes back, or time has run out.
+    fn repeat<T>(
         &self,
-        city: &str,
-        change: Option<RosterChange>,
-        is_wanted: impl Fn(Standing) -> bool,
-    ) -> Result<Option<u8>> {
+        method: Method,
+        name: &str,
+        body: Vec<u8>,
+        find: impl Fn(&[PeerStatus]) -> Option<T>,
+    ) -> Result<Option<T>> {
+        #[derive(Deserialize)]
+        struct Listed {
+            intakes: Option<Vec<PeerStatus>>,
+        }
+        let name = String::from_iter(byte_serialize(name.as_bytes())).replace('+', "%20");
+        let (target, wait_s) = (format!("/v1/intakes/{name}?"), WAIT_S.min(self.timeout_s));
         let (began, mut answered) = (Instant::now(), Instant::now());
         while began.elapsed().as_secs() < self.timeout_s.into() && answered.elapsed() < SILENCE_LIMIT {
-            if let Some(intakes) = self.operator.ask::<Vec<PeerStatus>>(ROSTER_PATH, &change)? {
-                answered = Instant::now();
-                if let Some((index, _)) = find(&intakes, city).filter(|&(_, standing)| is_wanted(standing)) {
-                    return Ok(Some(index));
-                }
+            match self.operator.intakes()?.ask(method.clone(), &target, body.clone(), wait_s) {
+                Ok(Some(Listed { intakes })) => match intakes.as_deref().and_then(&find) {
+                    None => answered = Instant::now(),
+                    found => return Ok(found),
+                },
+                Err(error) if !error.is::<Unanswered>() => return Err(error),
+                _ => {}
             }
             sleep(POLL_INTERVAL);
         }

@@ -1,35 +1,26 @@
-//! Where `publisher`, `token` and `node revoke` act: on the running network, or on the file alone.
+//! Where `publisher`, `token`, `operator` and `node revoke` act: on the running network, or on the file alone.
 
-use std::collections::BTreeSet;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use larkspur_client::publishers::{Action, Endpoint, FileState, Intakes, Saved};
-use larkspur_intake::Settings;
-use larkspur_protocol::{CityStatus, IntakeStatus};
+use larkspur_client::publishers::{Intakes, Unanswered};
+use larkspur_intake::publishers::messages::{Changed, FileQuery, MAX_TIMEOUT_S};
 use larkspur_publishers::{Operation, Publishers, PublishersFile};
 use larkspur_service::files::{self, Watch};
-use larkspur_service::{Config, Secrets, publishers_file};
+use larkspur_service::publishers_file;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 
-/// Far longer than a connected node takes to report a change, and well short of a lease.
-const ABSENT_AFTER: Duration = Duration::from_secs(4);
-const UNTAKEN_EDITS: &str = "it has edits that are not in force. `larkspur publisher push --dry-run` shows them, and `pull` drops them";
+use super::asker::Operator;
+
 const PUSH_ADVICE: &str = ". Run `larkspur publisher pull` and make the edit again, or add --force to make all the changes that are listed";
 
 #[derive(clap::Args)]
 pub struct Network {
-    /// The publishers file. The intakes are found by their configs, in its folder or one below
-    #[arg(long, global = true, env = "LARKSPUR_PUBLISHERS", default_value = "publishers.jsonl")]
-    pub file: PathBuf,
-    /// An intake's admin port to use instead, such as the near end of an SSH tunnel
-    #[arg(long, global = true, value_name = "ADDRESS")]
-    admin: Option<String>,
-    /// The secrets that go with --admin [default: secrets.toml beside the file]
-    #[arg(long, global = true, value_name = "FILE", requires = "admin")]
-    secrets: Option<PathBuf>,
+    #[command(flatten)]
+    pub operator: Operator,
     /// Fail if no intake is running, instead of editing only the file
     #[arg(long, global = true)]
     wait: bool,
@@ -46,104 +37,103 @@ pub struct Network {
 
 /// A change that the network has saved, or that only the file has.
 pub struct Made {
-    saved: Option<(Intakes, Saved, Instant)>,
+    saved: Option<Changed>,
+    seconds: f64,
     revokes: bool,
 }
 
+impl Made {
+    pub fn is_in_force(&self) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.error.is_none())
+    }
+
+    pub fn json(&self, mut result: Value) -> Value {
+        result["version"] = self.saved.as_ref().map(|saved| saved.version).into();
+        result["in_force"] = self.is_in_force().into();
+        result
+    }
+}
+
 impl Network {
-    /// The table, or the file if no intake can give that.
-    pub fn publishers(&self) -> Result<Publishers> {
-        match self.intakes()?.read().and_then(|table| self.required(table)) {
-            Ok(Some((_, table))) => return Ok(table.publishers),
+    /// From the table, or from the file if no intake can give that.
+    pub fn list<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        in_file: impl FnOnce(&Publishers) -> Result<Vec<T>>,
+    ) -> Result<Vec<T>> {
+        match self.intakes()?.list(path, None, usize::MAX).and_then(|items| self.required(items)) {
+            Ok(Some(items)) => return Ok(items),
             Ok(None) if self.file_only => {}
             Ok(None) => {
                 eprintln!("warning: no intake is running here, so this is the file, which may be out of date")
             }
-            Err(error) if self.needs_intake() => return Err(error),
+            Err(error) if self.needs_intake() || !error.is::<Unanswered>() => return Err(error),
             Err(error) => eprintln!("warning: this is the file, which may be out of date: {error:#}"),
         }
-        Ok(publishers_file::read(&self.file)?.publishers)
+        in_file(&publishers_file::read(&self.operator.file())?.publishers)
+    }
+
+    pub fn change(&self, operation: Operation) -> Result<ExitCode> {
+        self.conclude(&self.apply(operation)?, json!({}))
     }
 
     pub fn apply(&self, operation: Operation) -> Result<Made> {
-        let (intakes, began) = (self.intakes()?, Instant::now());
-        let _lock = self.lock()?;
-        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read(&self.file));
-        let state = file.as_ref().ok().map(|file| FileState::new(file, self.is_watched()));
+        use Operation::{Remove, RevokeEdges, RevokeOperator, RevokeToken};
+        let (intakes, began, path) = (self.intakes()?, Instant::now(), self.operator.file());
         let revokes = matches!(
             operation,
-            Operation::Remove { .. } | Operation::RevokeToken { .. } | Operation::RevokeEdges { .. }
+            Remove { .. } | RevokeToken { .. } | RevokeOperator { .. } | RevokeEdges { .. }
         );
-        let Some(mut saved) =
-            self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
-        else {
-            self.edit_file(&file?, operation)?;
-            return Ok(Made { saved: None, revokes });
-        };
-        if self.file.exists() {
-            self.refresh_file(file.and(saved.text.take().context(UNTAKEN_EDITS)), &mut watch);
+        let saved = self.required(intakes.change(vec![operation.clone()], self.wait_s())?)?;
+        let (seconds, lock, watch) = (began.elapsed().as_secs_f64(), self.lock(), Watch::new(&path));
+        let file = publishers_file::read(&path);
+        match &saved {
+            None => lock.and_then(|_lock| self.edit_file(&file?, operation))?,
+            Some(_) if !path.exists() => {}
+            Some(saved) => {
+                self.refresh_file(&intakes, file.map(|file| self.copy_of(saved).replacing(&file)), watch)
+            }
         }
-        Ok(Made { saved: Some((intakes, saved, began)), revokes })
+        Ok(Made { saved, seconds, revokes })
     }
 
     /// Once a network has a table, a file's edit may be refused. So it must not pass for a command's success.
     fn edit_file(&self, file: &PublishersFile, operation: Operation) -> Result<()> {
-        ensure!(!matches!(operation, Operation::Approve), self.no_intake());
+        ensure!(!matches!(operation, Operation::Approve {}), self.no_intake());
         let has_table = file.revision.is_some_and(|revision| revision.version > 0)
-            || intake_configs(&self.file).any(|config| config.role.data.join("table").exists());
+            || self.operator.watchers().any(|config| config.role.data.join("table").exists());
         ensure!(
             self.file_only || !has_table,
             "nothing has changed, since {}. To edit only the file, for a later `larkspur publisher push`, give --file-only",
             self.no_intake()
         );
-        publishers_file::write(&self.file, &file.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?)
+        publishers_file::write(
+            &self.operator.file(),
+            &file.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?,
+        )
     }
 
-    /// Whether [`Self::follow`] waits for the network.
-    pub fn waits_for(&self, made: &Made) -> bool {
-        made.saved.is_some() && !self.no_wait
+    /// As [`Self::report`], after any JSON. That has the fields of `result` too.
+    pub fn conclude(&self, made: &Made, result: Value) -> Result<ExitCode> {
+        self.operator.print_json(&made.json(result)).map(|_| self.report(made))
     }
 
-    /// Says how far the change has come, having waited for it unless told not to.
-    pub fn follow(&self, made: Made) -> ExitCode {
-        let Some((intakes, saved, began)) = made.saved else {
+    /// Says how far the change has come.
+    pub fn report(&self, made: &Made) -> ExitCode {
+        let Some(Changed { version, error, message }) = &made.saved else {
             return self.report_file_edit(made.revokes);
         };
-        let version = saved.version;
-        if self.no_wait {
-            eprintln!("Saved as version {version}. It may not be in force everywhere yet.");
-            return ExitCode::SUCCESS;
-        }
-        let saved_at = Instant::now();
-        let outcome = intakes.await_saved(&saved, Duration::from_secs(self.timeout_s.into()));
-        if !outcome.is_everywhere {
-            let status = outcome.status.as_ref();
-            let reroutes = saved.rerouted_at > status.map_or(0, |status| status.routes_done);
-            let lagging = status.map(|status| lagging(status, version, reroutes)).unwrap_or_default();
-            eprintln!("Saved as version {version}, but not yet known to be in force everywhere.{lagging}");
-            if reroutes {
-                let minutes = status.map(|status| status.misrouting_for_s.div_ceil(60)).filter(|&it| it > 0);
-                let limit = minutes.map(|it| format!(", in about {it} minutes at most")).unwrap_or_default();
-                eprintln!(
-                    "Edges that are out of touch may go on asking the old origin, so keep it current or shut it. That \
-                     publisher's purges are done once they return or their leases run out{limit}."
-                );
+        match error {
+            None => eprintln!("Version {version} is in force everywhere, after {:.1} s.", made.seconds),
+            Some(_) if self.no_wait => {
+                eprintln!("Saved as version {version}. It may not be in force everywhere yet.")
             }
-            return ExitCode::FAILURE;
+            Some(error) => {
+                eprintln!("{error}");
+                return ExitCode::FAILURE;
+            }
         }
-        let seconds = began.elapsed().as_secs_f64();
-        eprintln!("Version {version} is in force everywhere, after {seconds:.1} s.");
-        // Cities' counts trail behind, so a wait for leases to run out may be the only sign of an absent edge.
-        let mut cities = outcome.status.iter().flat_map(|status| &status.cities);
-        let is_absent = |city: &CityStatus| {
-            city.confirmed < city.servers || Duration::from_millis(city.silent_ms) > ABSENT_AFTER
-        };
-        let may_lack_edges = saved_at.elapsed() > ABSENT_AFTER || cities.any(is_absent);
-        if may_lack_edges {
-            eprintln!(
-                "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`."
-            );
-        }
+        message.iter().for_each(|message| eprintln!("{message}"));
         ExitCode::SUCCESS
     }
 
@@ -151,12 +141,12 @@ impl Network {
         let lead = if self.file_only { "Only" } else { "No intake is running here, so only" };
         eprintln!(
             "{lead} {} has changed. A new network takes it at its first start, and a running one by `larkspur publisher push`.",
-            self.file.display()
+            self.operator.file().display()
         );
         if revokes && !self.file_only {
             eprintln!(
                 "Until then, a running network still takes what this revokes. To end that now, run this beside a running \
-                 intake or give --admin. If the file is all that you meant to change, give --file-only next time."
+                 intake or give --intake. If the file is all that you meant to change, give --file-only next time."
             );
             return ExitCode::FAILURE;
         }
@@ -166,58 +156,58 @@ impl Network {
     /// Replaces the file with the table.
     pub fn pull(&self) -> Result<()> {
         let _lock = self.lock()?;
-        let intakes = self.intakes()?;
+        let (intakes, path) = (self.intakes()?, self.operator.file());
         let (version, table) = intakes.pull(self.is_watched())?.with_context(|| self.no_intake())?;
-        if let Some(old) = publishers_file::read(&self.file).ok().filter(|old| !old.is_unedited())
+        if let Some(old) = publishers_file::read(&path).ok().filter(|old| !old.is_unedited())
             && let Some(tokens) = table.publishers.warn_of_tokens_lacked_by(&old.publishers)
         {
             eprintln!("warning: the file that this replaces differs from the table{tokens}");
         }
-        let is_new = !self.file.exists();
-        publishers_file::write(&self.file, &table)?;
+        let is_new = !path.exists();
+        publishers_file::write(&path, &table)?;
         // An intake must be able to read it, as it can its secrets, also when root has run this.
-        if let Some(secrets) =
-            files::folder_of(&self.file).join("secrets.toml").metadata().ok().filter(|_| is_new)
+        if let Some(secrets) = files::folder_of(&path).join("secrets.toml").metadata().ok().filter(|_| is_new)
         {
-            chown(&self.file, Some(secrets.uid()), Some(secrets.gid()))
-                .and_then(|()| std::fs::set_permissions(&self.file, secrets.permissions()))
+            chown(&path, Some(secrets.uid()), Some(secrets.gid()))
+                .and_then(|()| std::fs::set_permissions(&path, secrets.permissions()))
                 .with_context(|| {
-                    format!("cannot give {} the owner and mode of secrets.toml", self.file.display())
+                    format!("cannot give {} the owner and mode of secrets.toml", path.display())
                 })?;
         }
         eprintln!(
             "{} now has version {version}, with {} publishers.",
-            self.file.display(),
+            path.display(),
             table.publishers.len()
         );
-        Ok(())
+        self.operator.print_json(&json!({"version": version})).map(drop)
     }
 
     /// Prints what a push would change.
     pub fn compare(&self) -> Result<()> {
-        self.print_changes(&self.intakes()?, &publishers_file::read(&self.file)?).map(drop)
+        let (_, changes) =
+            self.print_changes(&self.intakes()?, &publishers_file::read(&self.operator.file())?)?;
+        self.operator.print_json(&changes).map(drop)
     }
 
     /// Replaces the table with the file, after printing what that changes.
-    pub fn push(&self, force: bool) -> Result<Made> {
-        let (intakes, began) = (self.intakes()?, Instant::now());
-        let _lock = self.lock()?;
-        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read(&self.file)?);
-        let (version, text) = (self.print_changes(&intakes, &file)?, file.to_text());
-        let action = if force { Action::Replace { text, version } } else { Action::Push(text) };
+    pub fn push(&self, force: bool) -> Result<ExitCode> {
+        let (intakes, began, path, _lock) =
+            (self.intakes()?, Instant::now(), self.operator.file(), self.lock()?);
+        let (watch, file) = (Watch::new(&path), publishers_file::read(&path)?);
+        let (version, changes) = self.print_changes(&intakes, &file)?;
         let advice = if force { "" } else { PUSH_ADVICE };
-        let saved = (intakes.change(action, Some(FileState::new(&file, self.is_watched()))))
-            .map_err(|error| anyhow!("{} is not in force: {error:#}{advice}", self.file.display()))?;
-        let mut saved = saved.with_context(|| self.no_intake())?;
-        self.refresh_file(saved.text.take().context(UNTAKEN_EDITS), &mut watch);
-        Ok(Made { saved: Some((intakes, saved, began)), revokes: true })
+        let saved = (intakes.push(&file, force.then_some(version), self.wait_s()))
+            .map_err(|error| anyhow!("{} is not in force: {error:#}{advice}", path.display()))?;
+        let (saved, seconds) = (saved.with_context(|| self.no_intake())?, began.elapsed().as_secs_f64());
+        self.refresh_file(&intakes, Ok(self.copy_of(&saved)), watch);
+        self.conclude(&Made { saved: Some(saved), seconds, revokes: true }, changes)
     }
 
-    /// Returns the version that it has compared the file with.
-    fn print_changes(&self, intakes: &Intakes, file: &PublishersFile) -> Result<u64> {
+    /// Returns the version that it has compared the file with, and the changes as JSON.
+    fn print_changes(&self, intakes: &Intakes, file: &PublishersFile) -> Result<(u64, Value)> {
         let (version, PublishersFile { publishers: table, .. }) =
             intakes.read()?.with_context(|| self.no_intake())?;
-        let change = table.plan_replacement(0, &file.publishers)?;
+        let change = table.plan_file(0, file, true)?;
         let rows = change.updates().iter().map(|(id, new)| {
             let effect = match (table.by_id(id), new) {
                 (None, _) => "add",
@@ -228,31 +218,46 @@ impl Network {
         });
         let edges = change.revoked_edges().names().into_iter().map(|name| format!("edge {name}"));
         let tokens = change.revoked_tokens().iter().map(|token| format!("token {}", token.id()));
-        let rows = rows.chain(edges.chain(tokens).map(|revoked| [revoked, "revoke".into()]));
-        super::table::print(["PUBLISHER", "EFFECT"], rows).map(|()| version)
+        let operators =
+            change.operators().iter().map(|it| [format!("operator {}", it.token.hash.id()), "add".into()]);
+        let rows =
+            Vec::from_iter(rows.chain(operators).chain(edges.chain(tokens).map(|it| [it, "revoke".into()])));
+        if self.operator.json {
+            let changes = rows.iter().map(|[subject, effect]| json!({"subject": subject, "effect": effect}));
+            return Ok((version, json!({"changes": Vec::from_iter(changes)})));
+        }
+        super::table::print(["PUBLISHER", "EFFECT"], rows.into_iter()).map(|()| (version, json!({})))
     }
 
     fn lock(&self) -> Result<Option<std::fs::File>> {
-        self.file.exists().then(|| files::lock(&self.file)).transpose()
+        Some(self.operator.file()).filter(|path| path.exists()).map(|path| files::lock(&path)).transpose()
     }
 
-    fn refresh_file(&self, text: Result<String>, watch: &mut Watch) {
-        let write = |text: String| {
-            ensure!(!watch.changed(), UNTAKEN_EDITS);
-            files::replace(&self.file, text.as_bytes(), files::PRIVATE)
+    fn copy_of(&self, saved: &Changed) -> FileQuery {
+        FileQuery { version: Some(saved.version), watched: self.is_watched(), ..FileQuery::default() }
+    }
+
+    fn refresh_file(&self, intakes: &Intakes, query: Result<FileQuery>, mut watch: Watch) {
+        let write = |query| {
+            let text = intakes.text(&query)?.with_context(|| self.no_intake())?;
+            ensure!(!watch.changed(), "it has been edited meanwhile");
+            files::replace(&watch.path, &text, files::PRIVATE)
         };
-        if let Err(error) = text.and_then(write) {
+        if let Err(error) = query.and_then(write) {
             eprintln!("warning: the change is saved, but the file is left as it was: {error:#}");
         }
     }
 
-    /// Whether the intakes that [`Self::intakes`] finds watch this very file.
     fn is_watched(&self) -> bool {
-        self.admin.is_none() || intake_configs(&self.file).next().is_some()
+        self.operator.watchers().next().is_some()
+    }
+
+    fn wait_s(&self) -> u32 {
+        if self.no_wait { 0 } else { self.timeout_s.min(MAX_TIMEOUT_S) }
     }
 
     fn needs_intake(&self) -> bool {
-        self.wait || self.admin.is_some()
+        self.wait || self.operator.names_intakes() && !self.file_only
     }
 
     fn required<T>(&self, answer: Option<T>) -> Result<Option<T>> {
@@ -261,63 +266,14 @@ impl Network {
     }
 
     fn no_intake(&self) -> String {
-        match &self.admin {
-            Some(admin) => format!("no intake is running at {admin}"),
-            None if self.file_only => "this needs an intake, so leave out --file-only".into(),
-            None => format!(
-                "no running intake has its config beside {}: run this on an intake's machine, or give --admin",
-                self.file.display()
-            ),
+        if self.file_only {
+            "this needs an intake, so leave out --file-only".into()
+        } else {
+            self.operator.no_intake()
         }
     }
 
     fn intakes(&self) -> Result<Intakes> {
-        if self.file_only {
-            return Intakes::new(Vec::new());
-        }
-        find_intakes(&self.file, self.admin.as_deref(), self.secrets.as_deref())
+        if self.file_only { Intakes::local([]) } else { self.operator.intakes() }
     }
-}
-
-/// The one at `admin`, or else those whose configs name the publishers file.
-pub fn find_intakes(file: &Path, admin: Option<&str>, secrets: Option<&Path>) -> Result<Intakes> {
-    let folder = files::folder_of(file);
-    if let Some(admin) = admin {
-        let secrets = Secrets::load(secrets.unwrap_or(&folder.join("secrets.toml")))?;
-        return Intakes::new(vec![Endpoint { admin: super::status::admin_url(admin), secrets }]);
-    }
-    let endpoints = intake_configs(file).map(|config| {
-        Ok(Endpoint { admin: format!("http://{}", config.admin), secrets: Secrets::load(&config.secrets)? })
-    });
-    Intakes::new(endpoints.collect::<Result<_>>()?)
-}
-
-fn intake_configs(file: &Path) -> impl Iterator<Item = Config<Settings>> {
-    entries(files::folder_of(file))
-        .flat_map(|path| [path.join("config.toml"), path])
-        .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
-        .filter_map(|path| Config::<Settings>::load(&path).ok())
-        .filter(move |config| real_path(&config.publishers) == real_path(file))
-}
-
-fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> {
-    folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
-}
-
-/// The file itself need not exist.
-fn real_path(path: &Path) -> Option<PathBuf> {
-    let in_real_folder = || Some(files::folder_of(path).canonicalize().ok()?.join(path.file_name()?));
-    path.canonicalize().ok().or_else(in_real_folder)
-}
-
-fn lagging(status: &IntakeStatus, version: u64, reroutes: bool) -> String {
-    let cities =
-        status.cities.iter().filter(|city| city.servers > city.barred && city.table_version < version);
-    let intakes = status.present().filter(|peer| peer.table_version < version);
-    let misrouting = status.misrouting.iter().filter(|_| reroutes);
-    let cities = BTreeSet::from_iter(cities.map(|city| &city.name).chain(misrouting));
-    let names: Vec<_> = (cities.into_iter().map(|name| name.escape_debug().to_string()))
-        .chain(intakes.map(|peer| format!("the intake at {}", peer.address)))
-        .collect();
-    if names.is_empty() { String::new() } else { format!(" Waiting for {}.", names.join(", ")) }
 }

@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use larkspur_protocol::EdgeId;
 use larkspur_publishers::{Operation, check_edge_name};
 use larkspur_service::{Secrets, city_in_name, files, publishers_file};
-use larkspur_types::{STALENESS_BOUND, lease_wait};
 
 use super::network::Network;
 
@@ -36,9 +34,6 @@ pub struct Revoke {
     /// The names under which they were enrolled
     #[arg(value_name = "NAME", required = true)]
     names: Vec<String>,
-    /// Act on the cluster that `larkspur up` runs in this folder
-    #[arg(long, value_name = "FOLDER", conflicts_with = "admin", hide = !cfg!(feature = "lab"))]
-    dir: Option<PathBuf>,
     /// Take names whose NAME.secrets.toml is not beside the publishers file. Nothing can then catch a misspelling
     #[arg(long)]
     unlisted: bool,
@@ -81,31 +76,27 @@ pub(super) fn revoked_edges(file: &Path) -> BTreeSet<EdgeId> {
 
 impl Revoke {
     fn run(mut self) -> Result<ExitCode> {
-        if let Some(dir) = &self.dir {
-            self.network.file = dir.join("nodes/publishers.jsonl");
+        if self.network.operator.dir.is_some() {
             self.names = self.names.iter().map(|name| city_in_name(name)).collect();
         }
         self.names.iter().try_for_each(|name| self.check(name))?;
         let made = self.network.apply(Operation::RevokeEdges { names: self.names.clone() })?;
-        // No lease that was asked for from here on is granted.
-        let leases_end = Instant::now() + lease_wait(STALENESS_BOUND);
-        let waits = self.network.waits_for(&made);
-        let code = self.network.follow(made);
-        if waits && code == ExitCode::SUCCESS {
-            std::thread::sleep(leases_end.saturating_duration_since(Instant::now()));
+        let code = self.network.conclude(&made, serde_json::json!({}));
+        if made.is_in_force() {
             eprintln!("Barred {}: no lease is left, and the packet key is replaced.", self.names.join(", "));
         }
-        Ok(code)
+        code
     }
 
     /// No node has a list of edges, so revoking a misspelt name would succeed and leave the thief in place.
     fn check(&self, name: &str) -> Result<()> {
         check_edge_name(name)?;
-        let folder = files::folder_of(&self.network.file);
+        let file = self.network.operator.file();
+        let folder = files::folder_of(&file);
         ensure!(
             self.unlisted
                 || folder.join(secrets_file_name(name)).exists()
-                || revoked_edges(&self.network.file).contains(&EdgeId::named(name)),
+                || revoked_edges(&file).contains(&EdgeId::named(name)),
             "{} has no {}, so no edge may have been enrolled as {name}. `larkspur status` on an edge shows its name. \
              If this one is right, add --unlisted",
             folder.display(),

@@ -1,17 +1,16 @@
-//! `publisher` and `token`.
+//! `publisher`.
 
-use std::fmt::Display;
-use std::io::Write;
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
-use larkspur_publishers::{Fields, Operation, Publisher, TokenHash};
-use larkspur_service::new_token;
+use larkspur_intake::publishers::messages::ShownPublisher;
+use larkspur_publishers::{Fields, Operation, Publisher};
 use url::Url;
 
 use super::network::Network;
-use super::table;
+use super::table::{self, joined};
 
 #[derive(clap::Args)]
 pub struct Args<Action: clap::Subcommand> {
@@ -77,41 +76,27 @@ pub struct FieldArgs {
     serve_stale_s: Option<u32>,
 }
 
-#[derive(clap::Subcommand)]
-pub enum TokenAction {
-    /// Make a token and print it. Only its hash is kept, so it cannot be shown again
-    Add { publisher: String },
-    /// Show the IDs of a publisher's tokens, or of everyone's, oldest first
-    List { publisher: Option<String> },
-    /// Revoke a token for good
-    Revoke {
-        /// Its ID, or the token itself
-        token: String,
-    },
-}
-
 impl PublisherAction {
     pub fn run(self, network: &Network) -> Result<ExitCode> {
-        let made = match self {
+        match self {
             Self::Add(args) => {
                 let (id, fields) = args.split();
                 let mut publisher =
                     Publisher::new(id, Vec::new(), fields.origin.clone().context("give --origin")?);
                 fields.apply(&mut publisher);
-                network.apply(Operation::Add(publisher))?
+                network.change(Operation::Add(publisher))
             }
             Self::Set(args) => {
                 let (id, fields) = args.split();
-                network.apply(Operation::Set { id, fields })?
+                network.change(Operation::Set { id, fields })
             }
-            Self::Remove { id } => network.apply(Operation::Remove { id })?,
-            Self::Push { dry_run: true, .. } => return network.compare().map(|()| ExitCode::SUCCESS),
-            Self::Push { force, .. } => network.push(force)?,
-            Self::Approve => network.apply(Operation::Approve)?,
-            Self::Pull => return network.pull().map(|()| ExitCode::SUCCESS),
-            Self::List => return list_publishers(network).map(|()| ExitCode::SUCCESS),
-        };
-        Ok(network.follow(made))
+            Self::Remove { id } => network.change(Operation::Remove { id }),
+            Self::Push { dry_run: true, .. } => network.compare().map(|()| ExitCode::SUCCESS),
+            Self::Push { force, .. } => network.push(force),
+            Self::Approve => network.change(Operation::Approve {}),
+            Self::Pull => network.pull().map(|()| ExitCode::SUCCESS),
+            Self::List => list(network).map(|()| ExitCode::SUCCESS),
+        }
     }
 }
 
@@ -145,67 +130,27 @@ impl FieldArgs {
     }
 }
 
-impl TokenAction {
-    pub fn run(self, network: &Network) -> Result<ExitCode> {
-        let made = match self {
-            Self::Add { publisher } => {
-                let (token, hash) = new_token();
-                let made = network.apply(Operation::AddToken { id: publisher, token: hash.into() })?;
-                eprintln!("The token with ID {} follows. It cannot be shown again.", hash.id());
-                writeln!(std::io::stdout(), "{token}").with_context(|| {
-                    format!(
-                        "the token was added, but cannot be shown: run `larkspur token revoke {}`",
-                        hash.id()
-                    )
-                })?;
-                made
-            }
-            Self::Revoke { token } => {
-                let token = token.trim();
-                let is_id = TokenHash::parse_id(token).is_some();
-                let token_id = if is_id { token.into() } else { TokenHash::of(token.as_bytes()).id() };
-                network.apply(Operation::RevokeToken { token_id })?
-            }
-            Self::List { publisher } => return list_tokens(network, publisher).map(|()| ExitCode::SUCCESS),
-        };
-        Ok(network.follow(made))
+fn list(network: &Network) -> Result<()> {
+    let publishers = network
+        .list("/v1/publishers", |table| Ok(table.iter().map(|it| ShownPublisher::from(&**it)).collect()))?;
+    if network.operator.print_json(&BTreeMap::from([("publishers", &publishers)]))? {
+        return Ok(());
     }
-}
-
-fn list_publishers(network: &Network) -> Result<()> {
     table::print(
         ["PUBLISHER", "HOSTS", "ORIGIN", "TOKENS", "PURGES/S", "PURGE FROM", "BOUND", "WWW ALIAS"],
-        network.publishers()?.iter().map(|publisher| {
+        publishers.iter().map(|ShownPublisher { publisher, token_count }| {
+            let stale = publisher.serve_stale_s.map(|seconds| format!(" (stale for {seconds} s)"));
             [
                 publisher.id.clone(),
                 joined(&publisher.hosts),
                 publisher.origin.to_string(),
-                publisher.tokens.len().to_string(),
+                token_count.to_string(),
                 publisher.purges_per_s.map_or("default".into(), |rate| rate.to_string()),
                 joined(&publisher.purge_from)
                     + if publisher.purge_at_edges { " (also at edges)" } else { "" },
-                format!("{} s", publisher.staleness_bound().as_secs()),
+                format!("{} s{}", publisher.staleness_bound().as_secs(), stale.unwrap_or_default()),
                 if publisher.www_alias { "yes" } else { "no" }.into(),
             ]
         }),
     )
-}
-
-fn list_tokens(network: &Network, wanted: Option<String>) -> Result<()> {
-    let publishers = network.publishers()?;
-    let listed = match wanted {
-        Some(id) => vec![publishers.require(&id)?],
-        None => publishers.iter().collect(),
-    };
-    let rows =
-        listed.iter().flat_map(|owner| owner.tokens.iter().map(|token| [token.hash.id(), owner.id.clone()]));
-    table::print(["TOKEN ID", "PUBLISHER"], rows)
-}
-
-fn joined(items: &[impl Display]) -> String {
-    if items.is_empty() {
-        "-".into()
-    } else {
-        items.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
-    }
 }

@@ -14,3 +14,17 @@ pub fn print<const N: usize>(
     print!("{}", String::from_iter(rows.iter().map(line)));
     crate::output::ensure_written()
 }
+
+pub fn joined(items: impl IntoIterator<Item = impl ToString>) -> String {
+    let items = Vec::from_iter(items.into_iter().map(|item| item.to_string()));
+    if items.is_empty() { "-".into() } else { items.join(",") }
+}
+
+/// An enum's variant, as the API names it.
+pub fn word(variant: impl serde::Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().into()
+}
+
+pub fn time(ms: u64) -> String {
+    jiff::Timestamp::from_second((ms / 1000) as i64).unwrap_or(jiff::Timestamp::MAX).to_string()
+}

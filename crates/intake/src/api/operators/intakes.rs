@@ -1,0 +1,107 @@
+//! `/v1/intakes`.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use http::{Method, StatusCode};
+use larkspur_protocol::{PeerStatus, RosterChange, Standing};
+use larkspur_publishers::{AuditAction, ChangeRequest, Operation, OperatorRole};
+use larkspur_service::random_u64;
+use larkspur_types::Time;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::visit::{POLL_INTERVAL, Visit};
+use crate::api::common::{Reply, json_reply};
+use crate::body::Body;
+use crate::failure::Failure;
+use crate::machine::IntakeMachine;
+use crate::roster;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewIntake {
+    address: SocketAddr,
+}
+
+pub async fn list(visit: &Visit<'_>) -> Result<Reply, Failure> {
+    visit.require(OperatorRole::ReadOnly)?;
+    Ok(json_reply(StatusCode::OK, &json!({"intakes": ask(visit, roster::list).await?})))
+}
+
+/// It is in force once the intake is listed, or votes no longer.
+pub async fn change(visit: &Visit<'_>, body: &mut Body, city: &str) -> Result<Reply, Failure> {
+    visit.require(OperatorRole::Administrator)?;
+    let (deadline, adds) = (visit.came + visit.patience()?, visit.head.method == Method::PUT);
+    let rules = &visit.service.desk.roster;
+    let (change, detail) = if adds {
+        let (NewIntake { address }, rules) = (visit.json(body).await?, rules.clone());
+        spawn_blocking(move || rules.check_growth()).await.map_err(|_| Failure::BUSY)?.map_err(conflict)?;
+        (RosterChange::Add { city: city.into(), address }, format!("asked to add {city:?} at {address}"))
+    } else {
+        (RosterChange::Remove { city: city.into() }, format!("asked to remove {city:?}"))
+    };
+    let is_done = |it: &PeerStatus| {
+        it.city.to_lowercase() == city.to_lowercase()
+            && matches!(it.standing, Standing::Joining | Standing::Voting) == adds
+    };
+    // The note comes first, since an intake that has been removed can save none.
+    if !ask(visit, roster::list).await?.iter().any(is_done) {
+        note(visit, detail).await?;
+    }
+    loop {
+        let (rules, change) = (rules.clone(), change.clone());
+        let intakes = ask(visit, move |machine, now| rules.ask_for(machine, now, change)).await?;
+        if intakes.iter().any(is_done) {
+            return Ok(json_reply(StatusCode::OK, &json!({"intakes": intakes})));
+        }
+        pause(visit, deadline).await?;
+    }
+}
+
+pub async fn give_up(visit: &Visit<'_>) -> Result<Reply, Failure> {
+    visit.require(OperatorRole::Administrator)?;
+    let deadline = visit.came + visit.patience()?;
+    while !ask(visit, |machine, now| Some(roster::give_up(machine, now))).await?
+        || visit.require_majority().is_err()
+    {
+        pause(visit, deadline).await?;
+    }
+    note(visit, "gave up the missing intakes".into()).await?;
+    list(visit).await
+}
+
+/// The question gives `None` if another intake should be asked.
+async fn ask<T: Send + 'static>(
+    visit: &Visit<'_>,
+    question: impl FnOnce(&mut IntakeMachine, Time) -> Option<anyhow::Result<T>> + Send + 'static,
+) -> Result<T, Failure> {
+    let text = "this intake is not accepting purges; try another intake";
+    let answer = visit.service.protocol.call(question).await.flatten();
+    answer
+        .ok_or_else(|| Failure::Other(StatusCode::SERVICE_UNAVAILABLE, "unavailable", text.into()))?
+        .map_err(conflict)
+}
+
+fn conflict(error: anyhow::Error) -> Failure {
+    Failure::Other(StatusCode::CONFLICT, "conflict", format!("{error:#}"))
+}
+
+async fn note(visit: &Visit<'_>, detail: String) -> Result<(), Failure> {
+    let operations = vec![Operation::Note(AuditAction::ChangeIntakes, detail)];
+    visit
+        .save(&Arc::new(ChangeRequest { number: random_u64(), author: Some(visit.author()), operations }))
+        .await
+        .map(drop)
+}
+
+async fn pause(visit: &Visit<'_>, deadline: Time) -> Result<(), Failure> {
+    if visit.service.clock.now() >= deadline {
+        let text = "the intakes have yet to do that; ask again";
+        return Err(Failure::Other(StatusCode::GATEWAY_TIMEOUT, "not_in_force", text.into()));
+    }
+    sleep(POLL_INTERVAL).await;
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! The operators' API, and the part of it by which publishers look after their own tokens.
+
+mod intakes;
+mod publishers;
+mod table;
+mod tokens;
+mod visit;
+
+use larkspur_publishers::Operation;
+use percent_encoding::percent_decode;
+
+use self::visit::Visit;
+use super::common::{Reply, split_once};
+use crate::body::Body;
+use crate::failure::Failure;
+use crate::head::Head;
+use crate::service::Service;
+
+const ROOTS: [&[u8]; 7] =
+    [b"publishers", b"tokens", b"operators", b"changes", b"table", b"audit", b"intakes"];
+
+pub fn has_path(path: &[u8]) -> bool {
+    let root = path.strip_prefix(b"/v1/").and_then(|rest| rest.split(|byte| b"/?".contains(byte)).next());
+    root.is_some_and(|root| ROOTS.contains(&root))
+}
+
+pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]) -> Result<Reply, Failure> {
+    let (path, query) = split_once(path, b'?');
+    let parts = path.strip_suffix(b"/").unwrap_or(path).split(|&byte| byte == b'/').skip(2);
+    let parts = Vec::from_iter(parts.map(|part| percent_decode(part).decode_utf8_lossy()));
+    let visit = &Visit::begin(service, head, query).await?;
+    let only = |allow| Err(Failure::WrongMethod { allow });
+    match (head.method.as_str(), &Vec::from_iter(parts.iter().map(|part| &**part))[..]) {
+        ("GET", ["publishers"]) => publishers::list(visit).await,
+        ("GET", ["publishers", id]) => publishers::read(visit, id).await,
+        ("PUT" | "PATCH" | "DELETE", ["publishers", id]) => publishers::change(visit, body, id).await,
+        (_, ["publishers", _]) => only("GET, PUT, PATCH, DELETE"),
+        ("GET", ["publishers", id, "tokens"]) => tokens::list(visit, id).await,
+        ("POST", ["publishers", id, "tokens"]) => tokens::add(visit, body, Some(id)).await,
+        ("DELETE", &["publishers", id, "tokens", token_id]) => {
+            visit
+                .answer(vec![Operation::RevokeToken { id: Some(id.into()), token_id: token_id.into() }])
+                .await
+        }
+        ("GET", ["tokens"]) => publishers::list_tokens(visit).await,
+        ("GET", ["operators"]) => tokens::list_operators(visit).await,
+        ("POST", ["operators"]) => tokens::add(visit, body, None).await,
+        ("DELETE", &["operators", id]) => {
+            visit.answer(vec![Operation::RevokeOperator { token_id: id.into() }]).await
+        }
+        (_, ["publishers", _, "tokens"] | ["operators"]) => only("GET, POST"),
+        (_, ["publishers", _, "tokens", _] | ["operators", _]) => only("DELETE"),
+        ("POST", ["changes"]) => table::change(visit, body).await,
+        (_, ["changes"]) => only("POST"),
+        ("GET", ["table"]) => table::pull(visit).await,
+        ("PUT", ["table"]) => table::push(visit, body).await,
+        (_, ["table"]) => only("GET, PUT"),
+        ("GET", ["audit"]) => table::audit(visit).await,
+        ("GET", ["intakes"]) => intakes::list(visit).await,
+        ("POST", ["intakes", "give-up"]) => intakes::give_up(visit).await,
+        ("PUT" | "DELETE", ["intakes", city]) => intakes::change(visit, body, city).await,
+        (_, ["intakes", _]) => only("PUT, DELETE"),
+        (_, [_]) => only("GET"),
+        _ => Err(Failure::NotFound("no such path; see /v1/openapi.json")),
+    }
+}

@@ -1,0 +1,116 @@
+//! The table as a whole: `/v1/changes`, `/v1/table` and `/v1/audit`.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, StatusCode};
+use larkspur_publishers::{Objection, OperatorRole, Publishers, PublishersFile, Revision};
+use larkspur_service::files::MAX_INPUT_MIB;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::visit::{Visit, changed_reply, denied, patience, unsaved};
+use crate::api::common::{Reply, json_bytes_reply};
+use crate::body::Body;
+use crate::failure::Failure;
+use crate::machine::IntakeMachine;
+use crate::publishers::messages::{FileQuery, ListQuery, Operations};
+use crate::publishers::on;
+
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+const UNTAKEN_EDITS: &str = "it has edits that are not in force. `larkspur publisher push --dry-run` shows them, and `pull` drops them";
+
+pub async fn change(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> {
+    visit.answer(visit.json::<Operations>(body).await?.operations).await
+}
+
+pub async fn pull(visit: &Visit<'_>) -> Result<Reply, Failure> {
+    visit.require(OperatorRole::Administrator)?;
+    visit.require_majority()?;
+    let (query, desk) = (visit.query::<FileQuery>()?, &visit.service.desk);
+    let (settled, mut table) = (desk.watcher.catch_up().await?, desk.editor.table());
+    if query.version.is_none_or(|version| version > table.version()) {
+        table = desk.editor.latest().await?;
+    }
+    let revision = query.unedited.and_then(|text| text.parse::<Revision>().ok());
+    let is_taken = |file| settled == Some(file) || table.version_made_by_file(file).is_some();
+    if !revision.is_some_and(|revision| revision.is_of(&table)) && !query.replaces.is_none_or(is_taken) {
+        return Err(denied(&Objection::Conflict.because(UNTAKEN_EDITS).into()));
+    }
+    let mut rerouted = Vec::from_iter(table.rerouted_after(0).cloned());
+    let still_waiting = move |machine: &mut IntakeMachine, _| {
+        rerouted.retain(|id| machine.is_misrouted(id));
+        rerouted
+    };
+    let rerouted = visit.service.protocol.call(still_waiting).await.ok_or(Failure::BUSY)?;
+    if query.watched {
+        desk.watcher.expect_copy_of(table.version());
+    }
+    let text = on(&table, |table| PublishersFile { rerouted, ..PublishersFile::of(table) }.to_text()).await?;
+    let mut reply = json_bytes_reply(StatusCode::OK, text.into());
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
+    Ok(reply)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PushQuery {
+    /// The version that the file replaces, whatever it was made from.
+    force: Option<u64>,
+    timeout_s: Option<u32>,
+}
+
+pub async fn push(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> {
+    visit.require(OperatorRole::Administrator)?;
+    let (PushQuery { force, timeout_s }, desk) = (visit.query()?, &visit.service.desk);
+    let patience = patience(timeout_s)?;
+    let text = body.read_large(MAX_INPUT_MIB << 20, UPLOAD_TIMEOUT).await?;
+    if text.is_empty() {
+        return Err(Failure::BadRequest(
+            "the body has no bytes. A file with no publishers holds a blank line".into(),
+        ));
+    }
+    visit.require_majority()?;
+    let file = on(&desk.editor.table(), move |_| PublishersFile::parse(&text))
+        .await?
+        .map_err(|error| denied(&error))?;
+    let (came, request) = (visit.service.clock.now(), visit.request_number(&file.fingerprint()));
+    desk.watcher.catch_up().await?;
+    let revoked = desk.editor.table().revoked_edges().clone();
+    let plan = move |table: &Publishers| {
+        let is_first = force.is_none_or(|version| version == table.version());
+        Objection::Conflict.unless(is_first, || "another change came first: run this again")?;
+        Ok(table
+            .plan_file(request, &file, force.is_some())
+            .map_err(|it| Objection::Conflict.because(format!("{it:#}")))?)
+    };
+    // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
+    let (editor, author) = (Arc::clone(&desk.editor), visit.author());
+    let work = tokio::spawn(async move { editor.commit(author, came, request, plan).await });
+    let table = work.await.map_err(|_| Failure::ShuttingDown)?.map_err(unsaved)?;
+    let bars_edges = *table.revoked_edges() != revoked;
+    Ok(changed_reply(
+        &visit.follow(table.version(), table.last_rerouted_at(), bars_edges, patience).await?,
+        json!({}),
+    ))
+}
+
+/// Newest first.
+pub async fn audit(visit: &Visit<'_>) -> Result<Reply, Failure> {
+    let page = |table: &Publishers, ListQuery { cursor, publisher, .. }: &ListQuery, limit: usize| {
+        let before = cursor.as_deref().map_or(Ok(u64::MAX), str::parse);
+        let before =
+            before.map_err(|_| Failure::BadRequest("`cursor` must be the `next` of a page".into()))?;
+        let wanted = table
+            .audit()
+            .filter(|it| it.number < before && (publisher.is_none() || it.publisher == *publisher));
+        let mut entries = Vec::from_iter(wanted);
+        entries.sort_by_key(|entry| Reverse(entry.number));
+        let next = (entries.len() > limit).then(|| entries[limit - 1].number.to_string());
+        entries.truncate(limit);
+        Ok((entries, next))
+    };
+    visit.list("entries", page).await
+}

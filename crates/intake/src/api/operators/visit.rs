@@ -1,0 +1,315 @@
+//! What every request to this API goes through: who sent it, and the one way to have a change made and see it in force.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::StatusCode;
+use larkspur_history::wall_ms;
+use larkspur_protocol::{IntakeStatus, Refusal};
+use larkspur_publishers::{
+    Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers, TokenHash,
+};
+use larkspur_runtime::{Machine, Report};
+use larkspur_service::{random_u64, redact};
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::api::common::{BEARER_HEADER, Reply, bearer_token, json_reply, to_json};
+use crate::api::json::parse_object;
+use crate::body::Body;
+use crate::caller::Caller;
+use crate::desk::MAX_OWN_WAITING;
+use crate::failure::Failure;
+use crate::head::Head;
+use crate::publishers::messages::{Changed, IN_DOUBT, ListQuery, MAX_LISTED, MAX_TIMEOUT_S};
+use crate::publishers::{EditError, on};
+use crate::service::Service;
+
+const MAX_OPERATIONS: usize = 2000;
+const USUALLY_LISTED: usize = 1000;
+const USUAL_TIMEOUT_S: u32 = 30;
+/// An intake that has not heard from a majority for this long leaves changes to the others.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// Far longer than a connected node takes to report a change, and well short of a lease.
+const ABSENT_AFTER: Duration = Duration::from_secs(4);
+const ABSENT: &str =
+    "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`.";
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Visit<'a> {
+    pub service: &'a Service,
+    pub head: &'a Head,
+    query: &'a [u8],
+    pub came: Time,
+    pub token: TokenHash,
+    /// It has one of these two.
+    role: Option<OperatorRole>,
+    pub publisher: Option<Caller>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WaitQuery {
+    timeout_s: Option<u32>,
+}
+
+impl<'a> Visit<'a> {
+    pub async fn begin(service: &'a Service, head: &'a Head, query: &'a [u8]) -> Result<Self, Failure> {
+        let text = bearer_token(head).ok_or(Failure::NoToken { header: BEARER_HEADER })?;
+        let (token, came) = (TokenHash::of(text), service.clock.now());
+        let role = service.operator(head, &token, OperatorRole::ReadOnly)?.map(|operator| operator.role);
+        let publisher =
+            role.is_none().then(|| service.authenticate(head, Some(text), BEARER_HEADER)).transpose()?;
+        if let Some(publisher) = &publisher {
+            service.admit_question(publisher).await?;
+        }
+        Ok(Self { service, head, query, came, token, role, publisher })
+    }
+
+    pub fn require(&self, least: OperatorRole) -> Result<(), Failure> {
+        if self.role >= Some(least) { Ok(()) } else { Err(Failure::Forbidden(least.is_needed())) }
+    }
+
+    pub fn require_unless_own(&self, least: OperatorRole, id: &str) -> Result<(), Failure> {
+        if self.publisher.as_ref().is_some_and(|own| own.id == id) { Ok(()) } else { self.require(least) }
+    }
+
+    fn is_local(&self) -> bool {
+        self.service.desk.is_local(&self.token, self.head.peer)
+    }
+
+    pub fn query<T: DeserializeOwned>(&self) -> Result<T, Failure> {
+        let refusal = |error| Failure::BadRequest(format!("cannot read the query: {error:.300}"));
+        serde_urlencoded::from_bytes(self.query).map_err(|error| refusal(error.to_string()))
+    }
+
+    /// How long to wait until a saved change is in force.
+    pub fn patience(&self) -> Result<Duration, Failure> {
+        patience(self.query::<WaitQuery>()?.timeout_s)
+    }
+
+    /// No body is as good as `{}`.
+    pub async fn json<T: DeserializeOwned>(&self, body: &mut Body) -> Result<T, Failure> {
+        let reserve = |bytes| {
+            self.publisher.as_ref().map(|it| self.service.admission.reserve_body(it, bytes)).transpose()
+        };
+        let (bytes, _memory) = body.read(reserve).await?;
+        parse_object(if bytes.is_empty() { b"{}" } else { &bytes }).map_err(|error| denied(&error.into()))
+    }
+
+    /// It has every change that is in force. A command on this machine also sees those that are only saved, and any
+    /// edit of the file that came just before it.
+    pub async fn table(&self) -> Result<Arc<Publishers>, Failure> {
+        if !self.is_local() {
+            return Ok(Arc::clone(&*self.service.publishers()?));
+        }
+        self.require_majority()?;
+        self.service.desk.watcher.catch_up().await?;
+        Ok(self.service.desk.editor.latest().await?)
+    }
+
+    /// `page` is given the most items to list, and gives them with the next page's cursor.
+    pub async fn list<T: Serialize>(
+        &self,
+        name: &'static str,
+        page: impl FnOnce(&Publishers, &ListQuery, usize) -> Result<(Vec<T>, Option<String>), Failure>
+        + Send
+        + 'static,
+    ) -> Result<Reply, Failure> {
+        self.require(OperatorRole::ReadOnly)?;
+        let query: ListQuery = self.query()?;
+        let limit @ 1..=MAX_LISTED = query.limit.unwrap_or(USUALLY_LISTED) else {
+            return Err(Failure::BadRequest(format!("`limit` must be from 1 to {MAX_LISTED}")));
+        };
+        let (table, _turn) = (self.table().await?, self.service.desk.listing.lock().await);
+        let reply = move |table: &Publishers| {
+            page(table, &query, limit)
+                .map(|(items, next)| json_reply(StatusCode::OK, &json!({name: items, "next": next})))
+        };
+        on(&table, reply).await?
+    }
+
+    pub fn require_majority(&self) -> Result<(), Failure> {
+        let is_recent = |as_of| self.service.clock.now() - as_of < SILENCE;
+        if self.service.confirmation.as_of().is_some_and(is_recent) {
+            Ok(())
+        } else {
+            Err(Refusal::NoMajority.into())
+        }
+    }
+
+    pub fn author(&self) -> Author {
+        let city = || Credential::Local(self.service.desk.city.clone());
+        let credential = if self.is_local() { city() } else { Credential::Token(self.token) };
+        Author { credential, from: Some(self.head.peer), at_ms: wall_ms() }
+    }
+
+    /// The same at any intake, for the same sender, `Idempotency-Key` and content.
+    pub fn request_number(&self, content: &impl Serialize) -> u64 {
+        let Some(key) = self.head.header("idempotency-key") else { return random_u64() };
+        let named = to_json(&(key, Some(self.token).filter(|_| !self.is_local()), content));
+        let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &named);
+        u64::from_le_bytes(*digest.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+    }
+
+    /// Returns a table that has the change.
+    pub async fn save(&self, request: &Arc<ChangeRequest>) -> Result<Arc<Publishers>, Failure> {
+        let (desk, operations, came) = (&self.service.desk, &request.operations, self.service.clock.now());
+        let limit = if self.role.is_some() { MAX_OPERATIONS } else { MAX_OWN_WAITING };
+        if operations.len() > limit {
+            let text = format!("the request has more than the limit of {limit} operations; split it");
+            return Err(Failure::Other(StatusCode::PAYLOAD_TOO_LARGE, "too_large", text));
+        }
+        if self.role.is_some() {
+            self.require(operations.iter().map(Operation::role).max().unwrap_or(OperatorRole::Manager))?;
+        }
+        self.require_majority()?;
+        let tokens = operations.iter().filter(|it| matches!(it, Operation::AddToken { .. })).count();
+        let _room = desk.admit(self.publisher.as_ref().map(|own| &*own.id), operations.len(), tokens)?;
+        if self.is_local() {
+            desk.watcher.catch_up().await?;
+        }
+        desk.editor.make(Arc::clone(request), came).await.map_err(unsaved)
+    }
+
+    pub async fn change(&self, operations: Vec<Operation>) -> Result<(Changed, Arc<Publishers>), Failure> {
+        let (patience, before) = (self.patience()?, self.service.desk.editor.table());
+        let number = self.request_number(&operations);
+        // A wildcard's owner can inherit a host, and with it a wait.
+        let former = operations.iter().filter_map(routed).filter_map(|id| before.by_id(id));
+        let (hosts, ()) =
+            (Vec::from_iter(former.flat_map(|publisher| publisher.hosts.clone())), drop(before));
+        let request = Arc::new(ChangeRequest { number, author: Some(self.author()), operations });
+        let table = self.save(&request).await?;
+        // A request that is repeated changes nothing, and so waits for the same servers.
+        let heirs = hosts.iter().filter_map(|host| table.by_host(host)).map(|site| &site.publisher.id);
+        let present = request.operations.iter().filter_map(routed).filter(|id| table.by_id(id).is_some());
+        let rerouted_at = present.chain(heirs).map(|id| table.rerouted_at(id)).max().unwrap_or(0);
+        let bars_edges = request.operations.iter().any(|it| matches!(it, Operation::RevokeEdges { .. }));
+        Ok((self.follow(table.version(), rerouted_at, bars_edges, patience).await?, table))
+    }
+
+    pub async fn answer(&self, operations: Vec<Operation>) -> Result<Reply, Failure> {
+        Ok(changed_reply(&self.change(operations).await?.0, json!({})))
+    }
+
+    /// Waits until no node can serve a copy or take a token without `version`, and until each edge that is out of touch
+    /// has had `rerouted_at`, without which it would go on asking a former origin.
+    pub async fn follow(
+        &self,
+        version: u64,
+        rerouted_at: u64,
+        bars_edges: bool,
+        patience: Duration,
+    ) -> Result<Changed, Failure> {
+        let Service { clock, confirmation, protocol, shutdown, .. } = self.service;
+        let (saved_at, mut progress) = (clock.now(), confirmation.in_force.subscribe());
+        loop {
+            let (now, [table_done, routes_done]) = (clock.now(), *progress.borrow_and_update());
+            // A revoked edge is granted no lease that it asked for after the save.
+            let has_leases = bars_edges && now < saved_at + lease_wait(STALENESS_BOUND);
+            if table_done >= version && routes_done >= rerouted_at && !has_leases {
+                let message = (now - saved_at > ABSENT_AFTER && !bars_edges).then(|| ABSENT.into());
+                return Ok(Changed { version, error: None, message });
+            }
+            if now >= saved_at + patience {
+                let awaited = match protocol.call(|machine, now| machine.report(now)).await {
+                    Some(Report::Intake(status)) => lagging(&status, version, rerouted_at > routes_done),
+                    _ => String::new(),
+                };
+                let error = format!(
+                    "Saved as version {version}, but not yet known to be in force everywhere.{awaited}"
+                );
+                return Ok(Changed { version, error: Some(error), message: None });
+            }
+            if shutdown.is_cancelled() || !confirmation.holds(now) {
+                return Err(unsaved(EditError::Unavailable));
+            }
+            _ = timeout(POLL_INTERVAL, progress.changed()).await;
+        }
+    }
+}
+
+pub fn patience(timeout_s: Option<u32>) -> Result<Duration, Failure> {
+    match timeout_s.unwrap_or(USUAL_TIMEOUT_S) {
+        seconds @ ..=MAX_TIMEOUT_S => Ok(Duration::from_secs(seconds.into())),
+        _ => Err(Failure::BadRequest(format!("`timeout_s` must be from 0 to {MAX_TIMEOUT_S}"))),
+    }
+}
+
+/// A success only if the change is in force. Either way it has the fields of `result`.
+pub fn changed_reply(changed: &Changed, mut result: Value) -> Reply {
+    result
+        .as_object_mut()
+        .expect("it is an object")
+        .extend(json!(changed).as_object().cloned().unwrap_or_default());
+    if changed.error.is_some() {
+        result["code"] = "not_in_force".into();
+    }
+    json_reply(if changed.error.is_some() { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::OK }, &result)
+}
+
+/// The publisher whose hosts or origin it may change.
+fn routed(operation: &Operation) -> Option<&String> {
+    match operation {
+        Operation::Add(publisher) | Operation::Put(publisher) => Some(&publisher.id),
+        Operation::Set { id, fields } if fields.hosts.is_some() || fields.origin.is_some() => Some(id),
+        Operation::Remove { id } => Some(id),
+        _ => None,
+    }
+}
+
+fn lagging(status: &IntakeStatus, version: u64, reroutes: bool) -> String {
+    let cities =
+        status.cities.iter().filter(|city| city.servers > city.barred && city.table_version < version);
+    let intakes = status.present().filter(|peer| peer.table_version < version);
+    let misrouting = status.misrouting.iter().filter(|_| reroutes);
+    let cities = BTreeSet::from_iter(cities.map(|city| &city.name).chain(misrouting));
+    let names: Vec<_> = (cities.into_iter().map(|name| name.escape_debug().to_string()))
+        .chain(intakes.map(|peer| format!("the intake at {}", peer.address)))
+        .collect();
+    let mut text =
+        if names.is_empty() { String::new() } else { format!(" Waiting for {}.", names.join(", ")) };
+    if reroutes {
+        let minutes = Some(status.misrouting_for_s.div_ceil(60)).filter(|&it| it > 0);
+        let limit = minutes.map(|it| format!(", in about {it} minutes at most")).unwrap_or_default();
+        text += &format!(
+            " Edges that are out of touch may go on asking the old origin, so keep it current or shut it. That \
+             publisher's purges are done once they return or their leases run out{limit}."
+        );
+    }
+    text
+}
+
+/// Errors quote their input, and people paste tokens into the wrong field.
+pub fn denied(error: &anyhow::Error) -> Failure {
+    let (status, code) = match error.downcast_ref::<Denial>().map(|denial| denial.0) {
+        None => (StatusCode::BAD_REQUEST, "bad_request"),
+        Some(Objection::Forbidden) => (StatusCode::FORBIDDEN, "forbidden"),
+        Some(Objection::NotFound) => (StatusCode::NOT_FOUND, "not_found"),
+        Some(Objection::Conflict) => (StatusCode::CONFLICT, "conflict"),
+        Some(Objection::Limit) => (StatusCode::CONFLICT, "over_limit"),
+        Some(Objection::Unexpected) => (StatusCode::PRECONDITION_FAILED, "precondition_failed"),
+    };
+    Failure::Other(status, code, format!("{:.2000}", redact(&format!("{error:#}"))))
+}
+
+pub fn unsaved(error: EditError) -> Failure {
+    let EditError::Unavailable = error else { return error.into() };
+    let text = format!("{error}, and the change may still take effect; try another intake");
+    Failure::Other(StatusCode::SERVICE_UNAVAILABLE, IN_DOUBT, text)
+}
+
+impl From<EditError> for Failure {
+    fn from(error: EditError) -> Self {
+        match &error {
+            EditError::Refused(cause) => denied(cause),
+            EditError::Frozen => Self::Other(StatusCode::CONFLICT, "frozen", error.to_string()),
+            EditError::Unavailable => Refusal::NoMajority.into(),
+        }
+    }
+}

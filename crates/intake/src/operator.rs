@@ -1,0 +1,31 @@
+//! Tells whether a request is an operator's.
+//!
+//! Beside the tokens in the table, each process takes one of its own as an administrator's. It writes that to its data
+//! folder, and takes it only from its own machine. The local token makes the first of the others, and works when no
+//! majority can vouch for those.
+
+use larkspur_publishers::{OperatorRole, OperatorToken, TokenHash};
+
+use crate::caller::has_expired;
+use crate::failure::Failure;
+use crate::head::Head;
+use crate::service::Service;
+
+impl Service {
+    /// `None` if the token is no operator's. One whose role is less than `least` is refused.
+    pub fn operator(
+        &self,
+        head: &Head,
+        hash: &TokenHash,
+        least: OperatorRole,
+    ) -> Result<Option<OperatorToken>, Failure> {
+        if self.desk.is_local(hash, head.peer) {
+            return Ok(Some(OperatorToken { token: (*hash).into(), role: OperatorRole::Administrator }));
+        }
+        match self.publishers()?.operator(hash) {
+            Some(operator) if has_expired(&operator.token) => Err(Failure::ExpiredToken),
+            Some(operator) if operator.role < least => Err(Failure::Forbidden(least.is_needed())),
+            found => Ok(found.cloned()),
+        }
+    }
+}

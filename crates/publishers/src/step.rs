@@ -1,0 +1,303 @@
+//! Checks one request against a draft: whether its author may make it, and what it comes to.
+//!
+//! Rights are read from the draft. So nothing is done in a token's name in a version after the one that revokes it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rustc_hash::FxHashMap;
+
+use crate::Objection::{Conflict, Forbidden, Limit, NotFound, Unexpected};
+use crate::deeds::{Deed, deeds};
+use crate::draft::Draft;
+use crate::items::measure;
+use crate::operators::MAX_OPERATORS;
+use crate::table::{revoked_for_good, taken, unknown};
+use crate::{
+    AuditAction, Author, Change, ChangeRequest, Credential, Operation, OperatorRole, OperatorToken,
+    Publisher, Publishers, Token, TokenHash,
+};
+
+/// What a publisher can make of its own record. An operator is held only to the table's limits.
+const MAX_OWN_TOKENS: usize = 100;
+const MAX_OWN_BYTES: usize = 128 << 10;
+
+enum Rights<'a> {
+    Operator(OperatorRole),
+    /// A publisher's ID, and the token that it showed.
+    Own(&'a str, &'a Token),
+}
+
+struct Planner<'a> {
+    draft: &'a Draft<'a>,
+    rights: Rights<'a>,
+    now_ms: u64,
+    /// Each record as it now is, with the order in which it was first touched.
+    touched: BTreeMap<String, (usize, Option<Publisher>)>,
+    /// All but the updates.
+    change: Change,
+    notes: Vec<Deed<'a>>,
+}
+
+impl Draft<'_> {
+    pub fn plan(&self, ChangeRequest { number, author, operations }: &ChangeRequest) -> Result<Change> {
+        let mut planner = Planner {
+            draft: self,
+            rights: self.rights(author.as_ref())?,
+            now_ms: author.as_ref().map_or(0, |author| author.at_ms),
+            touched: BTreeMap::new(),
+            change: Change::new(*number, Vec::new()),
+            notes: Vec::new(),
+        };
+        for operation in operations {
+            planner.authorise(operation)?;
+            planner.apply(operation)?;
+        }
+        let notes = std::mem::take(&mut planner.notes);
+        let mut change = planner.finish()?;
+        if let Some(author) = author {
+            change.audit =
+                self.table.entries_by(author, deeds(self.table, &change, |id| self.by_id(id)).chain(notes));
+        }
+        Ok(change)
+    }
+
+    fn rights(&self, author: Option<&Author>) -> Result<Rights<'_>> {
+        let Some(Author { credential: Credential::Token(hash), .. }) = author else {
+            return Ok(Rights::Operator(OperatorRole::Administrator));
+        };
+        let own = || self.holder(hash).and_then(|owner| Some(Rights::Own(&owner.id, owner.token(hash)?)));
+        let operator = self.table.operator(hash).filter(|_| !self.is_revoked(hash));
+        let rights = operator.map(|it| Rights::Operator(it.role)).or_else(own);
+        Ok(rights.ok_or_else(|| Forbidden.because("the token has been revoked"))?)
+    }
+}
+
+impl Publishers {
+    /// Puts on record a change that takes a file, unless its author's token has been revoked meanwhile.
+    pub fn audited(&self, mut change: Change, author: &Author) -> Result<Change> {
+        Draft::new(self).rights(Some(author))?;
+        if !change.is_empty() {
+            let first = (AuditAction::TakeFile, None, format!("{} publishers differ", change.updates.len()));
+            change.audit =
+                self.entries_by(author, [first].into_iter().chain(deeds(self, &change, |id| self.by_id(id))));
+        }
+        Ok(change)
+    }
+}
+
+impl Planner<'_> {
+    fn authorise(&self, operation: &Operation) -> Result<()> {
+        let is_allowed = match (&self.rights, operation) {
+            (Rights::Operator(role), _) => *role >= operation.role(),
+            (Rights::Own(own, _), Operation::AddToken { id, .. }) => id == own,
+            (Rights::Own(own, _), Operation::RevokeToken { id, .. }) => {
+                id.as_ref().is_none_or(|id| id == own)
+            }
+            _ => false,
+        };
+        Ok(Forbidden.unless(is_allowed, || operation.role().is_needed())?)
+    }
+
+    fn apply(&mut self, operation: &Operation) -> Result<()> {
+        match operation {
+            Operation::Add(publisher) => {
+                let is_new = self.record(&publisher.id).is_none();
+                Conflict.unless(is_new, || format!("there is already a publisher {}", publisher.id))?;
+                self.put(publisher.clone())?;
+            }
+            Operation::Put(publisher) => self.put(publisher.clone())?,
+            Operation::Expect { id, etags } => {
+                let found = self.record(id).as_ref().map(Publisher::etag);
+                let is_named = |found: &String| etags.iter().any(|etag| etag == "*" || etag == found);
+                Unexpected.unless(found.as_ref().map_or(etags.is_empty(), is_named), || match &found {
+                    Some(etag) => format!("the publisher {id} exists, and its ETag is {etag}"),
+                    None => unknown(id).to_string(),
+                })?;
+            }
+            Operation::Set { id, fields } => fields.apply(self.existing(id)?),
+            Operation::Remove { id } => {
+                let tokens = std::mem::take(&mut self.existing(id)?.tokens);
+                self.revoke_taken(id, tokens.iter().map(|token| token.hash));
+                *self.record(id) = None;
+            }
+            Operation::AddToken { id, token } => self.add_token(id, token)?,
+            Operation::RevokeToken { id, token_id } => self.revoke_token(id.as_deref(), token_id)?,
+            Operation::AddOperator(operator) => self.add_operator(operator)?,
+            Operation::RevokeOperator { token_id } => self.revoke_operator(token_id)?,
+            Operation::RevokeEdges { names } => {
+                names.iter().try_for_each(|name| crate::check_edge_name(name))?;
+                self.change.revoked_edges.extend(names);
+            }
+            Operation::Approve {} => self.change.is_approval = true,
+            Operation::Note(action, detail) => self.notes.push((*action, None, detail.clone())),
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, mut new: Publisher) -> Result<()> {
+        let was_saved = self.draft.table.by_id(&new.id).is_some();
+        let record = self.record(&new.id);
+        // The history tells the holders of an ID apart by the version between them.
+        Conflict.unless(record.is_some() || !was_saved, || {
+            format!("{} can be added again only after the change that removes it", new.id)
+        })?;
+        if let Some(old) = record.take() {
+            new.tokens.retain(|token| !old.tokens.contains(token));
+            new.tokens.splice(..0, old.tokens);
+        }
+        *record = Some(new);
+        Ok(())
+    }
+
+    fn add_token(&mut self, id: &str, token: &Token) -> Result<()> {
+        let Rights::Own(_, maker) = self.rights else {
+            self.existing(id)?.tokens.push(token.clone());
+            return Ok(());
+        };
+        token.check()?;
+        let token = Token::new(token.hash, token.made_by(maker));
+        Forbidden
+            .unless(token.is_within(maker), || "a token cannot make one that is wider or lives longer")?;
+        // Its ID stands for it in the history and in revocations, and its maker chose the hash.
+        let is_unique = self.draft.tokens_named(token.hash.id_bytes()).next().is_none();
+        Conflict.unless(is_unique, || "another token has had that ID")?;
+        let (now_ms, record) = (self.now_ms, self.existing(id)?);
+        // A clock that is wrong must revoke nothing, so expired tokens stay until their room is needed.
+        let is_full = record.tokens.len() >= MAX_OWN_TOKENS;
+        let expired = record.take_tokens(|token| is_full && token.is_expired(now_ms), None);
+        record.tokens.push(token);
+        Limit.unless(record.tokens.len() <= MAX_OWN_TOKENS && measure(record).1 <= MAX_OWN_BYTES, || {
+            let kib = MAX_OWN_BYTES >> 10;
+            format!(
+                "a publisher can make tokens until it has {MAX_OWN_TOKENS}, or {kib} KiB of them: revoke some"
+            )
+        })?;
+        self.revoke_taken(id, expired);
+        Ok(())
+    }
+
+    /// Revoking a token again succeeds, so that the request can be repeated to wait for the first.
+    fn revoke_token(&mut self, id: Option<&str>, token_id: &str) -> Result<()> {
+        let (draft, wanted) = (self.draft, TokenHash::parse_id(token_id));
+        let (id, own) = match self.rights {
+            Rights::Own(id, token) => (Some(id), Some(token)),
+            Rights::Operator(_) => (id, None),
+        };
+        let is_its = |owner: &str| id.is_none_or(|id| id == owner);
+        let mut named = Vec::from_iter(wanted.into_iter().flat_map(|wanted| draft.tokens_named(wanted)));
+        named.retain(|hash| draft.holder(hash).is_none_or(|owner| is_its(&owner.id)));
+        if named.is_empty() && own.is_none() {
+            // The token of a publisher that a file removed could come back with it.
+            let formers = draft.table.former_publishers.iter().filter(|former| is_its(&former.id));
+            named
+                .extend(formers.flat_map(|it| &it.stopped_tokens).filter(|it| Some(it.id_bytes()) == wanted));
+        }
+        NotFound.unless(!named.is_empty(), || match id {
+            Some(id) => format!("{id} has no token with that ID"),
+            None => "no publisher has that token: `larkspur token list` shows the IDs".into(),
+        })?;
+        for hash in named {
+            self.change.revoked.push(hash);
+            let Some(owner) = draft.holder(&hash) else { continue };
+            Forbidden.unless(own.is_none_or(|own| owner.tokens_under(own).any(|it| it.hash == hash)), || {
+                "a token with a scope or an expiry can revoke only itself and those that were made from it"
+            })?;
+            if let Some(record) = self.record(&owner.id) {
+                let taken = record.take_tokens(|token| token.hash == hash, own.map(|own| own.hash));
+                self.revoke_taken(&owner.id, taken);
+            }
+        }
+        Ok(())
+    }
+
+    /// A hash that this very request gave the publisher has not been checked, and may be somebody else's.
+    fn revoke_taken(&mut self, id: &str, taken: impl IntoIterator<Item = TokenHash>) {
+        let was_its = |hash: &TokenHash| self.draft.holder(hash).is_some_and(|owner| owner.id == id);
+        self.change.revoked.extend(taken.into_iter().filter(was_its));
+    }
+
+    fn add_operator(&mut self, operator: &OperatorToken) -> Result<()> {
+        operator.check()?;
+        let count = self.draft.table.operators().len()
+            + self.draft.change.operators.len()
+            + self.change.operators.len();
+        Limit.unless(count < MAX_OPERATORS, || {
+            format!("operators can have {MAX_OPERATORS} tokens: revoke some")
+        })?;
+        self.change.operators.push(operator.clone());
+        Ok(())
+    }
+
+    fn revoke_operator(&mut self, token_id: &str) -> Result<()> {
+        let (draft, wanted) = (self.draft, TokenHash::parse_id(token_id));
+        let live =
+            draft.table.operators().map(|it| it.token.hash).filter(|hash| Some(hash.id_bytes()) == wanted);
+        let dead =
+            wanted.into_iter().flat_map(|id| draft.tokens_named(id)).filter(|hash| draft.is_revoked(hash));
+        let named = Vec::from_iter(live.chain(dead));
+        NotFound.unless(
+            !named.is_empty(),
+            || "no operator has that token: `larkspur operator list` shows the IDs",
+        )?;
+        self.change.revoked.extend(named);
+        Ok(())
+    }
+
+    fn record(&mut self, id: &str) -> &mut Option<Publisher> {
+        let order = self.touched.len();
+        let current = || (order, self.draft.by_id(id).map(|publisher| Publisher::clone(publisher)));
+        &mut self.touched.entry(id.to_owned()).or_insert_with(current).1
+    }
+
+    fn existing(&mut self, id: &str) -> Result<&mut Publisher> {
+        Ok(self.record(id).as_mut().ok_or_else(|| unknown(id))?)
+    }
+
+    fn finish(mut self) -> Result<Change> {
+        self.touched.values_mut().flat_map(|(_, record)| record).try_for_each(Publisher::normalise)?;
+        self.change.revoked.sort_unstable();
+        let unclaimed = self.check_claims()?;
+        let Self { draft, touched, mut change, .. } = self;
+        change.revoked.extend(unclaimed);
+        change.revoked.retain(|token| !draft.is_revoked(token));
+        change.revoked.sort_unstable();
+        change.revoked.dedup();
+        let mut touched = Vec::from_iter(touched);
+        touched.sort_unstable_by_key(|(_, (order, _))| *order);
+        change.updates = touched.into_iter().map(|(id, (_, record))| (id, record.map(Arc::new))).collect();
+        change.updates.retain(|(id, publisher)| draft.by_id(id) != publisher.as_ref());
+        change.revoked_edges = change.revoked_edges.without(&draft.table.revoked_edges);
+        Ok(if change.is_approval { draft.table.provenance.approving(change) } else { change })
+    }
+
+    /// Each host and token must have one owner. Returns the stopped tokens whose publishers have come back without them.
+    fn check_claims(&self) -> Result<Vec<TokenHash>> {
+        let (draft, mut hosts, mut tokens) = (self.draft, FxHashMap::default(), FxHashMap::default());
+        let records = self.touched.values().flat_map(|(_, record)| record);
+        let untouched = |owner: Option<&Arc<Publisher>>| {
+            owner.map(|it| it.id.clone()).filter(|id| !self.touched.contains_key(id))
+        };
+        for (record, host) in records.clone().flat_map(|it| it.hosts.iter().map(move |host| (it, host))) {
+            let rival = hosts.insert(host, &record.id).cloned();
+            if let Some(owner) = rival.or_else(|| untouched(draft.lister(host, &record.id))) {
+                return Err(taken("host", host, &owner).into());
+            }
+        }
+        let held = records.clone().flat_map(|it| it.tokens.iter().map(|token| (&*it.id, token.hash)));
+        for (claimant, hash) in
+            held.chain(self.change.operators.iter().map(|it| ("an operator", it.token.hash)))
+        {
+            let rival = tokens.insert(hash, claimant).or(draft.is_operators(&hash).then_some("an operator"));
+            if let Some(owner) = rival.map(String::from).or_else(|| untouched(draft.holder(&hash))) {
+                return Err(taken("token", &hash.id(), &owner).into());
+            }
+            if draft.is_revoked(&hash) || self.change.revoked.binary_search(&hash).is_ok() {
+                return Err(revoked_for_good(&hash).into());
+            }
+        }
+        let stopped = records.flat_map(|record| draft.table.stopped_tokens(&record.id));
+        Ok(stopped.filter(|it| !tokens.contains_key(it) && draft.holder(it).is_none()).copied().collect())
+    }
+}
