@@ -24,8 +24,8 @@ pub trait PayloadPool: Send + Sync {
     fn share_chunk(&self, chunk: Bytes) -> Bytes;
 }
 
-/// Names an acknowledged request: where its purges lie in a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+/// Names an acknowledged request: where its purges lie in a stream. The default has none, and so is always done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct PurgeId {
     pub stream: u8,
     /// The request's last frame.

@@ -243,10 +243,11 @@ impl Intake {
         self.publish_sealed(now);
     }
 
-    /// Saves that these purges, of which there are some, are to be sent again after so many seconds. Its ID also speaks
-    /// for all that was acknowledged here before.
-    pub fn submit_repeat(&mut self, ticket: u64, purges: &[Purge], after_s: u16) {
-        self.replication.repeats.submit(ticket, purges, after_s);
+    /// The same, for purges that are to be sent again after so many seconds.
+    pub fn submit_twice(&mut self, ticket: u64, purges: &[Purge], after_s: u16, host: &mut impl IntakeHost) {
+        if let Err(refusal) = self.replication.submit_twice(ticket, purges, after_s) {
+            host.settle(ticket, Err(refusal));
+        }
     }
 
     /// The intake's own frames are pushed and saved like any others.

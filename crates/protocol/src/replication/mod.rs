@@ -350,6 +350,16 @@ impl Replication {
         }
     }
 
+    /// The memos follow the purges in one epoch, so their being saved and done speaks for the purges too.
+    pub fn submit_twice(&mut self, ticket: u64, purges: &[Purge], after_s: u16) -> Result<(), Refusal> {
+        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
+            return Err(Refusal::BadSize);
+        }
+        self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering))?.append(purges);
+        self.repeats.submit(ticket, purges, after_s);
+        Ok(())
+    }
+
     fn check_open(&self) -> Result<(), Refusal> {
         match self.state() {
             IntakeState::Accepting if self.writer.is_full() => Err(Refusal::Overloaded),
@@ -385,7 +395,9 @@ impl Replication {
         let phase = self.quorum.phase();
         if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
             let has_failed = self.state() == IntakeState::DiskFailed;
-            framer.close(if has_failed { Refusal::DiskFailed } else { Refusal::Recovering }, host);
+            let refusal = if has_failed { Refusal::DiskFailed } else { Refusal::Recovering };
+            framer.close(refusal, host);
+            self.repeats.refuse(refusal, host);
         }
         let may_open = phase == Phase::Recovering
             && self.guard.allows_opening(now, &self.quorum)

@@ -3,12 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{IntakeState, PurgeId};
+use larkspur_protocol::{Frame, IntakeState, PurgeId};
 use larkspur_types::Purge;
 
 use crate::network::{Disk, Net, NodeId, Told, ms, secs};
 
-/// Only the second purge is asked for, so that any frame with these numbers is a repeat.
 struct Repeat {
     id: PurgeId,
     purges: Range<u64>,
@@ -22,7 +21,7 @@ impl Repeat {
         let tickets = Vec::from_iter(requests.iter().map(|&(count, after_s)| {
             let (ticket, numbers) = (next, next..next + count);
             let purges = Vec::from_iter(numbers.clone().map(|it| Purge::from_bytes(it.to_le_bytes())));
-            net.with_intake(intake, |intake, _, _| intake.submit_repeat(ticket, &purges, after_s));
+            net.with_intake(intake, |intake, _, host| intake.submit_twice(ticket, &purges, after_s, host));
             next += count;
             (ticket, numbers, asked + secs(after_s.into()))
         }));
@@ -35,15 +34,22 @@ impl Repeat {
         Self::try_ask(net, intake, &[(1, after_s)]).expect("it is saved").remove(0)
     }
 
-    /// When the edge applied each of its purges, in true time.
+    /// When the edge applied each of its purges again, in true time.
     fn arrivals(&self, net: &Net, edge: NodeId) -> Vec<Duration> {
         let mut arrivals = Vec::new();
         for (at, told) in &net[edge].host.told {
             let Told::Apply { frame, .. } = told else { continue };
-            let numbers = frame.purges().map(|purge| u64::from_le_bytes(purge.to_bytes()));
+            let numbers = frame
+                .purges()
+                .filter(|_| self.may_be_in(frame))
+                .map(|purge| u64::from_le_bytes(purge.to_bytes()));
             arrivals.extend(numbers.filter(|number| self.purges.contains(number)).map(|_| *at));
         }
         arrivals
+    }
+
+    fn may_be_in(&self, frame: &Frame) -> bool {
+        frame.purges().len() > 0 && (frame.stream != self.id.stream || frame.position > self.id.position)
     }
 
     fn is_done_at(&self, net: &Net, node: NodeId) -> bool {
@@ -177,7 +183,7 @@ fn a_repeat_that_died_with_its_intake_is_sent_again() {
     net.run(ms(2150));
     // Only one other intake hears it from now on.
     net.isolate(&[0, 4]);
-    let has_it = |net: &Net| net[4].host.disk.frames.iter().any(|frame| frame.purges().len() > 0);
+    let has_it = |net: &Net| net[4].host.disk.frames.iter().any(|frame| repeat.may_be_in(frame));
     net.run_until(secs(1), has_it);
     net.run(ms(200));
     [0, 4].into_iter().for_each(|intake| net.crash(intake));
