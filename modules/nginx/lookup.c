@@ -82,6 +82,8 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
         return outcome;
     if (take_vary(r) != NGX_OK)
         return NGX_ERROR;
+    if (r->cached && !is_renewed)
+        larkspur_show(&reader->visit, gate_of(r), &reader->request, reader->note.stamp, u->headers_in.status_n, head_of(r->cache));
     if (r->cached)
         return is_renewed ? ngx_larkspur_renew(r, reader) : ngx_larkspur_apply_changes(r, reader);
     outcome = ngx_larkspur_take_reply(r, reader);

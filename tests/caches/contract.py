@@ -15,7 +15,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import ClassVar
+from typing import Any, ClassVar
 from urllib.parse import urlsplit
 
 from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, free_port, is_listening, running, send
@@ -91,6 +91,30 @@ class Contract(unittest.TestCase):
     def test_a_purge_uncovers_no_variant_that_its_copy_had_hidden(self) -> None:
         self.assertEqual(read_after_uncovering(Site(self.port, self.folder), self.cluster), [b"2", b"3"])
 
+    def test_no_variant_comes_back_when_the_copy_that_hid_it_has_expired(self) -> None:
+        path, translated = "/translated/briefly", {"Vary": "Accept-Language"}
+        page = PAGES[path] = Page(headers=translated)
+        for language in "fr", "de":
+            self.warm(path, Accept_Language=language)
+        page.version, page.headers = 2, {"Cache-Control": "max-age=2"}
+        self.warm(path)
+        page.version, page.headers = 3, translated
+        eventually("it is replaced", lambda: self.get(path).body == b"3")
+        self.warm(path)
+        self.assertEqual(self.get(path, Accept_Language="de").body, b"3")
+
+    def test_an_error_from_the_origin_costs_no_soft_purged_copy(self) -> None:
+        page = PAGES["/soft/failing"] = Page(headers={"Retry-After": "7"})
+        self.warm("/soft/failing")
+        page.status, page.text = 503, "sorry"
+        self.cluster.purge(urls=["p0.example/soft/failing"], soft=True)
+        for _ in range(3):
+            reply = self.get("/soft/failing")
+            self.assertEqual((reply.status, reply.body, reply.headers["Retry-After"]), (503, b"sorry", "7"))
+        page.status = 200
+        self.assertEqual(self.get("/soft/failing").body, b"1", "a 304 renews it")
+        self.warm("/soft/failing")
+
     def test_a_purge_of_one_variant_spares_the_others(self) -> None:
         page = PAGES["/variants"]
         languages = "fr", "de", "it"
@@ -150,28 +174,37 @@ class Contract(unittest.TestCase):
         self.change("/everywhere")
         self.assertEqual(versions(), {b"2"})
 
-    def test_a_reply_names_its_edge_and_explain_tells_what_the_gate_knows(self) -> None:
-        def findings() -> list[dict[str, str]]:
-            path = f"/v1/explain?url=p0.example/explained&edge={self.cluster.edge['name']}"
+    def test_a_reply_names_its_edge_and_explain_sees_its_copy(self) -> None:
+        def findings(page: str = "explained") -> list[dict[str, Any]]:
+            path = f"/v1/explain?url=p0.example/{page}&edge={self.cluster.edge['name']}"
             headers = {"Authorization": f"Bearer {self.cluster.tokens['p0']}"}
             answer = json.loads(send(self.cluster.intake_port, "GET", path, headers).body)
             return [finding for edge in answer.get("edges", []) for finding in edge["findings"]]
 
-        def finding() -> dict[str, str]:
+        def finding() -> dict[str, Any]:
             return findings()[0]
 
         # An edge that has just come back can be confirmed before this intake has heard of it.
         eventually("the intake knows the edge", findings)
         self.assertIn("no copy under this spelling", finding()["reason"])
-        PAGES["/explained"] = Page(headers={"Larkspur-Edge": "a-shield"})
+        PAGES["/explained"] = Page(headers={"Larkspur-Edge": "a-shield", "Cache-Tag": "two,one"})
         self.warm("/explained")
-        purge = self.cluster.purge(urls=["p0.example/explained?other"])
-        self.assertEqual((finding()["verdict"], finding()["purge"]), ("unknown", purge))
+        self.cluster.purge(urls=["p0.example/explained?other"])
+        seen = finding()
+        self.assertEqual(seen["verdict"], "not_purged")
+        self.assertEqual((seen["copy"]["tags"], seen["copy"]["etag"]), (["one", "two"], '"1"'))
         reply = self.get("/explained")
         self.assertTrue(reply.is_hit)
         self.assertEqual(reply.headers.get_all("Larkspur-Edge"), [self.cluster.edge["name"]])
         self.cluster.purge(urls=["p0.example/explained"])
-        self.assertIn("revalidated after", finding()["reason"])
+        self.assertEqual(finding()["verdict"], "purged")
+        self.get("/explained")
+        self.assertIn("revalidated after", finding()["reason"], "the old copy is forgotten")
+
+        self.warm("/unwatched")
+        purge = self.cluster.purge(urls=["p0.example/unwatched?other"])
+        [unseen] = findings("unwatched")
+        self.assertEqual((unseen["verdict"], unseen["purge"]), ("unknown", purge))
 
     def test_a_health_check_is_answered_truthfully_and_reaches_no_origin(self) -> None:
         def check() -> tuple[int, bytes]:

@@ -1,6 +1,8 @@
 """What Varnish and nginx do as children: which fetches go to the shield, and what follows if it is of no use."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import threading
 import time
@@ -11,6 +13,7 @@ from http.server import BaseHTTPRequestHandler
 from typing import ClassVar
 
 import sites
+from known_issue import known_issue
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, OriginServer, Page, eventually, free_port, port_of, send
 from sites import Site
@@ -304,6 +307,23 @@ class Varnish(Children):
             got.append((reply.headers["Edition"], reply.headers["Was-304"]))
         self.assertEqual(got, [("1", "false"), ("1", "true"), ("2", "false")])
         self.assertEqual(len(self.page.requests), 3)
+
+    @known_issue("the same body came again")
+    def test_an_unconfirmed_child_keeps_a_body_that_was_not_from_the_shields_copy(self) -> None:
+        """VCL has yet to judge that copy's headers, and no hook could then refuse a 304."""
+        first, second = self.child("shows_304"), self.child()
+        first.warm(self.path)
+        second.warm(self.path)
+        cut = next(edge for edge in self.cluster.edges if self.cluster.gate_of(edge) == self.cluster.gate)
+        os.kill(cut["pid"], signal.SIGSTOP)
+        try:
+            eventually("it is unconfirmed", lambda: "unconfirmed" in second.get(self.path).cache_status)
+            renewals = [child.get(self.path).headers["Was-304"] for child in (first, first)]
+        finally:
+            os.kill(cut["pid"], signal.SIGCONT)
+            second.warm(self.path)
+        self.assertEqual(renewals[1], "true")
+        self.assertEqual(renewals[0], "true", "the same body came again")
 
     def test_a_copy_with_a_tag_that_vcl_adds_is_a_hit_again_after_a_soft_purge(self) -> None:
         first, second = self.child("adds_tag"), self.child("adds_tag")

@@ -336,7 +336,7 @@ class Varnish(contract.Contract):
         eventually("it is guarded", lambda: not self.fault())
 
     def test_a_rollback_neither_revives_a_purged_body_nor_is_a_fault(self) -> None:
-        for name, subject in ("backend_fetch", "bereq"), ("miss", "req"):
+        for name, subject in ("backend_fetch", "bereq"), ("miss", "req"), ("hit", "req"):
             with self.subTest(name):
                 self.use(f"sub vcl_{name} {{ std.rollback({subject}); }}")
                 page = PAGES[f"/undone/{name}"] = Page(headers={"ETag": '"stuck"'})
@@ -432,6 +432,28 @@ class Varnish(contract.Contract):
             read_together(self.port, "/spared", ["a", "b", "c"])
         self.warm("/confirmed-again")
         eventually("the copy is served", lambda: self.get("/spared").body == b"1")
+
+    def test_readers_of_a_spared_copy_do_not_queue_and_their_errors_do_not_pile_up(self) -> None:
+        self.use()
+        page = PAGES["/outage"]
+        self.warm("/outage")
+        before, page.status = self.objects(), 503
+        self.change("/outage", soft=True)
+        self.assertEqual({self.get("/outage").status for _ in range(12)}, {503})
+        eventually("the markers are freed", lambda: self.objects() <= before + 2)
+        page.requests.clear()
+        page.hold = hold = threading.Event()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(read_together, self.port, "/outage", ["a", "b", "c"])
+            try:
+                eventually("all three are at the origin", lambda: len(page.requests) == 3)
+            finally:
+                hold.set()
+
+    def test_a_rollback_that_takes_the_filter_off_a_lookup_lets_no_hit_through(self) -> None:
+        self.use("sub vcl_hash { if (req.http.Undo) { std.rollback(req); } }")
+        self.warm("/unfiltered")
+        self.assertEqual(self.get("/unfiltered", Undo="1").status, 503)
 
     def test_a_tag_that_is_removed_above_the_include_still_purges(self) -> None:
         self.use(above="sub vcl_backend_response { unset beresp.http.Cache-Tag; }")

@@ -1,20 +1,38 @@
-//! What the gate in shared memory can tell of a page. The cache never says what it has stored or evicted.
+//! What the gate in shared memory can tell of a page. The cache shows a copy only as it serves it.
+
+use std::thread;
+use std::time::Duration;
 
 use larkspur_keys::{Host, Url};
-use larkspur_service::inquiry::{Holding, Page};
-use larkspur_shm::{Attendance, Writer};
+use larkspur_service::inquiry::{CopyView, Holding, Page};
+use larkspur_shm::{Attendance, JudgedSighting, Writer};
+use parking_lot::Mutex;
 
 use crate::agent::Guard;
 
-pub fn look(gate: &Writer, guard: &Guard, page @ Page { authority, target, .. }: &Page) -> Holding {
+/// For a read of the page, so that a popular one needs no second question.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+pub fn look(gate: &Mutex<Writer>, guard: &Guard, page @ Page { authority, target, .. }: &Page) -> Holding {
     let (publishers, Ok(host)) = (guard.publishers.current(), Host::parse(authority)) else {
         return Holding::UnknownHost;
     };
     let Some(site) = page.site(&publishers, host.as_str()) else { return Holding::UnknownHost };
     let (keys, url) = (guard.fingerprinter.publisher(&site.publisher.id), Url::from_request(host, target));
-    if gate.attendance() != Attendance::Guarded {
+    if gate.lock().attendance() != Attendance::Guarded {
         return Holding::Unguarded;
     }
+    let watch = || gate.lock().watch_for(keys.url(&url), target.as_bytes());
+    if watch().is_none() {
+        thread::sleep(PATIENCE);
+    }
+    if let Some(JudgedSighting { copy, verdict, since_fetch }) = watch() {
+        let headers = copy.headers.iter().map(|(name, value)| (name.as_str(), value.as_slice()));
+        let mut view = CopyView::new(copy.status, verdict, since_fetch, headers);
+        view.variant.insert(0, "its last reader".into());
+        return Holding::Copies(vec![view]);
+    }
+    let gate = gate.lock();
     Holding::Gate {
         was_fetched: keys.implicit(&url).all(|key| gate.may_be_carried(key)),
         is_confirmed: gate.usage().is_confirmed,

@@ -286,4 +286,7 @@ uint64_t larkspur_pause_ms(larkspur_visit *visit, uint64_t limit_ms);
 // This cache's member of Cache-Status (RFC 9211).
 larkspur_text larkspur_cache_status(larkspur_visit *visit, larkspur_served served, larkspur_pool pool);
 
+// Call it for each hit, so that `larkspur explain` can see the copy. `stored` holds its header lines.
+void larkspur_show(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp, uint16_t status, larkspur_text stored);
+
 #endif  /* LARKSPUR_H */

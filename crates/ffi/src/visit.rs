@@ -1,7 +1,7 @@
 use std::mem::MaybeUninit;
 use std::time::Duration;
 
-use larkspur_policy::{Gate, Served, Visit};
+use larkspur_policy::{Gate, Served, Visit, head};
 
 use crate::handles::{CRequest, Pool, Text};
 
@@ -75,4 +75,18 @@ pub extern "C" fn larkspur_pause_ms(visit: &mut CVisit, limit_ms: u64) -> u64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_cache_status(visit: &mut CVisit, served: Served, pool: Pool) -> Text {
     pool.keep(visit.get().cache_status(served).as_bytes())
+}
+
+/// Call it for each hit, so that `larkspur explain` can see the copy. `stored` holds its header lines.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_show(
+    visit: &mut CVisit,
+    gate: &Gate,
+    request: &CRequest,
+    stamp: Text,
+    status: u16,
+    stored: Text,
+) {
+    let copy = || unsafe { (stamp.bytes(), status, head::lines(stored.bytes())) };
+    unsafe { request.lend(|request| visit.get().show(gate, request, copy)) }
 }

@@ -7,7 +7,7 @@
 //! | Lookup | [`Visit::judge`], or [`Visit::choose`] where a lookup meets several copies |
 //! | Fetch | [`Refill::begin`], [`Refill::replaces`], [`Refill::ask_shield`] |
 //! | Reply | [`Refill::hear_shield`], [`Refill::hear`], [`Refill::fate`], [`Refill::stamp`] |
-//! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`] |
+//! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`], [`Visit::show`] |
 //!
 //! ```
 //! use larkspur_policy::{Gate, HeaderLine, Refill, Request, Spelling, Visit};
@@ -26,7 +26,7 @@
 
 pub mod changes;
 mod delivery;
-mod head;
+pub mod head;
 pub mod note;
 mod refill;
 mod request;

@@ -1,8 +1,8 @@
 //! A request to the origin or a shield: what it may ask, and what becomes of its reply.
 
 use larkspur_clock::boot_time;
-use larkspur_gate::Verdict;
 use larkspur_gate::validators::Usable;
+use larkspur_gate::{Doubt, Verdict};
 use larkspur_shm::{Fetch, Gate, HeaderLine, Renewal, Request, Spelling};
 use larkspur_tier::LABEL_HEADER;
 use larkspur_types::Time;
@@ -210,7 +210,10 @@ impl Refill {
 
     /// Or else it replaces that copy, and the variants which that has hidden must not come back. Give both `Vary` lists.
     pub fn uncover_variants(&self, old: &[u8], new: &[u8]) {
-        if old.is_empty() || vary::may_hide(old, new) {
+        // A purged copy goes even if the reply, which would have hidden them too, is not stored.
+        let is_purged =
+            matches!(self.old_verdict, Some(Verdict::Refetch | Verdict::Revalidate(Doubt::SoftPurged)));
+        if is_purged && old.is_empty() || vary::may_hide(old, new) {
             self.fetch.drop_variants();
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_shm::{Finding, Gate, Request};
+use larkspur_keys::Tag;
+use larkspur_shm::{Finding, Gate, HeaderLine, Request, Sighting};
 use larkspur_types::Time;
 
 use crate::status::{Forward, Reason, is_failure};
@@ -161,6 +162,26 @@ impl Visit {
         let fetched = gate.check(request, stamp);
         let was_in_doubt = self.found.is_none_or(|found| matches!(found.verdict, Verdict::Revalidate(_)));
         fetched.is_shared || was_in_doubt && fetched.is_second_hand
+    }
+
+    /// Call it for each hit, so that `larkspur explain` can see the copy. `copy` gives its stamp, status and stored
+    /// headers, and is seldom called.
+    pub fn show<'a, Lines: IntoIterator<Item = HeaderLine<'a>>>(
+        &self,
+        gate: &Gate,
+        request: &Request<'_>,
+        copy: impl FnOnce() -> (&'a [u8], u16, Lines),
+    ) {
+        if self.found.is_some_and(|found| found.is_watched) {
+            let (stamp, status, lines) = copy();
+            let headers = lines.into_iter().filter_map(|HeaderLine { name, value }| {
+                let name = String::from_utf8_lossy(name).to_ascii_lowercase();
+                let is_shown =
+                    Tag::is_header(&name) || matches!(&*name, "age" | "etag" | "last-modified" | "vary");
+                is_shown.then(|| (name, value.trim_ascii().into()))
+            });
+            gate.show(request, &Sighting { stamp: stamp.into(), status, headers: headers.collect() });
+        }
     }
 
     fn reason(&self) -> Reason {

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use http::header::{ETAG, LAST_MODIFIED};
-use larkspur_gate::{Doubt, Verdict};
-use larkspur_keys::{Host, Tag};
+use larkspur_keys::Host;
 use larkspur_service::inquiry::{CopyState, CopyView, Holding, Page};
 use larkspur_types::Time;
 
@@ -12,9 +10,6 @@ use crate::Proxy;
 use crate::cache::Object;
 use crate::read::store_key;
 use crate::rules::partition::Partition;
-
-const MAX_TAG_BYTES: usize = 4 << 10;
-const MAX_VALIDATOR_BYTES: usize = 200;
 
 impl Proxy {
     /// With a disk, it blocks.
@@ -67,40 +62,11 @@ fn spellings(authority: &str) -> impl Iterator<Item = String> {
 
 fn view(object: &Object, variant: Vec<String>, now: Time) -> CopyView {
     let elapsed = object.elapsed(now);
-    let state = match object.stamp.check(now) {
-        Verdict::Refetch => CopyState::Purged,
-        Verdict::Revalidate(Doubt::SoftPurged) => CopyState::SoftPurged,
-        Verdict::Revalidate(Doubt::Unconfirmed) => CopyState::Unconfirmed,
-        Verdict::Serve if object.freshness.stale_window(elapsed, false).is_some() => CopyState::Served,
-        Verdict::Serve => CopyState::Expired,
-    };
-    let mut tags = Vec::new();
-    for (name, line) in &object.hidden {
-        Tag::for_each_in_header(name.as_str(), line.as_bytes(), |tag| tags.push(text(tag.as_bytes())));
-    }
-    tags.sort_unstable();
-    tags.dedup();
-    let (count, mut bytes) = (tags.len(), 0);
-    tags.retain(|tag| {
-        bytes += tag.len();
-        bytes <= MAX_TAG_BYTES
-    });
-    let validator = |name| {
-        object.headers.get(name).map(|value| text(&value.as_bytes()[..value.len().min(MAX_VALIDATOR_BYTES)]))
-    };
-    CopyView {
-        variant,
-        status: object.status.as_u16(),
-        state,
-        fetched_ms_ago: elapsed.as_millis() as u64,
-        origin_age_s: object.freshness.age(Duration::ZERO),
-        etag: validator(ETAG),
-        last_modified: validator(LAST_MODIFIED),
-        omitted_tags: count - tags.len(),
-        tags,
-    }
-}
-
-fn text(bytes: &[u8]) -> String {
-    String::from_utf8_lossy(bytes).into()
+    let headers =
+        object.headers.iter().chain(&object.hidden).map(|(name, value)| (name.as_str(), value.as_bytes()));
+    let view = CopyView::new(object.status.as_u16(), object.stamp.check(now), elapsed, headers);
+    let is_expired =
+        view.state == CopyState::Served && object.freshness.stale_window(elapsed, false).is_none();
+    let state = if is_expired { CopyState::Expired } else { view.state };
+    CopyView { variant, state, origin_age_s: object.freshness.age(Duration::ZERO), ..view }
 }

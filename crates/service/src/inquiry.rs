@@ -1,7 +1,14 @@
 //! What an intake asks an edge for `larkspur explain`, and what it is told. Both are JSON, in [`crate::Questions`].
 
+use std::time::Duration;
+
+use larkspur_gate::{Doubt, Verdict};
+use larkspur_keys::Tag;
 use larkspur_publishers::{Publishers, Site};
 use serde::{Deserialize, Serialize};
+
+const MAX_TAG_BYTES: usize = 4 << 10;
+const MAX_VALUE_BYTES: usize = 200;
 
 /// The answer is an [`EdgeView`], or null from an edge that does not have the name.
 #[derive(Serialize, Deserialize)]
@@ -41,7 +48,7 @@ pub enum Holding {
     Copies(Vec<CopyView>),
     /// The agent's cache is down, or serves readers without asking the gate.
     Unguarded,
-    /// An agent sees only its gate. Its cache does not say what it stores or evicts.
+    /// An agent sees only its gate, until its cache next serves the page.
     Gate {
         /// Under this spelling. If not, the cache may still answer it with another's copy.
         was_fetched: bool,
@@ -51,7 +58,7 @@ pub enum Holding {
     },
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CopyView {
     /// Which readers it is for: their scheme, and what the origin varied on. Values are left out.
     pub variant: Vec<String>,
@@ -67,10 +74,49 @@ pub struct CopyView {
     pub omitted_tags: usize,
 }
 
+impl CopyView {
+    /// The headers' names are in lower case.
+    pub fn new<'a>(
+        status: u16,
+        verdict: Verdict,
+        since_fetch: Duration,
+        headers: impl Iterator<Item = (&'a str, &'a [u8])>,
+    ) -> Self {
+        let state = match verdict {
+            Verdict::Serve => CopyState::Served,
+            Verdict::Revalidate(Doubt::SoftPurged) => CopyState::SoftPurged,
+            Verdict::Revalidate(Doubt::Unconfirmed) => CopyState::Unconfirmed,
+            Verdict::Refetch => CopyState::Purged,
+        };
+        let mut view =
+            Self { status, state, fetched_ms_ago: since_fetch.as_millis() as u64, ..Self::default() };
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        for (name, value) in headers {
+            let short = text(&value[..value.len().min(MAX_VALUE_BYTES)]);
+            match name {
+                "age" => view.origin_age_s = short.parse().unwrap_or(0),
+                "etag" => view.etag = Some(short),
+                "last-modified" => view.last_modified = Some(short),
+                "vary" => view.variant.push(short.to_ascii_lowercase()),
+                _ => Tag::for_each_in_header(name, value, |tag| view.tags.push(text(tag.as_bytes()))),
+            }
+        }
+        view.tags.sort_unstable();
+        view.tags.dedup();
+        let (count, mut bytes) = (view.tags.len(), 0);
+        view.tags.retain(|tag| {
+            bytes += tag.len();
+            bytes <= MAX_TAG_BYTES
+        });
+        Self { omitted_tags: count - view.tags.len(), ..view }
+    }
+}
+
 /// What the next read will do with a copy.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CopyState {
+    #[default]
     Served,
     Expired,
     Purged,

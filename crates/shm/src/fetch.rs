@@ -15,6 +15,7 @@ use crate::inbox::Errand;
 use crate::inherited::shortened;
 use crate::region::Region;
 use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
+use crate::sightings::Lookout;
 use crate::stamp::{Digests, Stamp};
 
 /// Each costs the copy a key for every tag.
@@ -32,8 +33,6 @@ pub struct Fetch {
     inherited: Vec<Fingerprint>,
     /// The stamp of that copy.
     pub(crate) replaced: Option<Stamp>,
-    /// When its body was fetched, if it has been purged.
-    purged_body: Option<Time>,
     /// Each variant that another copy can hide carries this, so that its own cache can purge it.
     pub(crate) variant_key: Option<Fingerprint>,
     is_variant: bool,
@@ -104,6 +103,9 @@ impl Fetch {
         let began = boot_time();
         // Only now, so that any change to a host that it reads overtakes it.
         let asked = region.as_ref().map(|region| request.keys(region)).unwrap_or_default();
+        if let Some(region) = &region {
+            request.lookouts(region, &asked).for_each(Lookout::forget);
+        }
         Self {
             epoch,
             began,
@@ -113,7 +115,6 @@ impl Fetch {
             asked,
             inherited: Vec::new(),
             replaced: None,
-            purged_body: None,
             variant_key: None,
             is_variant: false,
             reply: ReplyLines::default(),
@@ -134,8 +135,6 @@ impl Fetch {
         let (Some(region), Some(old)) = (&self.region, Stamp::parse(stamp, self.region.as_deref())) else {
             return;
         };
-        let verdict = old.purges(region, boot_time());
-        self.purged_body = (verdict != Verdict::Serve && old.epoch == self.epoch).then_some(old.body_began);
         let is_anothers = |&host: &Fingerprint| {
             let owner = region.hosts().find(host).map(|entry| entry.owner().to_bits());
             owner.is_some_and(|owner| self.asked.owners().all(|asked| asked.to_bits() != owner))
@@ -158,10 +157,11 @@ impl Fetch {
         self.is_variant = true;
     }
 
-    /// Says that the copy which it replaces may have hidden such variants. If that was purged, the older ones go too.
+    /// Says that the copy which it replaces may have hidden such variants. Those that are older go too.
     pub fn drop_variants(&self) {
-        if let (Some(region), Some(key), Some(began)) = (&self.region, self.variant_key, self.purged_body) {
-            region.inbox().post(Errand::Purge(Purge::new(key, false), began));
+        let old = self.replaced.as_ref().filter(|old| old.epoch == self.epoch);
+        if let (Some(region), Some(key), Some(old)) = (&self.region, self.variant_key, old) {
+            region.inbox().post(Errand::Purge(Purge::new(key, false), old.body_began));
         }
     }
 

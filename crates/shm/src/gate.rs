@@ -21,6 +21,7 @@ use crate::per_core::PerCore;
 use crate::region::Region;
 use crate::request::{HeaderLine, Request, RequestKeys};
 use crate::seat::Seat;
+use crate::sightings::Sighting;
 use crate::stamp::Stamp;
 
 /// How often an unconfirmed cache looks for a new agent's file.
@@ -48,8 +49,8 @@ pub struct Finding {
     pub is_second_hand: bool,
     /// It was answered from a shield's copy.
     pub is_shared: bool,
-    /// A check of every copy has come since its last fetch. So it is soft purged, though no purge need have named it.
-    pub is_swept: bool,
+    /// The agent may want to be shown the copy. See [`Gate::show`].
+    pub is_watched: bool,
     /// When its last fetch began. Zero if that is not known, or proves nothing to this reader.
     pub began: Time,
 }
@@ -148,7 +149,7 @@ impl Gate {
                 is_inherited: false,
                 is_second_hand: stamp.as_ref().is_some_and(|stamp| stamp.is_second_hand),
                 is_shared: stamp.as_ref().is_some_and(|stamp| stamp.is_shared),
-                is_swept: false,
+                is_watched: false,
                 began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
             };
         };
@@ -172,7 +173,10 @@ impl Gate {
             is_inherited: !stamp.is_current,
             is_second_hand: stamp.is_second_hand,
             is_shared: stamp.is_shared,
-            is_swept: stamp.validated < region.tables.checked_before(),
+            is_watched: request
+                .urls
+                .iter()
+                .any(|url| region.lookout(url.target).is_some_and(|it| it.wants(url.target, now))),
             began: if fits_reader { stamp.began } else { began_for_another(region, stamp, request) },
         }
     }
@@ -192,6 +196,13 @@ impl Gate {
             tenures().filter_map(caps).all(|cap| cap.covers(since, now)).then_some(grace)
         };
         grace.filter(|_| self.check(request, text).verdict != Verdict::Refetch)
+    }
+
+    /// Tells the agent which copy this reader gets, if it watches for the page.
+    pub fn show(&self, request: &Request<'_>, copy: &Sighting) {
+        if let Some(region) = self.region(boot_time()).as_deref() {
+            request.lookouts(region, &request.keys(region)).for_each(|it| it.record(copy, boot_time()));
+        }
     }
 
     /// Whether this release would have stored a copy with these headers, and under no tag that its stamp lacks.

@@ -26,11 +26,13 @@ use crate::inbox::{Errand, Inbox};
 use crate::inherited::FormerIndex;
 use crate::note::Note;
 use crate::recent::Ring;
+use crate::sightings::{LOOKOUTS, Lookout};
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
 const MAGIC: u64 = u64::from_le_bytes(*b"larkspr4");
 const FIXED_BYTES: usize = CONTENTS_END + size_of::<Fixtures>();
 const FORMER_INDEX_PART: usize = HOST_TABLES.end;
+const LOOKOUTS_PART: usize = FORMER_INDEX_PART + 1;
 const HEADER_BYTES: usize = 4096;
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 
@@ -244,6 +246,15 @@ impl Region {
     pub fn former_index(&self) -> Option<FormerIndex<'_>> {
         let (epoch, tenants) = self.former_words().split_first()?;
         Some(FormerIndex { epoch: epoch.load(Relaxed), tenants })
+    }
+
+    /// There is none until the agent has called [`Self::open_lookouts`].
+    pub(crate) fn lookout(&self, target: &[u8]) -> Option<&Lookout> {
+        Lookout::for_target(self.arena.rows(LOOKOUTS_PART), target)
+    }
+
+    pub fn open_lookouts(&self) {
+        self.arena.open(LOOKOUTS_PART, LOOKOUTS * size_of::<Lookout>() / 8);
     }
 
     /// The gate's time.

@@ -7,6 +7,7 @@ use memchr::memchr;
 use smallvec::SmallVec;
 
 use crate::region::Region;
+use crate::sightings::Lookout;
 use crate::stamp::Digests;
 
 /// A reader can send any number, and each costs the copy keys.
@@ -143,6 +144,16 @@ impl Request<'_> {
         urls.iter().all(|url| {
             all_pass(url.host, url.target) && self.front_hosts().all(|host| all_pass(host, url.target))
         })
+    }
+
+    /// Those that watch for one of its URLs.
+    pub(crate) fn lookouts<'a>(
+        &'a self,
+        region: &'a Region,
+        asked: &'a RequestKeys,
+    ) -> impl Iterator<Item = &'a Lookout> {
+        let all = self.distinct_urls().filter_map(|url| region.lookout(url.target));
+        all.filter(|lookout| asked.keys.iter().any(|&key| lookout.is_for(key)))
     }
 
     pub(crate) fn keys(&self, region: &Region) -> RequestKeys {

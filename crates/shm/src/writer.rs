@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
+use larkspur_gate::Verdict;
 use larkspur_gate::raw::Lapses;
 use larkspur_gate::{Occupancy, rule};
 use larkspur_keys::{Host, PublisherKeys};
@@ -23,6 +24,8 @@ use crate::commit::Commit;
 use crate::purger::Purger;
 use crate::region::{Layout, Region, no_room};
 use crate::restore::Saved;
+use crate::sightings::JudgedSighting;
+use crate::stamp::Stamp;
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
@@ -253,6 +256,19 @@ impl Writer {
     pub fn may_be_carried(&self, key: Fingerprint) -> bool {
         self.purger.empty_inbox();
         self.region.tables.is_crowded() || self.region.tables.indexed(key, None).is_some()
+    }
+
+    /// The copy that a reader of the page last got, since the first such call and the last fetch. `target` is its path
+    /// and query, as readers spell them.
+    pub fn watch_for(&self, page: Fingerprint, target: &[u8]) -> Option<JudgedSighting> {
+        let (region, now) = (&self.region, boot_time());
+        region.open_lookouts();
+        let copy = region.lookout(target)?.watch(page, target, now)?;
+        let stamp = Stamp::parse(&copy.stamp, Some(region))?;
+        let is_confirmed = region.is_confirmed_for(now, stamp.hosts.iter().copied());
+        let fits = stamp.carries(page) || region.is_clean(page, stamp.at_origin);
+        let verdict = if fits { stamp.purges(region, now).given(is_confirmed) } else { Verdict::Refetch };
+        Some(JudgedSighting { copy, verdict, since_fetch: region.now() - stamp.stamped })
     }
 
     /// It takes a system call or two.

@@ -3,7 +3,7 @@
 use larkspur_policy::{Served, is_tag_header, reader_has_date};
 
 use crate::config::Vcl;
-use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH};
+use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH, split};
 use crate::object::Stored;
 use crate::reader::ClientTask;
 use crate::relay::is_for_intake;
@@ -83,7 +83,10 @@ extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) {
     }
     reply.add(c"\x0dCache-Status:", task.visit.cache_status(served).as_bytes());
     let (visit, request) = task.visit();
-    if !matches!(served, Served::Bypass | Served::Hit) && visit.is_reuse(gate, &request, object.stamp()) {
+    if served == Served::Hit {
+        let lines = || object.head().split(|&byte| byte == 0).map(split);
+        visit.show(gate, &request, || (object.stamp(), object.status(), lines()));
+    } else if served != Served::Bypass && visit.is_reuse(gate, &request, object.stamp()) {
         turn_into_hit(ctx, task, object.core);
     }
     limit_conditions(Ptr(req.http), reply, is_assembled);

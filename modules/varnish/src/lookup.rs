@@ -32,17 +32,27 @@ fn allows(mut task: Ptr<ClientTask>, object: Stored) -> bool {
         return true;
     };
     let (settings, (visit, request)) = (task.settings.expect("the lookup is guarded"), task.visit());
-    match visit.choose(&settings.gate, &request, object.stamp(), met) {
-        Pick::Allow => return true,
-        Pick::Skip => {}
+    let pick = visit.choose(&settings.gate, &request, object.stamp(), met);
+    let is_page = matches!(met, Candidate::Reply(status) if !is_failure(status));
+    match pick {
+        Pick::Allow if is_page && object.core.t_origin + f64::from(object.core.ttl) <= task.req.t_req => {
+            discard_hidden(object)
+        }
+        Pick::Allow | Pick::Skip => {}
         Pick::Hurry => task.req.set_hash_ignore_busy(1),
         Pick::Discard => object.discard(),
-        Pick::Refill => task.refused = Some(object),
+        Pick::Refill => {
+            task.refused = Some(object);
+            // With no `Vary` it hides them from every reader, so they are no loss.
+            if !task.visit.is_only_unconfirmed() || object.value(VARY).is_empty() {
+                discard_hidden(object);
+            }
+        }
     }
-    false
+    pick == Pick::Allow
 }
 
-/// A lookup meets only its own reader's variants, and not the others that an object hides.
+/// A lookup meets only its own reader's variants, and not the others that would come back once an object is replaced.
 fn discard_hidden(newer: Stored) {
     for older in std::iter::successors(newer.older(), Stored::older) {
         let is_page =
@@ -50,18 +60,6 @@ fn discard_hidden(newer: Stored) {
         if is_page && vary::may_hide(newer.value(VARY), older.value(VARY)) {
             older.discard();
         }
-    }
-}
-
-/// The fetch revalidates or replaces the `stale` object.
-fn choose_stale(mut task: Ptr<ClientTask>, mut stale: Ptr<*mut objcore>) {
-    let Some(refused) = task.refused.take() else { return };
-    if !task.visit.is_only_unconfirmed() {
-        discard_hidden(refused);
-    }
-    if !task.has_fresh_object && stale.is_null() {
-        // To a request from the far future it has no grace.
-        (*stale, task.req.t_req) = (refused.core.0, f64::INFINITY);
     }
 }
 
@@ -87,7 +85,12 @@ extern "C" fn filter(
         AFTER_OBJECTS => {
             req.set_hash_ignore_busy(ignores_busy);
             task.has_fresh_object = !Ptr(object).is_null();
-            choose_stale(task, Ptr(stale));
+            if let Some(refused) =
+                task.refused.take().filter(|_| !task.has_fresh_object && Ptr(stale).is_null())
+            {
+                // The fetch renews or replaces the stale object. To a request from the far future that has no grace.
+                (*Ptr(stale), req.t_req) = (refused.core.0, f64::INFINITY);
+            }
         }
         _ => task.own_terms = None,
     }

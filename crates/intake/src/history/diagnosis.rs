@@ -45,8 +45,7 @@ pub fn diagnose(holding: Holding, history: &Listing, asked_ms: u64) -> Vec<Findi
     }
 }
 
-const GATE_ONLY: &str =
-    "its cache has fetched the page, but does not tell the agent if it kept it, or with which tags";
+const GATE_ONLY: &str = "its cache has fetched the page, but shows a copy and its tags only as it serves them. Load the page from this edge, and ask again";
 const NOT_AS_SPELLED: &str =
     "its cache has no copy under this spelling, but its config may answer with the copy of another";
 const UNGUARDED: &str = "its cache is down or does not consult the gate, so no purge is known to reach it";

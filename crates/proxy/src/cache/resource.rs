@@ -49,6 +49,17 @@ impl Resource {
         });
     }
 
+    /// Nor must they when the new copy is for other readers than one that it replaces.
+    pub(super) fn replace(&mut self, request: &HeaderMap, new: &Arc<Object>) {
+        let mut unlike = Objects::new();
+        self.objects.retain(|held| {
+            let is_replaced = held.variant.matches(request);
+            unlike.extend((is_replaced && held.variant != new.variant).then(|| Arc::clone(held)));
+            !is_replaced && !unlike.iter().any(|newer| newer.variant.overlaps(&held.variant))
+        });
+        self.objects.insert(0, Arc::clone(new));
+    }
+
     pub(super) fn is_arriving(&self) -> bool {
         self.objects.iter().any(|object| object.content().is_none())
     }

@@ -97,8 +97,7 @@ impl Store {
             if is_stored {
                 let old = resource.select(request).map(|held| resource.displaced_by(held).unwrap_or(held));
                 resource.displaced.extend(old.cloned().map(|old| (Arc::clone(object), old)));
-                resource.objects.retain(|held| !held.variant.matches(request));
-                resource.objects.insert(0, Arc::clone(object));
+                resource.replace(request, object);
                 resource.unshared.take_if(|mark| !mark.had_credentials || !object.variant.is_for_guests());
             }
         });

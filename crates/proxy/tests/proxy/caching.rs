@@ -31,6 +31,16 @@ async fn a_purge_uncovers_no_variant_that_its_copy_had_hidden() {
 }
 
 #[tokio::test]
+async fn no_variant_comes_back_when_the_copy_that_hid_it_has_expired() {
+    let rig = Rig::new().await;
+    let translated = format!("{FRESH}\nVary: Accept-Language");
+    rig.miss_as("Accept-Language: de", "/", &translated, "first").await;
+    rig.miss("/", "Cache-Control: public, max-age=0\nETag: \"2\"", "second").await;
+    rig.miss_as("Accept-Language: fr", "/", &translated, "third").await;
+    rig.miss_as("Accept-Language: de", "/", &translated, "third").await;
+}
+
+#[tokio::test]
 async fn headers_meant_for_a_cdn_outrank_cache_control() {
     let rig = Rig::new().await;
     let cases = [
