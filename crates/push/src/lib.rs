@@ -9,6 +9,7 @@
 
 pub mod batch;
 mod code;
+mod direct;
 mod field;
 mod overflow;
 mod packet;
@@ -22,6 +23,7 @@ mod subscription;
 mod tests;
 pub mod timing;
 
+pub use direct::Direct;
 pub use overflow::Overflow;
 pub use packet::{Packet, Sum};
 pub use pull::{LONG_GAP_FRAMES, Need, Puller, Pulls, Source, Stock};

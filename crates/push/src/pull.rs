@@ -12,7 +12,9 @@ use larkspur_types::position::{MAX_INTAKES, PerIntake, Position};
 use larkspur_types::span::{Span, SpanSet};
 
 use crate::subscription::Spacing;
-use crate::timing::{BEAT, LATE_AFTER, LONGEST_QUEUE, PUSH_FLOWING_FOR, REPAIR_GRACE, next_beat};
+use crate::timing::{
+    BEAT, LATE_AFTER, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR, PUSH_FLOWING_FOR, REPAIR_GRACE, next_beat,
+};
 
 /// A longer gap is better read in chunks than pulled frame by frame.
 pub const LONG_GAP_FRAMES: u64 = 1024;
@@ -109,7 +111,7 @@ pub struct Puller {
     wants: Vec<Want>,
     /// For each stream, how long the other way may take to bring a frame that one has lost.
     spacings: PerIntake<Spacing>,
-    /// Pulls share datagrams as pushes do, so each round of them is followed by half a spacing's rest.
+    /// Pulls share datagrams as pushes do, so each round of them is followed by a short rest.
     rests_until: Time,
     backoff: u32,
     /// Catch-up is reading a long gap.
@@ -230,7 +232,7 @@ impl Puller {
         let left = self.left_to_catch_up(index, held, span.through);
         let mut settled = SpanSet::through(left);
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
-        let due = now + self.spacing(index) + self.loss_delay();
+        let due = now + self.spacing(index).min(OTHER_WAY_AWAITED_FOR) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| held.gaps(span));
         let has_room = self.queue < LONGEST_QUEUE;
         let wants = lacking.filter(|gap| has_room || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
@@ -306,7 +308,7 @@ impl Puller {
         let mut wants = std::mem::take(&mut self.wants);
         let mut remainders = Vec::new();
         let spacing = wants.iter().map(|want| self.spacing(want.stream)).min().unwrap_or_default();
-        self.rests_until = now + spacing / 2;
+        self.rests_until = now + (spacing / 2).min(self.loss_delay());
         // The newest can still be on time.
         for want in wants.iter_mut().rev().filter(|want| want.tries < MAX_TRIES) {
             // A request is going anyway, so a gap need not wait for the other way.

@@ -112,12 +112,16 @@ impl SendQueue {
         } else {
             (self.last_sent, self.lone_sums, self.waiting_bytes) = (now, 0, 0);
         }
+        let lull = match self.lone_sums {
+            0 => LULL.max(self.spacing.duration() * 3 / 2),
+            sums => LULL * (1 << sums),
+        };
         // Without room, a stream of many short lulls must not have a sum in each.
-        let lull = LULL.max(self.spacing.duration() * 3 / 2) * if link.room.most_sums < 0.5 { 4 } else { 1 };
+        let lull = if link.room.most_sums < 0.5 { 4 * lull } else { lull };
         let share = if self.encoder.sum_bytes() < LARGE_BYTES { 1.0 } else { link.loss.sums_in_a_hurry() };
         let has_next = self.lone_sums == 0
             || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
-        self.due = if has_next { nearest_beat(now + lull * (1 << self.lone_sums)) } else { Time::NEVER };
+        self.due = if has_next { nearest_beat(now + lull) } else { Time::NEVER };
         let next_ms = (self.due - now).as_micros().div_ceil(1000).try_into().unwrap_or(0);
         let packets = match self.lone_sums {
             0 => self.pack(next_ms, link),

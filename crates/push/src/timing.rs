@@ -30,6 +30,8 @@ pub(crate) const UNLINKED_KEPT_FOR: Duration = Duration::from_millis(500);
 pub(crate) const LINK_KEPT_FOR: Duration = Duration::from_secs(10);
 /// A gap is pulled when the other way has had its spacing to fill it, and this much more.
 pub(crate) const REPAIR_GRACE: Duration = Duration::from_millis(2);
+/// Where spacings are longer, packets are so few that pulls cost little.
+pub(crate) const OTHER_WAY_AWAITED_FOR: Duration = Duration::from_millis(8);
 /// A stream that was pushed this lately is flowing, so newer frames in a digest are merely on their way.
 pub(crate) const PUSH_FLOWING_FOR: Duration = Duration::from_millis(30);
 /// An answer or a frame that takes this much longer than the quickest has met a queue, jitter or a stall.

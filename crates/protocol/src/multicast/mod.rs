@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_push::{
-    Crowding, Outgoing, Overflow, Puller, Receiver, Sender, Stock, Subscriber, Subscription,
+    Crowding, Direct, Outgoing, Overflow, Puller, Receiver, Sender, Stock, Subscriber, Subscription,
 };
 use larkspur_types::Time;
 
@@ -36,6 +36,9 @@ use responder::Responder;
 pub(crate) struct Multicast {
     city: CityId,
     push: Sender,
+    pub direct: Direct,
+    /// An intake sends only its own frames directly.
+    is_intake: bool,
     /// The feeder or intake that last subscribed for each site and way, and until when.
     speakers: BTreeMap<(Site, u8), (SocketAddr, Time)>,
     pub receiver: Receiver,
@@ -51,6 +54,8 @@ impl Multicast {
         Self {
             city: CityId::of(&config.city),
             push: Sender::new(config.incarnation),
+            direct: Direct::default(),
+            is_intake: matches!(config.credentials, crate::Credentials::Intake(_)),
             speakers: BTreeMap::new(),
             receiver: Receiver::default(),
             standing_queue: Duration::ZERO,
@@ -111,6 +116,9 @@ impl Multicast {
             overlay.hear_overflow(now, bytes_per_s);
         }
         let overlay = overlay.as_deref();
+        if let Some(overlay) = overlay.filter(|_| self.is_intake) {
+            self.direct.receivers = overlay.direct_receivers(now);
+        }
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
         self.standing_queue = overlay.map_or(Duration::ZERO, Overlay::standing_queue);
         self.puller.is_in_overlay = overlay.is_some();
@@ -131,6 +139,9 @@ impl Multicast {
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival, link: Link, from: Option<SocketAddr>) {
         if arrival.is_fresh {
             self.push.enqueue(now, &arrival.frame, link, from);
+            if from.is_none() || !self.is_intake {
+                self.direct.enqueue(now, &arrival.frame);
+            }
         }
     }
 
@@ -207,6 +218,11 @@ impl Multicast {
                 pushed_bytes += to.len() * message.len();
             });
         }
+        if let Some(frames) = self.direct.take_due(now).filter(|_| cx.tuning().push) {
+            let mut packer = cx.outbox.pack(&self.direct.receivers, &Body::Repair, network);
+            frames.iter().for_each(|frame| _ = packer.add(frame));
+            pushed_bytes += packer.finish();
+        }
         for (source, wanted) in self.puller.take_due(now, streams, repair_source) {
             cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
             cx.counters.repair_requests_sent += 1;
@@ -215,7 +231,7 @@ impl Multicast {
     }
 
     pub fn due(&self) -> Time {
-        self.push.due().min(self.puller.due())
+        self.push.due().min(self.direct.due()).min(self.puller.due())
     }
 
     pub fn keep_house(&mut self, now: Time) {

@@ -74,7 +74,7 @@ pub(crate) struct CityView {
     pub line: ArrayVec<SocketAddr, LINE>,
     /// Whether the feeders share a machine, as they must if the city has only one.
     pub is_one_machine: bool,
-    /// Any other member, drawn afresh for each view, from which to pull what the parents do not bring.
+    /// A member in another part of the tree. It is sent lone frames, and asked for what the parents do not bring.
     pub peer: SocketAddr,
     /// Where a new feeder starts to look for routes.
     pub neighbours: Neighbours,

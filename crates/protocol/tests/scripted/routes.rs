@@ -245,8 +245,7 @@ fn a_parent_that_stalls_for_long_is_stood_in_for_until_it_is_back() {
 }
 
 #[test]
-#[should_panic(expected = "the purge waits for a pull")]
-fn known_issue_sparse_traffic_waits_for_a_pull_after_the_loss_of_both_usual_parents() {
+fn sparse_traffic_needs_no_pull_after_the_loss_of_both_usual_parents() {
     let World { mut net, hub, bypass, far } = World::new(2);
     [hub, bypass].into_iter().for_each(|parent| net.cut(parent, far[0]));
     net.drop_if(|packet| packet.kind() == kind::PULL);
@@ -255,8 +254,7 @@ fn known_issue_sparse_traffic_waits_for_a_pull_after_the_loss_of_both_usual_pare
 }
 
 #[test]
-#[should_panic(expected = "the delay is paid twice")]
-fn known_issue_a_small_stream_pays_a_sudden_delay_on_each_hop() {
+fn a_small_stream_pays_a_sudden_delay_once() {
     let World { mut net, far, .. } = World::new(2);
     net.filter(|_| Fate::Delay(ms(600)));
     let purge = net.submit(0, 1);

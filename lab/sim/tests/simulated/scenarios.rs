@@ -35,19 +35,17 @@ fn the_farthest_cities_keep_the_promise() {
     lossy_in_all_cities(0).passes(&["fast"]);
 }
 
-/// Montevideo has 5 ms to spare, and its routes take from 3 to 7 of them.
+/// Montevideo has 5 ms to spare, so it must win its fastest routes however the others have settled.
 #[test]
-#[should_panic(expected = "fast did not pass")]
-fn known_issue_the_farthest_city_is_sometimes_a_millisecond_late_under_loss() {
+fn the_farthest_city_is_on_time_under_loss_in_every_seed() {
     for seed in 3..15 {
         lossy_in_all_cities(seed).passes(&["fast"]);
     }
 }
 
-/// About a third of all seeds miss, most of them on a single server.
+/// Without the direct push about a third of all seeds miss, most of them on a single server.
 #[test]
-#[should_panic(expected = "fast did not pass")]
-fn known_issue_a_far_server_is_sometimes_slow_when_purges_are_few_and_loss_comes_in_spells() {
+fn far_servers_are_on_time_when_purges_are_few_and_loss_comes_in_spells() {
     for seed in 5..45 {
         let world = Some("tests/simulated/five-cities".into());
         let intakes = ["tokyo", "san-jose", "washington"].map(String::from).into();

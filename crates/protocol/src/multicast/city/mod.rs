@@ -176,7 +176,7 @@ impl Membership {
     }
 
     /// What the head tells the edge at `place`.
-    fn view_for(&self, place: usize, rng: &mut fastrand::Rng) -> Option<CityView> {
+    fn view_for(&self, place: usize) -> Option<CityView> {
         let (Standing::Head { term, roster }, Some(overlay)) = (&self.standing, &self.overlay) else {
             return None;
         };
@@ -192,7 +192,7 @@ impl Membership {
             couriers: roster.couriers(place),
             line: roster.line(),
             is_one_machine: roster.has_feeders_on_one_machine(),
-            peer: roster.peer(place, rng),
+            peer: roster.peer(place),
             neighbours: overlay.neighbours().clone(),
         })
     }
@@ -227,7 +227,7 @@ impl Membership {
         let Standing::Head { roster, .. } = &mut self.standing else { return };
         roster.hear(self.address, report);
         roster.review();
-        if let Some(view) = self.view_for(HEAD, &mut cx.rng) {
+        if let Some(view) = self.view_for(HEAD) {
             self.take_view(now, view, cx);
         }
     }

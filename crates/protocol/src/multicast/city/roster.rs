@@ -302,10 +302,10 @@ impl Roster {
         self.addresses().take(LINE.min(self.tree_len)).collect()
     }
 
-    /// Any other edge, unless there is none.
-    pub fn peer(&self, place: usize, rng: &mut fastrand::Rng) -> SocketAddr {
+    /// An edge in another part of the tree. Each is the peer of just one.
+    pub fn peer(&self, place: usize) -> SocketAddr {
         let count = self.entries.len();
-        self.entries[(place + rng.usize(1..count.max(2))) % count].address
+        self.entries[(place + count / 2) % count].address
     }
 
     /// The head's first.

@@ -163,9 +163,9 @@ impl Membership {
         }
     }
 
-    /// Any other member of the city.
+    /// A member in another part of the city's tree.
     pub fn peer(&self) -> Option<Source> {
-        Some(self.near_source(self.view.as_ref()?.peer))
+        Some(self.near_source(self.view.as_ref()?.peer)).filter(|peer| peer.address != self.address)
     }
 
     /// The standbys' parents are the feeders, so they turn to other cities at once. The rest try a peer and each

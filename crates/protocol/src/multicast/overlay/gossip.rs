@@ -85,6 +85,9 @@ impl Overlay {
     /// A push shows that a parent is alive, so it need not be asked. Returns whether the sender is one.
     pub fn hear_push(&mut self, now: Time, from: SocketAddr) -> bool {
         let Some(peer) = self.peers.all.get_mut(&from) else { return false };
+        if now - peer.pushed > WIDE_RETRY {
+            peer.pushing_since = now;
+        }
         (peer.heard, peer.pushed) = (now, now);
         peer.is_parent() || peer.subscription.is_some() && peer.news_since.is_some()
     }

@@ -3,14 +3,22 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use larkspur_push::Direct;
 use larkspur_types::Time;
 
 use crate::timing::{HEAD_KNOWN_FOR, PEER_STALE_AFTER};
 use crate::wire::{CityId, Join, MAX_SITES, OverlayRole, Profile};
 
-/// The last edge that was heard as each city's head, or told to be it, and until when that is believed.
+struct Head {
+    address: SocketAddr,
+    believed_until: Time,
+    /// For the direct push.
+    has_room: bool,
+}
+
+/// The last edge that was heard as each city's head, or told to be it.
 #[derive(Default)]
-pub(super) struct Heads(BTreeMap<CityId, (SocketAddr, Time)>);
+pub(super) struct Heads(BTreeMap<CityId, Head>);
 
 impl Heads {
     /// Returns the edge that was known as head until now, if the sender has taken its place.
@@ -18,7 +26,12 @@ impl Heads {
         let known = self.of(now, profile.city);
         match profile.role {
             OverlayRole::Feeder { rank: Some(_), .. } => {
-                self.note(now, profile.city, from, now + HEAD_KNOWN_FOR)
+                let has_room = Direct::fits(profile.link_bytes_per_s);
+                self.note(
+                    now,
+                    profile.city,
+                    Head { address: from, believed_until: now + HEAD_KNOWN_FOR, has_room },
+                )
             }
             _ if known == Some(from) => drop(self.0.remove(&profile.city)),
             _ => return None,
@@ -29,21 +42,29 @@ impl Heads {
     /// The head that a joiner should follow, which is the joiner itself if its city has none.
     pub fn welcome(&mut self, now: Time, Join { city, dead_head }: Join, joiner: SocketAddr) -> SocketAddr {
         self.of(now, city).filter(|&head| Some(head) != dead_head).unwrap_or_else(|| {
-            self.note(now, city, joiner, now + PEER_STALE_AFTER);
+            self.note(
+                now,
+                city,
+                Head { address: joiner, believed_until: now + PEER_STALE_AFTER, has_room: false },
+            );
             joiner
         })
     }
 
-    fn of(&self, now: Time, city: CityId) -> Option<SocketAddr> {
-        self.0.get(&city).filter(|(_, until)| now < *until).map(|&(head, _)| head)
+    pub fn with_room(&self, now: Time) -> Vec<SocketAddr> {
+        self.0.values().filter(|it| now < it.believed_until && it.has_room).map(|it| it.address).collect()
     }
 
-    fn note(&mut self, now: Time, city: CityId, head: SocketAddr, until: Time) {
+    fn of(&self, now: Time, city: CityId) -> Option<SocketAddr> {
+        self.0.get(&city).filter(|head| now < head.believed_until).map(|head| head.address)
+    }
+
+    fn note(&mut self, now: Time, city: CityId, head: Head) {
         if self.0.len() >= MAX_SITES {
-            self.0.retain(|&other, (_, until)| now < *until && other != city);
+            self.0.retain(|&other, known| now < known.believed_until && other != city);
         }
         if self.0.len() < MAX_SITES {
-            self.0.insert(city, (head, until));
+            self.0.insert(city, head);
         }
     }
 }

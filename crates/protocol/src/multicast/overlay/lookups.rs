@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_push::Direct;
 use larkspur_types::Time;
 
 use super::Overlay;
@@ -25,6 +26,11 @@ impl Overlay {
     /// The head that a joiner should follow, which is the joiner itself if its city has none.
     pub fn welcome(&mut self, now: Time, join: Join, joiner: SocketAddr) -> SocketAddr {
         self.heads.welcome(now, join, joiner)
+    }
+
+    /// For an intake: the head of each city, where both links have room.
+    pub fn direct_receivers(&self, now: Time) -> Vec<SocketAddr> {
+        if Direct::fits(self.link.bytes_per_s()) { self.heads.with_room(now) } else { Vec::new() }
     }
 
     /// A few of the peers that answer.
@@ -72,21 +78,38 @@ impl Overlay {
         intakes.into_iter().filter_map(|intake| self.upstream(now, intake)).collect()
     }
 
-    /// Whom to ask on each try: for a gap a parent, then a neighbour, and so on.
+    /// Whom to ask on each try: for a gap a parent, then a stand-in, and so on.
     pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
         let turn = usize::from(tries);
         let (Need::Gap { stream, .. } | Need::News { stream }) = need;
-        // One that is fed through this city lacks the same frames.
-        let is_beside = |address: &SocketAddr| {
-            let route = self.reach(now, *address).and_then(|(_, it)| it.routes[usize::from(stream)].as_ref());
-            route.is_some_and(|route| !route.transit.contains(&self.city.tag()))
-        };
-        let (parents, mut neighbours) = (self.parents(stream), self.peers.neighbours.clone());
-        neighbours.sort_by_key(|address| !is_beside(address));
-        let pool = if matches!(need, Need::Gap { .. }) && turn % 2 == 0 { &parents[..] } else { &neighbours };
-        let address = pool.get(turn / 2).or(neighbours.first())?;
+        let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
+        let source = parent.filter(|_| matches!(need, Need::Gap { .. }) && turn % 2 == 0).or_else(|| {
+            let stand_ins = self.stand_ins(now, stream);
+            stand_ins.get(turn / 2).or(stand_ins.first()).copied()
+        })?;
         // A pull that is repeated before its answer is through the queue only lengthens the queue.
-        let source = self.source(now, *address)?;
         Some(Source { round_trip: source.round_trip + self.queue(), ..source })
+    }
+
+    /// The peers from which a frame that has failed to come could be pulled, by how soon it would then be here.
+    ///
+    /// One that is fed through this city lacks the same frames, and so may one that is fed through the parent's.
+    pub fn stand_ins(&self, now: Time, stream: u8) -> Vec<Source> {
+        let own = self.choices[usize::from(stream)][0].route();
+        let missed = own.map_or(Duration::ZERO, |it| Duration::from_micros(it.cost_us.into()) + 3 * BEAT);
+        let parents_city = own.and_then(|it| it.transit.iter().nth_back(1));
+        let peers = self.peers.known(now).filter(|(_, it)| !self.is_fellow_feeder(it));
+        let mut ranked = Vec::from_iter(peers.map(|(contact, profile)| {
+            let (source, route) = (contact.source(), profile.routes[usize::from(stream)].as_ref());
+            let passes = |city: &[u8; 2]| route.is_none_or(|route| route.transit.contains(city));
+            let there = Duration::from_micros(route.map_or(0, |route| route.cost_us.into()));
+            let here = (missed + source.round_trip).max(there + source.round_trip * 2 / 3);
+            (
+                (passes(&self.city.tag()), contact.is_doubtful(), parents_city.is_some_and(passes), here),
+                source,
+            )
+        }));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.into_iter().map(|(_, source)| source).collect()
     }
 }

@@ -28,6 +28,8 @@ pub(super) struct Peer {
     pub heard: Time,
     pub answered: Time,
     pub pushed: Time,
+    /// When the last lull in its pushes ended.
+    pub pushing_since: Time,
     /// What it is being asked to push, once it has been a parent.
     pub subscription: Option<Subscription>,
     /// What it has asked this node to push.
@@ -48,10 +50,14 @@ impl Peer {
         if now - self.heard < PEER_STALE_AFTER { self.known_profile(now) } else { None }
     }
 
-    /// Whether it has stopped both pushing and answering, for longer than a common stall.
+    /// Whether it has stopped both pushing and answering, for longer than a common stall. Of one that seldom pushes, so
+    /// short a silence shows only that two asks were lost.
     pub fn is_silent(&self, now: Time) -> bool {
+        let was_steady =
+            self.pushed - self.pushing_since > LONGEST_QUEUE && self.heard - self.pushed < WIDE_RETRY;
         self.contact.is_lost(now)
-            || self.contact.is_doubtful()
+            || (was_steady || !self.is_parent())
+                && self.contact.is_doubtful()
                 && self.contact.is_overdue(now, 2 * WIDE_RETRY)
                 && now - self.heard > LONGEST_QUEUE
     }
@@ -135,6 +141,7 @@ impl Peers {
                 heard: now,
                 answered: Time::ZERO,
                 pushed: Time::ZERO,
+                pushing_since: Time::ZERO,
                 subscription: None,
                 wants: Subscription::default(),
                 news_since: None,

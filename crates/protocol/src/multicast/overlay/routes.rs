@@ -144,5 +144,5 @@ fn toll_us(parent: &Profile, fullness: f32) -> f32 {
 /// Near the promise, one outweighs a continent.
 pub(super) fn weight(cost_us: u32) -> f32 {
     let (cost_ms, aim_ms) = (cost_us as f32 / 1000.0, AIM.as_millis() as f32);
-    1.0 + 6.0 * (cost_ms / aim_ms).min(1.0).powi(6) + (cost_ms - aim_ms).clamp(0.0, 30.0).powi(3) / 160.0
+    1.0 + 6.0 * (cost_ms / aim_ms).min(1.0).powi(6) + (cost_ms - aim_ms).clamp(0.0, 30.0).powi(3) / 20.0
 }
