@@ -143,7 +143,9 @@ impl Edge {
         self.past.next_telling = now + HOUSEKEEPING_INTERVAL;
         let cx = &mut self.node.cx;
         let intakes = Vec::from_iter(cx.config().present_intakes());
-        if let Some(intake) = cx.rng.choice(intakes) {
+        self.past.tellings += 1;
+        let turn = self.past.tellings.wrapping_add(cx.incarnation() as usize);
+        if let Some(&intake) = intakes.get(turn % intakes.len().max(1)) {
             cx.outbox.send(intake, &Body::FormerTable(former), network);
         }
     }

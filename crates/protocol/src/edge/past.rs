@@ -12,6 +12,8 @@ pub(super) struct Past {
     /// If a restore has replaced that table, it goes on until they have reported it.
     pub table: Option<FormerTable>,
     pub next_telling: Time,
+    /// The intakes are told in turn, so each has heard before a bare majority goes on.
+    pub tellings: usize,
     /// The host still has another network's table, under which it may be fetching from other origins.
     pub has_foreign_table: bool,
     pub ended: Option<u64>,
