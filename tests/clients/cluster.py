@@ -49,7 +49,9 @@ class Cluster:
         assert self.up.stdout and self.up.stdout.readline().startswith("ready"), "the cluster did not start"
         manifest = json.loads(Path(self.folder.name, "cluster.json").read_text())
         self.token: str = manifest["publishers"][0]["token"]
-        self.intake: str = next(node["http"] for node in manifest["nodes"] if node["role"] == "intake")
+        self.operator_token: str = manifest["operator_token"]
+        self.intakes: list[str] = [node["http"] for node in manifest["nodes"] if node["role"] == "intake"]
+        self.intake: str = self.intakes[0]
         self.edges = [urlsplit(node["http"]).netloc for node in manifest["nodes"] if node["role"] == "edge"]
 
     def stop(self) -> None:

@@ -8,6 +8,7 @@ import tempfile
 import unittest
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import Any
@@ -205,22 +206,56 @@ class FastlyPurge(unittest.TestCase):
 class Generated(unittest.TestCase):
     """A client that openapi-python-client generates from the document that an intake serves."""
 
-    def test_every_operation_gives_its_whole_reply(self) -> None:
-        folder = self.enterContext(tempfile.TemporaryDirectory())
+    @classmethod
+    def setUpClass(cls) -> None:
+        folder = cls.enterClassContext(tempfile.TemporaryDirectory())
         tools = Path(sys.executable).parent
         command = ["openapi-python-client", "generate", "--meta", "none", "--fail-on-warning"]
         command += ["--url", f"{cluster.intake}/v1/openapi.json", "--output-path", f"{folder}/generated"]
         subprocess.run(command, check=True, cwd=folder, env=os.environ | {"PATH": str(tools)})
         sys.path.append(folder)
-        models = import_module("generated.models")
-        client = import_module("generated").AuthenticatedClient(cluster.intake, cluster.token)
 
-        def call(operation: str, **arguments: Any) -> Any:
-            module = import_module(f"generated.api.default.{operation}")
-            reply = module.sync_detailed(client=client, **arguments)
-            self.assertEqual(reply.parsed.to_dict().keys(), json.loads(reply.content).keys())
-            return reply.parsed
+    def call(self, token: str, operation: str, intake: int = 0, **arguments: Any) -> Any:
+        client = import_module("generated").AuthenticatedClient(cluster.intakes[intake], token)
+        with client:
+            reply = import_module(f"generated.api.default.{operation}").sync_detailed(
+                client=client, **arguments
+            )
+        self.assertEqual(reply.parsed.to_dict().keys(), json.loads(reply.content).keys())
+        return reply.parsed
 
+    def test_a_customer_is_onboarded_makes_a_narrow_token_purges_and_revokes_it(self) -> None:
+        """Each step is at another intake than the last, with no wait between them."""
+        models, call, host = import_module("generated.models"), self.call, "shop.example"
+        role = models.NewOperator(role=models.Role.MANAGER, label="portal")
+        portal = call(cluster.operator_token, "add_operator", body=role).token
+        record = models.PublisherRecord(hosts=[host], origin=f"http://127.0.0.1:{cluster.origin.server_port}")
+        self.assertEqual(call(portal, "put_publisher", 1, id="shop", body=record).hosts, [host])
+        self.assertEqual(call(portal, "put_publisher", 2, id="rival", body=record).code, "conflict")
+        own = call(portal, "add_token", 0, id="shop", body=models.NewToken()).token
+        terms = models.NewToken(kinds=[models.Kind.URLS], prefixes=[f"{host}/blog"], expires_in_s=3600)
+        narrow = call(own, "add_token", 1, id="shop", body=terms)
+
+        def purge(path: str, intake: int) -> Any:
+            body = models.Request(urls=[f"https://{host}{path}"])
+            return call(narrow.token, "purge", intake, body=body, wait=models.PurgeWait.APPLIED)
+
+        self.assertEqual(cluster.versions(host, "/blog/a"), {Origin.version})
+        Origin.version += 1
+        self.assertTrue(purge("/blog/a", 2).done)
+        self.assertEqual(cluster.versions(host, "/blog/a"), {Origin.version})
+        self.assertEqual(purge("/cart", 0).code, "forbidden")
+        call(own, "revoke_token", 1, id="shop", token_id=narrow.id)
+        self.assertEqual([purge("/blog/a", intake).code for intake in range(3)], ["unauthorized"] * 3)
+
+        entries = call(portal, "audit", 2, publisher="shop").entries
+        self.assertEqual([entry.label for entry in entries], [None, None, "portal", "portal"])
+        self.assertIn("shop", [each.id for each in call(portal, "list_publishers").publishers])
+        call(portal, "remove_publisher", 1, id="shop")
+        self.assertEqual(call(own, "list_tokens", 2, id="shop").code, "unauthorized")
+
+    def test_every_operation_gives_its_whole_reply(self) -> None:
+        models, call = import_module("generated.models"), partial(self.call, cluster.token)
         url = f"https://{HOST}/generated"
         body, wait = models.Request(urls=[url]), models.PurgeWait.APPLIED
         with purging("/generated"):

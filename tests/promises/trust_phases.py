@@ -97,14 +97,10 @@ class TrustPhases(ClockPhases):
             await asyncio.sleep(2)
 
     async def try_admin_commands(self, keys: Path) -> None:
-        """With the edge's file as it is, and with each of its keys written as the intakes' own."""
-        held, files = tomllib.loads(keys.read_text()), {"its file": keys}
-        for field in ("edge_key", "packet_key", "fingerprint_key"):
-            files[field] = self.table.folder / f"misused-{field}.toml"
-            fields = {"fingerprint_key": held["fingerprint_key"], "intake_key": held[field]}
-            files[field].write_text(
-                "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())
-            )
+        """With each of the edge's keys as a token."""
+        held = tomllib.loads(keys.read_text())
+        tokens = {field: f"lk_{held[field]}" for field in ("edge_key", "packet_key", "fingerprint_key")}
+        operators = json.loads((self.table.folder.parent / "cluster.json").read_text())["operator_token"]
         commands = [
             "publisher list",
             "token list",
@@ -114,18 +110,19 @@ class TrustPhases(ClockPhases):
             "token add thief --no-wait",
             "node revoke nobody --unlisted --no-wait",
         ]
-        admin = self.clients.admin[self.clients.any_intake()].address.netloc
+        place = ["--intake", f"http://{self.clients.http[self.clients.any_intake()].address.netloc}"]
 
-        async def is_taken(words: str, secrets: Path) -> bool:
-            place: list[str | Path] = ["--admin", admin, "--secrets", secrets]
-            status, output, _ = await self.clients.execute(self.table.binary, *words.split(), *place)
+        async def is_taken(words: str, token: str) -> bool:
+            status, output, _ = await self.clients.execute(
+                self.table.binary, *words.split(), *place, LARKSPUR_TOKEN=token
+            )
             return status != 2 or bool(output)
 
         for words in commands:
-            taken = await asyncio.gather(*(is_taken(words, file) for file in files.values()))
+            taken = await asyncio.gather(*(is_taken(words, token) for token in tokens.values()))
             # Afterwards, so that a refusal cannot come from the command's having been carried out already.
-            works = await is_taken(words, self.table.folder / "secrets.toml")
-            for key, each in zip(files, taken, strict=True):
+            works = await is_taken(words, operators)
+            for key, each in zip(tokens, taken, strict=True):
                 self.clients.recorder.add(Misuse(words, key, each, works))
 
     async def wiped_in_split(self) -> None:

@@ -1,4 +1,4 @@
-//! What the table keeps of publishers and hosts that have been given up.
+//! What the table keeps of publishers, hosts and settings that have been given up.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,13 @@ pub(crate) struct FormerHost {
     pub owners: Vec<String>,
     /// A checksum of the latest one's origin, unless that is unknown.
     pub origin: Option<u64>,
+}
+
+/// An edge whose table is from before `version` may serve one of a publisher's hosts stale for so long. It is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerGrace {
+    pub version: u64,
+    pub seconds: u32,
 }
 
 impl FormerHost {

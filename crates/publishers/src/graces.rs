@@ -3,16 +3,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Change, Publishers};
-
-/// An edge whose table is from before `version` may serve one of a publisher's hosts stale for so long. It is stored.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FormerGrace {
-    pub version: u64,
-    pub seconds: u32,
-}
+use crate::{Change, FormerGrace, Publishers};
 
 impl FormerGrace {
     fn includes(self, other: Self) -> bool {

@@ -54,7 +54,7 @@ pub use audit::{AuditAction, AuditEntry, AuthorKind, MAX_AUDIT_BYTES};
 pub use change::{Change, Fields, Operation, Update};
 pub use encoding::Encoded;
 pub use file::PublishersFile;
-pub use graces::FormerGrace;
+pub use former::FormerGrace;
 pub use limits::{MAX_HOSTS, MAX_TABLE_BYTES};
 pub use operators::{OperatorRole, OperatorToken};
 pub use publisher::{MAX_SERVE_STALE_S, Publisher};

@@ -15,6 +15,8 @@ pub struct Manifest {
     /// The intakes first.
     pub nodes: Vec<NodeEntry>,
     pub publishers: Vec<PublisherEntry>,
+    /// An administrator's.
+    pub operator_token: String,
     pub origin: String,
     pub control: Control,
 }

@@ -233,6 +233,7 @@ fn describe(blueprint: &Blueprint, states: &[State], control: Control) -> Manife
             .map(node)
             .collect(),
         publishers: (0..blueprint.publishers).map(publisher).collect(),
+        operator_token: blueprint.operator_token(),
         origin: blueprint.origin.as_str().trim_end_matches('/').into(),
         control,
     }

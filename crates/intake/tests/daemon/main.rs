@@ -11,6 +11,7 @@ mod meaning;
 mod native;
 mod old_tables;
 mod openapi;
+mod operators;
 mod scopes;
 mod stolen_edge;
 mod varnish;

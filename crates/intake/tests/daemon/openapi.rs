@@ -14,6 +14,12 @@ const GET: &str = "/paths/~1v1~1purges~1{id}/get";
 fn check(document: &Value, operation: &str, reply: &Reply) {
     let described = document.pointer(&format!("{operation}/responses/{}", reply.status));
     let described = described.unwrap_or_else(|| panic!("{operation} does not describe {reply:?}"));
+    validate(document, described, reply);
+    assert_eq!(described["headers"]["Retry-After"].is_object(), reply.headers.contains_key("retry-after"));
+}
+
+/// `described` is one of the responses in the document.
+pub fn validate(document: &Value, described: &Value, reply: &Reply) {
     let mut schema = described["content"][&reply.headers["content-type"]]["schema"].clone();
     schema["components"] = document["components"].clone();
     // Generated clients must take fields that a later release adds, but the document must name all of today's.
@@ -21,7 +27,6 @@ fn check(document: &Value, operation: &str, reply: &Reply) {
         component["additionalProperties"] = false.into();
     }
     jsonschema::validate(&schema, &reply.json()).unwrap_or_else(|error| panic!("{error}: {reply:?}"));
-    assert_eq!(described["headers"]["Retry-After"].is_object(), reply.headers.contains_key("retry-after"));
 }
 
 #[test]

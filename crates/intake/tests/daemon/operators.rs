@@ -1,0 +1,348 @@
+//! The operators' API. Every reply is also held to the OpenAPI document.
+
+use std::collections::BTreeSet;
+
+use larkspur_publishers::TokenHash;
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, eventually};
+use crate::openapi::validate;
+use crate::wire::Reply;
+
+struct Api {
+    intake: Fixture,
+    document: Value,
+    admin: String,
+}
+
+impl Api {
+    fn start() -> Self {
+        let intake = Fixture::start();
+        let (document, admin) = (intake.call("GET /v1/openapi.json", &[], "").json(), intake.local_token());
+        let api = Self { intake, document, admin };
+        Self { admin: api.operator("administrator"), ..api }
+    }
+
+    fn send(&self, token: &str, line: &str, header: &str, body: Value) -> Reply {
+        let (method, target) = line.split_once(' ').unwrap();
+        let headers = [&*format!("Authorization: Bearer {token}"), header];
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let reply = self.intake.call(format!("{method} /v1/{target}"), &headers, body);
+        let path = Vec::from_iter(target.split('?').next().unwrap().split('/'));
+        let fits = |pattern: &str| {
+            let parts = Vec::from_iter(pattern.split('/').skip(2));
+            parts.len() == path.len()
+                && parts.iter().zip(&path).all(|(part, own)| part == own || part.starts_with('{'))
+        };
+        let described = self.document["paths"].as_object().unwrap().iter().find(|it| fits(it.0)).unwrap().1;
+        match reply.status {
+            200 => validate(&self.document, &described[method.to_lowercase()]["responses"]["200"], &reply),
+            _ => validate(&self.document, &self.document["components"]["responses"]["Refused"], &reply),
+        }
+        reply
+    }
+
+    #[track_caller]
+    fn expect(&self, status: u16, token: &str, line: &str, body: Value) -> Value {
+        self.send(token, line, "Accept: */*", body).expect(status, "").json()
+    }
+
+    fn operator(&self, role: &str) -> String {
+        text(&self.expect(200, &self.admin, "POST operators", json!({"role": role, "label": role}))["token"])
+    }
+
+    #[track_caller]
+    fn token(&self, maker: &str, terms: Value) -> String {
+        text(&self.expect(200, maker, "POST publishers/p0/tokens", terms)["token"])
+    }
+
+    #[track_caller]
+    fn revoke(&self, status: u16, with: &str, token: &str) {
+        self.expect(status, with, &format!("DELETE publishers/p0/tokens/{}", id(token)), NONE);
+    }
+
+    fn works<const N: usize>(&self, tokens: [&String; N]) -> [bool; N] {
+        tokens.map(|token| self.send(token, "GET publishers/p0/tokens", "Accept: */*", NONE).status != 401)
+    }
+}
+
+const NONE: Value = Value::Null;
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap().into()
+}
+
+fn id(token: &str) -> String {
+    TokenHash::of(token.as_bytes()).id()
+}
+
+fn site(name: &str) -> Value {
+    json!({"id": name, "hosts": [format!("{name}.example")], "origin": "http://127.0.0.1:9"})
+}
+
+fn with(mut object: Value, field: &str, value: Value) -> Value {
+    object[field] = value;
+    object
+}
+
+fn column(list: &Value, field: &str) -> Vec<String> {
+    list.as_array().unwrap().iter().map(|item| text(&item[field])).collect()
+}
+
+#[test]
+fn a_put_can_be_repeated_and_neither_drops_tokens_nor_revives_them() {
+    let api = Api::start();
+    let (admin, first) = (&api.admin, &api.intake.tokens[0]);
+    let record = with(site("p0"), "tokens", json!([TokenHash::of(b"own")]));
+    let version = api.expect(200, admin, "PUT publishers/p0", record.clone())["version"].clone();
+    let again = api.expect(200, admin, "PUT publishers/p0", record.clone());
+    assert_eq!(
+        (&again["version"], &again["token_count"], &again["purge_from"]),
+        (&version, &json!(2), &NONE)
+    );
+    assert_eq!(api.expect(200, admin, "PUT publishers/p0", again)["version"], version);
+
+    api.revoke(200, admin, "own");
+    assert!(text(&api.expect(409, admin, "PUT publishers/p0", record)["error"]).contains("revoked"));
+    assert_eq!(api.works([first, &"own".into()]), [true, false]);
+    api.expect(200, admin, "DELETE publishers/p0", NONE);
+    api.expect(404, admin, "GET publishers/p0", NONE);
+    api.expect(200, admin, "PUT publishers/p0", site("p0"));
+    assert_eq!(api.works([first]), [false]);
+}
+
+#[test]
+fn of_conditional_changes_at_once_exactly_one_is_made() {
+    let api = &Api::start();
+    let winners = |line: &str, header: &str| {
+        let send = |rate: u32| {
+            api.send(&api.admin, line, header, with(site("new"), "purges_per_s", rate.into())).status
+        };
+        let mut statuses: Vec<_> = std::thread::scope(|scope| {
+            let senders = Vec::from_iter((1..=8).map(|_| scope.spawn(|| send(fastrand::u32(1..)))));
+            senders.into_iter().map(|sender| sender.join().unwrap()).collect()
+        });
+        statuses.retain(|&status| status != 412);
+        statuses
+    };
+    assert_eq!(winners("PUT publishers/new", "If-Match: *"), [0; 0]);
+    assert_eq!(winners("PUT publishers/new", "If-None-Match: *"), [200]);
+    let read = api.send(&api.admin, "GET publishers/new", "Accept: */*", NONE);
+    let condition = format!("If-Match: {}", read.headers["etag"]);
+    api.expect(200, &api.admin, "POST publishers/new/tokens", NONE);
+    assert_eq!(winners("PUT publishers/new", &condition), [200]);
+    assert_eq!(api.send(&api.admin, "DELETE publishers/new", &condition, NONE).status, 412);
+}
+
+#[test]
+fn a_request_with_the_same_key_is_made_once() {
+    let api = Api::start();
+    let set = |rate: u32, key| {
+        api.send(&api.admin, "PATCH publishers/p0", key, json!({"purges_per_s": rate})).json()
+    };
+    let replies = [set(5, "Idempotency-Key: a"), set(6, "Idempotency-Key: b"), set(5, "Idempotency-Key: a")];
+    assert_eq!(replies.map(|reply| reply["purges_per_s"].clone()), [5, 6, 6]);
+}
+
+#[test]
+fn a_batch_is_made_whole_or_not_at_all_and_pages_list_each_publisher_once() {
+    let api = Api::start();
+    let mut operations = Vec::from_iter((0..250).map(|number| json!({"put": site(&format!("c{number}"))})));
+    operations.push(json!({"set": {"id": "p1", "fields": {"hosts": ["c7.example"]}}}));
+    api.expect(409, &api.admin, "POST changes", json!({"operations": operations}));
+    api.expect(404, &api.admin, "GET publishers/c0", NONE);
+    api.expect(200, &api.admin, "POST changes", json!({"operations": operations[..250]}));
+
+    let (mut ids, mut cursor) = (Vec::new(), json!(""));
+    while let Some(after) = cursor.as_str() {
+        let page = api.expect(200, &api.admin, &format!("GET publishers?limit=23&cursor={after}"), NONE);
+        ids.extend(column(&page["publishers"], "id"));
+        cursor = page["next"].clone();
+    }
+    assert!(ids.len() == 253 && ids.is_sorted_by(|one, next| one < next));
+    assert_eq!(
+        column(&api.expect(200, &api.admin, "GET tokens", NONE)["tokens"], "publisher"),
+        ["p0", "p1", "p2"]
+    );
+}
+
+#[test]
+fn no_token_gets_beyond_its_role() {
+    let api = Api::start();
+    let tokens =
+        [api.intake.tokens[1].clone(), api.operator("read_only"), api.operator("manager"), api.admin.clone()];
+    let (spare, batch) = (api.operator("read_only"), |operation| json!({"operations": [operation]}));
+    let operator = json!({"operator_token": TokenHash::of(b"x"), "role": "administrator"});
+    for (least, line, body, status) in [
+        (1, "GET publishers", NONE, 200),
+        (1, "GET publishers/p1", NONE, 200),
+        (1, "GET publishers/p0/tokens", NONE, 200),
+        (1, "GET tokens", NONE, 200),
+        (1, "GET operators", NONE, 200),
+        (1, "GET audit", NONE, 200),
+        (1, "GET intakes", NONE, 200),
+        (2, "PUT publishers/new", site("new"), 200),
+        (2, "PATCH publishers/p1", json!({"www_alias": true}), 200),
+        (2, "POST publishers/p0/tokens", NONE, 200),
+        (2, &format!("DELETE publishers/p0/tokens/{}", id(&api.intake.tokens[0])), NONE, 200),
+        (2, "POST changes", batch(json!({"add_token": {"id": "p0", "token": TokenHash::of(b"y")}})), 200),
+        (2, "POST changes", batch(json!({"expect": {"id": "p0", "etags": []}})), 412),
+        (2, "DELETE publishers/new", NONE, 200),
+        (3, "POST operators", json!({"role": "read_only"}), 200),
+        (3, &format!("DELETE operators/{}", id(&spare)), NONE, 200),
+        (3, "POST changes", batch(json!({"add_operator": operator})), 200),
+        (3, "POST changes", batch(json!({"revoke_edges": {"names": ["no/name"]}})), 400),
+        (3, "POST changes", batch(json!({"approve": {}})), 200),
+        (3, "GET table?version=x", NONE, 400),
+        (3, "PUT table", NONE, 400),
+        (3, "PUT intakes/oslo", json!({"address": "0.0.0.0:1"}), 409),
+        (3, "DELETE intakes/oslo", NONE, 409),
+        (3, "POST intakes/give-up", NONE, 200),
+    ] {
+        tokens[..least].iter().for_each(|token| _ = api.expect(403, token, line, body.clone()));
+        api.expect(401, "wrong", line, body.clone());
+        api.expect(status, &tokens[least], line, body);
+    }
+    api.expect(401, &spare, "GET publishers", NONE);
+
+    // Nor by naming another's token, or by claiming its hash and then giving that up.
+    let (manager, hash) = (&tokens[2], TokenHash::of(api.admin.as_bytes()));
+    api.expect(404, manager, "POST changes", batch(json!({"revoke_token": {"token_id": hash.id()}})));
+    api.expect(
+        404,
+        &tokens[0],
+        "POST changes",
+        batch(json!({"revoke_token": {"token_id": id(&api.intake.tokens[2])}})),
+    );
+    let claim = json!({"add_token": {"id": "p2", "token": hash}});
+    api.expect(409, manager, "POST changes", batch(claim.clone()));
+    api.expect(200, manager, "POST changes", json!({"operations": [claim, {"remove": {"id": "p2"}}]}));
+    assert_eq!(api.works([&api.admin]), [true]);
+}
+
+#[test]
+fn a_token_makes_none_that_is_wider_or_lives_longer() {
+    let api = Api::start();
+    let terms = json!({"kinds": ["urls", "prefixes"], "prefixes": ["p0.example/blog"], "expires_in_s": 3600});
+    let narrow = api.token(&api.intake.tokens[0], terms);
+    for wider in [
+        json!({"kinds": ["tags"]}),
+        json!({"kinds": ["all"]}),
+        json!({"prefixes": ["p0.example"]}),
+        json!({"prefixes": ["p0.example/blog/../shop"]}),
+        json!({"prefixes": ["p0.example/blogs"]}),
+        json!({"expires_in_s": 3601}),
+    ] {
+        api.expect(403, &narrow, "POST publishers/p0/tokens", wider);
+    }
+    api.expect(400, &narrow, "POST publishers/p0/tokens", json!({"role": "manager"}));
+    api.token(&narrow, NONE);
+    let orphan = json!({"add_token": {"id": "p0", "token": {"hash": TokenHash::of(b"own"), "parent": null}}});
+    api.expect(200, &narrow, "POST changes", json!({"operations": [orphan]}));
+
+    let listed = &api.expect(200, &narrow, "GET publishers/p0/tokens", NONE)["tokens"];
+    assert_eq!(listed.as_array().unwrap().len(), 3, "it sees itself and what it made");
+    for (field, child) in
+        ["kinds", "prefixes", "expires_at_ms"].iter().flat_map(|field| [(field, 1), (field, 2)])
+    {
+        assert_eq!((&listed[child][field], &listed[child]["parent"]), (&listed[0][field], &listed[0]["id"]));
+    }
+    let brief = [api.token(&narrow, json!({"expires_in_s": 1})), {
+        text(
+            &api.expect(200, &api.admin, "POST operators", json!({"role": "manager", "expires_in_s": 1}))["token"],
+        )
+    }];
+    eventually("they have expired", || api.works(brief.each_ref()) == [false; 2]);
+}
+
+#[test]
+fn revoking_a_token_revokes_those_made_from_it_but_for_the_one_that_asks() {
+    let api = Api::start();
+    let root = &api.intake.tokens[0];
+    let [narrow, sibling] = [(); 2].map(|()| api.token(root, json!({"kinds": ["urls"]})));
+    let grandchild = api.token(&narrow, NONE);
+    for other in [root, &sibling] {
+        api.revoke(403, &narrow, other);
+    }
+    api.revoke(403, &grandchild, &narrow);
+    api.revoke(200, &narrow, &narrow);
+    assert_eq!(api.works([root, &sibling, &narrow, &grandchild]), [true, true, false, false]);
+
+    // A thief cannot cut the line by revoking a token in between.
+    let between = api.token(root, NONE);
+    let hidden = api.token(&between, NONE);
+    api.revoke(200, &hidden, &between);
+    let successor = api.token(root, NONE);
+    assert_eq!(api.works([&between, &hidden]), [false, true]);
+    api.revoke(200, &successor, root);
+    api.revoke(200, &successor, root);
+    assert_eq!(api.works([root, &sibling, &hidden, &successor]), [false, false, false, true]);
+}
+
+#[test]
+fn the_record_says_who_changed_what_and_outlives_a_restart() {
+    let mut api = Api::start();
+    let (manager, own) = (api.operator("manager"), api.intake.tokens[0].clone());
+    api.expect(200, &manager, "PATCH publishers/p2", json!({"purges_per_s": 7}));
+    api.expect(409, &manager, "PATCH publishers/p2", json!({"hosts": ["p0.example"]}));
+    let made = api.token(&own, json!({"label": "März"}));
+    api.revoke(200, &api.admin, &made);
+    let former = api.intake.local_token();
+    api.intake.stop();
+    api.intake.start_again();
+    eventually("it is back", || api.intake.admin("/readyz").status == 200);
+    api.expect(401, &former, "GET audit", NONE);
+
+    let entries = api.expect(200, &manager, "GET audit?limit=5", NONE)["entries"].take();
+    assert_eq!(
+        column(&entries, "action"),
+        ["revoke_token", "add_token", "change_publisher", "add_operator", "add_operator"]
+    );
+    assert_eq!(column(&entries, "by"), ["operator", "publisher", "operator", "operator", "local"]);
+    assert_eq!([&entries[1]["token_id"], &entries[2]["token_id"]], [&id(&own), &id(&manager)]);
+    assert_eq!([&entries[2]["label"], &entries[2]["detail"]], ["manager", "purges_per_s=7 (was 100)"]);
+    assert!(text(&entries[1]["detail"]).starts_with(&format!("{} label=\"März\"", id(&made))));
+    let first = api.expect(200, &manager, "GET audit?publisher=p1", NONE);
+    assert_eq!(BTreeSet::from_iter(column(&first["entries"], "by")), ["file".into()].into());
+}
+
+#[test]
+fn every_limit_and_mistake_is_named() {
+    let api = Api::start();
+    let (admin, own) = (&api.admin, &api.intake.tokens[0]);
+    let many =
+        |count, each: &dyn Fn(usize) -> Value| json!({"operations": Vec::from_iter((0..count).map(each))});
+    let add =
+        |number: usize| json!({"add_token": {"id": "p0", "token": TokenHash::of(&number.to_le_bytes())}});
+    let new_token = "POST publishers/p0/tokens";
+    for (token, line, body, status, cause) in [
+        (admin, "POST changes", many(2001, &|_| json!({"approve": {}})), 413, "limit of 2000"),
+        (admin, "GET publishers?limit=10001", NONE, 400, "1 to 10000"),
+        (admin, "GET publishers?page=2", NONE, 400, "unknown field `page`"),
+        (admin, "GET audit?cursor=x", NONE, 400, "`next`"),
+        (admin, "PUT publishers/new?timeout_s=7201", site("new"), 400, "0 to 7200"),
+        (admin, "PUT publishers/other", site("new"), 400, "the path's"),
+        (admin, "PUT publishers/a%20b", with(site("new"), "id", "a b".into()), 400, "1 to 64 letters"),
+        (admin, "PUT publishers/new", with(site("new"), "host", NONE), 400, "unknown field `host`"),
+        (admin, "PUT publishers/new", with(site("new"), "tokens", json!([own])), 400, "SHA-256"),
+        (admin, "PUT publishers/new", with(site("p0"), "id", "new".into()), 409, "already belongs to p0"),
+        (admin, "POST publishers/none/tokens", NONE, 404, "no publisher"),
+        (admin, "POST operators", NONE, 400, "needs a `role`"),
+        (admin, "POST operators", json!({"role": "manager", "kinds": ["urls"]}), 400, "no `kinds`"),
+        (own, new_token, json!({"label": "x".repeat(201)}), 400, "200 bytes"),
+        (own, new_token, json!({"expires_in_s": 0}), 400, "from 1 to"),
+        (own, new_token, json!({"kinds": []}), 400, "is empty"),
+        (own, new_token, json!({"prefixes": ["/blog"]}), 400, "shop.example/blog"),
+        (own, new_token, json!({"prefixes": vec!["p0.example"; 33]}), 400, "1 to 32"),
+        (own, "POST changes", many(101, &add), 413, "limit of 100"),
+        (own, "POST changes", many(100, &add), 409, "until it has 100"),
+        (own, "POST changes", many(99, &add), 200, ""),
+        (own, new_token, NONE, 409, "until it has 100"),
+        (own, "POST changes", many(100, &add), 429, "300 tokens an hour"),
+        (own, &format!("DELETE publishers/p0/tokens/{}", id(own)), NONE, 200, ""),
+    ] {
+        let reply = api.send(token, line, "Accept: */*", body).expect(status, cause);
+        assert!(!reply.text.contains(own));
+    }
+    assert_eq!(api.expect(200, admin, "GET publishers/p0", NONE)["token_count"], 0);
+}
