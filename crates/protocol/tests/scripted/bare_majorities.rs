@@ -216,6 +216,44 @@ fn a_shield_that_holds_forgotten_frames_meets_no_demand_for_their_positions() {
     assert!(is_met == [false; 2], "the shield meets the demand without the purge: {is_met:?}");
 }
 
+/// On an operator's wrong word, both branches can go on vouching.
+#[test]
+fn a_vouch_for_forgotten_frames_lets_no_edge_take_a_lease_that_the_other_branch_has_offered() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.checks_promises = false;
+    net.acknowledged_purge(2);
+    net.run(secs(1));
+    net.crash(2);
+    let snapshot = net[0].host.disk.clone();
+    for _ in 0..3 {
+        net.restart(0);
+        await_service(&mut net, &[0, 1], edge);
+    }
+    let twin = net.add_intake(0);
+    net.isolate(&[twin, 2]);
+    net.crash(twin);
+    net[twin].host.disk = snapshot;
+    net[twin].host.disk.marks.voted_at = Some(net.now() - secs(2));
+    [twin, 2].into_iter().for_each(|intake| net.restart(intake));
+    net.with_intake(twin, |intake, _, _| intake.trust_disks());
+    net.run_until(secs(20), |net| [twin, 2].iter().all(|&it| net.state(it) == IntakeState::Accepting));
+
+    let left = net[edge].now();
+    net.heal();
+    net.isolate(&[0, 1]);
+    let purge = net.acknowledged_purge(twin);
+    let packets = net.record(|net| net.run(secs(4)));
+    let was_offered =
+        packets.iter().any(|it| [twin, 2].contains(&it.from) && it.kind() == kind::LEASE_GRANTS);
+    assert!(was_offered && !net.has_applied(edge, purge), "the script has missed its aim");
+    let back = net[edge].now();
+    net.heal();
+    net.isolate(&[twin, 2]);
+    net.run_until(secs(5), |net| net[edge].host.confirmed() > Some(left));
+    assert!(net[edge].host.confirmed() >= Some(back));
+}
+
 /// Its own intake has vouched for a few frames more, and has since sealed many that push those out of its history.
 #[test]
 fn an_edge_that_leaves_a_split_before_its_intake_takes_the_others_for_no_fork() {

@@ -82,3 +82,19 @@ fn a_new_process_ends_the_wait_for_the_last_only_with_proof_and_only_for_its_own
         assert!(if prover == Some(2) { took < ms(500) } else { took > secs(7) }, "{prover:?}: {took:?}");
     }
 }
+
+/// A clone of a running machine has its boot ID, its lock and its process, so this is beyond the assumptions.
+#[test]
+fn a_restart_in_a_clone_ends_the_wait_for_the_original_which_still_keeps_the_bound() {
+    let (mut net, _, [.., original]) = two_cities();
+    net.excused.push(original);
+    let (clone, incarnation) = (net.add_edge("south"), net[original].config.incarnation);
+    net.isolate(&[original]);
+    net[clone].config.credentials = net[original].config.credentials.clone();
+    net.restart(clone);
+    net[clone].edge_mut().unwrap().succeed(incarnation);
+    let purge = net.acknowledged_purge(0);
+    let took = net.run_until(secs(3), |net| net.is_done(purge));
+    assert!(net.is_serving(original) && net.lacks(original, purge));
+    net.run_until(secs(10) - took, |net| !net.is_serving(original));
+}
