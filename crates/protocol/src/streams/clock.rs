@@ -1,5 +1,6 @@
 //! Estimates what a stream's clock shows. No promise of freshness rests on it: see [`super::dates`].
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_types::Time;
@@ -23,6 +24,8 @@ pub(crate) struct StreamClock {
     witness: Witness,
     /// At an intake, the latest reading that the stream's own gave.
     told_us: u64,
+    /// At an intake that goes by its peers, what each of them makes of this epoch's clock.
+    peers: BTreeMap<Option<u8>, StreamClock>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +51,7 @@ impl StreamClock {
     pub fn restored(now: Time, stored: ClockReading, age: Duration) -> Self {
         let stream_us = stored.micros.saturating_add(age.as_micros() as u64);
         let offset = (stored.epoch > 0).then_some(Offset { micros: offset_us(now, stream_us), as_of: now });
-        Self { offset, epoch: stored.epoch, witness: Witness::Disk, told_us: 0 }
+        Self { offset, epoch: stored.epoch, ..Self::default() }
     }
 
     pub fn is_known(&self) -> bool {
@@ -107,15 +110,23 @@ impl StreamClock {
         }
     }
 
-    /// For an intake that hears another's estimate, which counts unless its own rests on better. Of two peers that
-    /// disagree it believes the one that is behind, whichever speaks last.
-    pub fn hear_peer(&mut self, asked: Time, now: Time, time: StreamTime) {
+    /// For an intake that hears another's estimate, which counts unless its own rests on better. It goes by the median
+    /// peer, so one wrong clock moves nothing, and of two by the one that is behind. Starting peers count as one.
+    pub fn hear_peer(&mut self, asked: Time, now: Time, peer: Option<u8>, time: StreamTime) {
         let witness = if time.is_from_disk { Witness::Disk } else { Witness::Peer };
         let (theirs, own) = ((time.estimate.epoch, witness), (self.epoch, self.witness));
-        let is_racing = witness == Witness::Peer && self.lead_of(now, time.estimate) > DATING_MARGIN;
-        if theirs > own || theirs == own && !is_racing {
-            self.correct(asked, now, time.estimate, Duration::ZERO);
-            self.witness = witness;
+        if theirs < own {
+            return;
+        }
+        self.correct(asked, now, time.estimate, Duration::ZERO);
+        self.witness = witness;
+        if witness == Witness::Peer {
+            self.peers.entry(peer).or_default().correct(asked, now, time.estimate, Duration::ZERO);
+            let is_fresh = |offset: Offset| now - offset.as_of < INTAKE_UNHEARD_AFTER;
+            self.peers.retain(|_, clock| clock.epoch == self.epoch && clock.offset.is_some_and(is_fresh));
+            let mut offsets = Vec::from_iter(self.peers.values().filter_map(|clock| clock.offset));
+            offsets.sort_by_key(|offset| offset.micros);
+            self.offset = offsets.get(offsets.len() / 2).copied();
         }
     }
 
@@ -219,6 +230,18 @@ mod tests {
     }
 
     #[test]
+    fn one_peers_wrong_clock_moves_no_estimate_whenever_it_speaks() {
+        for (wrong_ms, turn) in [90_000, 110_000].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            let (mut clock, now) = (StreamClock::default(), at(500_000));
+            for peer in 0..3 {
+                let estimate = reading(1, if peer == turn { wrong_ms } else { 100_000 });
+                clock.hear_peer(now, now, Some(peer), StreamTime { estimate, is_from_disk: false });
+            }
+            assert_eq!(shows_ms(&clock, 500_000), 100_000);
+        }
+    }
+
+    #[test]
     fn a_running_peer_overrules_a_disk_and_the_writer_overrules_both_within_its_epoch() {
         let told =
             |epoch, millis, is_from_disk| StreamTime { estimate: reading(epoch, millis), is_from_disk };
@@ -226,12 +249,12 @@ mod tests {
         let mut clock = StreamClock::restored(now, reading(1, 70_000), Duration::from_secs(10));
         assert_eq!(shows_ms(&clock, 500_000), 80_000);
         for (time, shown_ms) in [(told(1, 90_000, false), 90_000), (told(1, 10_000, true), 90_000)] {
-            clock.hear_peer(now, now, time);
+            clock.hear_peer(now, now, None, time);
             assert_eq!(shows_ms(&clock, 500_000), shown_ms);
         }
         clock.hear_writer(now, now, reading(1, 100_000));
         for (time, shown_ms) in [(told(1, 90_000, false), 100_000), (told(2, 90_000, true), 90_000)] {
-            clock.hear_peer(now, now, time);
+            clock.hear_peer(now, now, None, time);
             assert_eq!(shows_ms(&clock, 500_000), shown_ms);
         }
     }

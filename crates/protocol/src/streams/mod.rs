@@ -169,7 +169,7 @@ impl Streams {
             if writes == Some(index) {
                 stream.clock.hear_writer(asked, now, time.estimate);
             } else {
-                stream.clock.hear_peer(asked, now, time);
+                stream.clock.hear_peer(asked, now, writes, time);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use larkspur_scenario::Served;
+use larkspur_scenario::{Args, Plan, Served};
 
 use crate::trial::{Run, Trial};
 
@@ -143,4 +143,18 @@ fn a_frozen_edge_gives_no_old_copy_if_its_wall_clock_is_put_right_before_it_wake
     };
     assert_ne!(excused(0), [0, 0], "the trial has missed its aim");
     assert_eq!(excused(12_000), [0, 0]);
+}
+
+/// The wiped intakes' stream clocks go on from their peers' estimates.
+#[test]
+fn a_third_intakes_slow_clock_dates_no_purge_of_a_wiped_one_late() {
+    for seed in 5500130..5500160 {
+        let args = Args { seed, ..Args::scenario("tests/simulated/slow-third-clock.toml") };
+        let checks = Run::of(Plan::new(&args).unwrap(), 1).report.checks;
+        assert_eq!(checks["bounded-staleness"].violations, 0);
+        assert_eq!(
+            checks["no-over-purge"].violations, 0,
+            "a body that was fetched after its purge is dropped"
+        );
+    }
 }

@@ -1,7 +1,5 @@
 //! Misses of the promises of time that are known. Each test fails once its case passes.
 
-use larkspur_scenario::{Args, Plan};
-
 use crate::catch_up::late_after_heavy_loss;
 use crate::trial::{Run, Trial};
 
@@ -41,22 +39,6 @@ fn known_issue_sound_servers_are_slow_until_starved_ones_have_lost_their_roles()
 fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
     for seed in 0..20 {
         assert_eq!(late_after_heavy_loss(seed), 0, "some purges are not acknowledged in time");
-    }
-}
-
-/// The wiped intakes' stream clocks go on from their peers' estimates. With no slow clock it passes, and with one
-/// about a quarter of all seeds fail.
-#[test]
-#[should_panic(expected = "a body that was fetched after its purge is dropped")]
-fn known_issue_a_third_intakes_slow_clock_dates_the_purges_of_wiped_ones_late() {
-    for seed in 5500130..5500160 {
-        let args = Args { seed, ..Args::scenario("tests/simulated/slow-third-clock.toml") };
-        let checks = Run::of(Plan::new(&args).unwrap(), 1).report.checks;
-        assert_eq!(checks["bounded-staleness"].violations, 0);
-        assert_eq!(
-            checks["no-over-purge"].violations, 0,
-            "a body that was fetched after its purge is dropped"
-        );
     }
 }
 
