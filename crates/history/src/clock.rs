@@ -117,11 +117,11 @@ mod tests {
         assert_eq!(clock.passed_ms(now), TRUE_MS);
     }
 
+    /// Nothing tells a clock that has stepped back from a fast one that was put right.
     #[test]
-    #[should_panic(expected = "a record is dated so early that it expires at once")]
-    fn known_issue_a_wall_clock_that_no_majority_outvotes_dates_a_record_a_month_early() {
+    fn a_wall_clock_that_no_majority_outvotes_is_believed_and_expires_nothing_else() {
         let (clock, now) = started(TRUE_MS, &[TRUE_MS]);
-        let date_ms = clock.date_ms(Moment(now.0, TRUE_MS - MONTH_MS));
-        assert_eq!(date_ms, TRUE_MS, "a record is dated so early that it expires at once");
+        let now = Moment(now.0, TRUE_MS - MONTH_MS);
+        assert_eq!([clock.date_ms(now), clock.passed_ms(now)], [now.1; 2]);
     }
 }

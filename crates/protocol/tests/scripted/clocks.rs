@@ -544,8 +544,7 @@ fn a_clock_that_loses_in_a_split_in_which_the_intake_restarts_softens_no_purge()
 
 /// Only a clock could show that the copy is the later, and no clock may decide that one is served unchecked.
 #[test]
-#[should_panic(expected = "a copy from after the purge is checked")]
-fn known_issue_a_copy_that_was_fetched_in_a_split_after_its_purge_is_checked_at_the_heal() {
+fn a_copy_that_was_fetched_in_a_split_after_its_purge_keeps_its_body_and_is_checked_once() {
     let (mut net, _, south) = network();
     net.isolate(&[south]);
     let purge = net.acknowledged_purge(0);
@@ -554,9 +553,14 @@ fn known_issue_a_copy_that_was_fetched_in_a_split_after_its_purge_is_checked_at_
     net.run(secs(1));
     net.heal();
     net.run_until(secs(5), |net| !net.lacks(south, purge));
-    let is_spared =
-        |(_, told): &(_, Told)| !matches!(told, Told::Apply { dates, .. } if dates.heard_by > fetched);
-    assert!(net[south].host.told.iter().all(is_spared), "a copy from after the purge is checked");
+    net.run(secs(5));
+    let effects = net[south].host.told.iter().filter_map(|(_, told)| match told {
+        Told::Apply { frame, dates } if frame.purges().len() > 0 => {
+            Some((dates.drop_by > fetched, dates.heard_by > fetched))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(effects), [(false, true)]);
 }
 
 #[test]
