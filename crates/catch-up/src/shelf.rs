@@ -18,8 +18,9 @@ pub(crate) const MEMORY_BYTES: usize = 16 << 20;
 /// A spool keeps the latest chunks, within these limits. That is about an hour of 40,000 purges a second.
 const SPOOL_BYTES: u64 = 1 << 30;
 const SPOOL_CHUNKS: usize = 8192;
-/// No further read of a disk begins while so many are under way.
-pub(crate) const MOST_READS: usize = 16;
+/// No further read of a disk begins while so many are under way. A turn comes every 4 ms, and so many small chunks
+/// fill an intake's rate for that long.
+pub(crate) const MOST_READS: usize = 48;
 
 /// What an edge asks of its spool: a scratch file for the chunks that it passes on. Jobs are done in order. Any write
 /// may fail or be left out, since what is read back is checked.
