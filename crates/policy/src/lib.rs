@@ -4,7 +4,7 @@
 //! | Step | Calls |
 //! |---|---|
 //! | Request | [`own_answer`], [`is_purge_method`], [`sender`], [`Visit::arrive`] |
-//! | Lookup | [`Visit::judge`], or [`Visit::choose`] where a lookup meets several copies |
+//! | Lookup | [`Visit::judge`], or [`Visit::choose`] where a lookup meets several copies; [`Visit::stands_in`] |
 //! | Fetch | [`Refill::begin`], [`Refill::replaces`], [`Refill::ask_shield`] |
 //! | Reply | [`Refill::hear_shield`], [`Refill::hear`], [`Refill::fate`], [`Refill::stamp`] |
 //! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`], [`Visit::show`] |
@@ -26,17 +26,21 @@
 
 pub mod changes;
 mod delivery;
+mod directives;
 pub mod head;
 pub mod note;
 mod refill;
 mod request;
 mod slices;
+mod stale;
 mod status;
+pub mod syntax;
 pub mod unkept;
 pub mod vary;
 mod visit;
 
 pub use delivery::{is_tag_header, reader_has_date};
+pub use directives::Directives;
 pub use larkspur_gate::validators::Usable;
 pub use larkspur_keys::is_purge_method;
 pub use larkspur_shm::{Gate, HeaderLine, Joint, Request, Spelling};
@@ -45,5 +49,6 @@ pub use request::{
     ATTEND_INTERVAL, DEFAULT_GATE, NAME_BYTES, OwnAnswer, is_health_check, own_answer, sender, settles_purge,
 };
 pub use slices::{Likeness, joint};
+pub use stale::Occasion;
 pub use status::{Forward, Reason, is_failure};
 pub use visit::{Candidate, Pick, Served, Visit};

@@ -9,6 +9,7 @@ use larkspur_keys::Tag;
 use larkspur_shm::{Finding, Gate, HeaderLine, Request, Sighting};
 use larkspur_types::Time;
 
+use crate::stale::Occasion;
 use crate::status::{Forward, Reason, is_failure};
 
 const UNCONFIRMED: Verdict = Verdict::Revalidate(Doubt::Unconfirmed);
@@ -24,6 +25,8 @@ pub struct Visit {
     /// On the copy that is served, or is to be replaced.
     pub(crate) found: Option<Finding>,
     is_refused: bool,
+    /// Why a refused copy is served all the same.
+    stand_in: Option<(Occasion, &'static str)>,
     has_met_any: bool,
     waits: u8,
     waiting_since: Time,
@@ -74,6 +77,7 @@ impl Visit {
             arrived: boot_time(),
             found: None,
             is_refused: false,
+            stand_in: None,
             has_met_any: false,
             waits: 0,
             waiting_since: Time::NEVER,
@@ -83,6 +87,7 @@ impl Visit {
     /// Forgets what an earlier lookup found.
     pub fn begin_lookup(&mut self) {
         (self.found, self.is_refused, self.has_met_any) = (None, false, false);
+        self.stand_in = None;
     }
 
     fn allows(&self, finding: Finding) -> bool {
@@ -95,6 +100,22 @@ impl Visit {
         let finding = gate.check(request, stamp);
         (self.found, self.is_refused) = (Some(finding), !self.allows(finding));
         !self.is_refused
+    }
+
+    /// Whether a refused copy may be served all the same, because its publisher has chosen that. If so, `Cache-Status` says
+    /// it. `head` has the stored headers, each ended by a line feed or a zero. `ttl_left_s` is negative once it has expired.
+    pub fn stands_in(
+        &mut self,
+        gate: &Gate,
+        request: &Request<'_>,
+        stamp: &[u8],
+        head: &[u8],
+        ttl_left_s: f64,
+        occasion: Occasion,
+    ) -> bool {
+        self.stand_in =
+            occasion.allows(gate, request, stamp, head, ttl_left_s).map(|detail| (occasion, detail));
+        self.stand_in.is_some()
     }
 
     pub fn is_refused(&self) -> bool {
@@ -195,6 +216,9 @@ impl Visit {
 
     /// This cache's member of `Cache-Status`.
     pub fn cache_status(&self, served: Served) -> Cow<'static, str> {
+        if let Some((occasion, detail)) = self.stand_in.filter(|_| served == Served::Hit) {
+            return occasion.cache_status(detail).into();
+        }
         let collapsed = served == Served::Hit && self.found.is_some_and(|it| it.is_newer_than(self.arrived));
         match served {
             Served::Bypass => Forward::new(Reason::Bypass, None).to_string().into(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use http::header::{CACHE_CONTROL, RETRY_AFTER};
 use http::{HeaderValue, StatusCode};
 use larkspur_gate::{self as gate, Delivery, Doubt, Reader, Verdict};
+use larkspur_policy::Occasion;
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
@@ -131,7 +132,7 @@ impl Miss {
         let stale = held.filter(|_| read.child.is_none()).and_then(|held| held.serves_stale(now, false));
         if let Some(detail) = stale
             && let Some(response) =
-                self.unchecked(held, now, reply::stale(detail, false), &proxy.metrics.stale)
+                self.unchecked(held, now, reply::stale(detail, Occasion::Revalidating), &proxy.metrics.stale)
         {
             if !flights.contains_key(&key) {
                 flights.insert(key.clone(), self.begin(now, Some(key), false).0);
@@ -322,7 +323,7 @@ impl Miss {
     fn fallback(&mut self) -> Option<Response> {
         let now = self.proxy.clock.now();
         let (detail, held) = self.proxy.fallback(&self.read, now).filter(|(_, held)| self.may_open(held))?;
-        self.reply_from(&held, now, Some(reply::stale(detail, true)))
+        self.reply_from(&held, now, Some(reply::stale(detail, Occasion::Failed)))
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }
 

@@ -57,8 +57,8 @@ impl Reason {
 
 pub const HIT: HeaderValue = HeaderValue::from_static("larkspur; hit");
 
-pub fn stale(detail: &str, on_error: bool) -> HeaderValue {
-    ascii(format!("larkspur; {}; detail={detail}", if on_error { "fwd=stale" } else { "hit" }))
+pub fn stale(detail: &str, occasion: larkspur_policy::Occasion) -> HeaderValue {
+    ascii(occasion.cache_status(detail))
 }
 
 /// How a forwarded request went.

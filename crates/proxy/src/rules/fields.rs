@@ -8,6 +8,7 @@ use http::header::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_keys::Tag;
+pub use larkspur_policy::syntax::{is_token, members, number};
 use larkspur_tier::{DEMAND_HEADER, LABEL_HEADER, marks};
 
 pub static CDN_LOOP: HeaderName = HeaderName::from_static("cdn-loop");
@@ -39,34 +40,14 @@ pub fn is_hidden(name: &HeaderName) -> bool {
     Tag::is_header(name.as_str()) || name == SURROGATE_CONTROL || name == LABEL_HEADER
 }
 
-/// The members of a comma-separated list, over all its lines. A comma inside quotes separates nothing.
+/// The members of a comma-separated list, over all its lines.
 pub fn list<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<Item = &'a [u8]> + use<'a> {
     headers.get_all(name).into_iter().flat_map(|line| members(line.as_bytes()))
-}
-
-pub fn members(line: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let (mut quoted, mut escaped) = (false, false);
-    let separates = move |&byte: &u8| {
-        quoted ^= byte == b'"' && !escaped;
-        escaped = quoted && !escaped && byte == b'\\';
-        byte == b',' && !quoted
-    };
-    line.split(separates).map(<[u8]>::trim_ascii).filter(|member| !member.is_empty())
 }
 
 /// What joins a header's lines into one. HTTP/2 sends each cookie as a line of its own.
 pub fn separator(name: &HeaderName) -> &'static [u8] {
     if name == COOKIE { b"; " } else { b", " }
-}
-
-pub fn unquote(value: &[u8]) -> &[u8] {
-    value.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\"")).unwrap_or(value)
-}
-
-/// Digits alone. A number too large for the type counts as the largest.
-pub fn number(digits: &[u8]) -> Option<u64> {
-    let add = |sum: u64, digit: &u8| sum.saturating_mul(10).saturating_add(u64::from(digit - b'0'));
-    (!digits.is_empty() && digits.iter().all(u8::is_ascii_digit)).then(|| digits.iter().fold(0, add))
 }
 
 pub fn date(headers: &HeaderMap, name: HeaderName) -> Option<SystemTime> {
@@ -77,11 +58,6 @@ pub fn date(headers: &HeaderMap, name: HeaderName) -> Option<SystemTime> {
 pub fn single(headers: &HeaderMap, name: HeaderName) -> Option<&HeaderValue> {
     let mut lines = headers.get_all(name).into_iter();
     lines.next().filter(|_| lines.next().is_none())
-}
-
-pub fn is_token(text: &[u8]) -> bool {
-    !text.is_empty()
-        && text.iter().all(|byte| byte.is_ascii_alphanumeric() || b"!#$%&'*+-.^_`|~".contains(byte))
 }
 
 pub fn has_member(headers: &HeaderMap, name: &HeaderName, word: &str) -> bool {

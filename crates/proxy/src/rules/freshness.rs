@@ -5,9 +5,9 @@ use std::time::Duration;
 use http::header::{AGE, AUTHORIZATION, DATE, EXPIRES, LAST_MODIFIED, PRAGMA, SET_COOKIE};
 use http::{HeaderMap, HeaderName, StatusCode};
 use larkspur_gate::validators::Trust;
+use larkspur_policy::{Directives, HeaderLine};
 use serde::{Deserialize, Serialize};
 
-use super::directives::Directives;
 use super::{conditional, credentials, fields};
 
 const MAX_HEURISTIC_S: u64 = 24 * 3600;
@@ -68,19 +68,19 @@ pub fn storable(
     request: &HeaderMap,
     default_ttl_s: u64,
 ) -> Option<Storable> {
-    let said = Directives::of(reply)?;
+    let said = Directives::of(|| {
+        reply.iter().map(|(name, value)| HeaderLine { name: name.as_ref(), value: value.as_bytes() })
+    })?;
     let is_understood = !said.must_understand || status.canonical_reason().is_some();
     if !is_about_the_url(status) || !is_understood || is_personal(&said, reply, request) {
         return None;
     }
-    // `s-maxage` implies `proxy-revalidate` (RFC 9111, section 5.2.2.10).
-    let allow_stale = !(said.no_cache || said.must_revalidate || said.s_maxage.is_some());
     let freshness = Freshness {
         initial_age: initial_age(reply),
         lifetime: stated_lifetime(reply, &said)
             .or_else(|| guessed_lifetime(status, reply, &said, default_ttl_s))?,
-        stale_while_revalidate: said.stale_while_revalidate.filter(|_| allow_stale).unwrap_or(0),
-        stale_if_error: said.stale_if_error.filter(|_| allow_stale).unwrap_or(0),
+        stale_while_revalidate: said.stale_window_s(false),
+        stale_if_error: said.stale_window_s(true),
     };
     let has_a_use = !freshness.is_single_use()
         || freshness.stale_window(Duration::ZERO, true).is_some()
@@ -88,12 +88,14 @@ pub fn storable(
     // Such a failure would send each of its readers to the origin alone.
     let is_useless_failure = is_failure(status) && freshness.is_single_use();
     let is_for_guests = is_for_guests(&said, reply);
-    let storable = Storable { freshness, unshared_fields: said.unshared_fields, is_for_guests };
+    let unshared_fields = said.unshared_fields.into_iter().flat_map(HeaderName::try_from).collect();
+    let storable = Storable { freshness, unshared_fields, is_for_guests };
     (has_a_use && !is_useless_failure).then_some(storable)
 }
 
 fn is_personal(said: &Directives, reply: &HeaderMap, request: &HeaderMap) -> bool {
-    let sets_cookie = reply.contains_key(SET_COOKIE) && !said.unshared_fields.contains(&SET_COOKIE);
+    let sets_cookie = reply.contains_key(SET_COOKIE)
+        && !said.unshared_fields.iter().any(|name| name.eq_ignore_ascii_case(SET_COOKIE.as_ref()));
     said.no_store
         || said.private
         || sets_cookie

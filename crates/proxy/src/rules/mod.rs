@@ -2,7 +2,6 @@
 
 pub mod conditional;
 pub mod credentials;
-mod directives;
 pub mod fields;
 pub mod freshness;
 pub mod partition;

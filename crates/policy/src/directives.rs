@@ -2,11 +2,10 @@
 //!
 //! Text that cannot be read may be a `private` gone wrong, so any of it keeps a reply from being stored.
 
-use http::header::{CACHE_CONTROL, CDN_CACHE_CONTROL};
-use http::{HeaderMap, HeaderName};
+use larkspur_shm::HeaderLine;
 use larkspur_tier::marks;
 
-use super::fields::{self, SURROGATE_CONTROL};
+use crate::syntax;
 
 const KNOWN: [&str; 12] = [
     "max-age",
@@ -28,28 +27,41 @@ const KNOWN: [&str; 12] = [
 pub struct Directives {
     pub max_age: Option<u64>,
     pub s_maxage: Option<u64>,
-    pub stale_while_revalidate: Option<u64>,
-    pub stale_if_error: Option<u64>,
+    stale_while_revalidate: Option<u64>,
+    stale_if_error: Option<u64>,
     pub public: bool,
     pub private: bool,
     pub no_store: bool,
     pub no_cache: bool,
     /// Or `proxy-revalidate`, which is the same to a shared cache.
-    pub must_revalidate: bool,
+    must_revalidate: bool,
     pub must_understand: bool,
     /// Headers that only the first reader may get, from `private="…"` or `no-cache="…"`.
-    pub unshared_fields: Vec<HeaderName>,
+    pub unshared_fields: Vec<Vec<u8>>,
 }
 
 impl Directives {
     /// `None` if any of the three headers is malformed, or contradicts itself.
-    pub fn of(reply: &HeaderMap) -> Option<Self> {
-        let general = Self::parse(fields::list(reply, &CACHE_CONTROL))?;
-        let surrogate = Self::parse(fields::list(reply, &SURROGATE_CONTROL).filter_map(addressed_to_us))?;
-        let cdn = Self::parse(fields::list(reply, &CDN_CACHE_CONTROL))?;
+    pub fn of<'a, Lines: Iterator<Item = HeaderLine<'a>>>(reply: impl Fn() -> Lines) -> Option<Self> {
+        let list = |name: &'static str| {
+            let lines = reply().filter(move |line| line.name.eq_ignore_ascii_case(name.as_bytes()));
+            lines.flat_map(|line| syntax::members(line.value))
+        };
+        let general = Self::parse(list("cache-control"))?;
+        let surrogate = Self::parse(list("surrogate-control").filter_map(addressed_to_us))?;
+        let cdn = Self::parse(list("cdn-cache-control"))?;
         let mut said = cdn.over(surrogate.over(general));
-        said.no_store |= fields::has_mark(reply, marks::forbids_storing);
+        said.no_store |= reply().any(|line| marks::forbids_storing(line.name, line.value));
         Some(said)
+    }
+
+    /// Its `stale-if-error`, or else its `stale-while-revalidate`. Zero if another directive forbids stale copies.
+    pub fn stale_window_s(&self, on_error: bool) -> u64 {
+        // `s-maxage` implies `proxy-revalidate` (RFC 9111, section 5.2.2.10).
+        let is_allowed = !(self.no_cache || self.must_revalidate || self.s_maxage.is_some());
+        if on_error { self.stale_if_error } else { self.stale_while_revalidate }
+            .filter(|_| is_allowed)
+            .unwrap_or(0)
     }
 
     /// A header that states a lifetime replaces the one below it, and any other only adds to it. `private`
@@ -88,9 +100,9 @@ impl Directives {
                 // Some origins send these bare. With no time they allow nothing.
                 (b"stale-while-revalidate" | b"stale-if-error", None) => {}
                 (b"private" | b"no-cache", Some([b'"', names @ .., b'"'])) => {
-                    fields::members(names).next()?;
-                    for name in fields::members(names) {
-                        found.unshared_fields.push(HeaderName::from_bytes(name).ok()?);
+                    syntax::members(names).next()?;
+                    for name in syntax::members(names) {
+                        found.unshared_fields.push(syntax::is_token(name).then(|| name.into())?);
                     }
                 }
                 (b"public", None) => found.public = true,
@@ -111,7 +123,7 @@ impl Directives {
 fn split(member: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
     let mut halves = member.splitn(2, |&byte| byte == b'=');
     let (name, value) = (halves.next()?, halves.next());
-    (fields::is_token(name) && value.is_none_or(|value| fields::is_token(value) || is_quoted(value)))
+    (syntax::is_token(name) && value.is_none_or(|value| syntax::is_token(value) || is_quoted(value)))
         .then_some((name, value))
 }
 
@@ -129,7 +141,7 @@ fn is_quoted(value: &[u8]) -> bool {
 /// `None` if the time is malformed, or differs from an earlier one.
 fn set_time(time: &mut Option<u64>, value: &[u8]) -> Option<()> {
     // `Surrogate-Control` may add a time for stale use after a plus, which the edge does not take up.
-    let mut parts = fields::unquote(value).splitn(2, |&byte| byte == b'+').map(fields::number);
+    let mut parts = syntax::unquote(value).splitn(2, |&byte| byte == b'+').map(syntax::number);
     let seconds = parts.next()??;
     (parts.next() != Some(None) && *time.get_or_insert(seconds) == seconds).then_some(())
 }
@@ -147,7 +159,7 @@ fn resembles_directive(name: &[u8]) -> bool {
 fn addressed_to_us(member: &[u8]) -> Option<&[u8]> {
     let Some(semicolon) = member.iter().rposition(|&byte| byte == b';') else { return Some(member) };
     let (directive, target) = (member[..semicolon].trim_ascii(), member[semicolon + 1..].trim_ascii());
-    if split(directive).is_none() || !fields::is_token(target) || resembles_directive(target) {
+    if split(directive).is_none() || !syntax::is_token(target) || resembles_directive(target) {
         return Some(member);
     }
     target.eq_ignore_ascii_case(b"larkspur").then_some(directive)

@@ -1,0 +1,166 @@
+"""What every cache does for a publisher that has chosen an old page over an error, and what its receipts say."""
+
+import contextlib
+import json
+import threading
+import time
+import unittest
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import ClassVar
+
+from rig import PAGES, SMALL_WORLD, Cluster, Page, Reply, eventually, port_of, send
+
+ON_ERROR = "max-age=3600, stale-if-error=3600"
+# Every read of a test comes within the first. The second is waited out.
+LONG_S, SHORT_S = 3600, 12
+
+
+class Choice(unittest.TestCase):
+    cache: ClassVar[str | None]
+    world = SMALL_WORLD
+    cluster: ClassVar[Cluster]
+    unused: ClassVar[Iterator[str]]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        if cls is Choice:
+            raise unittest.SkipTest("it names no cache")
+        stack = cls.enterClassContext(contextlib.ExitStack())
+        cls.cluster = Cluster(stack, cls.cache or "mixed", cls.world)
+        edges = (edge for edge in cls.cluster.edges if edge.get("cache") == cls.cache)
+        cls.cluster.edge = next(edge for edge in edges if edge["city"] not in SMALL_WORLD)
+        cls.unused = iter(cls.cluster.tokens)
+
+    def setUp(self) -> None:
+        self.publisher = next(self.unused)
+        self.host, self.path = f"{self.publisher}.example", f"/{self.id()}"
+
+    def choose(self, seconds: int, *more: str) -> None:
+        self.cluster.publisher("set", self.publisher, "--serve-stale-s", str(seconds), *more)
+
+    def get(self, suffix: str = "") -> Reply:
+        return send(port_of(self.cluster.edge), "GET", self.path + suffix, {"Host": self.host})
+
+    def warm(self, cache_control: str, suffix: str = "") -> Page:
+        """Returns the page at its next version."""
+        page = PAGES[self.path + suffix] = Page(headers={"Cache-Control": cache_control})
+        eventually("it is a hit", lambda: self.get(suffix).is_hit)
+        page.version += 1
+        return page
+
+    def begin(self, seconds: int) -> None:
+        """A higher setting needs the edge's next lease."""
+        self.choose(seconds)
+
+        def is_in_force() -> bool:
+            probe = f"/probe/{time.monotonic_ns()}"
+            self.warm(ON_ERROR, probe).status = 500
+            self.purge(True, probe)
+            return self.get(probe).status == 200
+
+        eventually("the setting is in force", is_in_force)
+
+    def ask_intake(self, path: str, request: object = None) -> dict[str, object]:
+        headers = {"Authorization": f"Bearer {self.cluster.tokens[self.publisher]}"}
+        method, body = ("POST", json.dumps(request)) if request else ("GET", None)
+        return dict(
+            json.loads(send(self.cluster.intake_port, method, f"/v1/purges{path}", headers, body).body)
+        )
+
+    def purge(self, soft: bool, suffix: str = "") -> str:
+        purge = self.ask_intake("", {"urls": [self.host + self.path + suffix], "soft": soft})["id"]
+        eventually("the edge has it, or no lease", lambda: not self.get(suffix).is_hit)
+        return str(purge)
+
+    def assert_stale(self, detail: str, reply: Reply) -> None:
+        self.assertEqual((reply.status, reply.body), (200, b"1"), reply.cache_status)
+        self.assertIn(f"detail={detail}", reply.cache_status)
+
+    def assert_stale_until_done(self, purge: str, detail: str) -> None:
+        self.assert_stale(detail, self.get())
+        eventually("it is done", lambda: self.get() and self.ask_intake(f"/{purge}")["done"])
+        self.assertGreaterEqual(self.get().status, 500)
+
+    def cut_off(self) -> None:
+        self.cluster.fault("partition", 35)
+        self.addCleanup(self.warm, ON_ERROR, "/healed")
+
+    def test_by_default_nothing_is_served_stale_and_turning_it_on_brings_no_copy_back(self) -> None:
+        self.warm(f"{ON_ERROR}, stale-while-revalidate=3600").status = 500
+        self.assertTrue(self.ask_intake(f"/{self.purge(soft=True)}?wait=applied")["done"])
+        self.assertGreaterEqual(self.get().status, 500)
+        self.begin(LONG_S)
+        self.assertGreaterEqual(self.get().status, 500)
+
+    def test_a_soft_purged_copy_is_served_while_one_fetch_replaces_it(self) -> None:
+        self.begin(LONG_S)
+        page = self.warm("max-age=3600, stale-while-revalidate=3600")
+        page.hold = threading.Event()
+        page.requests.clear()
+        self.purge(soft=True)
+        eventually("the origin is asked", lambda: page.requests)
+        for _ in range(3):
+            self.assert_stale("soft-purged-stale-while-revalidate", self.get())
+        page.hold.set()
+        eventually("the new page is served", lambda: self.get().body == b"2")
+        self.assertEqual(len(page.requests), 1)
+
+    def test_a_soft_purged_copy_stands_in_for_errors_if_the_page_allows_until_a_hard_purge(self) -> None:
+        self.begin(LONG_S)
+        for number, strict in enumerate(["max-age=3600", f"{ON_ERROR}, must-revalidate"]):
+            self.warm(strict, f"/{number}").status = 500
+            self.purge(True, f"/{number}")
+            self.assertGreaterEqual(self.get(f"/{number}").status, 500)
+        self.warm(ON_ERROR, "/well")
+        self.purge(True, "/well")
+        self.assertEqual(self.get("/well").body, b"2")
+
+        page = self.warm(ON_ERROR)
+        page.status = 500
+        receipt = self.ask_intake(f"/{self.purge(soft=True)}?wait=connected")
+        self.assertEqual((receipt["connected"], receipt["done"]), (True, False))
+        for page.status in 500, 503, 429:
+            with ThreadPoolExecutor(4) as pool:
+                for reply in pool.map(self.get, [""] * 4):
+                    self.assert_stale("soft-purged-stale-if-error", reply)
+        self.assertTrue(self.ask_intake(f"/{self.purge(soft=False)}?wait=applied")["done"])
+        self.assertGreaterEqual(self.get().status, 429)
+
+    def test_a_soft_purge_is_done_once_the_cap_has_run_out_even_if_that_is_raised(self) -> None:
+        self.begin(SHORT_S)
+        self.warm(ON_ERROR).status = 500
+        self.assert_stale_until_done(self.purge(soft=True), "soft-purged-stale-if-error")
+        self.begin(LONG_S)
+        self.assertGreaterEqual(self.get().status, 500)
+
+    def test_a_silent_server_falls_back_and_is_waited_for_although_the_setting_is_lowered(self) -> None:
+        self.begin(SHORT_S)
+        self.warm("max-age=3600").status = 500
+        self.warm("max-age=3600, stale-while-revalidate=3600", "/well")
+        self.cut_off()
+        self.choose(0, "--no-wait")
+        purge = self.purge(soft=False)
+        self.assertEqual(self.get("/well").body, b"2")
+        self.assert_stale_until_done(purge, "unconfirmed-stale-if-error")
+
+    def test_the_next_owner_of_a_host_waits_for_a_silent_server_too(self) -> None:
+        self.begin(SHORT_S)
+        self.warm("max-age=3600").status = 500
+        self.cut_off()
+        self.cluster.publisher("remove", self.publisher, "--no-wait")
+        self.publisher = next(self.unused)
+        self.cluster.publisher("set", self.publisher, "--host", self.host, "--no-wait")
+        self.assert_stale_until_done(self.purge(soft=False), "unconfirmed-stale-if-error")
+
+
+class BuiltIn(Choice):
+    cache = None
+
+
+class Varnish(Choice):
+    cache = "varnish"
+
+
+class Nginx(Choice):
+    cache = "nginx"
