@@ -11,6 +11,7 @@ import liveness
 import record
 import restart_checks
 import safety
+import stale_checks
 import table_checks
 import trust_checks
 from history import Finding, History
@@ -21,7 +22,7 @@ SAFETY: dict[str, list[Check]] = {
     "": [*safety.CHECKS],
     "dialects": [safety.a_200_purges],
     "privacy": [safety.no_shared_page],
-    "table": [*table_checks.SAFETY],
+    "table": [*table_checks.SAFETY, *stale_checks.SAFETY],
     "upgrade": [safety.upgrade_keeps_purges],
     "kept": [restart_checks.copies_kept],
     "history_after_wipe": [restart_checks.history_lists_all],

@@ -21,6 +21,7 @@ from host_load import HostLoad
 from origin import Origin
 from privacy import Privacy
 from record import Phase, Recorder, Run
+from stale_load import StaleLoad
 from table_load import TABLE_SIZE, TableLoad
 from workload import BULK, Workload
 
@@ -85,7 +86,7 @@ async def start_topics(topics: list[str], workload: Workload, table: TableLoad) 
     if "privacy" in topics:
         Privacy(workload).start()
     if "table" in topics:
-        await asyncio.gather(table.start(), HostLoad(table).start())
+        await asyncio.gather(table.start(), HostLoad(table).start(), StaleLoad(table).start())
 
 
 async def end_phase(name: str, start: float, workload: Workload) -> bool:

@@ -18,6 +18,8 @@ class Origin:
         self.tag_headers: dict[str, dict[str, str]] = {}
         self.delay_s: dict[str, float] = {}
         self.echoes: dict[str, dict[str, str]] = {}
+        # Pages that are outside the record, and whether each fails now.
+        self.failing: dict[str, bool] = {}
         self.down = False
 
     async def listen(self, host: str, port: int) -> int:
@@ -45,7 +47,16 @@ class Origin:
                 if self.down:
                     return
                 url = headers["host"] + first_line[1]
-                writer.write(await (self.echo if url in self.echoes else self.answer)(url, headers))
+                answer = (
+                    self.echo if url in self.echoes else self.fail if url in self.failing else self.answer
+                )
+                writer.write(await answer(url, headers))
+
+    async def fail(self, url: str, _: dict[str, str]) -> bytes:
+        # A 503 would have edges take the origin for overloaded.
+        if self.failing[url]:
+            return message("HTTP/1.1 500 Internal Server Error", {"Content-Length": "0"}, b"")
+        return message("HTTP/1.1 200 OK", {"Cache-Control": CACHE_CONTROL, "Content-Length": "3"}, b"old")
 
     async def echo(self, url: str, request: dict[str, str]) -> bytes:
         """A page made of the request's headers. It is slow, so that other readers can join the fetch."""

@@ -183,6 +183,19 @@ class Visit:
 
 
 @dataclass
+class Outage:
+    """A page of a publisher that serves stale. It was changed and purged, and its origin has failed ever since."""
+
+    publisher: str
+    soft: bool
+    cap_s: int  # The highest that the publisher had.
+    acknowledged: float = 0
+    done: float = 0  # Zero if no receipt said so.
+    # Each has its edge, its start, whether it got the old page, and its Cache-Status.
+    reads: list[tuple[str, float, bool, str]] = field(default_factory=list)
+
+
+@dataclass
 class Recall:
     """After an upgrade, the receipt of a purge that the earlier release acknowledged."""
 
@@ -265,7 +278,7 @@ class Phase:
 
 
 Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Misuse | Listing | Visit | Recall | Search
-Event = Run | Joined | Page | Change | Traffic | Fault | Status | Stall | Turn | Phase
+Event = Run | Joined | Page | Change | Traffic | Outage | Fault | Status | Stall | Turn | Phase
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 
 

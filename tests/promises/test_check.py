@@ -10,6 +10,7 @@ import check
 import liveness
 import restart_checks
 import safety
+import stale_checks
 import table_checks
 import trust_checks
 from history import History
@@ -23,6 +24,7 @@ from record import (
     Joined,
     Listing,
     Misuse,
+    Outage,
     Page,
     Phase,
     Purge,
@@ -47,6 +49,7 @@ MOVED, SEAT, HOME = "shop.example/hat", "tickets.example/seat", "new.example/hom
 # The way from a to c takes 100 ms, and 180 ms through b.
 ONE_WAY_S = {"a": {"b": 0.09, "c": 0.1}, "b": {"a": 0.09, "c": 0.09}, "c": {"a": 0.1, "b": 0.09}}
 ROWS = {"tickets": {"add": "tickets.example", "bound": "2"}, "new": {"add": "new.example"}}
+FALLBACK = "larkspur; fwd=stale; detail=unconfirmed-stale-if-error"
 DONE = {"done": True, "servers": {"pending": 0}}
 
 
@@ -68,6 +71,7 @@ class Story:
             "receipt": Receipt(1, "b", 10.5, 200, DONE),
             "phase": Phase("all", 0, 62, 1, []),
             "status": Status("near", 5, 1000, 200, 0),
+            "outage": Outage("old", False, 5, 10, 24, [("far", 21, True, FALLBACK), ("far", 26, False, "")]),
             "turn": Turn(1, False),
             "visit": Visit("private", "near", "mine", 200, ["mine"]),
             "recall": Recall(1, "b", 200, True, 0, True),
@@ -281,6 +285,10 @@ DOCTORED: list[tuple[check.Check, Story]] = [
         .with_fault("partition", 75, 110, sides=[["a"], ["b", "c"]])
         .with_fault("wipe", 76, 77, nodes=["b"]),
     ),
+    (stale_checks.stale_receipt, Story().doctor("outage", done=20.5)),
+    (stale_checks.stale_within_the_cap, Story().doctor("outage", reads=[("far", 25.1, True, FALLBACK)])),
+    (stale_checks.stale_is_marked, Story().doctor("outage", reads=[("far", 21, True, "larkspur; hit")])),
+    (stale_checks.stale_is_marked, Story().doctor("outage", reads=[("far", 21, True, "soft-purged-stale")])),
 ]
 CHECKS = [
     each

@@ -1,0 +1,24 @@
+//! Receipts of a publisher that serves stale: a search, and each rule removed in turn.
+
+use larkspur_model::graces::{Bounds, DONE_IS_TRUE, Rule};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const BOUNDS: Bounds = Bounds { changes: 2, ticks: 3, without: None };
+
+#[test]
+fn two_changes_among_three_settings() {
+    let checker = BOUNDS.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn each_rule_is_needed() {
+    use Rule::*;
+    let at_edges = [DatedByLapse, RiseAwaitsConfirmation, SkipEndsGrace, RebootEndsGrace, DatedByOriginLease];
+    for rule in at_edges.into_iter().chain([SoftWaits, FormerSettingsCount, FormerNeedsVersion]) {
+        let checker = Bounds { without: Some(rule), ..BOUNDS }.checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        println!("without {rule:?}: {:?}", checker.assert_any_discovery(DONE_IS_TRUE).into_actions());
+    }
+}
