@@ -1,6 +1,9 @@
+use std::io::Read;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flate2::bufread::MultiGzDecoder;
+use http::HeaderValue;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body as _, Incoming};
 use tokio::time::timeout;
@@ -18,12 +21,22 @@ pub struct Body {
     finished: bool,
     timeout: Duration,
     most_bytes: usize,
+    encoding: Option<HeaderValue>,
+    /// That takes work even if the body is then refused.
+    pub inflated_bytes: usize,
 }
 
 impl Body {
-    pub fn new(incoming: Incoming, timeout: Duration) -> Self {
+    pub fn new(incoming: Incoming, encoding: Option<HeaderValue>, timeout: Duration) -> Self {
         let finished = incoming.is_end_stream();
-        Self { unread: (!finished).then_some(incoming), finished, timeout, most_bytes: MAX_BODY_BYTES }
+        Self {
+            unread: (!finished).then_some(incoming),
+            finished,
+            timeout,
+            most_bytes: MAX_BODY_BYTES,
+            encoding,
+            inflated_bytes: 0,
+        }
     }
 
     /// `None` if the body does not state its length.
@@ -40,18 +53,41 @@ impl Body {
         reserve: impl Fn(usize) -> Result<T, Failure>,
     ) -> Result<(Bytes, Option<T>), Failure> {
         let declared = self.length()?;
-        let mut memory = declared.filter(|&bytes| bytes > SMALL_BYTES).map(&reserve).transpose()?;
+        let is_gzip = match self.encoding.take().map(|name| name.as_bytes().to_ascii_lowercase()).as_deref() {
+            Some(b"gzip" | b"x-gzip") => true,
+            // Some clients name their character set here.
+            None | Some(b"" | b"identity" | b"utf-8") => false,
+            Some(_) => return Err(Failure::UnknownEncoding),
+        };
+        let most = if is_gzip { Some(MAX_BODY_BYTES) } else { declared };
+        let mut memory = declared.filter(|&bytes| bytes > SMALL_BYTES).and(most).map(&reserve).transpose()?;
         let Some(incoming) = self.unread.take() else { return Ok((Bytes::new(), memory)) };
-        let make_room = |bytes| {
+        let mut make_room = |bytes| {
             if bytes > SMALL_BYTES && memory.is_none() {
                 memory = Some(reserve(MAX_BODY_BYTES)?);
             }
             Ok(())
         };
-        let gathered = timeout(self.timeout, gather(incoming, self.most_bytes, declared, make_room)).await;
-        let bytes = gathered.map_err(|_| Failure::SlowBody(self.timeout))??;
+        let gathered =
+            timeout(self.timeout, gather(incoming, self.most_bytes, declared, &mut make_room)).await;
+        let mut bytes = gathered.map_err(|_| Failure::SlowBody(self.timeout))??;
         self.finished = true;
+        if is_gzip {
+            bytes = self.inflate(&bytes)?;
+            make_room(bytes.len())?;
+        }
         Ok((bytes, memory))
+    }
+
+    fn inflate(&mut self, gzip: &[u8]) -> Result<Bytes, Failure> {
+        let mut whole = Vec::new();
+        let outcome = MultiGzDecoder::new(gzip).take(self.most_bytes as u64 + 1).read_to_end(&mut whole);
+        self.inflated_bytes = whole.len();
+        match outcome {
+            Ok(bytes) if bytes <= self.most_bytes => Ok(whole.into()),
+            Ok(_) => Err(Failure::BodyTooLarge(self.most_bytes)),
+            Err(error) => Err(Failure::BadRequest(format!("cannot read the body as gzip: {error}"))),
+        }
     }
 
     /// For an upload with limits of its own.

@@ -14,12 +14,22 @@ pub struct Caller {
     /// A sender in `purge_from` has none.
     pub token: Option<Token>,
     pub address: IpAddr,
-    /// Only an edge has seen that address, and the edge may be stolen.
-    pub is_vouched_for: bool,
+    pub authority: Authority,
     /// Tells it from other publishers that have had its ID.
     pub tenure: u64,
     /// The version and digest of the table that showed it.
     table: (u64, u64),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Authority {
+    Own,
+    /// Only an edge has seen the address, and the edge may be stolen.
+    Edge,
+    /// An intake's local token is in no table.
+    Operator {
+        is_in_table: bool,
+    },
 }
 
 impl Caller {
@@ -33,15 +43,19 @@ impl Caller {
             publisher: Arc::clone(publisher),
             token,
             address,
-            is_vouched_for: false,
+            authority: Authority::Own,
             tenure: table.tenure_began_ms(&publisher.id),
             table: (table.version(), table.digest()),
         }
     }
 
-    /// What its requests are charged to. Those on an edge's word must not use up the rate that the others need.
+    /// What its requests are charged to. No authority may use up the rate that another needs.
     pub fn account(&self) -> Cow<'_, str> {
-        if self.is_vouched_for { format!("{}\nvouched for", self.id).into() } else { self.id.as_str().into() }
+        match self.authority {
+            Authority::Own => self.id.as_str().into(),
+            Authority::Edge => format!("{}\nvouched for", self.id).into(),
+            Authority::Operator { .. } => format!("{}\noperator", self.id).into(),
+        }
     }
 
     /// What the history keeps of one of its requests.
@@ -70,11 +84,14 @@ impl Caller {
 
     /// Whether `table` would still let it in.
     pub fn keeps_its_rights(&self, table: &Publishers) -> bool {
-        let is_let_in = |now: &Publisher| match &self.token {
-            Some(token) => now.tokens.contains(token),
-            None => {
+        let is_let_in = |now: &Publisher| match (&self.token, self.authority) {
+            (Some(token), Authority::Operator { is_in_table }) => {
+                !is_in_table || table.operator(&token.hash).is_some()
+            }
+            (Some(token), _) => now.tokens.contains(token),
+            (None, _) => {
                 now.purge_from.iter().any(|network| network.contains(&self.address))
-                    && (now.purge_at_edges || !self.is_vouched_for)
+                    && (now.purge_at_edges || self.authority == Authority::Own)
             }
         };
         !self.token.as_ref().is_some_and(has_expired)

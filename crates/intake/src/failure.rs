@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
-use larkspur_protocol::Refusal;
+use larkspur_protocol::{MAX_REQUEST_PURGES, Refusal};
 
 use crate::meaning::{MAX_READINGS, MAX_READINGS_BYTES, Unclear};
 
@@ -38,6 +38,16 @@ pub enum Failure {
          bytes; split the request"
     )]
     TooManyReadings,
+    #[error(
+        "with again_after_s, the limit of {MAX_REQUEST_PURGES} keys counts every reading and alias; split the request"
+    )]
+    TooManyToRepeat,
+    #[error(
+        "this publisher has used its share of the room for purges that wait to be sent again; put more keys in each request"
+    )]
+    TooManyRepeats,
+    #[error("cannot read a body in that Content-Encoding; send it as it is, or in gzip")]
+    UnknownEncoding,
     #[error("this publisher is over its limit, which is now {purges_per_s} purges a second")]
     OverRate { retry_after: Duration, purges_per_s: u32 },
     #[error("this publisher has too many large requests in progress")]
@@ -91,10 +101,12 @@ impl Failure {
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
             Self::SlowBody(_) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
-            Self::BodyTooLarge(_) | Self::TooManyKeys { .. } | Self::TooManyReadings => {
-                (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
-            }
-            Self::OverRate { .. } | Self::TooManyUploads | Self::TooManyQuestions => {
+            Self::BodyTooLarge(_)
+            | Self::TooManyKeys { .. }
+            | Self::TooManyReadings
+            | Self::TooManyToRepeat => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Self::UnknownEncoding => (StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_request"),
+            Self::OverRate { .. } | Self::TooManyRepeats | Self::TooManyUploads | Self::TooManyQuestions => {
                 (StatusCode::TOO_MANY_REQUESTS, "rate_limited")
             }
             Self::Unavailable(_)

@@ -38,7 +38,9 @@ mod succession;
 mod waiters;
 
 pub use admission::{REFUSAL_PAUSE, Rates};
-pub use api::native::{Progress, Saved};
+pub use api::lines::{LineOutcome, LineResult};
+pub use api::native::{Covers, Progress, Saved};
+pub use api::request::{MAX_AGAIN_AFTER_S, MAX_REASON_BYTES};
 pub use daemon::{Daemon, Ending, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};

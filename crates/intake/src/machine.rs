@@ -43,6 +43,7 @@ type TableOutcome = oneshot::Sender<Result<u64, TableRefusal>>;
 pub enum Command {
     Submit {
         purges: Vec<Purge>,
+        again_after_s: Option<u16>,
         ticket: Ticket,
     },
     Synced {
@@ -311,12 +312,15 @@ impl Machine for IntakeMachine {
             Command::Propose { outcome, .. } if self.lacks_second_disk() => {
                 _ = outcome.send(Err(TableRefusal::Unavailable))
             }
-            Command::Submit { purges, ticket } => {
+            Command::Submit { purges, again_after_s, ticket } => {
                 self.last_ticket += 1;
                 let number = self.last_ticket;
                 self.unsettled.insert(number, ticket);
                 let (intake, mut host) = self.with_host(outbox);
-                intake.submit(now, number, &purges, &mut host);
+                match again_after_s {
+                    None => intake.submit(now, number, &purges, &mut host),
+                    Some(seconds) => intake.submit_twice(number, &purges, seconds, &mut host),
+                }
             }
             Command::Synced { discarded } => self.intake.handle_synced(now, &discarded),
             Command::DiskFull => self.intake.handle_disk_full(),

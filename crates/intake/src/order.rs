@@ -18,21 +18,29 @@ const KEYS_PER_TURN: usize = 256;
 const MAX_STEPS: usize = 8 * MAX_READINGS;
 const STEPS_PER_PURGE: usize = 4;
 
+/// All that an order says besides its keys.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Manner {
+    pub soft: bool,
+    pub again_after_s: Option<u16>,
+    pub reason: Option<String>,
+}
+
 /// An order as it is saved, and as the history keeps it.
 pub struct Purges {
     pub fingerprints: Vec<Purge>,
     pub text: KeyList,
-    pub soft: bool,
+    pub manner: Manner,
 }
 
 pub struct Order<'a> {
     readings: Vec<Reading<'a>>,
     /// How many keys the sender wrote. One of them can have several readings.
-    written: usize,
+    pub written: usize,
     text_bytes: usize,
     /// See [`meaning::readings_and_steps`].
     steps: usize,
-    soft: bool,
+    manner: Manner,
     /// It is kept until [`Self::checked`], so that the work up to it is charged for.
     refusal: Option<Failure>,
 }
@@ -62,7 +70,11 @@ pub fn refuse_tag_pattern(tag: &[u8]) -> Result<(), Failure> {
 
 impl<'a> Order<'a> {
     pub fn new(soft: bool) -> Self {
-        Self { readings: Vec::new(), written: 0, text_bytes: 0, steps: 0, soft, refusal: None }
+        Self::in_manner(Manner { soft, ..Manner::default() })
+    }
+
+    pub fn in_manner(manner: Manner) -> Self {
+        Self { readings: Vec::new(), written: 0, text_bytes: 0, steps: 0, manner, refusal: None }
     }
 
     /// Adds all that a sender may mean by these keys. It stops once there are enough to refuse the request.
@@ -120,13 +132,20 @@ impl<'a> Order<'a> {
     }
 
     /// `limit` is the API's own, on the keys as written.
-    pub fn within(mut self, limit: usize) -> Self {
-        self.refusal = self.refusal.take().or(match self.size() {
-            0 => Some(Failure::BadRequest("the request names nothing to purge".into())),
-            _ if self.written > limit => Some(Failure::TooManyKeys { limit }),
-            _ => self.is_overfull().then_some(Failure::TooManyReadings),
-        });
+    pub fn up_to(mut self, limit: usize) -> Self {
+        let too_many = (self.written > limit).then_some(Failure::TooManyKeys { limit });
+        self.refusal =
+            self.refusal.take().or(too_many).or(self.is_overfull().then_some(Failure::TooManyReadings));
         self
+    }
+
+    /// The same, with at least one key.
+    pub fn within(mut self, limit: usize) -> Self {
+        if self.size() == 0 {
+            self.refusal
+                .get_or_insert_with(|| Failure::BadRequest("the request names nothing to purge".into()));
+        }
+        self.up_to(limit)
     }
 
     pub fn checked(mut self) -> Result<Self, Failure> {
@@ -137,7 +156,8 @@ impl<'a> Order<'a> {
     pub fn cost(&self, publisher: &Publisher) -> usize {
         let on_a_host = self.readings.iter().filter(|one| !matches!(one.kind, Kind::Tag | Kind::Everything));
         let purges = self.size() + if publisher.www_alias { on_a_host.count() } else { 0 };
-        (self.steps / STEPS_PER_PURGE).max(if self.refusal.is_some() { 1 } else { purges })
+        let purges = purges * if self.manner.again_after_s.is_some() { 2 } else { 1 };
+        (self.steps / STEPS_PER_PURGE).max(if self.refusal.is_some() { 1 } else { purges.max(1) })
     }
 
     /// A pattern of hosts can make it far more than the request had.
@@ -173,7 +193,7 @@ impl<'a> Order<'a> {
                     owned = publishers.is_owner(publisher, host).then(|| host.clone());
                 }
                 if key.host().is_none() || owned.is_some() {
-                    purges.push(Purge::new(key.fingerprint(&keys), self.soft));
+                    purges.push(Purge::new(key.fingerprint(&keys), self.manner.soft));
                     key.write(&mut text);
                 }
             };
@@ -197,7 +217,12 @@ impl<'a> Order<'a> {
                 }
             }
         }
-        Ok(Purges { fingerprints: purges, text, soft: self.soft })
+        let manner = self.manner.clone();
+        if manner.again_after_s.is_some() && purges.len() > MAX_REQUEST_PURGES {
+            return Err(Failure::TooManyToRepeat);
+        }
+        let text = text.again_after(manner.again_after_s).with_reason(manner.reason.as_deref());
+        Ok(Purges { fingerprints: purges, text, manner })
     }
 }
 

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures_util::FutureExt;
 use larkspur_history::{Api, BRIEF_KEY_BYTES, Request, Understood};
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
@@ -17,7 +19,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Limits;
-use crate::admission::{Admission, Verdict};
+use crate::admission::{Admission, Lease, Verdict};
 use crate::body::Body;
 use crate::caller::{Caller, has_expired};
 use crate::desk::Desk;
@@ -28,7 +30,7 @@ use crate::history::History;
 use crate::id::IdKey;
 use crate::machine::{Command, IntakeMachine};
 use crate::metrics::Metrics;
-use crate::order::{Order, Purges};
+use crate::order::{Manner, Order, Purges};
 use crate::outcomes::Outcomes;
 use crate::publishers::{Confirmation, wait_until};
 use crate::waiters::Waiters;
@@ -42,8 +44,8 @@ const TROUBLE_REUSE: Duration = Duration::from_millis(200);
 /// A receipt under a publisher's own bound can fall back while a change to that publisher spreads.
 const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A vendor's header lists fewer of a request's keys than a native reply does.
-const HEADER_KEY_BYTES: usize = 512;
+/// A vendor's header, or a line's result, lists fewer of a request's keys than a native reply does.
+pub const FEW_KEY_BYTES: usize = 512;
 
 /// When the protocol was last asked why it is not ready, and its answer.
 type Trouble = Option<(Time, Option<&'static str>)>;
@@ -153,29 +155,63 @@ impl Service {
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<Acknowledged, Failure> {
         let mut tally = self.metrics.tally(&publisher.id);
-        // A body over the limit is refused at once, without waiting for a turn.
-        body.length()?;
-        let _place = match self.admission.screen(publisher) {
-            Ok(place) => place,
-            Err(flood) => {
-                // Unread, it would keep the window that all of an HTTP/2 connection's requests share.
-                body.skip().await;
-                return Err(flood.refuse(&self.capacity).await);
-            }
-        };
+        let _place = self.screen(publisher, body).await?;
         let (purges, verdict) = self.admit(publisher, body, translate).await?;
-        let (count, soft, admitted) = (purges.fingerprints.len(), purges.soft, self.clock.now());
-        let (request, mut purges) = (publisher.request(api, soft, purges.text), purges.fingerprints);
-        // Readings and aliases can multiply a request. A stream is applied in order, so the last ID speaks for all parts.
-        while purges.len() > MAX_REQUEST_PURGES {
-            let part = purges.split_off(MAX_REQUEST_PURGES.max(purges.len() - MAX_REQUEST_PURGES));
-            Box::pin(self.save(publisher, part, None, &verdict)).await?;
-        }
-        let (id, request) = self.save(publisher, purges, Some(request), &verdict).await?;
+        let (count, admitted) = (purges.fingerprints.len(), self.clock.now());
+        let room = self.admission.reserve_repeat(publisher, &purges)?;
+        let saved = self.commit(publisher, api, purges, room, &verdict).await?;
         tally.saved = count;
         // Slowing the reply paces a client just as well, and the purge itself is not late.
         self.hold_back(admitted, &verdict).await;
-        let key_bytes = if api == Api::Larkspur { BRIEF_KEY_BYTES } else { HEADER_KEY_BYTES };
+        Ok(saved)
+    }
+
+    pub async fn screen(&self, publisher: &Caller, body: &mut Body) -> Result<Option<Lease>, Failure> {
+        // A body over the limit is refused at once, without waiting for a turn.
+        body.length()?;
+        match self.admission.screen(publisher) {
+            Ok(place) => Ok(place),
+            Err(flood) => {
+                // Unread, it would keep the window that all of an HTTP/2 connection's requests share.
+                body.skip().await;
+                Err(flood.refuse(&self.capacity).await)
+            }
+        }
+    }
+
+    pub async fn read(&self, publisher: &Caller, body: &mut Body) -> Result<(Bytes, Option<Lease>), Failure> {
+        let read = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await;
+        read.inspect_err(|_| _ = self.charge(publisher, 0, body.inflated_bytes))
+    }
+
+    pub fn charge(&self, publisher: &Caller, purges: usize, bytes: usize) -> Result<Verdict, Failure> {
+        self.admission.charge(publisher, purges.max(bytes / BODY_BYTES_PER_PURGE))
+    }
+
+    /// `room` is for the repeat, if they are to have one.
+    pub async fn commit(
+        &self,
+        publisher: &Caller,
+        api: Api,
+        Purges { fingerprints: mut purges, text, manner }: Purges,
+        room: Option<Lease>,
+        verdict: &Verdict,
+    ) -> Result<Acknowledged, Failure> {
+        let Manner { soft, again_after_s, .. } = manner;
+        let request = publisher.request(api, soft, text);
+        if let Some(seconds) = again_after_s {
+            tokio::spawn(sleep(Duration::from_secs(seconds.into())).map(|()| drop(room)));
+        }
+        // Readings and aliases can multiply a request. A stream is applied in order, so the last ID speaks for all parts.
+        while purges.len() > MAX_REQUEST_PURGES {
+            let part = purges.split_off(MAX_REQUEST_PURGES.max(purges.len() - MAX_REQUEST_PURGES));
+            Box::pin(self.save(publisher, part, None, None, verdict)).await?;
+        }
+        let (id, request) = match purges.is_empty() {
+            true => (PurgeId::default(), Some(request)),
+            false => self.save(publisher, purges, again_after_s, Some(request), verdict).await?,
+        };
+        let key_bytes = if api == Api::Larkspur { BRIEF_KEY_BYTES } else { FEW_KEY_BYTES };
         let understood = request.expect("it comes back").keys.understood(soft, key_bytes);
         let text = self.ids.issue(self.history.recorder.network(), &publisher.id, id);
         Ok(Acknowledged { id, text, understood })
@@ -185,6 +221,7 @@ impl Service {
         &self,
         publisher: &Caller,
         purges: Vec<Purge>,
+        again_after_s: Option<u16>,
         request: Option<Request>,
         verdict: &Verdict,
     ) -> Result<(PurgeId, Option<Request>), Failure> {
@@ -198,7 +235,9 @@ impl Service {
         }
         let (count, began) = (purges.len(), self.clock.now());
         let (ticket, settled) = self.outcomes.ticket(request);
-        self.protocol.try_send(Command::Submit { purges, ticket }).map_err(|_| Refusal::Overloaded)?;
+        self.protocol
+            .try_send(Command::Submit { purges, again_after_s, ticket })
+            .map_err(|_| Refusal::Overloaded)?;
         if let Some(_pass) = pass {
             // The lap runs behind the purge, and ends before it can have been saved.
             self.protocol.call(|_, _| ()).await;
@@ -215,11 +254,10 @@ impl Service {
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<(Purges, Verdict), Failure> {
-        let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
+        let (bytes, _memory) = self.read(publisher, body).await?;
         let order = translate(&bytes);
         let (cost, text) = order.as_ref().map_or((1, 0), |order| (order.cost(publisher), order.text_bytes()));
-        let verdict =
-            self.admission.charge(publisher, cost.max(bytes.len().max(text) / BODY_BYTES_PER_PURGE))?;
+        let verdict = self.charge(publisher, cost, bytes.len().max(text))?;
         let keys = self.fingerprinter.publisher(&publisher.id);
         let (order, table) = (order?.checked()?, self.publishers.current());
         Ok((order.purges(publisher, &table, keys).await?, verdict))
@@ -287,7 +325,7 @@ impl Service {
         self.protocol.call(move |machine, now| machine.receipt(now, &publisher, id)).await
     }
 
-    async fn hold_back(&self, admitted: Time, verdict: &Verdict) {
+    pub async fn hold_back(&self, admitted: Time, verdict: &Verdict) {
         if !verdict.delay.is_zero() {
             self.metrics.requests_slowed.inc();
             self.shutdown.run_until_cancelled(sleep(admitted + verdict.delay - self.clock.now())).await;

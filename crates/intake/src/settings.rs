@@ -81,6 +81,8 @@ pub struct Limits {
     pub connections: usize,
     /// For all large bodies in progress.
     pub body_memory_mib: usize,
+    /// For the purges taken here that wait to be sent again. Every intake keeps them too.
+    pub repeat_memory_mib: usize,
     /// For a request's head, and again for its body.
     pub read_timeout_s: u32,
 }
@@ -125,6 +127,7 @@ impl Default for Limits {
             longest_delay_ms: 1_000,
             connections: 32_768,
             body_memory_mib: 256,
+            repeat_memory_mib: 64,
             read_timeout_s: 20,
         }
     }
@@ -166,6 +169,7 @@ impl RoleSettings for Settings {
             ("limits.longest_delay_ms", limits.longest_delay_ms as usize, 0, 60_000),
             ("limits.connections", limits.connections, 8, 1 << 20),
             ("limits.body_memory_mib", limits.body_memory_mib, 8, 1 << 20),
+            ("limits.repeat_memory_mib", limits.repeat_memory_mib, 1, 1 << 20),
             ("limits.read_timeout_s", limits.read_timeout_s as usize, 1, 600),
         ] {
             ensure!((least..=most).contains(&value), "`{name}` must be from {least} to {most}, not {value}");

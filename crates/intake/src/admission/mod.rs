@@ -19,11 +19,14 @@ use self::turnstile::Turnstile;
 use crate::Limits;
 use crate::caller::Caller;
 use crate::failure::Failure;
+use crate::order::Purges;
 
 /// A client that retries the moment it is refused would otherwise spin, on our processor.
 pub const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
 /// For a publisher with so many connections that even the short pause would leave it spinning.
 const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+/// What a repeat takes beside its keys.
+const REPEAT_BYTES: usize = 256;
 
 /// A share of a pool, by [`Caller::account`].
 pub type Lease = pool::Lease<String>;
@@ -70,6 +73,7 @@ pub struct Admission {
     /// Those that wait for `done`. One dead server holds them all for 9 s, so they must not crowd out the others.
     long_waits: Pool<String>,
     body_bytes: Pool<String>,
+    repeat_bytes: Pool<String>,
 }
 
 impl Admission {
@@ -83,6 +87,7 @@ impl Admission {
             parked: Pool::new(limits.connections / 4),
             long_waits: Pool::new(limits.connections / 2),
             body_bytes: Pool::new(limits.body_memory_mib << 20),
+            repeat_bytes: Pool::new(limits.repeat_memory_mib << 20),
         }
     }
 
@@ -113,6 +118,14 @@ impl Admission {
 
     pub fn reserve_body(&self, publisher: &Caller, bytes: usize) -> Result<Lease, Failure> {
         self.body_bytes.lease(publisher.account().into(), bytes).ok_or(Failure::TooManyUploads)
+    }
+
+    /// For what every intake keeps of these purges until they have been sent again, if they are to be.
+    pub fn reserve_repeat(&self, publisher: &Caller, purges: &Purges) -> Result<Option<Lease>, Failure> {
+        let bytes = REPEAT_BYTES + size_of_val(&purges.fingerprints[..]);
+        let lease =
+            |_| self.repeat_bytes.lease(publisher.account().into(), bytes).ok_or(Failure::TooManyRepeats);
+        purges.manner.again_after_s.map(lease).transpose()
     }
 
     pub fn fair_share_per_s(&self) -> u32 {

@@ -20,7 +20,9 @@ pub fn parse_object<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Failure
     }
     serde_json::from_slice(body).map_err(|error| {
         let cause: String = error.to_string().chars().take(MAX_MESSAGE_CHARS).collect();
-        Failure::BadRequest(format!("cannot read the JSON body: {cause}"))
+        let is_lines = cause.starts_with("trailing characters") && error.line() > 1;
+        let advice = if is_lines { "; purges in JSON Lines go to /v1/purges/lines" } else { "" };
+        Failure::BadRequest(format!("cannot read the JSON body: {cause}{advice}"))
     })
 }
 

@@ -7,11 +7,13 @@ mod fastly;
 mod fastly_lookups;
 mod headers;
 mod json;
+pub mod lines;
 pub mod native;
 mod operators;
 mod plain;
 mod questions;
 mod readiness;
+pub mod request;
 mod selection;
 
 use http::header::{ALLOW, RETRY_AFTER, WWW_AUTHENTICATE};

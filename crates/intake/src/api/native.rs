@@ -6,18 +6,20 @@ use std::time::Duration;
 use futures_util::future::join;
 use http::{Method, StatusCode};
 use larkspur_history::{Api, Understood};
-use larkspur_protocol::{MAX_REQUEST_PURGES, Receipt, Refusal};
+use larkspur_protocol::{Receipt, Refusal};
+use larkspur_publishers::{OperatorRole, TokenHash};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::common::{BEARER_HEADER, Reply, bearer_token, json_reply, require_method, split_once};
-use super::json::{List, Text, parse_object};
-use super::{headers, questions};
+use super::common::{
+    BEARER_HEADER, Reply, bearer_token, json_reply, parameter, require_method, require_own_id, split_once,
+};
+use super::request::translate;
+use super::{headers, lines, questions};
 use crate::body::Body;
+use crate::caller::{Authority, Caller};
 use crate::failure::{Failure, quote};
 use crate::head::Head;
-use crate::meaning::Kind;
-use crate::order::{Order, refuse_tag_pattern};
 use crate::service::{Acknowledged, Service, Wait};
 
 /// Long enough for a cut-off server to be barred, which takes ten seconds.
@@ -25,17 +27,6 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(20);
 pub const MAX_WAIT_S: u64 = 60;
 
 const OPENAPI: &str = include_str!("../../openapi.json");
-
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
-struct Request<'a> {
-    urls: List<Text<'a>>,
-    tags: List<Text<'a>>,
-    prefixes: List<Text<'a>>,
-    hosts: List<Text<'a>>,
-    all: Option<bool>,
-    soft: Option<bool>,
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
@@ -48,6 +39,9 @@ pub struct Saved {
 pub struct Progress {
     pub id: String,
     pub done: bool,
+    /// Only for a purge with a repeat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub covers: Option<Covers>,
     pub connected: bool,
     pub servers: Servers,
     pub lagging: Vec<String>,
@@ -55,6 +49,13 @@ pub struct Progress {
     pub understood: Option<Understood>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Covers {
+    First,
+    Both,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +74,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         Box::pin(questions::list(service, head, query)).await
     } else if path == b"/v1/purges" {
         require_method(head, "POST")?;
-        let publisher = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
+        let publisher = caller(service, head, query, OperatorRole::Manager)?;
         let wait = parse_wait(query)?;
         headers::refuse_selectors(head, &[])?;
         let Acknowledged { id, text, understood } =
@@ -84,18 +85,27 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         // The purge is saved, so even with no receipt the reply must give its ID.
         Ok(progress(
             text,
+            id.has_repeat(),
             Some(understood),
             Box::pin(service.receipt(&publisher, id, wait)).await.unwrap_or_default(),
             wait,
         ))
+    } else if path == b"/v1/purges/lines" {
+        require_method(head, "POST")?;
+        let publisher = caller(service, head, query, OperatorRole::Manager)?;
+        if parse_wait(query)?.is_some() {
+            return Err(Failure::BadRequest("lines take no wait; ask for each ID's receipt".into()));
+        }
+        headers::refuse_selectors(head, &[])?;
+        Box::pin(lines::answer(service, &publisher, body)).await
     } else if let Some(text) = path.strip_prefix(b"/v1/purges/") {
         require_method(head, "GET")?;
-        let publisher = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
+        let publisher = caller(service, head, query, OperatorRole::ReadOnly)?;
         let (text, wait) = (String::from_utf8_lossy(text), parse_wait(query)?);
         let id = Box::pin(service.look_up(&publisher, &text)).await?;
         let both = join(service.understood(&publisher, id), service.receipt(&publisher, id, wait));
         let (understood, receipt) = Box::pin(both).await;
-        Ok(progress(text.into(), understood?, receipt.ok_or(Refusal::Overloaded)?, wait))
+        Ok(progress(text.into(), id.has_repeat(), understood?, receipt.ok_or(Refusal::Overloaded)?, wait))
     } else if path == b"/v1/explain" {
         require_method(head, "GET")?;
         Box::pin(questions::explain(service, head, query)).await
@@ -111,16 +121,25 @@ pub fn word(failure: &Failure) -> serde_json::Value {
     json!({"error": failure.to_string(), "code": failure.code()})
 }
 
-fn translate(body: &[u8]) -> Result<Order<'_>, Failure> {
-    let request: Request = parse_object(body)?;
-    request.tags.0.iter().try_for_each(|tag| refuse_tag_pattern(tag.0.as_bytes()))?;
-    Ok(Order::new(request.soft == Some(true))
-        .with(Kind::Url, request.urls.0)
-        .with(Kind::Tag, request.tags.0)
-        .with(Kind::Prefix, request.prefixes.0)
-        .with(Kind::Host, request.hosts.0)
-        .with_everything(request.all == Some(true))
-        .within(MAX_REQUEST_PURGES))
+/// An operator names the publisher that it acts for.
+fn caller(service: &Service, head: &Head, query: &[u8], least: OperatorRole) -> Result<Caller, Failure> {
+    let (token, named) = (bearer_token(head), parameter(query, "publisher"));
+    match service.authenticate(head, token, BEARER_HEADER) {
+        Ok(own) => {
+            return named.map_or(Ok(()), |named| require_own_id(&own, "publisher", &named)).map(|()| own);
+        }
+        Err(Failure::WrongToken) => {}
+        Err(failure) => return Err(failure),
+    }
+    let (hash, table) = (TokenHash::of(token.unwrap_or_default()), service.publishers()?);
+    let operator = service.operator(head, &hash, least)?.ok_or(Failure::WrongToken)?;
+    let named = named.ok_or_else(|| Failure::BadRequest("an operator's token needs ?publisher=ID".into()))?;
+    let publisher = table
+        .by_id(&String::from_utf8_lossy(&named))
+        .ok_or(Failure::NotFound("there is no such publisher"))?;
+    let mut caller = Caller::new(&table, publisher, Some(operator.token), head.peer);
+    caller.authority = Authority::Operator { is_in_table: table.operator(&hash).is_some() };
+    Ok(caller)
 }
 
 /// A misspelt parameter is refused: ignoring it would pass off a saved purge as an applied one.
@@ -131,9 +150,10 @@ fn parse_wait(query: &[u8]) -> Result<Option<Wait>, Failure> {
         match (name, value, str::from_utf8(value).ok().and_then(|value| value.parse().ok())) {
             (b"wait", b"applied" | b"connected", _) => for_all = for_all.max(Some(value == b"applied")),
             (b"timeout_s", _, Some(seconds @ 0..=MAX_WAIT_S)) => timeout = Some(Duration::from_secs(seconds)),
+            (b"publisher", ..) => {}
             _ => {
                 return Err(Failure::BadRequest(format!(
-                    "cannot use the parameter {}; there are wait=applied, wait=connected, and timeout_s from 0 to {MAX_WAIT_S}",
+                    "cannot use the parameter {}; there are publisher, wait=applied, wait=connected, and timeout_s from 0 to {MAX_WAIT_S}",
                     quote(parameter)
                 )));
             }
@@ -145,9 +165,16 @@ fn parse_wait(query: &[u8]) -> Result<Option<Wait>, Failure> {
     Ok(for_all.map(|for_all| Wait { for_all, timeout: timeout.unwrap_or(DEFAULT_WAIT) }))
 }
 
-fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: Option<Wait>) -> Reply {
+fn progress(
+    id: String,
+    has_repeat: bool,
+    understood: Option<Understood>,
+    receipt: Receipt,
+    wait: Option<Wait>,
+) -> Reply {
     let gave_up = wait.is_some_and(|wait| !wait.is_met(&receipt));
-    let Receipt { done, connected, applied, barred, pending, unguarded, lagging, .. } = receipt;
+    let Receipt { done, connected, applied, barred, pending, unguarded, lagging, is_repeated } = receipt;
+    let covers = has_repeat.then_some(if is_repeated { Covers::Both } else { Covers::First });
     let servers = Servers { applied, barred, pending, unguarded: NonZeroU32::new(unguarded) };
     let message = gave_up.then(|| {
         format!(
@@ -155,5 +182,5 @@ fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: 
         )
     });
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
-    json_reply(status, &Progress { id, done, connected, servers, lagging, understood, message })
+    json_reply(status, &Progress { id, done, covers, connected, servers, lagging, understood, message })
 }

@@ -14,7 +14,7 @@ use percent_encoding::percent_decode;
 use super::common::{BEARER_HEADER, Reply, basic_token, bearer_token, split_once};
 use super::{fastly, selection};
 use crate::body::Body;
-use crate::caller::Caller;
+use crate::caller::{Authority, Caller};
 use crate::failure::{Failure, quote};
 use crate::head::Head;
 use crate::service::Service;
@@ -78,7 +78,7 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
     }
     let caller = |publisher| {
         let mut caller = Caller::new(&publishers, publisher, None, sender);
-        caller.is_vouched_for = is_vouched_for;
+        caller.authority = if is_vouched_for { Authority::Edge } else { Authority::Own };
         caller
     };
     if let Some(owner) = owner {

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use super::common::{
     BEARER_HEADER, Reply, bearer_token, json_bytes_reply, json_reply, require_own_id, to_json,
 };
+use crate::admission::Lease;
 use crate::body::SMALL_BYTES;
 use crate::caller::Caller;
 use crate::failure::Failure;
@@ -49,6 +50,14 @@ fn is_operators(service: &Service, head: &Head) -> Result<bool, Failure> {
 
 /// A large reply takes of its publisher's memory for bodies, until it has been sent.
 fn reply(service: &Service, caller: &Caller, body: &impl Serialize) -> Result<Reply, Failure> {
+    let json = to_json(body);
+    // The least share is that of the largest request.
+    let reserve = || service.admission.reserve_body(caller, json.len().min(MAX_BODY_BYTES));
+    let lease = (json.len() > SMALL_BYTES).then(reserve).transpose()?;
+    Ok(leased_reply(json, lease))
+}
+
+pub fn leased_reply(json: Vec<u8>, lease: Option<Lease>) -> Reply {
     struct Leased<L>(Box<[u8]>, L);
 
     impl<L> AsRef<[u8]> for Leased<L> {
@@ -57,11 +66,7 @@ fn reply(service: &Service, caller: &Caller, body: &impl Serialize) -> Result<Re
         }
     }
 
-    let json = to_json(body).into_boxed_slice();
-    // The least share is that of the largest request.
-    let reserve = || service.admission.reserve_body(caller, json.len().min(MAX_BODY_BYTES));
-    let lease = (json.len() > SMALL_BYTES).then(reserve).transpose()?;
-    Ok(json_bytes_reply(StatusCode::OK, Bytes::from_owner(Leased(json, lease))))
+    json_bytes_reply(StatusCode::OK, Bytes::from_owner(Leased(json.into(), lease)))
 }
 
 fn parameters<T: DeserializeOwned>(query: &[u8]) -> Result<T, Failure> {

@@ -163,6 +163,7 @@ impl History {
                 from: request.from,
                 intake: self.city(&roster, id.stream, record.spot.at_ms),
                 api: request.api,
+                reason: request.keys.reason().map(Into::into),
                 understood: request.keys.understood(request.soft, usize::MAX),
                 publisher: request.publisher,
                 matches,

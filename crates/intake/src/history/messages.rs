@@ -48,6 +48,7 @@ pub struct Entry {
     pub from: IpAddr,
     pub intake: String,
     pub api: Api,
+    pub reason: Option<String>,
     pub understood: Understood,
     /// The keys that bear on what was searched for.
     pub matches: Vec<Match>,

@@ -5,7 +5,7 @@ mod tap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::{CONNECTION, HOST};
+use http::header::{CONNECTION, CONTENT_ENCODING, HOST};
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Request, StatusCode};
@@ -80,7 +80,7 @@ fn answer(
     arrived: Time,
 ) -> impl Future<Output = Reply> {
     let timeout = if service.capacity.is_crowded() { CROWDED_TIMEOUT } else { service.limits.read_timeout() };
-    let mut body = Body::new(incoming, timeout);
+    let mut body = Body::new(incoming, head.headers.get(CONTENT_ENCODING).cloned(), timeout);
     async move {
         let mut reply = api::answer(&service, &head, &mut body).await;
         let gives_way = reply.status() == StatusCode::TOO_MANY_REQUESTS && service.capacity.is_crowded();

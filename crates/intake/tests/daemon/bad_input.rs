@@ -19,7 +19,7 @@ fn a_malformed_body_is_refused_with_its_cause() {
         (br#"{"tags": ["a", 7]}"#, "expected a string"),
         (br#"{"all": "false"}"#, "expected a boolean"),
         (b"{\"tags\": [\"\xe9\"]}", "unicode"),
-        (br#"{"urls": [], "all": false}"#, "nothing to purge"),
+        (br#"{"urls": null, "all": false}"#, "nothing to purge"),
         (deep.as_bytes(), "expected a string"),
     ];
     for (body, cause) in cases {

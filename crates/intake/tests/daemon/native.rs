@@ -1,3 +1,7 @@
+mod gzip;
+mod lines;
+mod manners;
+
 use larkspur_intake::{ARRIVAL_HEADER, Daemon};
 use larkspur_keys::{Host, Prefix};
 use larkspur_log::MemoryDisk;

@@ -75,6 +75,11 @@ fn every_reply_is_as_the_document_says() {
         check(&document, &format!("/paths/~1v1~1{path}/get"), &reply.expect(status, ""));
     }
 
+    for (publisher, status, words) in [(0, 200, "understood"), (1, 200, "forbidden"), (2, 429, "")] {
+        let reply = intake.call("POST /v1/purges/lines", &[&intake.bearer(publisher)], example.to_string());
+        check(&document, "/paths/~1v1~1purges~1lines/post", &reply.expect(status, words));
+    }
+
     let (mut statuses, whole) = (BTreeSet::new(), post(""));
     for reply in [
         saved,
@@ -86,6 +91,12 @@ fn every_reply_is_as_the_document_says() {
         intake.wire().send(&whole[..whole.len() - 1]).reply(),
         intake.purge(0, json!({"tags": tags(most_keys + 1)})),
         intake.purge(2, json!({"all": true})),
+        intake.call("POST /v1/purges", &[&intake.bearer(0), "Content-Encoding: br"], "?"),
+        intake.call(
+            "POST /v1/purges?publisher=p9",
+            &[&format!("Authorization: Bearer {}", intake.local_token().trim())],
+            "",
+        ),
         Fixture::launch(Settings::default(), 3, false).purge(0, json!({"all": true})),
     ] {
         check(&document, POST, &reply);

@@ -110,6 +110,9 @@ fn no_spelling_or_reading_leads_out_of_a_prefix() {
     {
         holder.purge(&intake, body).expect(403, "scope");
     }
+    holder
+        .call(&intake, "POST /v1/purges/lines", r#"{"urls": ["p0.example/shop"]}"#)
+        .expect(200, "forbidden");
     // Past the first MiB, a request's text is not kept.
     let mut long = vec![format!("p0.example/blog/{}", "a".repeat(1000)); 2000];
     long.push("p0.example/shop".into());
@@ -151,7 +154,8 @@ fn a_token_is_shown_only_what_it_could_purge_and_what_covers_its_pages() {
     let get = |rest: &str| holder.call(&intake, &format!("GET /v1/{rest}"), "");
     let host = intake.purge(0, json!({"hosts": ["p0.example"], "tags": ["secret"]})).id();
     let foreign = intake.purge(0, json!({"urls": ["p0.example/BLOG/a?secret=1"], "tags": ["secret"]})).id();
-    let mixed = intake.purge(0, json!({"urls": ["p0.example/secret", "p0.example/blog/a"]})).id();
+    let mixed =
+        intake.purge(0, json!({"urls": ["p0.example/secret", "p0.example/blog/a"], "reason": "secret"})).id();
     let ids = |listing: &Value| {
         Vec::from_iter(listing["purges"].as_array().unwrap().iter().map(|it| it["id"].clone()))
     };
@@ -223,4 +227,31 @@ fn the_vendors_look_ups_describe_the_token() {
         .expect(200, r#""expires_on":"2100-01-01T00:00:00Z""#);
     let holder = Holder::new(&mut intake, json!({"kinds": ["all"]}));
     assert_eq!(holder.call(&intake, "GET /tokens/self", "").json()["scopes"], json!(["purge_all"]));
+}
+
+#[test]
+fn an_operator_purges_for_any_publisher_if_its_role_allows() {
+    let intake = Fixture::start();
+    let [reader, manager] = ["read_only", "manager"].map(|role| {
+        let local = Holder(intake.local_token().trim().into());
+        let made = local.call(&intake, "POST /v1/operators", &json!({"role": role}).to_string());
+        Holder(made.json()["token"].as_str().expect(&made.text).into())
+    });
+    let body = r#"{"urls": ["p2.example/a"]}"#;
+    for path in ["purges", "purges/lines"] {
+        reader.call(&intake, &format!("POST /v1/{path}?publisher=p2"), body).expect(403, "manager");
+        Holder(intake.tokens[0].clone())
+            .call(&intake, &format!("POST /v1/{path}?publisher=p2"), body)
+            .expect(403, "p0");
+    }
+    manager.call(&intake, NATIVE, body).expect(400, "?publisher=");
+    manager.call(&intake, "POST /v1/purges?publisher=p9", body).expect(404, "no such publisher");
+    manager.call(&intake, "POST /v1/purges?publisher=p1", body).expect(403, "not one of p1's");
+    intake.assert_nothing_was_purged();
+
+    // A publisher that is over its rate cannot hold up a takedown.
+    intake.purge(2, json!({"tags": crate::fixture::tags(10_000)})).expect(200, "id");
+    let id = manager.call(&intake, "POST /v1/purges?publisher=p2", body).id();
+    assert_eq!(intake.saved().last(), hard([intake.url(2, "p2.example/a")]).last());
+    reader.call(&intake, &format!("GET /v1/purges/{id}?publisher=p2"), "").expect(200, "p2.example/a");
 }
