@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use larkspur_intake::{Progress, Saved};
+use larkspur_intake::{LineResult, Progress, Saved};
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
 use reqwest::header::RETRY_AFTER;
@@ -27,13 +27,17 @@ pub struct Sender {
     /// The first is the one that answered last.
     intakes: Vec<Url>,
     token: String,
+    /// Whom an operator purges for.
+    pub publisher: Option<String>,
     patience: Duration,
     waiting_until: Option<Instant>,
 }
 
+type Parse<T> = fn(&[u8]) -> serde_json::Result<T>;
+
 enum Attempt<T> {
     Answered(T),
-    Slower(Duration),
+    Slower(Duration, String),
     Elsewhere(anyhow::Error),
 }
 
@@ -44,11 +48,31 @@ impl Sender {
             .connect_timeout(CONNECT_TIMEOUT)
             .timeout(REPLY_TIMEOUT)
             .redirect(reqwest::redirect::Policy::none());
-        Ok(Self { client: client.build()?, intakes, token: token.into(), patience, waiting_until: None })
+        Ok(Self {
+            client: client.build()?,
+            intakes,
+            token: token.into(),
+            publisher: None,
+            patience,
+            waiting_until: None,
+        })
     }
 
     pub fn save(&mut self, body: &Value) -> Result<Saved> {
-        self.ask(|client, base| client.post(format!("{base}/v1/purges")).json(body))
+        let query = self.query()?;
+        self.ask(|client, base| client.post(format!("{base}/v1/purges?{query}")).json(body))
+    }
+
+    pub fn save_lines(&mut self, lines: &str) -> Result<Vec<LineResult>> {
+        let query = self.query()?;
+        self.ask_for(
+            |client, base| client.post(format!("{base}/v1/purges/lines?{query}")).body(lines.to_owned()),
+            |reply| serde_json::Deserializer::from_slice(reply).into_iter().collect(),
+        )
+    }
+
+    fn query(&self) -> Result<String> {
+        Ok(serde_urlencoded::to_string([("publisher", &self.publisher)])?)
     }
 
     pub fn get<T: DeserializeOwned>(&mut self, path: &str, parameters: &impl Serialize) -> Result<T> {
@@ -60,10 +84,10 @@ impl Sender {
     pub fn wait(&mut self, id: &str, until: &str) -> Result<Progress> {
         let deadline = *self.waiting_until.get_or_insert_with(|| Instant::now() + self.patience);
         loop {
-            let began = Instant::now();
+            let (began, query) = (Instant::now(), self.query()?);
             let seconds = (deadline - began).as_secs().min(WAIT_S);
             let progress: Progress = self.ask(|client, base| {
-                client.get(format!("{base}/v1/purges/{id}?wait={until}&timeout_s={seconds}"))
+                client.get(format!("{base}/v1/purges/{id}?wait={until}&timeout_s={seconds}&{query}"))
             })?;
             if progress.done || progress.connected && until == "connected" || Instant::now() >= deadline {
                 return Ok(progress);
@@ -73,17 +97,25 @@ impl Sender {
         }
     }
 
-    /// Tries every intake at least once, however short the patience.
     fn ask<T: DeserializeOwned>(&mut self, request: impl Fn(&Client, &str) -> RequestBuilder) -> Result<T> {
+        self.ask_for(request, |reply| serde_json::from_slice(reply))
+    }
+
+    /// Tries every intake at least once, however short the patience.
+    fn ask_for<T>(
+        &mut self,
+        request: impl Fn(&Client, &str) -> RequestBuilder,
+        parse: Parse<T>,
+    ) -> Result<T> {
         let deadline = Instant::now() + self.patience;
         let mut failures = Vec::new();
         loop {
             let base = self.intakes[0].as_str().trim_end_matches('/');
-            match attempt(request(&self.client, base).bearer_auth(&self.token))? {
+            match attempt(request(&self.client, base).bearer_auth(&self.token), parse)? {
                 Attempt::Answered(answer) => return Ok(answer),
-                Attempt::Slower(pause) if Instant::now() + pause <= deadline => sleep(pause),
-                Attempt::Slower(pause) => {
-                    bail!("this publisher is over its rate limit; try again in {} s", pause.as_secs())
+                Attempt::Slower(pause, _) if Instant::now() + pause <= deadline => sleep(pause),
+                Attempt::Slower(pause, cause) => {
+                    bail!("{cause}; try again in {} s", pause.as_secs())
                 }
                 Attempt::Elsewhere(error) => {
                     failures.push(format!("\n  {base}: {error}"));
@@ -102,25 +134,26 @@ impl Sender {
 }
 
 /// Fails outright only on a refusal that every intake would give.
-fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> Result<Attempt<T>> {
+fn attempt<T>(request: RequestBuilder, parse: Parse<T>) -> Result<Attempt<T>> {
     let reply = match request.send() {
         Ok(reply) => reply,
         Err(error) => return Ok(Attempt::Elsewhere(anyhow!("{}", anyhow::Error::from(error).root_cause()))),
     };
     let status = reply.status();
     if status.is_success() {
-        return Ok(reply.json().map_or_else(
-            |_| Attempt::Elsewhere(anyhow!("the reply is not an intake's")),
-            Attempt::Answered,
-        ));
+        return Ok(reply
+            .bytes()
+            .ok()
+            .and_then(|bytes| parse(&bytes).ok())
+            .map_or_else(|| Attempt::Elsewhere(anyhow!("the reply is not an intake's")), Attempt::Answered));
     }
-    if status == StatusCode::TOO_MANY_REQUESTS {
-        let seconds =
-            reply.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
-        return Ok(Attempt::Slower(Duration::from_secs(seconds.unwrap_or(1).max(1).into())));
-    }
+    let seconds = reply.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
     let body: Value = reply.json().unwrap_or_default();
     match body["error"].as_str() {
+        message if status == StatusCode::TOO_MANY_REQUESTS => Ok(Attempt::Slower(
+            Duration::from_secs(seconds.unwrap_or(1).max(1).into()),
+            message.unwrap_or("this publisher is over its rate limit").into(),
+        )),
         Some(message) if status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT => {
             bail!("{message} ({status})")
         }

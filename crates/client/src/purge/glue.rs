@@ -10,14 +10,18 @@ use super::key::{Key, Kind};
 /// the hosts of the other keys show the joint. Such a URL goes both whole and in its parts.
 ///
 /// A prefix's parts cover far more than it does: `a.example/sites/a.example/` would empty the site. So one is taken as
-/// it is among the first `typed` keys, and refused in a list.
-pub fn add_parts(keys: &mut Vec<Key>, typed: usize) -> Result<()> {
+/// it is among the first `typed` keys, and refused in a list. `hosts` has those of any earlier keys.
+pub fn add_parts(keys: &mut Vec<Key>, typed: usize, hosts: &mut HashSet<String>) -> Result<()> {
     let addresses =
         || keys.iter().enumerate().filter(|(_, key)| matches!(key.kind, Kind::Url | Kind::Prefix));
-    let hosts: HashSet<_> = addresses().map(|(_, key)| split_host(&key.text).0).collect();
+    for host in addresses().map(|(_, key)| split_host(&key.text).0) {
+        if !hosts.contains(host) {
+            hosts.insert(host.into());
+        }
+    }
     let mut parts = Vec::new();
     for (index, Key { kind, text, .. }) in addresses() {
-        let mut starts = inner_hosts(text, &hosts);
+        let mut starts = inner_hosts(text, hosts);
         ensure!(
             starts.is_empty() || index < typed || !kind.at_intake().reads_as_prefix(text.as_bytes()),
             "{text:?} may be two prefixes that have run together: put each on its own line, or if it is one, give it with --prefix"
@@ -34,7 +38,7 @@ pub fn add_parts(keys: &mut Vec<Key>, typed: usize) -> Result<()> {
 }
 
 /// Where one of `hosts` and a slash come in the path. After `=` that is a parameter's value.
-fn inner_hosts(text: &str, hosts: &HashSet<&str>) -> Vec<usize> {
+fn inner_hosts(text: &str, hosts: &HashSet<String>) -> Vec<usize> {
     let mut end = text.len() - split_host(text).1.len();
     let in_segments = text[end..].split_inclusive('/').filter_map(|segment| {
         end += segment.len();
@@ -58,7 +62,7 @@ mod tests {
 
     fn added(texts: &[&str]) -> Vec<String> {
         let mut keys: Vec<_> = texts.iter().map(|text| Key::checked(Kind::Url, text).unwrap()).collect();
-        add_parts(&mut keys, 0).unwrap();
+        add_parts(&mut keys, 0, &mut HashSet::new()).unwrap();
         keys.drain(texts.len()..).map(|key| key.text).collect()
     }
 
@@ -87,9 +91,14 @@ mod tests {
             (Kind::Url, "a.example/sites/a.example/(.+)"),
         ] {
             let mut keys = vec![Key::checked(kind, text).unwrap()];
-            add_parts(&mut keys, 1).unwrap();
+            add_parts(&mut keys, 1, &mut HashSet::new()).unwrap();
             assert_eq!(keys.len(), 1);
-            assert!(add_parts(&mut keys, 0).unwrap_err().to_string().contains("give it with --prefix"));
+            assert!(
+                add_parts(&mut keys, 0, &mut HashSet::new())
+                    .unwrap_err()
+                    .to_string()
+                    .contains("give it with --prefix")
+            );
         }
     }
 

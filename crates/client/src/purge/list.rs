@@ -1,13 +1,15 @@
-//! The keys to purge. All are checked before any is sent, since a long list takes several requests.
+//! Lists of keys. All in a file are checked before any is sent, since a long list takes several requests.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use flate2::read::MultiGzDecoder;
 use larkspur_intake::{MAX_BODY_BYTES, without_comment};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_service::files;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::key::{Key, Kind, is_skipped};
 use super::sheet;
@@ -18,26 +20,26 @@ const ESCAPES: &str =
     "inside a key, write a comma as %2C, a semicolon as %3B, a bar as %7C and a space as %20";
 
 pub fn read(path: &Path, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
-    let (name, text) = if path == "-" {
-        let text = files::read_all(std::io::stdin()).and_then(|bytes| Ok(String::from_utf8(bytes)?));
-        ("standard input".into(), text.context("cannot read standard input")?)
+    let ends_in = |path: &Path, end| path.extension().is_some_and(|found| found.eq_ignore_ascii_case(end));
+    let (text, name) = if ends_in(path, "gz") {
+        let inflate =
+            || anyhow::Ok(String::from_utf8(files::read_all(MultiGzDecoder::new(File::open(path)?))?)?);
+        (inflate().with_context(|| format!("cannot read {}", path.display()))?, path.with_extension(""))
     } else {
-        (path.display().to_string(), files::read_text(path)?)
+        (files::read_text(path)?, path.into())
     };
-    let is_sheet =
-        path.extension().is_some_and(|end| ["csv", "tsv"].iter().any(|it| end.eq_ignore_ascii_case(it)));
-    let parsed = if is_sheet { parse_sheet(&text, kind, keys) } else { parse(&text, kind, keys) };
-    parsed.with_context(|| format!("nothing was purged: in {name}"))
+    let parse = if ends_in(&name, "csv") || ends_in(&name, "tsv") { parse_sheet } else { parse };
+    parse(&text, kind, keys).with_context(|| format!("nothing was purged: in {}", path.display()))
 }
 
 fn parse(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
-    for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
-        let line = line.trim_start_matches('\u{feff}').trim();
-        if !is_skipped(line, kind) {
-            add_line(line, kind, keys).with_context(|| format!("line {number}"))?;
-        }
-    }
-    Ok(())
+    (1..)
+        .zip(lines(text))
+        .try_for_each(|(number, line)| add_line(line, kind, keys).with_context(|| format!("line {number}")))
+}
+
+pub fn lines(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().flat_map(|line| line.split('\r'))
 }
 
 fn parse_sheet(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
@@ -47,7 +49,11 @@ fn parse_sheet(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
     Ok(())
 }
 
-fn add_line(line: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+pub fn add_line(line: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+    let line = line.trim_start_matches('\u{feff}').trim();
+    if is_skipped(line, kind) {
+        return Ok(());
+    }
     let line = &line[..without_comment(line.as_bytes()).len()];
     ensure!(
         !line.contains('\t') && !line.ends_with([',', ';']) && !line.starts_with('"'),
@@ -68,27 +74,38 @@ fn add_readings(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
     Ok(())
 }
 
+/// `manner` is an object with a request's other fields.
+pub fn body(keys: &[Key], manner: &Value) -> Value {
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    keys.iter().for_each(|key| lists.entry(key.kind.field()).or_default().push(&*key.text));
+    let mut body = manner.clone();
+    lists.into_iter().for_each(|(field, list)| body[field] = list.into());
+    body
+}
+
 /// Request bodies within the intake's limits, each with its number of keys.
-pub fn batches(mut keys: &[Key], mut all: bool, soft: bool) -> impl Iterator<Item = (Value, usize)> {
+pub fn batches(mut keys: &[Key], mut all: bool, manner: &Value) -> impl Iterator<Item = (Value, usize)> {
+    // With a repeat the limit also counts each key's `www` alias.
+    let most = MAX_REQUEST_PURGES / if manner["again_after_s"].is_null() { 1 } else { 2 };
     std::iter::from_fn(move || {
-        let mut lists = BTreeMap::<_, Vec<_>>::new();
-        let (mut size, mut readings, mut bytes) = (usize::from(all), usize::from(all), 0);
+        let (mut readings, mut bytes) = (usize::from(all), 0);
         // Escaping can double a key's length, and the last key may run over.
-        while let [key, rest @ ..] = keys
-            && (size == 0 || readings + key.readings <= MAX_REQUEST_PURGES)
-            && bytes < MAX_BODY_BYTES / 4
-        {
-            lists.entry(key.kind.field()).or_default().push(&key.text);
-            (keys, size, readings, bytes) = (rest, size + 1, readings + key.readings, bytes + key.text.len());
-        }
-        let mut body = json!(lists);
-        (body["all"], body["soft"]) = (std::mem::take(&mut all).into(), soft.into());
+        let fitting = keys.iter().take_while(|key| {
+            let fits = (readings == 0 || readings + key.readings <= most) && bytes < MAX_BODY_BYTES / 4;
+            (readings, bytes) = (readings + key.readings, bytes + key.text.len());
+            fits
+        });
+        let batch = keys.split_off(..fitting.count())?;
+        let (mut body, size) = (body(batch, manner), batch.len() + usize::from(all));
+        body["all"] = std::mem::take(&mut all).into();
         (size > 0).then_some((body, size))
     })
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     fn parsed(text: &str) -> Result<Vec<Key>> {
@@ -209,14 +226,17 @@ mod tests {
     #[test]
     fn a_batch_has_room_for_every_reading() {
         let keys: Vec<_> = (0..6_000).map(|_| Key::checked(Kind::Tag, "a b").unwrap()).collect();
-        assert_eq!(batches(&keys, false, false).map(|(_, size)| size).collect::<Vec<_>>(), [5_000, 1_000]);
+        assert_eq!(
+            batches(&keys, false, &json!({})).map(|(_, size)| size).collect::<Vec<_>>(),
+            [5_000, 1_000]
+        );
     }
 
     #[test]
     fn a_key_with_more_readings_than_a_batch_goes_by_itself() {
         let many: String = (0..=MAX_REQUEST_PURGES).map(|number| format!("{number} ")).collect();
         let keys = ["a", &many, "b"].map(|text| Key::checked(Kind::Tag, text).unwrap());
-        assert_eq!(batches(&keys, false, false).map(|(_, size)| size).collect::<Vec<_>>(), [1, 1, 1]);
+        assert_eq!(batches(&keys, false, &json!({})).map(|(_, size)| size).collect::<Vec<_>>(), [1, 1, 1]);
     }
 
     #[test]
@@ -224,7 +244,7 @@ mod tests {
         for (count, length) in [(25_000, 5), (3_000, 3_000)] {
             let keys: Vec<_> =
                 (0..count).map(|_| Key::checked(Kind::Tag, &"\"a".repeat(length / 2)).unwrap()).collect();
-            let batches: Vec<_> = batches(&keys, true, false).collect();
+            let batches: Vec<_> = batches(&keys, true, &json!({})).collect();
             assert!(
                 batches
                     .iter()

@@ -3,24 +3,26 @@
 mod glue;
 mod key;
 mod list;
+mod output;
 mod sheet;
+mod stream;
 
 use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use larkspur_intake::Saved;
+use larkspur_intake::{Covers, MAX_AGAIN_AFTER_S, MAX_REASON_BYTES, Saved};
+use serde_json::json;
 
 use self::key::{Key, Kind};
+use self::output::Output;
 use crate::Connection;
-use crate::text::key_lines;
-
-const KEYS_SHOWN: usize = 20;
+use crate::sender::Sender;
 
 #[derive(clap::Args)]
 #[command(after_help = "The token comes from --token-file, or else from LARKSPUR_TOKEN.\n\
-    Exit status: 0 if saved (with --wait: applied), 1 if saved but not known to be applied in time, 2 on an error.")]
+    Exit status: 0 if saved (with --wait: applied), 1 if saved but not known to be applied in time, 2 on an error or a refused line.")]
 pub struct Args {
     /// URLs to purge, such as https://example.com/page
     #[arg(value_name = "URL")]
@@ -37,7 +39,7 @@ pub struct Args {
     /// Purge everything that the publisher has
     #[arg(long)]
     all: bool,
-    /// Read a list, one key a line, or a spreadsheet's .csv, from this file; - is standard input
+    /// Read a list, one key a line, or a spreadsheet's .csv, from this file, which may be a .gz. With -, send the lines of standard input as they come
     #[arg(long, short, value_name = "FILE")]
     file: Vec<PathBuf>,
     /// What the lines of a list are
@@ -46,6 +48,15 @@ pub struct Args {
     /// Keep the copies, so that edges can revalidate them
     #[arg(long)]
     soft: bool,
+    /// Purge again after so many seconds, for an origin whose replicas lag
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_AGAIN_AFTER_S)))]
+    again_after_s: Option<u16>,
+    /// Why, for the history
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
+    /// Whose pages they are, if the token is an operator's
+    #[arg(long, value_name = "ID")]
+    publisher: Option<String>,
     /// Return only when no server can serve an old copy, or with =connected, when those in touch have applied it
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "applied", value_parser = ["applied", "connected"])]
     wait: Option<String>,
@@ -55,6 +66,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut sender = args.connection.open()?;
+    sender.publisher = args.publisher;
+    ensure!(
+        args.reason.as_ref().is_none_or(|reason| reason.len() <= MAX_REASON_BYTES),
+        "the reason is over the limit of {MAX_REASON_BYTES} bytes"
+    );
+    let mut manner = json!({"soft": args.soft.then_some(true), "again_after_s": args.again_after_s, "reason": args.reason});
+    manner.as_object_mut().expect("it is an object").retain(|_, value| !value.is_null());
     let given = [
         (Kind::Url, args.urls),
         (Kind::Tag, args.tags),
@@ -68,19 +86,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let typed = keys.len();
-    for path in &args.file {
+    ensure!(
+        args.all || typed > 0 || !args.file.is_empty(),
+        "there is nothing to purge: give URLs, --tag, --prefix, --host, --all or a list"
+    );
+    for path in args.file.iter().filter(|path| *path != "-") {
         list::read(path, args.kind, &mut keys)?;
     }
-    glue::add_parts(&mut keys, typed)?;
-    let cause = if args.file.is_empty() {
-        "give URLs, --tag, --prefix, --host, --all or a list"
-    } else {
-        "the list is empty"
-    };
-    ensure!(args.all || !keys.is_empty(), "there is nothing to purge: {cause}");
+    glue::add_parts(&mut keys, typed, &mut Default::default())?;
 
-    let (batches, total) = (list::batches(&keys, args.all, args.soft), keys.len() + usize::from(args.all));
-    let (mut ids, mut saved) = (Vec::new(), 0);
+    let (batches, total) = (list::batches(&keys, args.all, &manner), keys.len() + usize::from(args.all));
+    let (mut output, mut saved) = (Output { ids: args.wait.as_ref().map(|_| Vec::new()) }, 0);
     for (body, size) in batches {
         let Saved { id, understood } = sender.save(&body).map_err(|error| match saved {
             0 => error,
@@ -88,21 +104,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 "only the first {saved} of {total} keys were saved; it is safe to send all again"
             )),
         })?;
-        // A closed pipe must not stop the rest of the list.
-        _ = writeln!(stdout(), "saved {id}: {size} {}", if size == 1 { "key" } else { "keys" });
-        for line in understood.iter().flat_map(|understood| key_lines(understood, KEYS_SHOWN)) {
-            _ = writeln!(stderr(), "    {line}");
-        }
+        output.saved(&id, size, understood.iter());
         saved += size;
-        ids.push(id);
     }
+    let has_stream = args.file.iter().any(|path| path == "-");
+    let refused = if has_stream { stream::send(args.kind, manner, &mut sender, &mut output)? } else { 0 };
+    let is_done = output.ids.zip(args.wait).is_none_or(|(ids, until)| wait(&mut sender, &ids, &until));
+    ensure!(refused == 0, "{refused} of the lines were not purged, and any others were");
+    Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Returns whether each came as far as was asked.
+fn wait(sender: &mut Sender, ids: &[String], until: &str) -> bool {
     let mut all_done = true;
-    for (id, until) in ids.iter().zip(args.wait.iter().cycle()) {
+    for id in ids {
         let progress = match sender.wait(id, until) {
             Ok(progress) => progress,
             Err(error) => {
                 _ = writeln!(stderr(), "{id} is saved, but no intake gave its receipt: {error:#}");
-                return Ok(ExitCode::FAILURE);
+                return false;
             }
         };
         let servers = &progress.servers;
@@ -121,8 +141,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         } else {
             "not done"
         };
-        _ = writeln!(stdout(), "{state} {id}: {counts}{lagging}");
+        let repeat =
+            if progress.covers == Some(Covers::First) { "; the second purge is still to come" } else { "" };
+        _ = writeln!(stdout(), "{state} {id}: {counts}{lagging}{repeat}");
         all_done &= progress.done || is_connected;
     }
-    Ok(if all_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    all_done
 }

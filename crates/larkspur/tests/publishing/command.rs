@@ -1,13 +1,12 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
-use crate::common::LARKSPUR;
+use crate::common::{LARKSPUR, eventually};
 use crate::site::{Site, page};
 
-/// Runs `larkspur purge`, and gives its exit status and all that it printed.
-fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32, String) {
-    let mut child = Command::new(LARKSPUR)
+fn start(intakes: &[&str], token: &str, arguments: &[&str]) -> Child {
+    Command::new(LARKSPUR)
         .arg("purge")
         .args(arguments)
         .env_clear()
@@ -16,7 +15,12 @@ fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
         .spawn()
-        .unwrap();
+        .unwrap()
+}
+
+/// Runs `larkspur purge`, and gives its exit status and all that it printed.
+fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32, String) {
+    let mut child = start(intakes, token, arguments);
     child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
     let output = child.wait_with_output().unwrap();
     (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
@@ -32,15 +36,20 @@ fn the_command_takes_arguments_and_lists_and_fails_over() {
     let site = Site::start();
     let (intakes, token) = ([0, 1, 2].map(|index| site.intake(index)), site.token());
     let list: String = (0..10_001).map(|n| format!("https://p0.example/{n}\r\n")).collect();
+    let file = site.testbed.dir().join("list").display().to_string();
     site.check(&["/0", "/10000", "/news/1"].map(page), &[page("/other")], || {
-        let arguments = ["--wait", "--prefix", "p0.example/news", "--file", "-"];
-        expect(purge(&intakes, token, &arguments, &list), 0, "2 keys\ndone ");
+        let arguments = ["--wait", "--prefix", "p0.example/news", "--file", &file];
+        std::fs::write(&file, &list).unwrap();
+        expect(purge(&intakes, token, &arguments, ""), 0, "2 keys\ndone ");
     });
 
     site.check(&[], &[page("/0")], || {
-        expect(purge(&intakes, token, &["--file", "-"], &format!("{list}/oops\n")), 2, "line 10002");
+        std::fs::write(&file, format!("{list}/oops\n")).unwrap();
+        expect(purge(&intakes, token, &["--file", &file], ""), 2, "line 10002");
         expect(purge(&intakes, token, &["p0.example/0", "p1.example/0"], ""), 2, "not one of p0's");
-        expect(purge(&intakes, token, &["--file", "-"], "\r\n"), 2, "the list is empty");
+        expect(purge(&intakes, token, &["--file", "-"], "\r\n"), 0, "");
+        expect(purge(&intakes, token, &["--file", "/dev/null"], ""), 0, "");
+        expect(purge(&intakes, token, &[], ""), 2, "nothing to purge");
         expect(purge(&intakes, token, &["--file", "/dev/zero"], ""), 2, "larger than the limit");
         expect(purge(&intakes, "wrong", &["--all"], ""), 2, "token is wrong");
         expect(purge(&intakes, "", &["--all"], ""), 2, "LARKSPUR_TOKEN");
@@ -92,4 +101,48 @@ fn a_purge_that_is_saved_but_gets_no_receipt_exits_1() {
         write!(stream.get_mut(), "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{{\"id\":\"7\"}}").unwrap();
     });
     expect(purge(&[&intake], "token", &["--all", "--wait", "--timeout", "1"], ""), 1, "7 is saved, but");
+}
+
+#[test]
+fn standard_input_is_sent_as_it_comes_and_a_bad_line_stops_no_other() {
+    let site = Site::start();
+    let mut child = start(&[site.intake(0)], site.token(), &["--wait", "--file", "-", "--reason", "a feed"]);
+    let mut input = child.stdin.take().unwrap();
+    site.check(&[page("/first")], &[page("/last")], || {
+        input.write_all(b"p0.example/first\np0.example/la").unwrap();
+        eventually("the first line has taken effect", || site.read(&page("/first")) == [1]);
+    });
+    site.check(&["/last", "/0", "/24999"].map(page), &["/first", "/la"].map(page), || {
+        let list: String = (0..25_000).map(|n| format!("https://p0.example/{n}\r\n")).collect();
+        input
+            .write_all(
+                &[b"st\n/no-host\n\np1.example/a\np0.example/caf\xe9\n", list.trim_end().as_bytes()].concat(),
+            )
+            .unwrap();
+        drop(input);
+        let output = child.wait_with_output().unwrap();
+        let errors = String::from_utf8(output.stderr).unwrap();
+        for words in ["line 3 was not", "line 5 was not", "line 6 was not", "3 of the lines"] {
+            expect((output.status.code().unwrap(), errors.clone()), 2, words);
+        }
+    });
+    let (_, listing) =
+        site.send(site.client.get(format!("{}/v1/purges?url=p0.example/first", site.intake(1))));
+    assert_eq!(listing["purges"][0]["reason"], "a feed");
+}
+
+#[test]
+fn a_list_in_gzip_is_purged_now_and_again() {
+    let site = Site::start();
+    let sheet = site.testbed.dir().join("pages.csv");
+    std::fs::write(&sheet, "n,url\n1,p0.example/a\n").unwrap();
+    assert!(Command::new("gzip").arg(&sheet).status().unwrap().success());
+    let arguments = ["--wait", "--again-after-s", "600", "--file", &format!("{}.gz", sheet.display())];
+    site.check(&[page("/a")], &[page("/b")], || {
+        expect(
+            purge(&[site.intake(0)], site.token(), &arguments, ""),
+            0,
+            "the second purge is still to come",
+        );
+    });
 }

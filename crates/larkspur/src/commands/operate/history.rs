@@ -82,6 +82,8 @@ pub fn lines(entry: &Entry, keys_shown: usize) -> Vec<String> {
     let head = format!("{at:.3} {id} {publisher}: {token} from {from}, by {api:?}'s API at {intake}, {done}");
     let matches =
         entry.matches.iter().map(|one| format!("{} {}: {}", one.kind, one.key, one.relation.reason()));
-    let details = matches.map(|line| printable(&line)).chain(key_lines(&entry.understood, keys_shown));
+    let reason = entry.reason.iter().map(|reason| format!("reason: {reason}"));
+    let details =
+        reason.chain(matches).map(|line| printable(&line)).chain(key_lines(&entry.understood, keys_shown));
     [printable(&head)].into_iter().chain(details.map(|line| format!("    {line}"))).collect()
 }
