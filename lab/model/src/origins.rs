@@ -4,6 +4,11 @@
 //! shows each restart that came before it.
 //! Nothing can go wrong once the edge has the change or its lease has ended, so the search stops short of both.
 
+#[path = "../../../crates/protocol/src/origins/knowledge.rs"]
+mod knowledge;
+
+use knowledge::{Knowledge, Recall};
+use larkspur_protocol::Voters;
 use stateright::{Model, Property};
 
 pub const DONE_IS_TRUE: &str = "the edge does not ask the former origin once the change is done";
@@ -31,7 +36,9 @@ pub enum Rule {
     /// And only if a majority has one that had every lease.
     MostHaveFiles,
     CopiedAfterNewVoters,
-    /// What an intake knew counts only under the very next voters.
+    /// A file that may be old stops counting when a voter leaves.
+    RemovalVoidsFiles,
+    /// A majority stands only for the voters just before.
     OnlyVotersJustBefore,
     /// The wait for unknown leases begins once a majority has the same voters.
     WaitAfterConfirmation,
@@ -81,15 +88,6 @@ pub enum Action {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Knowledge {
-    #[default]
-    Partial,
-    Stored,
-    Earlier,
-    Whole,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Stage {
     #[default]
     Unasked,
@@ -113,6 +111,8 @@ pub struct World {
     stage: Stage,
     /// The roster under which the lease is noted, and by whom.
     asked_under: usize,
+    /// Each intake's roster and knowledge in the copy of its disk that may be put back.
+    before_ask: [(usize, Knowledge); MAX_INTAKES],
     noted: [bool; MAX_INTAKES],
     has_lease: bool,
     is_confirmed: bool,
@@ -150,24 +150,38 @@ impl Bounds {
         self.are_most(roster, |index| world.intakes[index].roster >= roster)
     }
 
+    fn voters(&self, roster: usize) -> Voters {
+        Voters::new(0, roster as u64, self.rosters[roster].iter().map(|&index| index as u8))
+    }
+
+    fn knows_all(&self, intake: &Intake) -> bool {
+        intake.knowledge.is_whole(self.voters(intake.roster))
+    }
+
+    /// A rule is removed by showing the real one more than has been read.
     fn copies_suffice(&self, own: usize, intake: &Intake) -> bool {
-        let read = |index| if index == own { Some(intake.knowledge) } else { intake.passes[index] };
-        let most_have = |least| self.are_most(intake.roster, |index| read(index) >= Some(least));
-        let is_everyone = self.count(intake.roster, |index| read(index).is_none()) == 0;
-        most_have(Knowledge::Earlier)
-            || (is_everyone || !self.has(Rule::FilesOfEveryone))
-                && (most_have(Knowledge::Stored) || !self.has(Rule::MostHaveFiles))
+        let read = |index: usize| {
+            let known = if index == own { Some(intake.knowledge) } else { intake.passes[index] };
+            let mut known = known.or((!self.has(Rule::FilesOfEveryone)).then(Knowledge::default))?;
+            if !self.has(Rule::MostHaveFiles) {
+                known.recall = known.recall.max(Recall::Stored);
+            }
+            known.former *= u64::from(self.has(Rule::OnlyVotersJustBefore));
+            Some((index as u8, known))
+        };
+        Knowledge::suffices(self.voters(intake.roster), &Vec::from_iter((0..MAX_INTAKES).filter_map(read)))
     }
 
     fn restart(&self, world: &mut World, index: usize, disk: Disk) {
         let Intake { roster, knowledge, has_holder, .. } = world.intakes[index];
-        let knowledge = match knowledge {
-            _ if disk == Disk::Wiped => Knowledge::Partial,
-            Knowledge::Whole if disk == Disk::Proven || !self.has(Rule::FileMayBeOld) => Knowledge::Whole,
-            Knowledge::Earlier if disk == Disk::Proven => Knowledge::Earlier,
-            Knowledge::Whole | Knowledge::Earlier | Knowledge::Stored => Knowledge::Stored,
-            Knowledge::Partial => Knowledge::Partial,
+        let (under, knowledge) = match disk {
+            Disk::Wiped => (roster, Knowledge::default()),
+            Disk::RolledBack => world.before_ask[index],
+            Disk::Proven | Disk::Kept => (roster, knowledge),
         };
+        let is_trusted = disk == Disk::Proven || !self.has(Rule::FileMayBeOld);
+        let knowledge = if is_trusted { knowledge } else { knowledge.unproven() };
+        let knowledge = knowledge.under(index as u8, self.voters(under), self.voters(roster));
         let has_holder =
             has_holder && matches!(disk, Disk::Proven | Disk::Kept) && self.has(Rule::NotedOnDisk);
         world.noted[index] &= !self.has(Rule::RestartVoidsAnswer);
@@ -177,13 +191,15 @@ impl Bounds {
         world.rollbacks += u8::from(disk == Disk::RolledBack);
     }
 
-    fn switch(&self, intake: &mut Intake) {
-        let knowledge = match intake.knowledge {
-            Knowledge::Whole if !self.has(Rule::CopiedAfterNewVoters) => Knowledge::Whole,
-            Knowledge::Whole => Knowledge::Earlier,
-            Knowledge::Earlier if !self.has(Rule::OnlyVotersJustBefore) => Knowledge::Earlier,
-            _ => Knowledge::Partial,
-        };
+    fn switch(&self, index: usize, intake: &mut Intake) {
+        let [old, new] = [0, 1].map(|step| self.voters(intake.roster + step));
+        let mut knowledge = intake.knowledge.under(index as u8, old, new);
+        if !self.has(Rule::CopiedAfterNewVoters) && self.knows_all(intake) {
+            knowledge = knowledge.whole(new);
+        }
+        if !self.has(Rule::RemovalVoidsFiles) {
+            knowledge.recall = knowledge.recall.max(intake.knowledge.recall);
+        }
         let (is_waiting, passes) = Default::default();
         *intake = Intake { roster: intake.roster + 1, knowledge, is_waiting, passes, ..*intake };
     }
@@ -200,7 +216,8 @@ impl Model for Bounds {
 
     fn init_states(&self) -> Vec<World> {
         let mut world = World { released: vec![Default::default(); self.rosters.len()], ..World::default() };
-        self.members(0).for_each(|index| world.intakes[index].knowledge = Knowledge::Whole);
+        self.members(0)
+            .for_each(|index| world.intakes[index].knowledge = Knowledge::default().whole(self.voters(0)));
         vec![World { is_confirmed: true, ..world }]
     }
 
@@ -223,22 +240,22 @@ impl Model for Bounds {
                 allow(Action::Restart(index, Disk::Proven), true);
                 allow(Action::Restart(index, Disk::Kept), true);
                 allow(Action::Restart(index, Disk::Wiped), world.wipes < self.wipes);
-                allow(Action::Restart(index, Disk::RolledBack), world.rollbacks < self.rollbacks);
+                allow(
+                    Action::Restart(index, Disk::RolledBack),
+                    world.rollbacks < self.rollbacks && world.stage > Stage::Unasked,
+                );
             }
             for &other in self.rosters[intake.roster].iter().filter(|&&other| other != index) {
                 let has_same_voters = world.intakes[other].roster == intake.roster;
-                allow(
-                    Action::Copy(index, other),
-                    is_voter && has_same_voters && intake.knowledge != Knowledge::Whole,
-                );
+                allow(Action::Copy(index, other), is_voter && has_same_voters && !self.knows_all(intake));
             }
-            let may_wait = is_voter && intake.knowledge != Knowledge::Whole;
+            let may_wait = is_voter && !self.knows_all(intake);
             let is_confirmed =
                 self.is_in_force(world, intake.roster) || !self.has(Rule::WaitAfterConfirmation);
             allow(Action::BeginWait(index), may_wait && is_confirmed && world.stage == Stage::Unasked);
             allow(Action::EndWait(index), intake.is_waiting);
             let is_barred = world.is_table_done || !self.has(Rule::ReleasedAfterConfirmations);
-            let knows_all = intake.knowledge == Knowledge::Whole;
+            let knows_all = self.knows_all(intake);
             allow(Action::Release(index), is_voter && knows_all && is_barred && !intake.has_holder);
             let has_next = intake.roster + 1 < self.rosters.len();
             allow(Action::Switch(index), has_next && self.is_in_force(world, intake.roster));
@@ -248,7 +265,12 @@ impl Model for Bounds {
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut next = world.clone();
         match action {
-            Action::Ask(roster) => (next.stage, next.asked_under) = (Stage::Asked, roster),
+            Action::Ask(roster) => {
+                (next.stage, next.asked_under) = (Stage::Asked, roster);
+                if self.rollbacks > 0 {
+                    next.before_ask = world.intakes.map(|it| (it.roster, it.knowledge));
+                }
+            }
             Action::Note(index) => (next.noted[index], next.intakes[index].has_holder) = (true, true),
             Action::Adopt => next.has_lease = true,
             Action::Confirm => next.is_confirmed = true,
@@ -262,15 +284,19 @@ impl Model for Bounds {
                 intake.passes[other] = Some(source.knowledge);
             }
             Action::BeginWait(index) => next.intakes[index].is_waiting = true,
-            Action::EndWait(index) => next.intakes[index].knowledge = Knowledge::Whole,
+            Action::EndWait(index) => {
+                let Intake { roster, knowledge, .. } = &mut next.intakes[index];
+                *knowledge = knowledge.whole(self.voters(*roster));
+            }
             Action::Release(index) => next.released[world.intakes[index].roster][index] = true,
-            Action::Switch(index) => self.switch(&mut next.intakes[index]),
+            Action::Switch(index) => self.switch(index, &mut next.intakes[index]),
         }
         for index in self.members(0) {
             let intake = next.intakes[index];
             let has_copied = self.copies_suffice(index, &intake);
-            if has_copied || intake.knowledge == Knowledge::Whole {
-                let (knowledge, has_holder) = (Knowledge::Whole, intake.has_holder);
+            if has_copied || self.knows_all(&intake) {
+                let (knowledge, has_holder) =
+                    (intake.knowledge.whole(self.voters(intake.roster)), intake.has_holder);
                 next.intakes[index] =
                     Intake { roster: intake.roster, knowledge, has_holder, ..Intake::default() };
             }
@@ -286,8 +312,8 @@ impl Model for Bounds {
             Property::<Self>::sometimes(COPIES_END, |bounds, world| {
                 let last = bounds.rosters.len() - 1;
                 let knows_it = |&index: &usize| {
-                    let Intake { roster, knowledge, has_holder, .. } = world.intakes[index];
-                    roster == last && knowledge == Knowledge::Whole && has_holder
+                    let intake = &world.intakes[index];
+                    intake.roster == last && bounds.knows_all(intake) && intake.has_holder
                 };
                 world.has_lease
                     && world.restarts == bounds.restarts

@@ -8,6 +8,7 @@ const ONE_OLD_DISK: Bounds = Bounds { wipes: 0, rollbacks: 1, ..THREE };
 const MOST_DISKS_LOST: Bounds = Bounds { wipes: 2, ..THREE };
 const ONE_ADDED: Bounds = Bounds { rosters: &[&[0, 1], &[0, 1, 2]], restarts: 1, ..THREE };
 const ONE_REMOVED: Bounds = Bounds { rosters: &[&[0, 1, 2], &[1, 2]], ..ONE_ADDED };
+const OLD_DISK_AND_ONE_REMOVED: Bounds = Bounds { wipes: 0, rollbacks: 1, ..ONE_REMOVED };
 const LONE_INTAKE_MOVES: Bounds =
     Bounds { rosters: &[&[0], &[0, 1], &[1], &[1, 2], &[2]], restarts: 0, ..THREE };
 
@@ -29,7 +30,7 @@ fn most_disks_may_be_empty() {
 
 #[test]
 fn the_voters_change() {
-    [ONE_ADDED, ONE_REMOVED, LONE_INTAKE_MOVES].into_iter().for_each(search);
+    [ONE_ADDED, ONE_REMOVED, OLD_DISK_AND_ONE_REMOVED, LONE_INTAKE_MOVES].into_iter().for_each(search);
 }
 
 #[test]
@@ -40,6 +41,11 @@ fn all_three_intakes_restart() {
     }
 }
 
+#[test]
+fn an_old_file_still_counts_once_a_voter_has_been_added() {
+    search(Bounds { wipes: 0, rollbacks: 1, ..ONE_ADDED });
+}
+
 /// Each has the bounds of a search that passes with every rule.
 #[test]
 fn each_rule_is_needed() {
@@ -48,6 +54,7 @@ fn each_rule_is_needed() {
         (THREE, &[MajorityNotes, MajorityReleases, NotedOnDisk, ReleasedAfterConfirmations][..]),
         (THREE, &[AdoptedWhileConfirmed, RestartVoidsAnswer]),
         (ONE_OLD_DISK, &[FileMayBeOld, FilesOfEveryone]),
+        (OLD_DISK_AND_ONE_REMOVED, &[RemovalVoidsFiles]),
         (MOST_DISKS_LOST, &[MostHaveFiles]),
         (LONE_INTAKE_MOVES, &[CopiedAfterNewVoters, OnlyVotersJustBefore, WaitAfterConfirmation]),
     ];

@@ -126,8 +126,8 @@ impl Intake {
 
     /// Takes what [`IntakeHost::record_votes`] was last given for this disk, on this boot. Call it before any input.
     pub fn recall_votes(&mut self, record: VoteRecord) {
-        let writes = record.origin_writes;
-        self.origins.recall_writes(writes, self.replication.recall_votes(record));
+        self.origins.recall_writes(record.origin_writes);
+        self.replication.recall_votes(record);
     }
 
     /// Takes an operator's word that the missing intakes are off, and that changes which only they hold may be lost. This
@@ -359,11 +359,12 @@ impl Intake {
     /// Does what is due, and returns when to call again.
     pub fn poll(&mut self, now: Time, host: &mut impl IntakeHost) -> Time {
         self.replication.release_pending(now, host);
+        let is_proven = self.replication.quorum().proof().is_some();
         if let Some((epoch, recovery)) =
             self.replication.review_epoch(now, &self.node.streams, &self.node.cx, host)
         {
             self.receipts.recovered(now, epoch == 1 && self.has_fresh_keys);
-            self.origins.recover(now, self.network(), self.replication.quorum().voters(), epoch);
+            self.origins.recover(now, self.network(), self.replication.quorum().voters(), is_proven);
             self.receipts.starts_alone = epoch == 1 && self.roster().voters().count() == 1;
             if let Some(last) =
                 self.succession.take().filter(|it| it.leads_to(now, self.replication.quorum()))

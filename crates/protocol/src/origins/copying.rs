@@ -6,7 +6,8 @@ use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 
 use super::holders::Holders;
-use super::messages::{HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, Topic};
+use super::knowledge::{Knowledge, Recall};
+use super::messages::{HOLDERS_IN_A_MESSAGE, HolderId, Topic};
 use crate::roster::Voters;
 use crate::timing::ORIGIN_FETCH_RETRY;
 
@@ -40,7 +41,11 @@ pub(super) struct Copying {
 impl Copying {
     /// Begins a pass, unless there is one that is as good.
     pub fn meet(&mut self, index: u8, source: (u64, Knowledge), rng: &mut fastrand::Rng) {
-        let is_final = |pass: &Pass| pass.lanes.is_empty() && pass.source.1 >= Knowledge::Earlier;
+        let is_final = |pass: &Pass| {
+            pass.lanes.is_empty()
+                && pass.source.1.recall == Recall::Intact
+                && pass.source.1.complete_to >= source.1.complete_to
+        };
         if !self.passes.get(&index).is_some_and(|pass| pass.source == source || is_final(pass)) {
             let start = |lane: u64| ((EdgeId(lane << (u64::BITS - LANE_BITS)), 0), Time::ZERO);
             let lanes = (0..1 << LANE_BITS).map(start).collect();
@@ -75,14 +80,9 @@ impl Copying {
     }
 
     /// Whether the finished passes and this intake's `own` knowledge include every lease that a majority has noted.
-    ///
-    /// That takes a majority that has forgotten nothing. Failing that it takes every voter, since a minority of their
-    /// files may be old.
     pub fn suffices(&self, voters: Voters, own: (u8, Knowledge)) -> bool {
         let finished = self.passes.iter().filter(|(_, pass)| pass.lanes.is_empty());
         let read = Vec::from_iter(finished.map(|(&index, pass)| (index, pass.source.1)).chain([own]));
-        let with = |least| voters.among(read.iter().filter(|it| it.1 >= least).map(|it| it.0));
-        with(Knowledge::Earlier) >= voters.majority()
-            || with(Knowledge::Partial) == voters.count() && with(Knowledge::Stored) >= voters.majority()
+        Knowledge::suffices(voters, &read)
     }
 }

@@ -8,9 +8,8 @@ use larkspur_types::{Time, grace_wait};
 
 use super::copying::{self, Copying};
 use super::holders::Holders;
-use super::messages::{
-    ANY_TABLE, HolderId, Knowledge, OriginHolder, OriginMessage, StoredOriginLeases, Topic,
-};
+use super::knowledge::{Knowledge, Recall};
+use super::messages::{ANY_TABLE, HolderId, OriginHolder, OriginMessage, StoredOriginLeases, Topic};
 use super::outlook::Outlook;
 use super::own::{OriginGrant, length, overdue_after, renewal_interval};
 use super::rounds::Rounds;
@@ -62,11 +61,10 @@ pub(crate) struct OriginLeases {
     known_by: BTreeMap<u8, Time>,
     /// The intakes whose last word, under these voters, was that they have nothing more to copy.
     copied_by: BTreeSet<u8>,
-    /// Its own, or until it has recovered that of the process that wrote its file.
-    epoch: u32,
-    /// The number of the file on disk, the one that the last process's votes rested on, and the highest ever given.
+    /// Whether the file on disk has the present voters, and whether the one being written does.
+    has_stored_voters: [bool; 2],
+    /// The number of the file that it started with, and the highest ever given.
     written: u64,
-    proven_write: Option<u64>,
     last_write: u64,
     rounds: Rounds,
     /// By the sender's index and the round.
@@ -99,7 +97,7 @@ impl OriginLeases {
             voters: Voters::default(),
             is_restored: false,
             predates_leases: false,
-            knowledge: Knowledge::Partial,
+            knowledge: Knowledge::default(),
             holders: Holders::default(),
             step_began: Time::NEVER,
             restore_noticed: Time::ZERO,
@@ -107,9 +105,8 @@ impl OriginLeases {
             copying: None,
             known_by: BTreeMap::new(),
             copied_by: BTreeSet::new(),
-            epoch: 0,
+            has_stored_voters: [false; 2],
             written: 0,
-            proven_write: None,
             last_write: 0,
             rounds: Rounds::default(),
             unanswered: BTreeMap::new(),
@@ -129,19 +126,18 @@ impl OriginLeases {
 
     /// Call it before [`Self::recover`].
     pub fn recall(&mut self, stored: StoredOriginLeases) {
-        let StoredOriginLeases { network, voters, knowledge, done, epoch, writes, .. } = stored;
+        let StoredOriginLeases { network, voters, knowledge, done, writes, .. } = stored;
         (self.is_restored, self.predates_leases) = (stored.is_restored, stored.predates_leases);
         (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
-        (self.epoch, self.written, self.last_write) = (epoch, writes, self.last_write.max(writes));
+        (self.written, self.last_write) = (writes, self.last_write.max(writes));
         let least_steps = if self.predates_leases { self.full_steps() } else { 0 };
         for holder in stored.holders {
             self.holders.merge(OriginHolder { steps: holder.steps.max(least_steps), ..holder });
         }
     }
 
-    /// Takes the count from the last process's record of votes, which `is_unbroken` if the rest of the disk bears it out.
-    pub fn recall_writes(&mut self, writes: u64, is_unbroken: bool) {
-        self.proven_write = is_unbroken.then_some(writes);
+    /// Takes the count from the last process's record of votes.
+    pub fn recall_writes(&mut self, writes: u64) {
         self.last_write = self.last_write.max(writes);
     }
 
@@ -155,32 +151,37 @@ impl OriginLeases {
         steps_in(length(self.term) * 11 / 9) + 1
     }
 
-    /// Another process may have noted leases in this index until now, unless this one follows it on a proven file.
-    pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters, epoch: u32) {
+    /// Another process may have noted leases in this index until now, unless this one follows it on a proven disk and file.
+    pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters, is_proven: bool) {
         if std::mem::take(&mut self.predates_leases) {
             self.voters = voters;
             // Without a list of edges, the file named no network.
-            self.network = if self.knowledge == Knowledge::Stored { self.network } else { network };
+            let has_list = self.knowledge.recall == Recall::Stored;
+            self.network = if has_list { self.network } else { network };
+            self.knowledge.complete_to = has_list.then_some(voters.since);
         }
-        let is_current = self.proven_write.take().is_some_and(|write| write <= self.written);
-        let is_proven = is_current && self.epoch.checked_add(1) == Some(epoch);
+        if !is_proven || self.written < self.last_write {
+            // No file that is on disk or on its way there may pass for proven at the next start.
+            (self.knowledge, self.last_write) = (self.knowledge.unproven(), self.last_write + 2);
+        }
         if network != self.network {
             // Leases of the former network are unknown here. Versions keep their meaning only along one line.
             self.done = if network.line() == self.network.line() { self.done } else { 0 };
             self.graces = Graces::default();
-            (self.network, self.knowledge, self.holders) = (network, Knowledge::Partial, Holders::default());
+            (self.network, self.knowledge, self.holders) =
+                (network, Knowledge::default(), Holders::default());
         }
-        (self.step_began, self.epoch) = (now, epoch);
-        self.begin_copying(match self.knowledge {
-            Knowledge::Whole if voters == self.voters && is_proven => Knowledge::Whole,
-            Knowledge::Whole if is_proven => Knowledge::Earlier,
-            Knowledge::Earlier if voters == self.voters && is_proven => Knowledge::Earlier,
-            Knowledge::Whole | Knowledge::Earlier | Knowledge::Stored if voters == self.voters => {
-                Knowledge::Stored
-            }
-            _ => Knowledge::Partial,
-        });
-        self.voters = voters;
+        self.step_began = now;
+        self.follow_voters(voters);
+    }
+
+    fn follow_voters(&mut self, voters: Voters) {
+        let old = std::mem::replace(&mut self.voters, voters);
+        self.begin_copying(self.knowledge.under(self.index, old, voters));
+    }
+
+    fn knows_all(&self) -> bool {
+        self.knowledge.is_whole(self.voters)
     }
 
     fn begin_copying(&mut self, knowledge: Knowledge) {
@@ -190,14 +191,14 @@ impl OriginLeases {
         self.released.clear();
         self.graces_released.clear();
         self.copied_by.clear();
-        self.has_news_for_disk = true;
+        (self.has_news_for_disk, self.has_stored_voters) = (true, [false; 2]);
     }
 
     /// No intake knows the leases of the network from which the table came. That may show only after a while.
     pub fn notice_restore(&mut self, now: Time) {
         if !std::mem::replace(&mut self.is_restored, true) {
             self.restore_noticed = now;
-            self.begin_copying(Knowledge::Partial);
+            self.begin_copying(Knowledge::default());
         }
     }
 
@@ -209,8 +210,9 @@ impl OriginLeases {
     }
 
     fn know_all(&mut self) {
-        if self.knowledge != Knowledge::Whole {
-            (self.knowledge, self.copying, self.has_news_for_disk) = (Knowledge::Whole, None, true);
+        if !self.knows_all() {
+            (self.knowledge, self.copying, self.has_news_for_disk) =
+                (self.knowledge.whole(self.voters), None, true);
         }
     }
 
@@ -249,7 +251,7 @@ impl OriginLeases {
         if voters != self.voters {
             return;
         }
-        self.known_by.extend((knowledge == Knowledge::Whole).then_some((index, now)));
+        self.known_by.extend(knowledge.is_whole(voters).then_some((index, now)));
         if let Some(copying) = self.copying.as_mut().filter(|_| index != self.index) {
             copying.meet(index, (incarnation, knowledge), &mut self.rng);
         }
@@ -295,9 +297,7 @@ impl OriginLeases {
     /// Call it only while the intake is recovered.
     pub fn tick(&mut self, now: Time, outlook: &Outlook) {
         if outlook.voters != self.voters {
-            self.voters = outlook.voters;
-            let was_whole = self.knowledge == Knowledge::Whole;
-            self.begin_copying(if was_whole { Knowledge::Earlier } else { Knowledge::Partial });
+            self.follow_voters(outlook.voters);
         }
         if self.step_began < outlook.step_horizon {
             self.step_began = now;
@@ -310,7 +310,7 @@ impl OriginLeases {
         let mut topics = self.rounds.tick(now, outlook, &mut self.rng);
         self.known_by.retain(|_, heard| now - *heard < INTAKE_DOWN_AFTER);
         let may_copy = self.restore_noticed == Time::ZERO || self.restore_noticed < outlook.lease_horizon;
-        if self.knowledge != Knowledge::Whole && may_copy {
+        if !self.knows_all() && may_copy {
             let copying = self.copying.get_or_insert_default();
             topics.extend(copying.take_fetches(now));
             if copying.suffices(self.voters, (self.index, self.knowledge))
@@ -321,7 +321,8 @@ impl OriginLeases {
         }
         if self.release(outlook.table_done) || self.next_progress <= now {
             self.next_progress = now + ORIGIN_PROGRESS_INTERVAL;
-            let is_copying = self.is_copying(outlook.working.iter().copied().filter(|&it| it != self.index));
+            let is_copying = !self.has_stored_voters[0]
+                || self.is_copying(outlook.working.iter().copied().filter(|&it| it != self.index));
             let progress = Topic::Progress { released: self.own_release(), done: self.done, is_copying };
             topics.extend(outlook.processes.keys().map(|&index| (index, progress.clone())));
         }
@@ -338,7 +339,7 @@ impl OriginLeases {
         let before = self.own_release();
         let least =
             |least: u64, holder: OriginHolder| Some(least.min(holder.table)).filter(|&it| it > before);
-        let may_rise = self.knowledge == Knowledge::Whole && table_done > before;
+        let may_rise = self.knows_all() && table_done > before;
         let released = may_rise.then(|| self.holders.all().try_fold(table_done, least)).flatten();
         self.released.extend(released.map(|version| (self.index, version)));
         released.is_some()
@@ -359,8 +360,7 @@ impl OriginLeases {
         self.next_grace_report = now + ORIGIN_PROGRESS_INTERVAL;
         let release = |seconds| {
             let steps = steps_in(overdue_after(self.term) * 11 / 9 + grace_wait(seconds));
-            let knows_all = self.knowledge == Knowledge::Whole;
-            if knows_all {
+            if self.knows_all() {
                 self.holders.applied(done.clone(), steps, self.full_steps())
             } else {
                 Progress::default()
@@ -400,17 +400,17 @@ impl OriginLeases {
         self.copying.as_ref().is_some_and(|copying| others.any(|index| !copying.has_read(index)))
     }
 
-    /// Whether that intake has read all that it can. What it has not read by the next change of voters counts for nothing.
+    /// Whether that intake has read all that it can, and has these voters in its file.
     pub fn has_copied(&self, index: u8) -> bool {
         self.copied_by.contains(&index)
     }
 
     /// About how long the version can take to be done. Others that lack leases are taken to have the whole wait before them.
     pub fn longest_wait(&self, version: u64) -> Duration {
-        let unknown = match self.knowledge {
-            Knowledge::Whole if self.voters.are_most(self.known_by.keys().copied()) => 0,
-            Knowledge::Whole => self.full_steps(),
-            _ => {
+        let unknown = match self.knows_all() {
+            true if self.voters.are_most(self.known_by.keys().copied()) => 0,
+            true => self.full_steps(),
+            false => {
                 self.unknown_until.map_or(self.full_steps(), |it| it.saturating_sub(self.holders.step) as u32)
             }
         };
@@ -424,9 +424,10 @@ impl OriginLeases {
         }
         (self.has_news_for_disk, self.next_write) = (false, Time::NEVER);
         self.last_write += 1;
+        self.has_stored_voters[1] = true;
         let recent = steps_in(2 * renewal_interval(self.term)).into();
         let holders = self.holders.begin_write(recent, self.full_steps());
-        let Self { network, voters, is_restored, knowledge, done, epoch, last_write: writes, .. } = *self;
+        let Self { network, voters, is_restored, knowledge, done, last_write: writes, .. } = *self;
         Some(StoredOriginLeases {
             network,
             voters,
@@ -434,7 +435,6 @@ impl OriginLeases {
             knowledge,
             done,
             holders,
-            epoch,
             writes,
             predates_leases: false,
         })
@@ -443,6 +443,7 @@ impl OriginLeases {
     pub fn handle_written(&mut self, now: Time) {
         debug_assert_eq!(self.next_write, Time::NEVER, "no write was under way");
         self.next_write = now + ORIGIN_WRITE_SPACING * self.holders.count() as u32;
+        self.has_stored_voters[0] = self.has_stored_voters[1];
         self.holders.end_write();
         for ((from, round), holders) in std::mem::take(&mut self.unanswered) {
             self.note(now, from, round, holders);

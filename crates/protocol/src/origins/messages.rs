@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use larkspur_credentials::EdgeId;
 use serde::{Deserialize, Serialize};
 
+use super::knowledge::{Knowledge, Recall};
 use crate::lease::GraceReport;
 use crate::network_id::NetworkId;
 use crate::roster::Voters;
@@ -30,20 +31,6 @@ pub(crate) struct OriginHolder {
     pub table: u64,
     /// Its lease has run out once so many steps have ended. The first may end at any moment.
     pub steps: u32,
-}
-
-/// Which of the leases that it must wait for an intake knows of.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Knowledge {
-    /// It may lack any that is older than its process.
-    #[default]
-    Partial,
-    /// It has read a file that had them all, under these voters or those just before, but the file may be an old copy.
-    Stored,
-    /// It knew them all under the voters just before the present ones.
-    Earlier,
-    /// It knows every lease that its index has noted, and every one that earlier voters granted.
-    Whole,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,7 +69,7 @@ pub(crate) enum Topic {
     Progress {
         released: u64,
         done: u64,
-        /// Whether it has yet to read the leases of an intake that works, and needs to.
+        /// Whether it has yet to read the leases of an intake that works, or to store its voters.
         is_copying: bool,
     },
     Graces(Box<GraceReport>),
@@ -97,8 +84,7 @@ pub struct StoredOriginLeases {
     pub(super) knowledge: Knowledge,
     pub(super) done: u64,
     pub(super) holders: Vec<OriginHolder>,
-    /// The epoch of the process that wrote it, and how many writes there had been with this one.
-    pub(super) epoch: u32,
+    /// How many writes there had been with this one.
     pub(super) writes: u64,
     #[serde(skip)]
     pub(super) predates_leases: bool,
@@ -108,7 +94,8 @@ impl StoredOriginLeases {
     /// For a data folder that a release without origin leases has left. Its changes of origin were `done` up to a version.
     /// If it knew which `edges` may be running, and with which versions, each is waited for as if it had a new lease.
     pub fn of_earlier_release(network: NetworkId, done: u64, edges: Option<Vec<(EdgeId, u64)>>) -> Self {
-        let knowledge = if edges.is_some() { Knowledge::Stored } else { Knowledge::Partial };
+        let recall = if edges.is_some() { Recall::Stored } else { Recall::Partial };
+        let knowledge = Knowledge { recall, ..Knowledge::default() };
         let holder =
             |(edge, table)| OriginHolder { id: (edge, 0), address: EARLIER_RELEASE, table, steps: 0 };
         let holders = edges.into_iter().flatten().map(holder).collect();
@@ -127,6 +114,7 @@ impl OriginMessage {
     pub fn example(address: SocketAddr) -> Self {
         let holders = vec![OriginHolder { id: (EdgeId(5), 6), address, table: 21, steps: 560 }];
         let topic = Topic::Page { pass: 7, first: (EdgeId(4), 0), holders, next: Some((EdgeId(8), 9)) };
-        Self { index: 1, incarnation: 2, voters: Voters::new(3, 4, 0..3), knowledge: Knowledge::Whole, topic }
+        let voters = Voters::new(3, 4, 0..3);
+        Self { index: 1, incarnation: 2, voters, knowledge: Knowledge::default().whole(voters), topic }
     }
 }

@@ -18,6 +18,7 @@
 
 mod copying;
 mod holders;
+mod knowledge;
 mod leases;
 mod messages;
 mod outlook;

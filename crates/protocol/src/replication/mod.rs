@@ -212,10 +212,8 @@ impl Replication {
     }
 
     /// Takes the last process's record, before any input.
-    /// Returns whether the disk is unbroken.
-    pub fn recall_votes(&mut self, record: VoteRecord) -> bool {
-        let verdict = record.judge(&self.quorum, self.network, self.mileages.of(self.index));
-        match verdict {
+    pub fn recall_votes(&mut self, record: VoteRecord) {
+        match record.judge(&self.quorum, self.network, self.mileages.of(self.index)) {
             DiskVerdict::Unbroken => self.quorum.prove(record.is_verified),
             DiskVerdict::Unproven => {}
             DiskVerdict::Outdated => {
@@ -224,7 +222,6 @@ impl Replication {
             }
         }
         self.vote_record = Some(record);
-        verdict == DiskVerdict::Unbroken
     }
 
     /// Call it before anything is acknowledged or reported.

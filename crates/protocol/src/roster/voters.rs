@@ -20,6 +20,10 @@ impl Voters {
         self.indexes >> index & 1 == 1
     }
 
+    pub fn includes(self, others: Self) -> bool {
+        others.indexes & !self.indexes == 0
+    }
+
     pub fn count(self) -> usize {
         self.indexes.count_ones() as usize
     }

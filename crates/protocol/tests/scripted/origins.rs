@@ -4,7 +4,7 @@ mod graces;
 
 use std::time::Duration;
 
-use larkspur_protocol::{Credentials, EdgeId, StoredOriginLeases};
+use larkspur_protocol::{Credentials, EdgeId, RosterChange, StoredOriginLeases};
 
 use crate::network::{Disk, Net, NodeId, address, edge_keys, intake_keys, kind, ms, secs};
 use crate::rosters::{add, remove};
@@ -466,7 +466,7 @@ fn a_restart_of_all_just_after_a_change_of_voters_costs_no_wait() {
         let (mut net, _) = network(5);
         net.step = ms(1);
         net.run(secs(1));
-        let removal = larkspur_protocol::RosterChange::Remove { city: "intake-4".into() };
+        let removal = RosterChange::Remove { city: "intake-4".into() };
         net.with_intake(0, |intake, now, _| intake.change_roster(now, removal)).unwrap();
         net.run_until(secs(5), |net| net.status(0).roster.voters().count() == 4);
         net.run(ms(after_ms));
@@ -480,10 +480,9 @@ fn a_restart_of_all_just_after_a_change_of_voters_costs_no_wait() {
     assert_eq!(Vec::from_iter(cases.filter(waits)), []);
 }
 
-/// A process that dies before it writes the file leaves it unproven. With another intake down, no copy can mend that.
+/// The first process may die before it writes the file.
 #[test]
-#[should_panic(expected = "a change of origin waits")]
-fn known_issue_two_quick_crashes_and_an_addition_while_an_intake_is_down_hold_up_changes_of_origin() {
+fn two_quick_crashes_and_an_addition_while_an_intake_is_down_hold_up_no_change_of_origin() {
     let waits = |&lives_ms: &u64| {
         let (mut net, _) = network(3);
         net.step = ms(1);
@@ -500,4 +499,56 @@ fn known_issue_two_quick_crashes_and_an_addition_while_an_intake_is_down_hold_up
         net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
     };
     assert_eq!(Vec::from_iter((0..60).step_by(10).filter(waits)), [0; 0], "a change of origin waits");
+}
+
+/// An intake is added and another removed, while intakes crash, reboot and are cut off, and one gets an old disk.
+/// A change must then wait for the edge that was paused before all that, and for nothing else.
+#[test]
+fn changes_of_voters_under_faults_forget_no_lease_and_cost_no_wait() {
+    let waits = |&seed: &u64| {
+        let (mut random, intakes) = (fastrand::Rng::with_seed(seed), 3 + seed as usize % 3);
+        let (mut net, [edge, _]) = network(intakes);
+        net.checks_promises = false;
+        let mut old_disk = Some(net[1].host.disk.clone());
+        cut_off_with_a_lease_from(&mut net, edge, &[2]);
+        net.heal();
+        net[edge].is_paused = true;
+        let addition = RosterChange::Add { city: "oslo".into(), address: address(net.ids().end) };
+        net.with_intake(0, |intake, now, _| intake.change_roster(now, addition)).unwrap();
+        net.run(secs(1));
+        let (mut nodes, joins_at) = (Vec::from_iter(0..intakes), random.u8(..12));
+        for step in 0..40 {
+            nodes.extend((step == joins_at).then(|| net.add_newcomer(intakes as u8, "oslo", 2)));
+            let node = nodes[random.usize(..nodes.len())];
+            match random.u8(..12) {
+                0 => net.crash(node),
+                1..6 => net.restart_process(node),
+                6..8 => net.restart(node),
+                8 => net.isolate(&[node]),
+                9 if node == 1 && old_disk.is_some() => {
+                    net.crash(node);
+                    net[node].host.disk = old_disk.take().unwrap();
+                    net.restart(node);
+                }
+                _ => net.heal(),
+            }
+            if step > joins_at && net[2].intake().is_some() {
+                let removal = RosterChange::Remove { city: "intake-0".into() };
+                _ = net.with_intake(2, |intake, now, _| intake.change_roster(now, removal));
+            }
+            net.run(ms(random.choice([0, 30, 40, 100, 300, 1000, 3000]).unwrap()));
+        }
+        net.heal();
+        for node in nodes {
+            if net[node].intake().is_none() {
+                net.restart_process(node);
+            }
+        }
+        net.run(secs(20));
+        let version = net.acknowledged_change(2, b"b");
+        net.run_while(secs(12), |net| net.routes_done() < version);
+        net[edge].is_paused = false;
+        net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
+    };
+    assert_eq!(Vec::from_iter((0..20).filter(waits)), [0; 0]);
 }
