@@ -56,8 +56,8 @@ pub(crate) struct Proof {
     strays: BTreeMap<Tip, Time>,
     /// The starts of the last proven links, by position. In a split, later frames push those out of the history.
     recent_links: Vec<[u8; 4]>,
-    /// The last wanted position for which a chunk has brought another frame, and when.
-    contested: (Position, Time),
+    /// The last wanted position for which a chunk has brought another frame, and when the first and the last did.
+    contested: (Position, Time, Time),
     /// Those that have yet to be checked.
     junctions: Vec<Junction>,
     /// The last position that has been counted as proven without its frame.
@@ -236,9 +236,9 @@ impl Proof {
     }
 
     /// Whether a frame that it wants keeps coming only as a rival. After a fork, a log can hold the other branch's for good.
-    pub(super) fn is_contested(&self, now: Time) -> bool {
-        let (position, last) = self.contested;
-        self.wanted.contains_key(&position) && now - last < WORD_TRUSTED_FOR
+    pub(super) fn is_contested(&self) -> bool {
+        let (position, first, last) = self.contested;
+        self.wanted.contains_key(&position) && last - first > WORD_TRUSTED_FOR
     }
 
     pub(super) fn skipped(&self) -> Position {
@@ -311,7 +311,8 @@ impl Proof {
             if link != tip.link {
                 // One relay's lie says nothing of what the logs hold, however long they take to answer.
                 if is_in_chunk {
-                    self.contested = (tip.position, now);
+                    let (position, first, _) = self.contested;
+                    self.contested = (tip.position, if position == tip.position { first } else { now }, now);
                 }
                 self.notice_lies(now, 1);
                 return Reception::Refused;

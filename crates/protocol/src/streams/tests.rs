@@ -365,13 +365,13 @@ fn a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_i
     assert_eq!(again.expect("the test has missed its aim").dates.heard_by, NOW);
 }
 
-/// The edge awaits a frame through 15 s of vouches, and is sent a rival in each of the first `rivals` seconds.
-fn sees_a_fork(via: Via, rivals: u64) -> bool {
+/// The edge awaits a frame through 15 s of vouches, and is sent a rival in each second that `has_rival`.
+fn sees_a_fork(via: Via, has_rival: fn(u64) -> bool) -> bool {
     let (mut edge, frames, others) = (new_node(), true_frames(1), run(None, 1, Duration::ZERO, 2));
     for second in 0..15 {
         let now = NOW + Duration::from_secs(second);
         vouch_at(now, &mut edge, &frames[0]);
-        if second < rivals {
+        if has_rival(second) {
             assert!(edge.accept(now, others[0].borrowed(), via, Check::Links).is_none());
         }
     }
@@ -380,12 +380,13 @@ fn sees_a_fork(via: Via, rivals: u64) -> bool {
 
 #[test]
 fn rivals_of_a_frame_that_is_slow_to_come_show_a_fork_only_if_chunks_bring_them() {
-    assert!(!sees_a_fork(Via::Push, 1));
-    assert!(!sees_a_fork(Via::Repair, 15));
-    assert!(sees_a_fork(Via::Chunk, 15));
+    assert!(!sees_a_fork(Via::Push, |second| second == 0));
+    assert!(!sees_a_fork(Via::Repair, |_| true));
+    assert!(sees_a_fork(Via::Chunk, |_| true));
+    assert!(sees_a_fork(Via::Chunk, |second| second % 5 == 0));
 }
 
 #[test]
 fn one_forged_chunk_passes_for_no_fork_if_the_true_one_is_slow_to_come() {
-    assert!(!sees_a_fork(Via::Chunk, 1), "a lie passed for a fork");
+    assert!(!sees_a_fork(Via::Chunk, |second| second == 0), "a lie passed for a fork");
 }

@@ -41,7 +41,7 @@ impl Stream {
         // Logs that have discarded the frame can name no link, and are too old to have begun again.
         lineage.is_in_doubt &= position != self.proof.proven().prefix();
         let stays = lineage.is_in_doubt && self.proof.proven().contains(Span::at(position))
-            || self.proof.is_contested(now);
+            || self.proof.is_contested();
         let series = lineage.doubts.filter(|&(_, last)| now - last < WORD_TRUSTED_FOR);
         let since = series.map_or(now, |(first, _)| first);
         lineage.doubts = stays.then_some((since, now));
