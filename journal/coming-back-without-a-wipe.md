@@ -96,4 +96,4 @@ It leaves out an edge that takes a later intake's plain opening over a lost fram
 |---|---|---|
 | 5500169 | An intake stopped for good | Damage to one record of its checkpoint overwrote the network that its segments named. It is as old as identities, and is mended |
 | 5500218 | A needless fetch | On a stopped clock nothing is stored after a sweep. The checker now allows that |
-| 5500139 | A needless fetch | Open, and the same in 0.4.0. It needs wiped intakes, a split and a slow clock on a third intake, from whose estimates their stream clocks probably go on: `known_issue_a_third_intakes_slow_clock_…` |
+| 5500139 | A needless fetch | The same in 0.4.0. [A third intake's slow clock](bugs/a-third-clock-dated-purges-late.md) |

@@ -119,4 +119,25 @@ Whether that was the run's cause is not known. A power cut of most intakes in th
 
 A later real run had the same symptom, and its logs point to another cause. The voters went from five to six while one intake was still recovering, one had an old disk, and one had crashed twice in quick succession.
 The last two had only their files, and had read every intake that was up, so the change went ahead and cost them that standing. Three of six were left to vouch for the leases.
-`known_issue_two_quick_crashes_…` shows it with crashes alone, if the second comes 24 to 52 ms after the restart. A file could keep its standing through an addition, but that is a new safety rule, and has not been tried in the model.
+`two_quick_crashes_…` showed it with crashes alone, if the second came 24 to 52 ms after the restart.
+
+### Facts in place of a level
+
+That was the third such wait, and all had one cause. A single level of four stood for two things: that an intake has its own index's notes, and that it has the leases of earlier voters. Every restart and every change of voters lowered it,
+so two harmless events in a row threw away what was still true. The two are now kept apart, in `origins/knowledge.rs`, which the model runs as it is.
+
+| Before | Now |
+|---|---|
+| The file had a proof of its own, which needed the very next epoch. A process that died before its first write spoilt it | It is proven with the rest of the disk. A process that starts unproven skips numbers, so that no older file passes afterwards |
+| Every member of a majority had to have known all under the last voters | A majority must have its own notes, and any one source the older leases |
+| A newcomer knew nothing | One that does not vote has noted nothing, and so has forgotten nothing |
+| Any change of voters voided an unproven file | Only a removal does. The model shows the false `done` in 14 steps without that |
+
+| Option | Why it lost |
+|---|---|
+| Mend the file's proof alone | It passes the one test, and leaves the same wait after a reboot |
+| Copy the leases as part of recovery, as the table's registers are | Purges would wait for a file that only changes of origin need, and its loss would stop an intake for 80 minutes |
+| Count changes of voters from the roster, to tell which were the last | A city gets its old index back, so the roster does not show how many there have been. Each intake names the voters that it had before |
+| Keep every roster of the last 80 minutes, and read a majority of each | It would also cover two changes in a row, but an intake that was down has not seen them |
+
+**What still waits.** If too few intakes are up to finish a copy, and a voter is then removed or two are added, the leases stay unknown for 80 minutes.

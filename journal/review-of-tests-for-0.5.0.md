@@ -141,7 +141,8 @@ No bug was shown in short asks and grants, the proof after a crash, or the 64-bi
 Two doubts come from reading alone:
 
 - **An edge keeps an offer of a lease while its lineage is in doubt,** and a later vouch for the forgotten frames would end the doubt. An intake of the old branch can vouch until its own lease runs out.
-  A script with 18 timings did not reach it, seemingly because couriers leave an intake whose pulse has stopped. A stolen courier might. Dropping such offers would close it.
+  A script with 18 timings did not reach it, seemingly because couriers leave an intake whose pulse has stopped. A later one did, with both branches at work: `a_vouch_for_forgotten_frames_…`. Such offers are now dropped.
 - **The proof after a crash takes one boot ID for one machine.** A clone of a running machine shares it, so a restart in the clone would end the wait for the original.
+  It does, as `a_restart_in_a_clone_…` shows. No better proof helps: the clone also has the running process, whose own asks and goodbye speak for the original. So it is an assumption, and the staleness bound holds without it.
 
 The simulator's own changes to links and processors were not reviewed.

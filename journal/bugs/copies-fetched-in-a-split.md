@@ -9,7 +9,7 @@ No message crossed the split, so the edge has the same memory and hears the same
 
 Only the origin saw both events. One conditional request asks it, and the body stays. An origin with no `ETag` that can be trusted has no other way to answer than with the page.
 
-**Test.** `known_issue_a_copy_that_was_fetched_in_a_split_after_its_purge_is_checked_at_the_heal`.
+**Test.** `a_copy_that_was_fetched_in_a_split_after_its_purge_keeps_its_body_and_is_checked_once`. That is what `no-over-purge` allows.
 
 ## The drop at a child
 

@@ -17,6 +17,7 @@ As an epidemic, it was infectious for as long as it gave immunity.
 
 **Fix.** While an edge's last frame is 10 s old and still beyond the vouches, its digests show only proven frames. Nor does it give the others to a probe, which needs no digest.
 
-**One forged chunk passed for a fork,** in the same code. A rival in a chunk counted for as long as the true frame stayed away. It now counts for 3 s, since a log of another branch brings its rival again at every try.
+**One forged chunk passed for a fork,** in the same code. A rival in a chunk counted for as long as the true frame stayed away. It now counts only once another has come over 3 s later, as from a log of another branch it will.
+Letting it lapse after 3 s came first, but [had already lost](lies-passed-for-a-fork.md): an edge with slow chunks would never leave a real fork.
 
 **Tests.** `forged_frames_die_out_once_their_liar_is_silent`, in `crates/protocol/tests/scripted`, and `one_forged_chunk_passes_for_no_fork_…`.

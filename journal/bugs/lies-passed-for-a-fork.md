@@ -11,6 +11,6 @@ At 56ff10e1, whose fork test fails without the rule, the narrower one is enough.
 
 **A wrong guess.** That the liar contested one frame after another. Timing each position by itself changed nothing, for it was one position throughout.
 
-**What remains.** A liar can forge a chunk too, to the same effect if the true frame then takes 8.7 s. Forgetting a rival after 3 s also mends the seed, but an edge on a real fork whose chunks come more seldom would never leave it.
+**[Mended later](forged-frames-outlived-their-liar.md).** A liar can forge a chunk too, to the same effect if the true frame then takes 8.7 s. Forgetting a rival after 3 s also mends the seed, but an edge on a real fork whose chunks come more seldom would never leave it.
 
-**Tests.** `rivals_of_a_frame_that_is_slow_to_come_…` and `known_issue_one_forged_chunk_…`, in `crates/protocol/src/streams/tests.rs`.
+**Tests.** `rivals_of_a_frame_that_is_slow_to_come_…` and `one_forged_chunk_…`, in `crates/protocol/src/streams/tests.rs`.
