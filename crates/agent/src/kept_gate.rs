@@ -69,6 +69,10 @@ impl Sink for KeptGate {
         self.gate.withdraw_confirmation();
     }
 
+    fn set_origin_lease(&self, overdue: Time, ends: Time) {
+        self.gate.set_origin_lease(overdue, ends);
+    }
+
     fn occupancy(&self) -> Occupancy {
         self.gate.occupancy()
     }

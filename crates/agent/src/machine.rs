@@ -163,6 +163,10 @@ impl EdgeHost for Host<'_> {
         self.0.gate.withdraw_confirmation();
     }
 
+    fn lease_grace(&mut self, overdue: Time, until: Time) {
+        self.0.gate.set_origin_lease(overdue, until);
+    }
+
     fn lease_origins(&mut self, until: Time) {
         self.0.origin_lease.iter().for_each(|lease| lease.set_end(until));
     }

@@ -87,7 +87,8 @@ impl Shared {
                     }
                 }
                 if has_new_bound || has_moved && bound_since(new) > 0 {
-                    self.writer.lock().set_bound(&host, publisher.staleness_bound(), now);
+                    let grace = new.entry(&publisher.id).map_or((0, false), |it| it.grace_after(old));
+                    self.writer.lock().set_terms(&host, publisher.staleness_bound(), grace, now);
                 }
             }
         }
@@ -122,6 +123,10 @@ impl Sink for Shared {
 
     fn withdraw_confirmation(&self) {
         self.writer.lock().withdraw_confirmation();
+    }
+
+    fn set_origin_lease(&self, overdue: Time, ends: Time) {
+        self.writer.lock().lapses().set_origin_lease(overdue, ends);
     }
 
     fn occupancy(&self) -> Occupancy {

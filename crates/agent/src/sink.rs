@@ -17,6 +17,9 @@ pub trait Sink: Send + Sync {
 
     fn withdraw_confirmation(&self);
 
+    /// See [`larkspur_gate::raw::Lapses::set_origin_lease`].
+    fn set_origin_lease(&self, overdue: Time, ends: Time);
+
     fn occupancy(&self) -> Occupancy;
 
     /// Where the last agent stopped, if the copies have outlived it.
@@ -52,6 +55,10 @@ impl Sink for Gate {
         Gate::withdraw_confirmation(self);
     }
 
+    fn set_origin_lease(&self, overdue: Time, ends: Time) {
+        self.tables().lapses().set_origin_lease(overdue, ends);
+    }
+
     fn occupancy(&self) -> Occupancy {
         self.tables().occupancy()
     }
@@ -59,7 +66,8 @@ impl Sink for Gate {
     fn prepare(&self, fingerprinter: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time) {
         for (id, entry) in new.bounds_since(old) {
             let bound = entry.map_or(STALENESS_BOUND, |entry| entry.publisher.staleness_bound());
-            self.set_bound(fingerprinter.publisher(id).everything(), bound, now);
+            let grace = entry.map_or((0, false), |entry| entry.grace_after(old));
+            self.set_terms(fingerprinter.publisher(id).everything(), bound, grace, now);
         }
     }
 }

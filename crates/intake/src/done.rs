@@ -3,26 +3,44 @@
 
 use larkspur_history::Exceptions;
 use larkspur_protocol::{Intake, IntakeStatus, Positions, PurgeId, Receipt, Terms};
+use larkspur_publishers::Publishers;
 use larkspur_service::LivePublishers;
 use larkspur_types::Time;
 
 pub struct Done {
     publishers: LivePublishers,
-    /// With the version of the table that it was worked out for, and how far changes of origin were done.
-    misrouted: ([u64; 2], Exceptions),
+    /// With the version of the table that it was worked out for, how far changes of origin were done, and the second.
+    exceptions: ([u64; 3], Exceptions),
 }
 
 impl Done {
     pub fn new(publishers: LivePublishers) -> Self {
-        Self { publishers, misrouted: Default::default() }
+        Self { publishers, exceptions: Default::default() }
     }
 
-    pub fn positions(&self, intake: &Intake, now: Time, publisher: &str) -> Positions {
-        intake.done_for_readers(now, self.terms(publisher), self.rerouted_at(publisher))
+    pub fn positions(&self, intake: &Intake, now: Time, publisher: &str, is_soft: bool) -> Positions {
+        let (terms, table) = (self.terms(publisher), self.publishers.current());
+        let mut done = intake.done_for_readers(now, terms, table.rerouted_at(publisher));
+        let seconds = table.by_id(publisher).and_then(|publisher| publisher.serve_stale_s);
+        let present = seconds.map(|seconds| intake.grace_over(now, seconds, terms, is_soft));
+        former_graces(&table, intake, now, publisher).chain(present).for_each(|over| done.lower_to(&over));
+        done
     }
 
-    pub fn receipt(&self, intake: &Intake, now: Time, publisher: &str, id: PurgeId) -> Receipt {
-        intake.receipt(now, id, self.terms(publisher), self.rerouted_at(publisher))
+    pub fn receipt(
+        &self,
+        intake: &Intake,
+        now: Time,
+        publisher: &str,
+        id: PurgeId,
+        is_soft: bool,
+    ) -> Receipt {
+        intake.receipt_by(
+            now,
+            id,
+            &self.positions(intake, now, publisher, is_soft),
+            self.rerouted_at(publisher),
+        )
     }
 
     pub fn rerouted_at(&self, publisher: &str) -> u64 {
@@ -40,13 +58,20 @@ impl Done {
         }
     }
 
-    /// Every publisher for whose pages an edge may still ask a former origin.
-    pub fn misrouted(&mut self, intake: &Intake) -> &Exceptions {
+    /// Every publisher for whose pages an edge may still ask a former origin, or serve a stale copy.
+    pub fn exceptions(&mut self, intake: &Intake, now: Time) -> &Exceptions {
         let (table, done) = (self.publishers.current(), intake.routes_done());
-        if self.misrouted.0 != [table.version(), done] {
-            self.misrouted = ([table.version(), done], table.rerouted_after(done).cloned().collect());
+        // Former graces end with time.
+        let second = if self.exceptions.1.is_empty() { 0 } else { (now - Time::ZERO).as_secs() };
+        if self.exceptions.0 != [table.version(), done, second] {
+            let has_grace = |id: &&String| {
+                table.by_id(id).is_some_and(|publisher| publisher.serve_stale_s.is_some())
+                    || former_graces(&table, intake, now, id).next().is_some()
+            };
+            let ids = table.rerouted_after(done).chain(table.with_graces().filter(has_grace));
+            self.exceptions = ([table.version(), done, second], ids.cloned().collect());
         }
-        &self.misrouted.1
+        &self.exceptions.1
     }
 
     /// `None` for a publisher with no bound of its own.
@@ -55,4 +80,17 @@ impl Done {
         let entry = table.entry(publisher).filter(|entry| entry.publisher.staleness_bound_s.is_some())?;
         Some(Terms { version: table.version(), since: entry.since, bound: entry.publisher.staleness_bound() })
     }
+}
+
+/// How far each of the publisher's former graces is over, of those that a cache may still go by.
+fn former_graces(
+    table: &Publishers,
+    intake: &Intake,
+    now: Time,
+    publisher: &str,
+) -> impl Iterator<Item = Positions> {
+    table
+        .former_graces(publisher)
+        .iter()
+        .filter_map(move |it| intake.former_grace_over(now, it.version, it.seconds))
 }

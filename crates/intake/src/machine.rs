@@ -215,8 +215,8 @@ impl IntakeMachine {
     }
 
     /// How far the publisher's receipts say `done`.
-    pub fn done_for(&self, now: Time, publisher: &str) -> Positions {
-        self.done.positions(&self.intake, now, publisher)
+    pub fn done_for(&self, now: Time, publisher: &str, is_soft: bool) -> Positions {
+        self.done.positions(&self.intake, now, publisher, is_soft)
     }
 
     fn lacks_second_disk(&self) -> bool {
@@ -235,8 +235,8 @@ impl IntakeMachine {
         self.intake.hand_over(now)
     }
 
-    pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId) -> Receipt {
-        self.done.receipt(&self.intake, now, publisher, id)
+    pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId, is_soft: bool) -> Receipt {
+        self.done.receipt(&self.intake, now, publisher, id, is_soft)
     }
 
     /// Whether an edge may still ask a former origin for the publisher's pages.
@@ -260,13 +260,10 @@ impl IntakeMachine {
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
             let done = self.intake.done_for_readers(now, None, 0);
             if !self.marked_done.covers(&done) {
-                self.recorder.note_done(&done, self.done.misrouted(&self.intake));
+                self.recorder.note_done(&done, self.done.exceptions(&self.intake, now));
                 self.marked_done = done;
             }
-            self.waiters.raise_own(|publisher| match self.done.terms(publisher) {
-                Some(terms) => self.intake.done_under(terms),
-                None => self.announced_done.clone(),
-            });
+            self.waiters.raise_own(|publisher, is_soft| self.done_for(now, publisher, is_soft));
         }
     }
 
@@ -339,6 +336,7 @@ impl Machine for IntakeMachine {
             Command::TableInstalled { snapshot } => {
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.handle_table_installed(now, snapshot);
+                self.intake.notice_graces(self.table.publishers.current().with_graces().next().is_some());
                 self.intake.notice_table(now, self.table.publishers.current().is_restored());
             }
         }

@@ -295,24 +295,36 @@ impl Service {
 
     /// What is known once `wait` is met or over. With no room to wait for all servers it waits for those in touch, and
     /// with none for that it gives what is known now. `None` if the protocol thread is too busy to be asked.
-    pub async fn receipt(&self, publisher: &Caller, id: PurgeId, wait: Option<Wait>) -> Option<Receipt> {
+    pub async fn receipt(
+        &self,
+        publisher: &Caller,
+        id: PurgeId,
+        is_soft: bool,
+        wait: Option<Wait>,
+    ) -> Option<Receipt> {
         let long = wait.filter(|wait| wait.for_all).and_then(|_| self.admission.park_for_long(publisher));
         if let Some(wait) = wait.map(|wait| Wait { for_all: long.is_some(), ..wait })
             && let Some(_place) = long.or_else(|| self.admission.park(publisher))
-            && let Ok(Some(receipt)) =
-                timeout(wait.timeout, self.shutdown.run_until_cancelled(self.met(publisher, id, wait))).await
+            && let Ok(Some(receipt)) = timeout(
+                wait.timeout,
+                self.shutdown.run_until_cancelled(self.met(publisher, id, is_soft, wait)),
+            )
+            .await
         {
             return receipt;
         }
-        self.receipt_now(publisher, id).await
+        self.receipt_now(publisher, id, is_soft).await
     }
 
-    async fn met(&self, publisher: &Caller, id: PurgeId, wait: Wait) -> Option<Receipt> {
-        let queue =
-            if wait.for_all { self.waiters.queue_of(publisher) } else { Arc::clone(&self.waiters.connected) };
+    async fn met(&self, publisher: &Caller, id: PurgeId, is_soft: bool, wait: Wait) -> Option<Receipt> {
+        let queue = if wait.for_all {
+            self.waiters.queue_of(publisher, is_soft)
+        } else {
+            Arc::clone(&self.waiters.connected)
+        };
         loop {
             queue.done(id).await;
-            let receipt = self.receipt_now(publisher, id).await?;
+            let receipt = self.receipt_now(publisher, id, is_soft).await?;
             if wait.is_met(&receipt) {
                 return Some(receipt);
             }
@@ -320,9 +332,9 @@ impl Service {
         }
     }
 
-    async fn receipt_now(&self, publisher: &Caller, id: PurgeId) -> Option<Receipt> {
+    async fn receipt_now(&self, publisher: &Caller, id: PurgeId, is_soft: bool) -> Option<Receipt> {
         let publisher = publisher.id.clone();
-        self.protocol.call(move |machine, now| machine.receipt(now, &publisher, id)).await
+        self.protocol.call(move |machine, now| machine.receipt(now, &publisher, id, is_soft)).await
     }
 
     pub async fn hold_back(&self, admitted: Time, verdict: &Verdict) {

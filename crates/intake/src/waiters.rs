@@ -17,8 +17,9 @@ pub struct Waiters {
     pub common: Arc<Queue>,
     /// For those who wait only for the servers that are in touch.
     pub connected: Arc<Queue>,
-    /// The purges of a publisher with a bound of its own are done at other times than the rest.
-    own: Mutex<FxHashMap<String, Arc<Queue>>>,
+    /// The purges of a publisher with a bound or a grace of its own are done at other times than the rest, and so are
+    /// its soft ones.
+    own: Mutex<FxHashMap<(String, bool), Arc<Queue>>>,
 }
 
 impl Waiters {
@@ -28,18 +29,18 @@ impl Waiters {
             + self.own.lock().values().map(|queue| queue.count()).sum::<usize>()
     }
 
-    pub fn queue_of(&self, publisher: &Publisher) -> Arc<Queue> {
-        match publisher.staleness_bound_s {
-            Some(_) => Arc::clone(self.own.lock().entry(publisher.id.clone()).or_default()),
+    pub fn queue_of(&self, publisher: &Publisher, is_soft: bool) -> Arc<Queue> {
+        match publisher.staleness_bound_s.or(publisher.serve_stale_s) {
+            Some(_) => Arc::clone(self.own.lock().entry((publisher.id.clone(), is_soft)).or_default()),
             None => Arc::clone(&self.common),
         }
     }
 
     /// Raises each publisher's own queue to what `done` gives for it, and drops those not in use.
-    pub fn raise_own(&self, done: impl Fn(&str) -> Positions) {
+    pub fn raise_own(&self, done: impl Fn(&str, bool) -> Positions) {
         let mut own = self.own.lock();
         own.retain(|_, queue| Arc::strong_count(queue) > 1);
-        own.iter().for_each(|(publisher, queue)| queue.raise(&done(publisher)));
+        own.iter().for_each(|((publisher, is_soft), queue)| queue.raise(&done(publisher, *is_soft)));
     }
 }
 

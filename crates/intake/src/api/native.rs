@@ -82,12 +82,13 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         if wait.is_none() {
             return Ok(json_reply(StatusCode::OK, &Saved { id: text, understood: Some(understood) }));
         }
+        let is_soft = understood.soft;
         // The purge is saved, so even with no receipt the reply must give its ID.
         Ok(progress(
             text,
             id.has_repeat(),
             Some(understood),
-            Box::pin(service.receipt(&publisher, id, wait)).await.unwrap_or_default(),
+            Box::pin(service.receipt(&publisher, id, is_soft, wait)).await.unwrap_or_default(),
             wait,
         ))
     } else if path == b"/v1/purges/lines" {
@@ -103,7 +104,10 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         let publisher = caller(service, head, query, OperatorRole::ReadOnly)?;
         let (text, wait) = (String::from_utf8_lossy(text), parse_wait(query)?);
         let id = Box::pin(service.look_up(&publisher, &text)).await?;
-        let both = join(service.understood(&publisher, id), service.receipt(&publisher, id, wait));
+        // It matters only with a grace. A purge whose record is out of reach takes the longer wait.
+        let is_soft = publisher.serve_stale_s.is_some()
+            && Box::pin(service.understood(&publisher, id)).await?.is_none_or(|it| it.soft);
+        let both = join(service.understood(&publisher, id), service.receipt(&publisher, id, is_soft, wait));
         let (understood, receipt) = Box::pin(both).await;
         Ok(progress(text.into(), id.has_repeat(), understood?, receipt.ok_or(Refusal::Overloaded)?, wait))
     } else if path == b"/v1/explain" {
@@ -177,9 +181,11 @@ fn progress(
     let covers = has_repeat.then_some(if is_repeated { Covers::Both } else { Covers::First });
     let servers = Servers { applied, barred, pending, unguarded: NonZeroU32::new(unguarded) };
     let message = gave_up.then(|| {
-        format!(
-            "the purge is saved, but not yet known to be applied everywhere; ask again at /v1/purges/{id}"
-        )
+        let state = match connected && lagging.is_empty() {
+            true => "an old copy may still be served",
+            false => "not yet known to be applied everywhere",
+        };
+        format!("the purge is saved, but {state}; ask again at /v1/purges/{id}")
     });
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
     json_reply(status, &Progress { id, done, covers, connected, servers, lagging, understood, message })

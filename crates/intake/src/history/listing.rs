@@ -138,20 +138,18 @@ impl History {
 
     pub(super) async fn page(&self, outcome: Outcome) -> Result<Listing, Failure> {
         let undated = outcome.found.iter().filter(|found| found.done_ms.is_none());
-        let publishers = HashSet::<_>::from_iter(undated.map(|found| found.record.request.publisher.clone()));
+        let requests = undated.map(|found| &found.record.request);
+        let kinds = HashSet::<_>::from_iter(requests.map(|it| (it.publisher.clone(), it.soft)));
         let look = self.peers.protocol.call(|machine, now| {
-            let with_done = |publisher: String| (publisher.clone(), machine.done_for(now, &publisher));
-            (
-                HashMap::<_, _>::from_iter(publishers.into_iter().map(with_done)),
-                machine.core().roster().clone(),
-            )
+            let with_done = |kind: (String, bool)| (kind.clone(), machine.done_for(now, &kind.0, kind.1));
+            (HashMap::<_, _>::from_iter(kinds.into_iter().map(with_done)), machine.core().roster().clone())
         });
         let (done, roster) = look.await.ok_or(Failure::BUSY)?;
         let entry = |Found { record, matches, done_ms }| {
             let (id, network, request) = (record.spot.id(), record.spot.network, record.request);
             // Once anything is done, no lease is left of a former network.
             let is_former = network != self.recorder.network();
-            let is_done = done.get(&request.publisher).is_some_and(|done| {
+            let is_done = done.get(&(request.publisher.clone(), request.soft)).is_some_and(|done| {
                 if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(done) }
             });
             Entry {

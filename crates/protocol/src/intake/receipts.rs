@@ -57,8 +57,12 @@ impl Intake {
     }
 
     pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>, rerouted_at: u64) -> Receipt {
-        let done = self.done_for_readers(now, terms, rerouted_at);
-        let is_done = id.is_within(&done);
+        self.receipt_by(now, id, &self.done_for_readers(now, terms, rerouted_at), rerouted_at)
+    }
+
+    /// The same for a publisher whose purges are `done` so far.
+    pub fn receipt_by(&self, now: Time, id: PurgeId, done: &Positions, rerouted_at: u64) -> Receipt {
+        let is_done = id.is_within(done);
         // Servers whose leases have run out are barred, even while an unguarded one keeps the receipt open.
         let are_leases_done = is_done
             || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
