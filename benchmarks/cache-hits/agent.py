@@ -3,15 +3,18 @@
 import argparse
 import json
 import os
+import random
 import statistics
 import subprocess
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import NamedTuple
 
 from compare import ACKNOWLEDGED, FORK, HERE, PURGERS, Cache, cpu_seconds, purge, start, wait_for
 
@@ -68,6 +71,22 @@ def write_nginx(folder: Path, http: str, module: Path | None, workers: int) -> l
         f"events {{ worker_connections 4096; }} http {{ access_log off; keepalive_requests 1000000000; {paths} {http} }}"
     )
     return ["nginx", "-e", "stderr", "-p", folder, "-c", "nginx.conf"]
+
+
+def pin(pids: Iterable[int], cores: list[int]) -> None:
+    for pid in pids:
+        command = ["taskset", "--all-tasks", "--pid", "--cpu-list", ",".join(map(str, cores)), str(pid)]
+        subprocess.run(command, capture_output=True, check=False)
+
+
+class Load(NamedTuple):
+    cache: str
+    # Tags in each request. Zero for no purges.
+    batch: int
+    is_agent_apart: bool = False
+
+    def __str__(self) -> str:
+        return f"{self.cache:14} batch {self.batch:3}{', agent apart' if self.is_agent_apart else ''}"
 
 
 class Rig:
@@ -142,32 +161,21 @@ class Rig:
 
     def warm(self, caches: list[Cache]) -> None:
         """On every core, since only the measuring needs to be pinned."""
-
-        def pin(cores: list[int]) -> None:
-            for pid in {pid for cache in caches for pid in cache.pids}:
-                command = [
-                    "taskset",
-                    "--all-tasks",
-                    "--pid",
-                    "--cpu-list",
-                    ",".join(map(str, cores)),
-                    str(pid),
-                ]
-                subprocess.run(command, capture_output=True, check=False)
-
-        pin(self.cores + self.readers + self.others)
+        pids = {pid for cache in caches for pid in cache.pids}
+        pin(pids, self.cores + self.readers + self.others)
         for loader in [subprocess.Popen(self.wrk(cache, "-t1 -c64 -d1h", "once")) for cache in caches]:
             loader.wait()
-        pin(self.cores)
+        pin(pids, self.cores)
 
-    def measure(self, cache: Cache, batch: int) -> tuple[float, float]:
-        """Hits a second, and µs of CPU for each."""
-        args, ACKNOWLEDGED.value = self.args, 0
+    def measure(self, cache: Cache, load: Load) -> tuple[float, float, float]:
+        """Hits a second, µs of CPU for each, and the agent's percent of one core."""
+        args, batch, ACKNOWLEDGED.value = self.args, load.batch, 0
+        pin([self.agent], self.others if load.is_agent_apart else self.cores)
         shares = range(PURGERS if batch else 0)
         purgers = [
             FORK.Process(target=purge, args=[cache, batch, args.pages, args.seconds, n]) for n in shares
         ]
-        cpu, fetches = cpu_seconds(cache.pids), origin_requests()
+        cpu, agent, fetches = cpu_seconds(cache.pids), cpu_seconds([self.agent]), origin_requests()
         for purger in purgers:
             purger.start()
         pinned = ["taskset", "--cpu-list", ",".join(map(str, self.readers))]
@@ -180,12 +188,12 @@ class Rig:
         reads, micros, failed = map(int, output.splitlines()[-1].split())
         hits = reads - fetches - failed
         print(
-            f"  {cache.name:16} batch {batch:3}: {hits / micros * 1e6:7,.0f} hits/s, {cpu / hits * 1e6:5.1f} µs each;"
+            f"  {load}: {hits / micros * 1e6:7,.0f} hits/s, {cpu / hits * 1e6:5.1f} µs each;"
             f" {ACKNOWLEDGED.value // args.seconds:,} purges/s, {fetches} misses, {failed} failed;"
             f" load {os.getloadavg()[0]:.0f}",
             flush=True,
         )
-        return hits / micros * 1e6, cpu / hits * 1e6
+        return hits / micros * 1e6, cpu / hits * 1e6, (cpu_seconds([self.agent]) - agent) / micros * 1e8
 
 
 def origin_requests() -> int:
@@ -241,6 +249,11 @@ def main() -> None:
     parser.add_argument("--bytes", type=int, default=1024, help="in each page")
     names = ["varnish", "varnish+agent", "varnish+xkey", "nginx", "nginx+agent"]
     parser.add_argument("--caches", nargs="+", choices=names, default=names, help="to compare")
+    parser.add_argument(
+        "--parts",
+        action="store_true",
+        help="also measures the module with no purges, and the purges with no module",
+    )
     args = parser.parse_args()
     args.caches = sorted({*args.caches, *(name.partition("+")[0] for name in args.caches)})
     rig = Rig(args)
@@ -254,20 +267,22 @@ def main() -> None:
     rig.warm(list(caches.values()))
     print(f"  index: {json.loads(get(7401, '/status'))['details']}", flush=True)
     # A cache alone gets no purges. An intake makes frames of them, so their batches matter only to xkey.
-    loads = [(name, 100 if "+" in name else 0) for name in caches]
-    loads += [(name, 1) for name in caches if "xkey" in name]
+    loads = [Load(name, 100 if "+" in name else 0) for name in caches]
+    loads += [Load(name, 1) for name in caches if "xkey" in name]
+    for name in [name.removesuffix("+agent") for name in caches if args.parts and "agent" in name]:
+        loads += [Load(f"{name}+agent", 0), Load(name, 100), Load(name, 100, is_agent_apart=True)]
     results = defaultdict(list)
     for _ in range(args.runs):
-        for name, batch in loads:
-            results[name, batch].append(rig.measure(caches[name], batch))
+        # A machine's speed drifts, so each cache's loads are close in time, and in no fixed order.
+        for load in sorted(loads, key=lambda load: (load.cache.partition("+")[0], random.random())):
+            results[load].append(rig.measure(caches[load.cache], load))
     print("Medians")
-    for (name, batch), runs in results.items():
-        rate, cpu = map(statistics.median, zip(*runs, strict=True))
-        # Against the run just before it, since a machine's speed drifts.
-        alone = results[name.partition("+")[0], 0]
+    for load, runs in sorted(results.items()):
+        rate, cpu, agent = map(statistics.median, zip(*runs, strict=True))
+        alone = results[Load(load.cache.partition("+")[0], 0)]
         shares = [100 * run[0] / base[0] for run, base in zip(runs, alone, strict=True)]
         print(
-            f"  {name:16} batch {batch:3}: {rate:7,.0f} hits/s, {cpu:5.1f} µs of CPU each,"
+            f"  {load}: {rate:7,.0f} hits/s, {cpu:5.1f} µs each, agent {agent:.1f}% of a core,"
             f" {statistics.median(shares):5.1f}% of its own ({min(shares):.0f} to {max(shares):.0f})"
         )
 
