@@ -30,7 +30,7 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     if (reader->copy != LARKSPUR_COPY_ALLOWED) {
         conf->cache_use_stale = 0;
         conf->cache_revalidate = 1;
-        c->stale_error = 0;
+        c->stale_error = ngx_larkspur_stands_in(r, reader, LARKSPUR_OCCASION_FAILED);
         take_lifetime(c);
         /* After a miss nginx sends no validator. */
         u->cache_status = reader->copy == LARKSPUR_COPY_DEAD ? NGX_HTTP_CACHE_MISS : NGX_HTTP_CACHE_EXPIRED;
@@ -156,6 +156,14 @@ static void replace_copy(ngx_http_cache_t *c, const reader_t *reader) {
         ngx_larkspur_delete_copy(c);
 }
 
+/* Has nginx send the copy, once it has no other server to try. */
+static void fall_back(ngx_http_upstream_t *u) {
+    ngx_uint_t status = u->headers_in.status_n;
+    if (status != NGX_HTTP_TOO_MANY_REQUESTS && (status < NGX_HTTP_BAD_GATEWAY || status > NGX_HTTP_GATEWAY_TIME_OUT))
+        u->headers_in.status_n = NGX_HTTP_INTERNAL_SERVER_ERROR;
+    u->conf->cache_use_stale = ~(ngx_uint_t)0;
+}
+
 ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
@@ -167,6 +175,10 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
         return take_renewal(r, reader);
     if (fetch->fate == LARKSPUR_FATE_REPLACED)
         replace_copy(r->cache, reader);
+    if (fetch->fate == LARKSPUR_FATE_SPARED && ngx_larkspur_stands_in(r, reader, LARKSPUR_OCCASION_FAILED))
+        fall_back(u);
+    else if (reader->copy == LARKSPUR_COPY_IN_DOUBT)
+        u->conf->cache_use_stale = 0;
     /* nginx would keep an intercepted status in shared memory, and send an HTTP/0.9 copy unparsed. Neither is judged. */
     if (fetch->fate == LARKSPUR_FATE_UNASKED || ngx_larkspur_is_intercepted(r) || r->http_version == NGX_HTTP_VERSION_9)
         u->cacheable = 0;

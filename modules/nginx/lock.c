@@ -34,6 +34,7 @@ static void look_again(ngx_http_request_t *r, reader_t *reader) {
     r->upstream->buffer = (ngx_buf_t){0};
     r->upstream->cache_status = NGX_HTTP_CACHE_MISS;
     reader->is_judged = reader->is_refused = false;
+    reader->copy = LARKSPUR_COPY_ALLOWED;
     ngx_http_upstream_init(r);
 }
 
@@ -69,17 +70,36 @@ static ngx_event_t *make_timer(ngx_http_request_t *r) {
     return timer;
 }
 
-bool ngx_larkspur_wait_for_fetch(ngx_http_request_t *r, reader_t *reader) {
-    ngx_http_cache_t *c = r->cache;
-    if (!c->lock)
-        return false;
+/* Sets c->updating unless another request has the lock. It returns the lock's time. */
+static ngx_msec_t try_lock(ngx_http_cache_t *c) {
     ngx_shmtx_lock(&c->file_cache->shpool->mutex);
     if (c->updating || !is_locked(c->node)) {
         c->node->updating = c->updating = 1;
         c->node->lock_time = c->lock_time = ngx_current_msec + c->lock_age;
     }
-    reader->lock_time = c->node->lock_time;
+    ngx_msec_t lock_time = c->node->lock_time;
     ngx_shmtx_unlock(&c->file_cache->shpool->mutex);
+    return lock_time;
+}
+
+ngx_int_t ngx_larkspur_update_in_background(ngx_http_request_t *r) {
+    ngx_http_cache_t *c = r->cache;
+    try_lock(c);
+    if (!c->updating || c->background)
+        return NGX_OK;
+    c->background = r->main->preserve_body = 1;
+    ngx_http_request_t *update;
+    if (ngx_http_subrequest(r, &r->uri, &r->args, &update, NULL, NGX_HTTP_SUBREQUEST_CLONE | NGX_HTTP_SUBREQUEST_BACKGROUND) != NGX_OK)
+        return NGX_ERROR;
+    update->header_only = 1;
+    return NGX_OK;
+}
+
+bool ngx_larkspur_wait_for_fetch(ngx_http_request_t *r, reader_t *reader) {
+    ngx_http_cache_t *c = r->cache;
+    if (!c->lock || r->background)
+        return false;
+    reader->lock_time = try_lock(c);
     if (c->updating || !larkspur_begins_wait(&reader->visit, c->lock_timeout) || (!reader->timer && !(reader->timer = make_timer(r))))
         return false;
     r->write_event_handler = poll_lock;

@@ -16,6 +16,21 @@ void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     reader->is_judged = true;
 }
 
+/* Without the key, which has the reader's text. */
+static larkspur_text headers_and_note(const ngx_http_cache_t *c) {
+    larkspur_text head = head_of(c);
+    size_t start = ngx_min(c->header_start, head.length);
+    return (larkspur_text){head.data + start, head.length - start};
+}
+
+bool ngx_larkspur_stands_in(ngx_http_request_t *r, reader_t *reader, larkspur_occasion occasion) {
+    const ngx_http_cache_t *c = r->cache;
+    /* A download could not be kept to one version. */
+    return reader->copy == LARKSPUR_COPY_IN_DOUBT && !ngx_larkspur_slice_range(r).length &&
+           larkspur_stands_in(&reader->visit, gate_of(r), &reader->request, headers_and_note(c),
+                              header_of(c)->valid_sec - ngx_time(), occasion);
+}
+
 void ngx_larkspur_unmute(ngx_http_request_t *r, reader_t *reader) {
     if (reader->log_level)
         r->connection->log->log_level = reader->log_level;
@@ -72,8 +87,12 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
         ngx_larkspur_judge(r, reader);
         if (reader->joint == LARKSPUR_JOINT_FIRST_IS_PURGED)
             return ngx_larkspur_abandon_download(r);
-        if (reader->copy != LARKSPUR_COPY_ALLOWED)
+        larkspur_occasion occasion = reader->fetch ? LARKSPUR_OCCASION_FAILED : LARKSPUR_OCCASION_REVALIDATING;
+        reader->is_stale = (reader->fetch || !r->background) && ngx_larkspur_stands_in(r, reader, occasion);
+        if (reader->copy != LARKSPUR_COPY_ALLOWED && !reader->is_stale)
             return refuse_copy(r, reader);
+        if (reader->is_stale && !reader->fetch && ngx_larkspur_update_in_background(r) != NGX_OK)
+            return NGX_ERROR;
     }
     ngx_int_t outcome = call_with_own_parser(r, reader, reader->process_header);
     if (outcome == NGX_AGAIN && !r->cached)
@@ -83,7 +102,7 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     if (take_vary(r) != NGX_OK)
         return NGX_ERROR;
     if (r->cached && !is_renewed)
-        larkspur_show(&reader->visit, gate_of(r), &reader->request, reader->note.stamp, u->headers_in.status_n, head_of(r->cache));
+        larkspur_show(&reader->visit, gate_of(r), &reader->request, headers_and_note(r->cache), u->headers_in.status_n);
     if (r->cached)
         return is_renewed ? ngx_larkspur_renew(r, reader) : ngx_larkspur_apply_changes(r, reader);
     outcome = ngx_larkspur_take_reply(r, reader);

@@ -20,6 +20,8 @@ typedef struct {
     larkspur_joint joint;
     larkspur_copy copy;
     bool is_judged, is_refused;
+    /* It is served although it is in doubt. */
+    bool is_stale;
     /* The connection's log level while it is muted, and otherwise 0. */
     ngx_uint_t log_level;
     /* Made at its first wait for another's fetch. The lock's time tells that fetch from the next. */
@@ -89,6 +91,7 @@ static inline uint64_t page_hash(const ngx_http_cache_t *c) {
 ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r);
 /* Reads the note of the copy that was found, and asks the gate. */
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader);
+bool ngx_larkspur_stands_in(ngx_http_request_t *r, reader_t *reader, larkspur_occasion occasion);
 void ngx_larkspur_unmute(ngx_http_request_t *r, reader_t *reader);
 
 /* slices.c */
@@ -117,6 +120,8 @@ ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r);
 ngx_int_t ngx_larkspur_lift_needless_lock(ngx_http_request_t *r);
 /* For a reader whose copy is refused. If true, the request will look again when another's fetch has ended. */
 bool ngx_larkspur_wait_for_fetch(ngx_http_request_t *r, reader_t *reader);
+/* For one that gets its copy meanwhile. It begins a fetch unless there is one. */
+ngx_int_t ngx_larkspur_update_in_background(ngx_http_request_t *r);
 
 /* fetch.c */
 

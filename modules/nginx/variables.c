@@ -17,7 +17,7 @@ static ngx_int_t guard_variable(ngx_http_request_t *r, ngx_http_variable_value_t
 }
 
 static larkspur_served how_served(ngx_http_request_t *r, const reader_t *reader) {
-    if (!reader || !reader->fetch)
+    if (!reader || !reader->fetch || reader->is_stale)
         return reader ? LARKSPUR_SERVED_HIT : LARKSPUR_SERVED_BYPASS;
     if (reader->fetch->renewal)
         return reader->fetch->may_store ? LARKSPUR_SERVED_RENEWED_AND_STORED : LARKSPUR_SERVED_RENEWED;

@@ -12,6 +12,9 @@ sub vcl_recv {
     if (req.restarts > 0 && larkspur.owes_pass()) {
         return (pass);
     }
+    if (req.restarts > 0 && larkspur.owes_lookup()) {
+        return (hash);
+    }
     call larkspur_answer;
     if (larkspur.takes_purge()) {
         set req.http.Larkspur-Sender = larkspur.sender(client.ip);
@@ -92,6 +95,7 @@ sub vcl_deliver {
 }
 
 sub vcl_synth {
+    larkspur.fall_back();
     if (larkspur.is_final()) {
         set resp.http.Content-Type = "text/plain";
         set resp.http.Cache-Control = "no-store";

@@ -23,6 +23,12 @@ typedef enum {
 } larkspur_copy;
 
 typedef enum {
+  // Another fetch replaces the copy meanwhile.
+  LARKSPUR_OCCASION_REVALIDATING,
+  LARKSPUR_OCCASION_FAILED,
+} larkspur_occasion;
+
+typedef enum {
   LARKSPUR_JOINT_SOUND,
   // The next slice may be of an earlier version, and must be fetched again.
   LARKSPUR_JOINT_NEXT_IS_OLDER,
@@ -144,7 +150,7 @@ typedef struct {
 
 // One reader's request. It may be copied, and needs no freeing.
 typedef struct {
-  uint64_t opaque[8];
+  uint64_t opaque[12];
 } larkspur_visit;
 
 // What a child wants of its shield, beyond the purges.
@@ -209,6 +215,18 @@ larkspur_text larkspur_note_bytes(larkspur_note note, larkspur_pool pool);
 
 // As larkspur_judge, for the note that was read from `head`. It clears a stamp that an earlier release got wrong.
 larkspur_copy larkspur_judge_file(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_note *note, larkspur_text head);
+
+// Whether a copy that is in doubt may be served all the same, because its publisher has chosen that. Here `head` begins
+// with the stored headers. `ttl_left_s` is negative once the copy has expired.
+bool larkspur_stands_in(larkspur_visit *visit,
+                        const larkspur_gate *gate,
+                        const larkspur_request *request,
+                        larkspur_text head,
+                        double ttl_left_s,
+                        larkspur_occasion occasion);
+
+// Call it for each hit, with such a `head`, so that `larkspur explain` can see the copy.
+void larkspur_show(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_text head, uint16_t status);
 
 // Adds a 304 to the `changes` of a copy. If it returns false, serve the copy to this reader and drop it.
 bool larkspur_add_changes(larkspur_text *changes, larkspur_lines stored, larkspur_lines renewal, larkspur_pool pool);
@@ -285,8 +303,5 @@ uint64_t larkspur_pause_ms(larkspur_visit *visit, uint64_t limit_ms);
 
 // This cache's member of Cache-Status (RFC 9211).
 larkspur_text larkspur_cache_status(larkspur_visit *visit, larkspur_served served, larkspur_pool pool);
-
-// Call it for each hit, so that `larkspur explain` can see the copy. `stored` holds its header lines.
-void larkspur_show(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp, uint16_t status, larkspur_text stored);
 
 #endif  /* LARKSPUR_H */

@@ -1,7 +1,7 @@
 //! For a cache such as nginx, which keeps each copy in a file, with the headers as they first came.
 
 use larkspur_policy::note::FileNote;
-use larkspur_policy::{Gate, Joint, Likeness, Refill, changes, joint, unkept, vary};
+use larkspur_policy::{Gate, Joint, Likeness, Occasion, Refill, changes, joint, unkept, vary};
 
 use crate::handles::{CRequest, Header, Lines, Pool, Text};
 use crate::visit::{CVisit, Ruling};
@@ -54,6 +54,41 @@ pub unsafe extern "C" fn larkspur_judge_file(
     Ruling::of(visit.get())
 }
 
+/// Whether a copy that is in doubt may be served all the same, because its publisher has chosen that. Here `head` begins
+/// with the stored headers. `ttl_left_s` is negative once the copy has expired.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_stands_in(
+    visit: &mut CVisit,
+    gate: &Gate,
+    request: &CRequest,
+    head: Text,
+    ttl_left_s: f64,
+    occasion: Occasion,
+) -> bool {
+    let note = FileNote::read(unsafe { head.bytes() }).unwrap_or_default();
+    let lines = note.current_lines(unsafe { head.bytes() });
+    let head = Vec::from_iter(lines.flat_map(|line| [line.name, b":", line.value, b"\n"].concat()));
+    unsafe {
+        request.lend(|request| visit.get().stands_in(gate, request, note.stamp, &head, ttl_left_s, occasion))
+    }
+}
+
+/// Call it for each hit, with such a `head`, so that `larkspur explain` can see the copy.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_show(
+    visit: &mut CVisit,
+    gate: &Gate,
+    request: &CRequest,
+    head: Text,
+    status: u16,
+) {
+    if visit.get().is_watched() {
+        let note = FileNote::read(unsafe { head.bytes() }).unwrap_or_default();
+        let copy = || (note.stamp, status, note.current_lines(unsafe { head.bytes() }));
+        unsafe { request.lend(|request| visit.get().show(gate, request, copy)) }
+    }
+}
+
 /// Adds a 304 to the `changes` of a copy. If it returns false, serve the copy to this reader and drop it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_add_changes(
@@ -70,7 +105,7 @@ pub unsafe extern "C" fn larkspur_add_changes(
 /// A reader gets the stored lines of which this is false, and then the changes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_changed(changes: Text, name: Text) -> bool {
-    unsafe { changes::lines(changes.bytes()).any(|line| line.name.eq_ignore_ascii_case(name.bytes())) }
+    unsafe { changes::names(changes.bytes(), name.bytes()) }
 }
 
 /// Takes the first line off them, if there is one.

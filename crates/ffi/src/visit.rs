@@ -1,19 +1,21 @@
 use std::mem::MaybeUninit;
 use std::time::Duration;
 
-use larkspur_policy::{Gate, Served, Visit, head};
+use larkspur_policy::{Gate, Served, Visit};
 
 use crate::handles::{CRequest, Pool, Text};
 
 /// One reader's request. It may be copied, and needs no freeing.
 #[repr(C)]
 pub struct CVisit {
-    opaque: [MaybeUninit<u64>; 8],
+    opaque: [MaybeUninit<u64>; 12],
 }
+
+const _: () =
+    assert!(size_of::<Visit>() <= size_of::<CVisit>() && align_of::<Visit>() <= align_of::<CVisit>());
 
 impl CVisit {
     pub(crate) fn get(&mut self) -> &mut Visit {
-        const { assert!(size_of::<Visit>() <= size_of::<Self>() && align_of::<Visit>() <= align_of::<Self>()) };
         // SAFETY: only `larkspur_arrive` makes one.
         unsafe { &mut *self.opaque.as_mut_ptr().cast() }
     }
@@ -75,18 +77,4 @@ pub extern "C" fn larkspur_pause_ms(visit: &mut CVisit, limit_ms: u64) -> u64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_cache_status(visit: &mut CVisit, served: Served, pool: Pool) -> Text {
     pool.keep(visit.get().cache_status(served).as_bytes())
-}
-
-/// Call it for each hit, so that `larkspur explain` can see the copy. `stored` holds its header lines.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_show(
-    visit: &mut CVisit,
-    gate: &Gate,
-    request: &CRequest,
-    stamp: Text,
-    status: u16,
-    stored: Text,
-) {
-    let copy = || unsafe { (stamp.bytes(), status, head::lines(stored.bytes())) };
-    unsafe { request.lend(|request| visit.get().show(gate, request, copy)) }
 }

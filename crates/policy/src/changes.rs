@@ -34,6 +34,10 @@ pub fn lines(mut text: &[u8]) -> impl Iterator<Item = HeaderLine<'_>> {
     std::iter::from_fn(move || next(&mut text))
 }
 
+pub fn names(text: &[u8], name: &[u8]) -> bool {
+    lines(text).any(|line| line.name.eq_ignore_ascii_case(name))
+}
+
 fn values<'a>(lines: &[HeaderLine<'a>], name: &[u8]) -> Vec<&'a [u8]> {
     lines.iter().filter(|line| line.name.eq_ignore_ascii_case(name)).map(|line| line.value).collect()
 }

@@ -2,7 +2,7 @@
 //!
 //! The spare room lets a 304 rewrite it in place. Neither a read nor a power cut is atomic against that, so it has a checksum.
 
-use larkspur_shm::{Gate, Request};
+use larkspur_shm::{Gate, HeaderLine, Request};
 
 use crate::visit::Visit;
 use crate::{changes, head};
@@ -57,6 +57,14 @@ impl<'a> FileNote<'a> {
             && checksum(used, stamp_length) == u64::from_ne_bytes(*sum)
             && !changes::lines(changes).any(|line| head::is_cookie(line.name));
         is_sound.then_some(Self { stamp, changes, room })
+    }
+
+    /// The copy's headers as 304s have left them.
+    pub fn current_lines(self, stored: &'a [u8]) -> impl Iterator<Item = HeaderLine<'a>> {
+        let stored = head::whole_lines(&stored[..stored.len().saturating_sub(self.room + FOOTER_BYTES)]);
+        stored
+            .filter(move |line| !changes::names(self.changes, line.name))
+            .chain(changes::lines(self.changes))
     }
 
     /// As [`Visit::judge`], for the file whose `head` ends in this note. An earlier release may have stored a reply that

@@ -31,8 +31,8 @@ impl Occasion {
         ttl_left_s: f64,
     ) -> Option<&'static str> {
         let (grace, on_error) = (gate.grace(request, stamp)?, self == Self::Failed);
-        let lines = || head.split(|byte| b"\n\0".contains(byte)).filter_map(|line| head::lines(line).next());
-        let window = Duration::from_secs(Directives::of(lines)?.stale_window_s(on_error));
+        let window =
+            Duration::from_secs(Directives::of(|| head::whole_lines(head))?.stale_window_s(on_error));
         grace.allows(window, on_error).filter(|_| ttl_left_s + window.as_secs_f64() > 0.0)
     }
 }

@@ -98,7 +98,7 @@ impl Visit {
     /// reader's fetch. A missing or malformed stamp reads as purged.
     pub fn judge(&mut self, gate: &Gate, request: &Request<'_>, stamp: &[u8]) -> bool {
         let finding = gate.check(request, stamp);
-        (self.found, self.is_refused) = (Some(finding), !self.allows(finding));
+        (self.found, self.is_refused, self.stand_in) = (Some(finding), !self.allows(finding), None);
         !self.is_refused
     }
 
@@ -185,6 +185,11 @@ impl Visit {
         fetched.is_shared || was_in_doubt && fetched.is_second_hand
     }
 
+    /// If not, [`Self::show`] does nothing.
+    pub fn is_watched(&self) -> bool {
+        self.found.is_some_and(|found| found.is_watched)
+    }
+
     /// Call it for each hit, so that `larkspur explain` can see the copy. `copy` gives its stamp, status and stored
     /// headers, and is seldom called.
     pub fn show<'a, Lines: IntoIterator<Item = HeaderLine<'a>>>(
@@ -193,7 +198,7 @@ impl Visit {
         request: &Request<'_>,
         copy: impl FnOnce() -> (&'a [u8], u16, Lines),
     ) {
-        if self.found.is_some_and(|found| found.is_watched) {
+        if self.is_watched() {
             let (stamp, status, lines) = copy();
             let headers = lines.into_iter().filter_map(|HeaderLine { name, value }| {
                 let name = String::from_utf8_lossy(name).to_ascii_lowercase();

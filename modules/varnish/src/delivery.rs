@@ -1,11 +1,11 @@
 //! The start of `vcl_deliver`.
 
-use larkspur_policy::{Served, is_tag_header, reader_has_date};
+use larkspur_policy::{Served, head, is_failure, is_tag_header, reader_has_date};
 
 use crate::config::Vcl;
-use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH, split};
+use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH};
 use crate::object::Stored;
-use crate::reader::ClientTask;
+use crate::reader::{ClientTask, Fallback};
 use crate::relay::is_for_intake;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
@@ -58,9 +58,31 @@ fn turn_into_hit(ctx: Ctx, mut task: Ptr<ClientTask>, mut object: Ptr<objcore>) 
     }
 }
 
+/// Restarts a request whose fetch has failed, if a stale copy may stand in.
+fn falls_back(ctx: Ctx, mut task: Ptr<ClientTask>) -> bool {
+    if task.fallback != Fallback::Possible {
+        return false;
+    }
+    let is_owed =
+        is_failure(Ptr(ctx.http_resp).status()) && task.req.restarts < unsafe { (*cache_param).max_restarts };
+    task.fallback = if is_owed { Fallback::Owed } else { Fallback::None };
+    if is_owed {
+        task.as_looked_up.inspect(|copy| unsafe { HTTP_Dup(ctx.http_req, copy.0) });
+        unsafe { VRT_handling(ctx.0, VCL_RET_RESTART) };
+    }
+    is_owed
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_fall_back(ctx: Ctx) {
+    ClientTask::of(ctx, VCL_MET_SYNTH).map(|task| falls_back(ctx, task));
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) {
-    let Some(mut task) = ClientTask::of(ctx, VCL_MET_DELIVER) else { return };
+    let Some(mut task) = ClientTask::of(ctx, VCL_MET_DELIVER).filter(|&task| !falls_back(ctx, task)) else {
+        return;
+    };
     let (req, reply, gate) = (task.req, Ptr(ctx.http_resp), &vcl.settings().gate);
     let object = Stored::new(req.wrk, req.objcore).expect("there is an object to deliver");
     let served = match req.is_hit() != 0 {
@@ -84,8 +106,7 @@ extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) {
     reply.add(c"\x0dCache-Status:", task.visit.cache_status(served).as_bytes());
     let (visit, request) = task.visit();
     if served == Served::Hit {
-        let lines = || object.head().split(|&byte| byte == 0).map(split);
-        visit.show(gate, &request, || (object.stamp(), object.status(), lines()));
+        visit.show(gate, &request, || (object.stamp(), object.status(), head::whole_lines(object.head())));
     } else if served != Served::Bypass && visit.is_reuse(gate, &request, object.stamp()) {
         turn_into_hit(ctx, task, object.core);
     }

@@ -2,14 +2,16 @@
 
 use std::ffi::c_char;
 
-use larkspur_policy::{Candidate, Pick, is_failure, vary};
+use larkspur_policy::{Candidate, Occasion, Pick, Visit, is_failure, vary};
 
 use crate::config::Vcl;
 use crate::http::{ASKED, VARY, split};
 use crate::object::Stored;
-use crate::reader::ClientTask;
+use crate::reader::{ClientTask, Fallback};
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
+
+type Step = *const [vcf_return; 1];
 
 const EACH_OBJECT: i32 = 0;
 const AFTER_OBJECTS: i32 = 1;
@@ -19,7 +21,40 @@ fn prefetch(head: &[u8]) {
     std::hint::black_box(head.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
 }
 
-fn allows(mut task: Ptr<ClientTask>, object: Stored) -> bool {
+/// If so, it returns the visit as that would leave it.
+fn stands_in(mut task: Ptr<ClientTask>, object: Stored, occasion: Occasion) -> Option<Visit> {
+    let (settings, ttl_left_s) = (task.settings?, object.ttl_left_s(task.req.t_prev));
+    let (&mut mut visit, request) = task.visit();
+    visit
+        .stands_in(&settings.gate, &request, object.stamp(), object.head(), ttl_left_s, occasion)
+        .then_some(visit)
+}
+
+fn note_fallback(mut task: Ptr<ClientTask>, mut copies: impl Iterator<Item = Stored>) {
+    if task.fallback == Fallback::None && copies.any(|copy| stands_in(task, copy, Occasion::Failed).is_some())
+    {
+        task.fallback = Fallback::Possible;
+    }
+}
+
+fn refuse(mut task: Ptr<ClientTask>, object: Stored) -> Step {
+    // With no `Vary` it hides them from every reader, so they are no loss.
+    if !task.visit.is_only_unconfirmed() || object.value(VARY).is_empty() {
+        discard_hidden(object);
+    }
+    note_fallback(task, [object].into_iter());
+    let occasion = if task.fallback == Fallback::Taken { Occasion::Failed } else { Occasion::Revalidating };
+    let stale = stands_in(task, object, occasion);
+    task.refused = Some((object, stale.is_some()));
+    if let Some((visit, (_, ignores_busy))) = stale.zip(task.own_terms) {
+        task.visit = visit;
+        // Nobody waits, so one fetch at a time is enough.
+        task.req.set_hash_ignore_busy(ignores_busy);
+    }
+    if stale.is_some() && occasion == Occasion::Failed { &raw const VCF_HIT } else { &raw const VCF_CONTINUE }
+}
+
+fn judge(mut task: Ptr<ClientTask>, object: Stored) -> Step {
     prefetch(object.head());
     let met = if object.is_any(OC_F_HFP) {
         Candidate::PassMarker
@@ -29,38 +64,39 @@ fn allows(mut task: Ptr<ClientTask>, object: Stored) -> bool {
         Candidate::FailureMarker
     } else {
         // This marker holds no content, and the first reply that may be cached replaces it.
-        return true;
+        return &raw const VCF_DEFAULT;
     };
     let (settings, (visit, request)) = (task.settings.expect("the lookup is guarded"), task.visit());
     let pick = visit.choose(&settings.gate, &request, object.stamp(), met);
-    let is_page = matches!(met, Candidate::Reply(status) if !is_failure(status));
+    let is_error = matches!(met, Candidate::Reply(status) if is_failure(status));
     match pick {
-        Pick::Allow if is_page && object.core.t_origin + f64::from(object.core.ttl) <= task.req.t_req => {
-            discard_hidden(object)
-        }
-        Pick::Allow | Pick::Skip => {}
-        Pick::Hurry => task.req.set_hash_ignore_busy(1),
-        Pick::Discard => object.discard(),
-        Pick::Refill => {
-            task.refused = Some(object);
-            // With no `Vary` it hides them from every reader, so they are no loss.
-            if !task.visit.is_only_unconfirmed() || object.value(VARY).is_empty() {
+        Pick::Allow if is_error && task.fallback == Fallback::Taken => {}
+        Pick::Allow => {
+            if is_error {
+                note_fallback(task, pages_behind(object));
+            } else if met != Candidate::PassMarker && object.ttl_left_s(task.req.t_req) <= 0.0 {
                 discard_hidden(object);
             }
+            return &raw const VCF_DEFAULT;
         }
+        Pick::Skip => {}
+        Pick::Hurry => task.req.set_hash_ignore_busy(1),
+        Pick::Discard => object.discard(),
+        Pick::Refill => return refuse(task, object),
     }
-    pick == Pick::Allow
+    &raw const VCF_CONTINUE
+}
+
+fn pages_behind(newer: Stored) -> impl Iterator<Item = Stored> {
+    std::iter::successors(newer.older(), Stored::older)
+        .filter(|it| it.core.boc.is_null() && !it.is_any(OC_F_DYING | OC_F_FAILED | OC_F_HFM | OC_F_HFP))
 }
 
 /// A lookup meets only its own reader's variants, and not the others that would come back once an object is replaced.
 fn discard_hidden(newer: Stored) {
-    for older in std::iter::successors(newer.older(), Stored::older) {
-        let is_page =
-            older.core.boc.is_null() && !older.is_any(OC_F_DYING | OC_F_FAILED | OC_F_HFM | OC_F_HFP);
-        if is_page && vary::may_hide(newer.value(VARY), older.value(VARY)) {
-            older.discard();
-        }
-    }
+    pages_behind(newer)
+        .filter(|older| vary::may_hide(newer.value(VARY), older.value(VARY)))
+        .for_each(Stored::discard);
 }
 
 /// Varnish calls this inside each lookup, also when a reader comes off the waiting list. A forced miss has only the
@@ -80,16 +116,19 @@ extern "C" fn filter(
     }
     task.asked.urls[1] = Ptr(req.http).url();
     match step {
-        EACH_OBJECT if Stored::new(req.wrk, *Ptr(object)).is_some_and(|met| allows(task, met)) => {}
-        EACH_OBJECT => return (&raw const VCF_CONTINUE).cast(),
+        EACH_OBJECT => {
+            return judge(task, Stored::new(req.wrk, *Ptr(object)).expect("it has met one")).cast();
+        }
         AFTER_OBJECTS => {
             req.set_hash_ignore_busy(ignores_busy);
             task.has_fresh_object = !Ptr(object).is_null();
-            if let Some(refused) =
+            if let Some((refused, is_served)) =
                 task.refused.take().filter(|_| !task.has_fresh_object && Ptr(stale).is_null())
             {
-                // The fetch renews or replaces the stale object. To a request from the far future that has no grace.
-                (*Ptr(stale), req.t_req) = (refused.core.0, f64::INFINITY);
+                // The fetch renews or replaces the stale object. To a request from the far future that has no grace,
+                // and to one from the far past it has.
+                *Ptr(stale) = refused.core.0;
+                req.t_req = if is_served { f64::NEG_INFINITY } else { f64::INFINITY };
             }
         }
         _ => task.own_terms = None,

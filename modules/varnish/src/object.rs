@@ -50,6 +50,11 @@ impl Stored {
         digits.and_then(|digits| usize::from_str_radix(digits, 16).ok()).unwrap_or(0)
     }
 
+    /// Negative once it has expired.
+    pub fn ttl_left_s(self, now: f64) -> f64 {
+        self.core.t_origin + f64::from(self.core.ttl) - now
+    }
+
     pub fn is_template(self) -> bool {
         unsafe { ObjHasAttr(self.worker, self.core.0, OA_ESIDATA) != 0 }
     }

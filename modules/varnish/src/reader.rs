@@ -13,6 +13,18 @@ use crate::object::Stored;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, text};
 
+/// How far a request has come towards a stale copy in place of an error.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fallback {
+    None,
+    /// Its lookup has met a copy that could stand in.
+    Possible,
+    /// Its fetch has failed, and it was restarted only to look again.
+    Owed,
+    /// This is that lookup.
+    Taken,
+}
+
 /// It lies in the request's workspace.
 #[derive(Clone, Copy)]
 pub struct ClientTask {
@@ -23,8 +35,8 @@ pub struct ClientTask {
     pub filter: vcf,
     /// `None` until a lookup is guarded.
     pub settings: Option<Ptr<VclSettings>>,
-    /// What this lookup's fetch is to replace. It is valid only while the lookup holds its lock.
-    pub refused: Option<Stored>,
+    /// What this lookup's fetch is to replace, and whether that is served meanwhile. It is valid only under the lookup's lock.
+    pub refused: Option<(Stored, bool)>,
     /// The request's own `t_req` and `hash_ignore_busy`, while a lookup has others.
     pub own_terms: Option<(f64, u32)>,
     /// A lookup has met an object, and may meet more.
@@ -37,6 +49,7 @@ pub struct ClientTask {
     has_decided_answer: bool,
     /// The request was restarted only so that it can pass.
     pub owes_pass: bool,
+    pub fallback: Fallback,
 }
 
 thread_local! {
@@ -105,6 +118,7 @@ impl ClientTask {
             answer: None,
             has_decided_answer: false,
             owes_pass: false,
+            fallback: Fallback::None,
         }
     }
 
@@ -151,6 +165,13 @@ extern "C" fn vmod_own_text(ctx: Ctx) -> *const c_char {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_owes_pass(ctx: Ctx) -> VCL_BOOL {
     ClientTask::of(ctx, VCL_MET_RECV).is_some_and(|mut task| std::mem::take(&mut task.owes_pass)).into()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_owes_lookup(ctx: Ctx) -> VCL_BOOL {
+    let Some(mut task) = ClientTask::of(ctx, VCL_MET_RECV) else { return 0 };
+    task.fallback = if task.fallback == Fallback::Owed { Fallback::Taken } else { Fallback::None };
+    (task.fallback == Fallback::Taken).into()
 }
 
 #[unsafe(no_mangle)]
