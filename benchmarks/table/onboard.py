@@ -89,7 +89,7 @@ async def measure(args: argparse.Namespace, folder: Path) -> None:
             if due - purged > 0.02:
                 tasks.create_task(purge(purged := due))
 
-    logs = [installs(folder / "nodes" / node["name"] / "") for node in cluster["nodes"]]
+    logs = [installs(folder / "nodes" / node["name"] / "output.log") for node in cluster["nodes"]]
 
     @cache
     def everywhere(version: int) -> float:

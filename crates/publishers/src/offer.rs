@@ -21,7 +21,9 @@ impl Publishers {
         let mut count = most_bytes / 24;
         while !rest.is_empty() {
             let some = &rest[..count.clamp(1, rest.len())];
-            match serde_json::to_vec(&(self.version, some)).map(compressed) {
+            match serde_json::to_vec(some)
+                .map(|text| [self.version.to_le_bytes().into(), compressed(text)].concat())
+            {
                 Ok(offer) if offer.len() <= most_bytes => offers.push(offer),
                 _ if some.len() > 1 => {
                     count = some.len() * 2 / 3;
@@ -51,12 +53,11 @@ impl Publishers {
         let (own, mut made) = (change.requests.len(), FxHashSet::from_iter(change.requests.clone()));
         made.extend(self.made_requests().take_while(|made| made.1 == base).map(|made| made.0));
         let mut gathering = Gathering::new(self, change)?;
+        let offers = offers.iter().filter_map(|offer| offer.as_ref().split_first_chunk());
+        let open = offers.filter(|(on, _)| matches!(base.checked_sub(u64::from_le_bytes(**on)), Some(0 | 1)));
         let read =
-            |offer| serde_json::from_slice::<(u64, Vec<ChangeRequest>)>(&decompressed(offer).ok()?).ok();
-        let offers = offers.iter().filter_map(|offer| read(offer.as_ref()));
-        for request in
-            offers.filter(|(on, _)| (*on..=on.saturating_add(1)).contains(&base)).flat_map(|it| it.1)
-        {
+            |(_, packed)| serde_json::from_slice::<Vec<ChangeRequest>>(&decompressed(packed).ok()?).ok();
+        for request in open.filter_map(read).flatten() {
             if made.insert(request.number) && self.is_open_to(&request) {
                 gathering.join(&request);
             }

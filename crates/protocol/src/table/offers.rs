@@ -8,8 +8,10 @@ use super::entry::TableContent;
 use super::parcel::LIMITS;
 use crate::timing::CHANGE_DUE_AFTER;
 
-/// Bounds the host's work for one proposal.
-const MAX_OFFERS: usize = 16;
+/// These two bound the host's work for one proposal.
+const MAX_OFFERS: usize = 256;
+const MAX_CARRIER_BYTES: usize = 128 << 10;
+const MAX_REPEATED: usize = 16;
 
 /// An offer is one datagram.
 pub const MAX_OFFER_BYTES: usize = LIMITS.piece_bytes;
@@ -36,15 +38,16 @@ impl Offers {
         is_new
     }
 
-    /// Drops old ones, and returns those of its own to send again in case of loss.
+    /// Drops old ones, and returns the latest of its own to send again in case of loss.
     pub fn tick(&mut self, now: Time, installed: u64) -> impl Iterator<Item = &Bytes> {
         self.0.retain(|offer| now < offer.until);
-        self.0.iter().filter(move |offer| offer.made_at == Some(installed)).map(|offer| &offer.edit)
+        let own = self.0.iter().filter(move |offer| offer.made_at == Some(installed));
+        own.clone().skip(own.count().saturating_sub(MAX_REPEATED)).map(|offer| &offer.edit)
     }
 
     /// Those that may go with `change`. A large change takes none, since the host would have to read it.
     pub fn to_go_with(&self, now: Time, change: &TableContent) -> Vec<Bytes> {
-        let fits = |offer: &&Offer| now < offer.until && change.bytes() <= LIMITS.piece_bytes;
+        let fits = |offer: &&Offer| now < offer.until && change.bytes() <= MAX_CARRIER_BYTES;
         self.0.iter().filter(fits).map(|offer| offer.edit.clone()).collect()
     }
 }
