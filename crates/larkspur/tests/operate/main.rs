@@ -9,6 +9,7 @@ mod intakes;
 mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]
 mod network;
+mod operators;
 mod packet_keys;
 mod publishers;
 mod recovery;

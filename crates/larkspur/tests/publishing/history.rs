@@ -115,8 +115,9 @@ fn any_intake_tells_a_publisher_its_own_purges_and_an_operator_all() {
         everyones.0 == 0 && everyones.1.contains(&tag) && everyones.1.contains(&foreign),
         "{everyones:?}"
     );
-    let admin = &site.manifest.intakes().next().unwrap().admin;
-    assert_eq!(site.client.post(format!("{admin}/history")).body("{}").send().unwrap().status(), 401);
+    let intake = site.manifest.intakes().next().unwrap();
+    let without_token = |base| site.client.get(format!("{base}/v1/purges?limit=1")).send().unwrap().status();
+    assert_eq!([&intake.http, &intake.admin].map(without_token), [401, 404]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod formats;
 mod graces;
 mod limits;
 mod offers;
+mod requests;
 mod restores;
 mod revoked_edges;
 mod tenures;

@@ -1,0 +1,80 @@
+//! The commands work from elsewhere with an operator's token, and the record of changes is the same at every intake.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::common::client;
+use crate::machines::Machines;
+use crate::site::NODES;
+
+fn remotely(machines: &Machines, machine: usize, token: &str, command: &str) -> Value {
+    let line = format!("{command} --json --file none {}", machines.site.remotely(machine, token));
+    serde_json::from_str(&machines.site.ok(&line)).unwrap()
+}
+
+fn token(made: Value) -> String {
+    assert_eq!(made["in_force"], true);
+    made["token"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_lost_token_is_replaced_beside_an_intake_and_the_record_outlives_that_intakes_disk() {
+    let mut machines = Machines::start();
+    fs::remove_file(machines.site.path().join("secrets.toml")).unwrap();
+    let lost = machines.run(0, "operator add --role administrator --label first");
+    let manager = token(remotely(&machines, 0, &lost, "operator add --role manager --label portal"));
+    let narrow = token(remotely(&machines, 1, &manager, "token add a --kinds urls --prefix a.example/blog"));
+    let child = token(remotely(&machines, 2, &narrow, "token add a --expires-in-s 3600"));
+    assert_eq!(machines.site.purge(0, &child), 403);
+    assert_eq!(
+        remotely(&machines, 0, &child, "token list a")["tokens"][0]["prefixes"],
+        json!(["a.example/blog"])
+    );
+    assert_eq!(remotely(&machines, 1, &manager, "publisher list")["publishers"][0]["token_count"], 3);
+    assert_eq!(remotely(&machines, 1, &manager, "intakes list")["intakes"][1]["city"], "tokyo");
+    let beyond = format!("node revoke lima-1 {}", machines.site.remotely(1, &manager));
+    assert!(machines.site.refused(&beyond).contains("the role administrator"));
+
+    let new = machines.run(0, "operator add --role administrator");
+    remotely(&machines, 0, &new, &format!("operator revoke {lost}"));
+    assert!(
+        machines.site.refused(&format!("audit {}", machines.site.remotely(2, &lost))).contains("revoked")
+    );
+    let record = remotely(&machines, 0, &new, "audit --limit 6");
+    let authors = record["entries"].as_array().unwrap().iter().map(|entry| entry["label"].clone());
+    assert_eq!(Value::from_iter(authors), json!([null, "london", null, "portal", "first", "london"]));
+
+    machines.daemons[..3].fill_with(|| None);
+    fs::remove_dir_all(machines.site.path().join(NODES[0]).join("data")).unwrap();
+    machines.restart(&[0, 1, 2]);
+    (0..3).for_each(|machine| assert_eq!(remotely(&machines, machine, &new, "audit --limit 6"), record));
+}
+
+#[test]
+fn of_many_requests_at_once_at_every_intake_each_is_made_once_and_none_that_was_refused() {
+    let machines = &Machines::start();
+    let (operator, client) = (&machines.run(0, "operator add --role manager"), &client());
+    // Three publishers want each host, at different intakes.
+    let put = |number: usize| {
+        let url = format!("http://{}:7402/v1/publishers/c{number:03}", machines.site.ip(number % 3));
+        let record = json!({"hosts": [format!("h{}.example", number / 3)], "origin": machines.origin});
+        let send = || client.put(&url).bearer_auth(operator).json(&record).send().unwrap().status().as_u16();
+        std::iter::repeat_with(send).find(|&status| status != 503).unwrap()
+    };
+    let statuses: Vec<_> = std::thread::scope(|scope| {
+        let senders = Vec::from_iter((0..150).map(|number| scope.spawn(move || put(number))));
+        senders.into_iter().map(|sender| sender.join().unwrap()).collect()
+    });
+    assert!(statuses.chunks(3).all(|rivals| rivals.iter().sum::<u16>() == 200 + 2 * 409), "{statuses:?}");
+    assert!((0..50).all(|host| machines.read(&format!("h{host}.example")).is_ok()));
+
+    let record = remotely(machines, 1, operator, "audit --limit 1000");
+    let entries = record["entries"].as_array().unwrap().iter().filter(|entry| entry["by"] == "operator");
+    let mut added = Vec::from_iter(entries.map(|entry| entry["publisher"].as_str().unwrap()));
+    added.sort_unstable();
+    assert_eq!(
+        added,
+        Vec::from_iter((0..150).filter(|&it| statuses[it] == 200).map(|it| format!("c{it:03}")))
+    );
+}

@@ -1,0 +1,132 @@
+//! Requests that share a version, their authors' rights, and the record of them.
+
+use std::sync::Arc;
+
+use larkspur_publishers::{
+    Author, AuthorKind, ChangeRequest, Credential, MAX_AUDIT_BYTES, Operation, OperatorRole, OperatorToken,
+    Publishers, PublishersFile, Token, TokenHash, TokenTerms,
+};
+use proptest::prelude::*;
+
+use crate::changes::operation;
+use crate::{Network, add_token, edited, publisher, revoke, set_bound};
+
+fn by(token: &str, operations: Vec<Operation>) -> (Credential, Vec<Operation>) {
+    (Credential::Token(TokenHash::of(token.as_bytes())), operations)
+}
+
+fn labelled(token: &str) -> Token {
+    Token::new(
+        TokenHash::of(token.as_bytes()),
+        TokenTerms { label: Some("x".repeat(200)), ..TokenTerms::default() },
+    )
+}
+
+fn add_manager(token: &str) -> Operation {
+    Operation::AddOperator(OperatorToken { token: labelled(token), role: OperatorRole::Manager })
+}
+
+impl Network {
+    /// Makes one version, and tells which of the requests it has.
+    fn run_together(&mut self, requests: Vec<(Credential, Vec<Operation>)>) -> Vec<bool> {
+        let requests = Vec::from_iter((self.request() << 16..).zip(requests).map(
+            |(number, (credential, operations))| {
+                Arc::new(ChangeRequest {
+                    number,
+                    author: Some(Author { credential, from: None, at_ms: 1 }),
+                    operations,
+                })
+            },
+        ));
+        if let (Some(change), _) = self.intake.plan_all(&requests) {
+            self.intake.apply(self.intake.version() + 1, &change.public, &change.secret).unwrap();
+        }
+        requests.iter().map(|request| self.intake.version_made_by(request.number).is_some()).collect()
+    }
+}
+
+proptest! {
+    #[test]
+    fn requests_that_share_a_version_do_what_they_would_in_turn(
+        versions in prop::collection::vec(prop::collection::vec(prop::collection::vec(operation(), 1..3), 1..30), 1..6),
+    ) {
+        let (mut together, mut in_turn) = (Network::with(&["a", "b"]), Network::with(&["a", "b"]));
+        for requests in versions {
+            let local = requests.iter().map(|operations| (Credential::Local("oslo".into()), operations.clone()));
+            for (operations, _) in requests.iter().zip(together.run_together(local.collect())).filter(|it| it.1) {
+                in_turn.run(operations).unwrap();
+            }
+            together.reload();
+            prop_assert_eq!(together.intake.digest(), in_turn.intake.digest());
+            prop_assert_eq!(together.intake.revoked_tokens(), in_turn.intake.revoked_tokens());
+        }
+    }
+}
+
+#[test]
+fn nothing_is_done_in_a_tokens_name_after_its_revocation_even_in_the_same_version() {
+    let mut network = Network::with(&["a"]);
+    network.run(&[add_manager("portal")]).unwrap();
+    let dismissal = Operation::RevokeOperator { token_id: TokenHash::of(b"portal").id() };
+    let made = network.run_together(vec![
+        by("a", vec![add_token("a", "early")]),
+        by("portal", vec![revoke("a")]),
+        by("a", vec![add_token("a", "late")]),
+        (Credential::Local("oslo".into()), vec![dismissal]),
+        by("portal", vec![add_token("a", "later")]),
+    ]);
+    assert_eq!(made, [true, true, false, true, false]);
+    assert_eq!(network.intake.by_id("a").unwrap().tokens, []);
+}
+
+#[test]
+fn expired_tokens_give_way_only_when_their_room_is_needed() {
+    let expired = |number: u8| {
+        let terms = TokenTerms { expires_at_ms: Some(1), ..TokenTerms::default() };
+        Operation::AddToken { id: "a".into(), token: Token::new(TokenHash::of(&[0, number]), terms) }
+    };
+    let mut network = Network::with(&["a"]);
+    network.run(&Vec::from_iter((0..98).map(expired))).unwrap();
+    for (token, count) in [("last", 100), ("more", 3)] {
+        network.run_together(vec![by("a", vec![add_token("a", token)])]);
+        assert_eq!(network.intake.by_id("a").unwrap().tokens.len(), count);
+    }
+}
+
+#[test]
+fn the_record_keeps_to_its_size_and_no_publisher_can_push_out_what_operators_did() {
+    let mut network = Network::with(&["a"]);
+    network
+        .run(&[add_manager("portal"), Operation::AddToken { id: "a".into(), token: labelled("own") }])
+        .unwrap();
+    network.run_together(vec![by("portal", vec![set_bound("a", 2)])]);
+    for round in 0..150 {
+        let names = Vec::from_iter((0..90).map(|number| format!("{round} {number}")));
+        network.run_together(vec![by("own", names.iter().map(|name| add_token("a", name)).collect())]);
+        network.run_together(vec![by("own", names.iter().map(|name| revoke(name)).collect())]);
+    }
+    network.reload();
+    let numbers = |by| Vec::from_iter(network.intake.audit().filter(|it| it.by == by).map(|it| it.number));
+    let own = numbers(AuthorKind::Publisher);
+    assert_eq!(numbers(AuthorKind::Operator), [1]);
+    assert!(own[0] > 2 && own.len() > 15_000 && own.iter().copied().eq(own[0]..=27_001));
+    assert!(network.intake.snapshot().secret.len() < MAX_AUDIT_BYTES / 4);
+}
+
+#[test]
+fn operators_are_restored_and_revoked_by_a_pulled_file_and_left_alone_by_a_generators() {
+    let (mut network, hash) = (Network::with(&["a"]), TokenHash::of(b"portal"));
+    network.run(&[add_manager("portal")]).unwrap();
+    let backup = network.pull();
+    assert_eq!(Network::founded_on(&backup).intake.operator(&hash), network.intake.operator(&hash));
+    network.push(&PublishersFile::new(Publishers::new([publisher("b")]).unwrap()), true).unwrap();
+    network.reload();
+    assert!(network.intake.operator(&hash).is_some());
+
+    let text = edited(&network.pull(), set_bound("b", 3)).to_text();
+    let without =
+        String::from_iter(text.split_inclusive('\n').filter(|line| !line.contains("operator_token")));
+    network.push(&PublishersFile::parse(without.as_bytes()).unwrap(), false).unwrap();
+    network.push(&backup, true).unwrap();
+    assert!(network.intake.operator(&hash).is_none() && network.intake.is_revoked(&hash));
+}
