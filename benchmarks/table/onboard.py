@@ -31,7 +31,9 @@ class Intake:
 
     async def send(self, start: str, body: object = None) -> tuple[int, Any]:
         reader, writer = (
-            self.idle.pop() if self.idle else await asyncio.open_connection(self.address.hostname, self.address.port)
+            self.idle.pop()
+            if self.idle
+            else await asyncio.open_connection(self.address.hostname, self.address.port)
         )
         text = json.dumps(body) if body else ""
         headers = f"Host: intake\r\nAuthorization: Bearer {self.token}\r\nContent-Length: {len(text)}"
@@ -70,7 +72,9 @@ async def measure(args: argparse.Namespace, folder: Path) -> None:
         if args.batch == 1:
             status, reply = await intake.send(f"PUT /v1/publishers/{records[0]['id']}", records[0])
         else:
-            status, reply = await intake.send("POST /v1/changes", {"operations": [{"put": it} for it in records]})
+            status, reply = await intake.send(
+                "POST /v1/changes", {"operations": [{"put": it} for it in records]}
+            )
         statuses[status] += 1
         if status == 200:
             made.append((due, time.time(), reply["version"], records))
@@ -116,7 +120,9 @@ def main() -> None:
     args, options = parser.parse_known_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as folder:
-        up = subprocess.Popen([args.binary, "up", "--dir", folder, *options], stdout=subprocess.PIPE, text=True)
+        up = subprocess.Popen(
+            [args.binary, "up", "--dir", folder, *options], stdout=subprocess.PIPE, text=True
+        )
         try:
             assert up.stdout and up.stdout.readline().startswith("ready"), "the cluster did not start"
             if args.loss:

@@ -27,7 +27,7 @@ pub struct NodeEntry {
     pub role: Role,
     pub city: String,
     pub continent: Continent,
-    /// `varnish` or `nginx`, if the node is an agent.
+    /// `varnish`, `nginx` or `trafficserver`, if the node is an agent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cache: Option<String>,
     /// The edges through which it fetches.
