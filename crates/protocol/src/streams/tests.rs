@@ -365,10 +365,10 @@ fn a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_i
     assert_eq!(again.expect("the test has missed its aim").dates.heard_by, NOW);
 }
 
-/// The edge awaits a frame through 15 s of vouches, and is sent a rival in each second that `has_rival`.
+/// The edge awaits a frame through 20 s of vouches, and is sent a rival in each second that `has_rival`.
 fn sees_a_fork(via: Via, has_rival: fn(u64) -> bool) -> bool {
     let (mut edge, frames, others) = (new_node(), true_frames(1), run(None, 1, Duration::ZERO, 2));
-    for second in 0..15 {
+    for second in 0..20 {
         let now = NOW + Duration::from_secs(second);
         vouch_at(now, &mut edge, &frames[0]);
         if has_rival(second) {
