@@ -1,0 +1,46 @@
+# Who gets the core
+
+**Problem.** With the bulk thread at niceness 3, [catch-up on full cores](catch-up-on-full-cores.md) was twice as fast. But with four returning servers to a core, 1, 37 and 1 of them missed `fast`.
+The push had been replaced at the same time, so the cause was not known.
+
+## On one crowded machine
+
+`larkspur bench benchmarks/catch-up/short.toml --servers 142 --settle 2` on `crowded-europe`, with 32 otherwise idle cores and Linux 6.18.
+One build, 36f254ae with thin link-time optimisation, took each thread's priority from its environment, and the rows ran in turn. Seeds are 51, 52 and, where there is a third run, 53.
+
+| The bulk thread's niceness | The protocol's thread | Catch-up, s | Servers that miss `fast` | Europe's p95 meanwhile, ms |
+|---|---|---|---|---|
+| 3 | As any other | 9.9, 7.7 | 2, 1 | 138, 164 |
+| **6** | As any other | 11.6, 10.0 | 0, 0 | 102, 87 |
+| 7 | As any other | 8.9, 10.3, 11.0 | 0, 0, 0 | 113, 80, 94 |
+| 3 | A time slice of 0.1 ms | 8.8, 9.1 | 18, 118 | 173, 209 |
+| 3 | Niceness -10 | 9.6, 9.5 | 0, 0 | 103, 132 |
+| 3 | Real time, round robin | 14.3, 10.6 | 136, 132, and `accepts` fails | 912, 322 |
+
+The host withheld 22 and 31 core-seconds in the runs of 11.6 and 11.0 s, 13 in that of 14.3, and under 4 in the others.
+
+**So the niceness was the cause.** What counts is the ratio of the two threads' weights.
+
+**Wrong guesses.** I expected a short slice to be free, since Linux lets a waking thread with one take the core at once. It was the second worst. I expected real time to be the best, and it was the worst.
+Purges were late outside Europe too, and so were acknowledgements. So I think that it starved the intakes' HTTP and disk threads, which are on a purge's path as well. I did not trace either.
+
+## On small, starved machines
+
+`benchmarks/catch-up/machines.py --cached-keys 1000000`, four rigs side by side, three times. The rigs swapped cores each time. Each cell has the last edge's time and, in brackets, how many of 16 missed `fast`.
+
+| Niceness | Cores 0 to 7 | 8 to 15 | 16 to 23 | 24 to 31 |
+|---|---|---|---|---|
+| 3 | 15.9 (3) | | 12.5 (0) | 28.0 (3) |
+| 5 | 15.3 (0) | 19.9 (0) | | 28.9 (3) |
+| **6** | 19.2 (0) | 17.6 (0) | 22.6 (8) | |
+| 7 | | 21.8 (0) | 18.6 (0) | 28.6 (3) |
+
+The last eight cores took 28 s whatever ran on them. The earlier entry's row for niceness 0 had that same figure and always the same cores, so it probably measured them, and not the niceness.
+On the others, 6 costs about 5 s against 3.
+
+## The choice
+
+Niceness 6. `fast` is a promise, and so is catch-up in 30 s, and 6 keeps both on the crowded machine. Ten seconds is only a goal.
+Raising the protocol's thread did about as well there, but it needs a privilege, so the same binary would behave in two ways.
+
+No priority makes cores. What would win the seconds back is less work for each chunk, and for the push.
