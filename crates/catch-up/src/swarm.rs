@@ -195,6 +195,7 @@ impl Swarm {
         }
         (self.view, self.delivered_bytes) = (view, 0);
         self.uploads.make_way(self.view.pushed_bytes_per_s);
+        self.downloads.limit_far(self.view.spare_bytes_per_s);
         self.peers.note_round_trips(&self.view.around);
         self.tracker.review(now, self.view.around.feeders.iter().copied().chain([self.settings.address]));
         self.relays.expire(now);
@@ -441,6 +442,7 @@ impl Swarm {
         Outlook {
             groups: self.peers.groups(self.view.is_wary),
             live: self.peers.live(now),
+            is_in_order: self.view.spare_bytes_per_s.is_some(),
             is_newest_first: !self.settings.is_intake,
             slow: self.peers.slow(),
             on_host: self.peers.mask(|peer| peer.tier.is_on_host()),

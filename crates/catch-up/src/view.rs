@@ -23,6 +23,8 @@ pub struct View {
     pub is_urgent: bool,
     /// The push shares the link, and comes first.
     pub pushed_bytes_per_s: u64,
+    /// What it leaves of the way in from other cities, if that is thin.
+    pub spare_bytes_per_s: Option<u32>,
 }
 
 pub struct StreamView {

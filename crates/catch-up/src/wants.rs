@@ -86,6 +86,8 @@ pub(crate) struct Outlook {
     /// Those may not know yet that they lack the same chunks.
     pub is_early: bool,
     pub is_newest_first: bool,
+    /// A thin link may take longer than a lease lasts. Each of the oldest chunks then renews that.
+    pub is_in_order: bool,
 }
 
 /// A chunk that may be fetched now from any of these sources.
@@ -337,6 +339,7 @@ impl Wants {
     pub fn plan(&mut self, now: Time, outlook: &Outlook) {
         let (mut choices, mut held_back, in_use) = (Vec::new(), Vec::new(), self.in_use());
         let is_long = self.is_long();
+        let is_in_order = outlook.is_in_order && self.peak_count <= 4 * PLENTY;
         let unseen = UNSEEN * self.peak_count.min(PLENTY) as u32 / PLENTY as u32;
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
         for (index, want) in each_mut(&mut self.all).enumerate() {
@@ -386,9 +389,10 @@ impl Wants {
                 let [high, low] = (mix(rank(want.name, self.own_hash)) as u16).to_be_bytes();
                 let (holders, stretch) = (usable.count_ones() as u8, (index / SHUFFLED_CHUNKS) as u8);
                 let stretch = if outlook.is_newest_first { !stretch } else { stretch };
+                let [later, late] = if is_in_order { index as u16 } else { 0 }.to_be_bytes();
                 let order = u64::from_be_bytes([
-                    0,
-                    0,
+                    later,
+                    late,
                     want.is_fetching.into(),
                     (least_place > 0).into(),
                     holders,

@@ -9,7 +9,7 @@ use arrayvec::ArrayVec;
 pub(crate) use larkspur_push::{Need, Source};
 use larkspur_types::Time;
 
-use crate::timing::{Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
+use crate::timing::{BEAT, Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
 use crate::wire::Pulse;
 
 /// Even at 30% loss each way, this many failures in a row are one in a thousand.
@@ -30,7 +30,6 @@ pub(crate) struct Contact {
     /// When each recent answer came, and its round trip. The oldest is first.
     samples: ArrayVec<(Time, Duration), 8>,
     round_trip: Duration,
-    shortest_round_trip: Duration,
     pulse: Option<Pulse>,
 }
 
@@ -44,7 +43,6 @@ impl Contact {
             lost_at: Time::NEVER,
             samples: ArrayVec::new(),
             round_trip: Duration::ZERO,
-            shortest_round_trip: Duration::MAX,
             pulse: None,
         }
     }
@@ -54,14 +52,9 @@ impl Contact {
         self.round_trip
     }
 
-    /// The least there has ever been. A queue that stands soon becomes part of the other, but never of this.
-    pub fn shortest_round_trip(&self) -> Duration {
-        self.shortest_round_trip
-    }
-
-    /// The path may have grown, so the newest takes its place.
-    pub fn forget_shortest_round_trip(&mut self) {
-        self.shortest_round_trip = self.samples.last().map_or(Duration::MAX, |&(_, sample)| sample);
+    /// Whether the newest answer bears the round trip out. If not, the path may have grown since the others.
+    pub fn is_current(&self) -> bool {
+        self.samples.last().is_some_and(|&(_, newest)| newest <= self.round_trip + BEAT)
     }
 
     /// Whether the round trip rests on enough answers, and the newest of them agrees within a quarter.
@@ -134,13 +127,16 @@ impl Contact {
         if self.pulse.replace(pulse) == Some(pulse) {
             return;
         }
+        // After a cut the path is another.
+        if self.is_lost(now) {
+            self.samples.clear();
+        }
         self.waiting_since = None;
         self.is_alive();
         let recent = self.samples.iter().filter(|(at, _)| now - *at < ROUND_TRIPS_KEPT_FOR).count();
         let kept = recent.clamp(SAMPLES_KEPT - 1, self.samples.capacity() - 1);
         self.samples.drain(..self.samples.len().saturating_sub(kept));
         self.samples.push((now, now - asked));
-        self.shortest_round_trip = self.shortest_round_trip.min(now - asked);
         self.round_trip = self.samples.iter().map(|&(_, sample)| sample).min().unwrap_or_default();
     }
 

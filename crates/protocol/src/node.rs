@@ -248,7 +248,7 @@ impl Node {
     pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
         ask.table_voucher = ask.profile.as_ref().and_then(|_| self.table.voucher());
         if let Some(subscription) = &mut ask.subscribe {
-            self.multicast.complete(ask.nonce.sent, to, subscription);
+            self.multicast.complete(to, subscription);
         }
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }
@@ -319,7 +319,9 @@ impl Node {
     ) -> Time {
         self.multicast.leave_backlog(self.catch_up.is_reading());
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
-        self.catch_up.notice_push(pushed_bytes);
+        // Without a lease, to be done soon matters more than a short queue.
+        let spare_bytes_per_s = self.multicast.spare_bytes_per_s.filter(|_| self.lease.is_valid(now));
+        self.catch_up.notice_push(pushed_bytes, spare_bytes_per_s);
         self.multicast.due()
     }
 

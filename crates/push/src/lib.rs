@@ -28,6 +28,5 @@ pub use overflow::Overflow;
 pub use packet::{Packet, Sum};
 pub use pull::{LONG_GAP_FRAMES, Need, Puller, Pulls, Source, Stock};
 pub use receiver::{Holder, Receiver};
-pub use room::Crowding;
 pub use sender::{Outgoing, Sender, Subscriber};
 pub use subscription::{Feed, Spacing, Subscription};

@@ -4,6 +4,7 @@
 //! lossy path delays nothing.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
@@ -22,8 +23,11 @@ struct Period {
     began: Time,
     /// How many packets each sender has sent, and how many of them have come.
     senders: FxHashMap<SocketAddr, [u32; 2]>,
+    /// Those that came, and about how many were sent.
     bytes: usize,
-    has_prompt_frame: bool,
+    sent_bytes: usize,
+    /// The least by which a frame was late.
+    queue: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -32,6 +36,10 @@ pub struct Overflow {
     least_transits_us: [Option<i64>; MAX_INTAKES],
     period: Period,
     was_full: bool,
+    /// What other cities have lately pushed to this node.
+    pub bytes_per_s: f32,
+    /// How late the promptest frame of the last period was.
+    pub queue: Duration,
 }
 
 impl Overflow {
@@ -41,7 +49,8 @@ impl Overflow {
         let late_us = transit_us.saturating_sub(*least_us);
         // It creeps up, so that a longer route or a drifting clock is forgiven within a thousand frames or so.
         *least_us = transit_us.min(least_us.saturating_add(late_us / 1024));
-        self.period.has_prompt_frame |= late_us < LATE_AFTER.as_micros() as i64;
+        let late = Duration::from_micros(late_us.max(0) as u64);
+        self.period.queue = Some(self.period.queue.map_or(late, |least| least.min(late)));
     }
 
     /// Takes a packet from another city, with how many its sender has sent since the last that came.
@@ -49,6 +58,7 @@ impl Overflow {
         let counts = self.period.senders.entry(from).or_default();
         *counts = [counts[0] + sent, counts[1] + 1];
         self.period.bytes += bytes + HEADER_BYTES;
+        self.period.sent_bytes += sent as usize * (bytes + HEADER_BYTES);
     }
 
     /// If the link overflows, the bytes a second that reach this node through it.
@@ -62,11 +72,14 @@ impl Overflow {
         if elapsed < if sent < LEAST_PACKETS { LONGEST_QUEUE } else { OVERFLOW_PERIOD } {
             return None;
         }
-        let Period { bytes, has_prompt_frame, .. } =
+        let Period { bytes, sent_bytes, queue, .. } =
             std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
+        let share = elapsed.div_duration_f32(LONGEST_QUEUE).min(1.0);
+        self.bytes_per_s += (sent_bytes as f32 / elapsed.as_secs_f32() - self.bytes_per_s) * share;
+        self.queue = queue.unwrap_or_default();
         let is_lossy =
             sent >= LEAST_PACKETS && 100 * sent.saturating_sub(received) >= LEAST_LOSS_PERCENT * sent;
-        let is_full = is_lossy && !has_prompt_frame;
+        let is_full = is_lossy && queue.is_none_or(|queue| queue >= LATE_AFTER);
         (std::mem::replace(&mut self.was_full, is_full) && is_full)
             .then(|| bytes as f32 / elapsed.as_secs_f32())
     }
@@ -74,8 +87,6 @@ impl Overflow {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

@@ -3,18 +3,17 @@
 //! A frame is lost once it has been known to exist for the loss delay. Each source is then given its own round
 //! trip to supply it, and the waits back off. A parent that misses the time it named is probed in the same way.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position};
 use larkspur_types::span::{Span, SpanSet};
+use larkspur_types::{Time, TokenBucket};
 
 use crate::subscription::Spacing;
-use crate::timing::{
-    BEAT, LATE_AFTER, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR, PUSH_FLOWING_FOR, REPAIR_GRACE, next_beat,
-};
+use crate::timing::{BEAT, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR, PUSH_FLOWING_FOR, REPAIR_GRACE, next_beat};
 
 /// A longer gap is better read in chunks than pulled frame by frame.
 pub const LONG_GAP_FRAMES: u64 = 1024;
@@ -24,6 +23,8 @@ const MAX_SPANS_IN_A_PULL: usize = 48;
 const MAX_TRIES: u8 = 8;
 /// The most bytes on order. Each step of backoff halves it, and doubles every wait.
 const WINDOW_BYTES: usize = 192 << 10;
+/// On a thin link no more is on order than it sends in this time, so repairs delay a fresh frame by no longer.
+const WINDOW_TIME: Duration = Duration::from_millis(8);
 const MAX_BACKOFF: u32 = 4;
 /// A longer gap comes of an outage, which the parents may have shared. It is pulled only once a digest has offered
 /// it, and leaves half the window to the losses of the moment.
@@ -118,8 +119,10 @@ pub struct Puller {
     pub leaves_backlog: bool,
     /// For each stream, the newest frame of a backlog that was pulled too late to be fresh.
     newest_stale: [Position; MAX_INTAKES],
-    /// How long answers queue on a full link. A pull that is repeated sooner only lengthens that.
-    pub queue: Duration,
+    /// Of the link to other cities, if this node pulls across it and it is thin.
+    link_bytes_per_s: Option<u32>,
+    /// What the push leaves of such a link. Long gaps get only what the losses of the moment do not use.
+    budget: TokenBucket,
     /// Since the last review.
     pushed_frames: usize,
     ordered_frames: usize,
@@ -134,6 +137,16 @@ impl Puller {
         self.spacings = spacings;
     }
 
+    pub fn set_link(&mut self, bytes_per_s: Option<u32>, spare_bytes_per_s: Option<u32>) {
+        self.link_bytes_per_s = bytes_per_s;
+        self.budget.set_rate(spare_bytes_per_s.map_or(u64::MAX, u64::from), LONGEST_QUEUE / 2);
+    }
+
+    /// So many bytes of repairs have come from another city.
+    pub fn hear_far_bytes(&mut self, now: Time, bytes: usize) {
+        self.budget.spend(now, bytes);
+    }
+
     fn spacing(&self, stream: u8) -> Duration {
         self.spacings.get(usize::from(stream)).map_or(Duration::ZERO, |spacing| spacing.duration())
     }
@@ -143,9 +156,15 @@ impl Puller {
         REPAIR_GRACE * (1 << self.backoff)
     }
 
+    fn window(&self) -> usize {
+        let most =
+            self.link_bytes_per_s.map_or(f32::INFINITY, |link| link as f32 * WINDOW_TIME.as_secs_f32());
+        (most as usize).clamp(WINDOW_BYTES >> MAX_BACKOFF, WINDOW_BYTES >> self.backoff)
+    }
+
     /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
     fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
-        (round_trip + self.queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
+        round_trip * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
     }
 
     /// A parent has pushed a new frame, which `overtook` these positions.
@@ -196,7 +215,7 @@ impl Puller {
         }
         // While probes bring what the parent does not, they go on.
         let Watch { parent, round_trip, .. } = self.watches[usize::from(stream)];
-        let soon = now + self.timeout(between_probes(round_trip), 0);
+        let soon = now + self.timeout(self.between_probes(round_trip), 0);
         for watch in self.watches.iter_mut().filter(|watch| watch.probes > 0 && watch.parent == parent) {
             *watch = Watch { due: watch.due.min(soon), probes: 1, stand_in: Some(from), ..*watch };
         }
@@ -219,7 +238,10 @@ impl Puller {
         // While the push is flowing, frames beyond the newest are merely on their way.
         let last_pushed = self.watches[usize::from(stream)].last_pushed;
         let is_flowing = now < last_pushed + PUSH_FLOWING_FOR * (1 << self.backoff);
-        let through = if is_flowing { span.through.min(stock.held(stream).highest()) } else { span.through };
+        // A stream that a thin link cannot carry is left to catch-up.
+        let is_left = self.leaves_backlog && self.link_bytes_per_s.is_some();
+        let through =
+            if is_flowing || is_left { span.through.min(stock.held(stream).highest()) } else { span.through };
         self.notice(now, stream, Span { through, ..span }, Some(holder), stock);
     }
 
@@ -234,8 +256,7 @@ impl Puller {
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index).min(OTHER_WAY_AWAITED_FOR) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| held.gaps(span));
-        let has_room = self.queue < LONGEST_QUEUE;
-        let wants = lacking.filter(|gap| has_room || gap.len() <= SHORT_GAP_FRAMES).map(|span| Want {
+        let wants = lacking.map(|span| Want {
             stream: index,
             span,
             holder,
@@ -244,14 +265,19 @@ impl Puller {
             due,
             ordered_bytes: 0,
         });
-        self.wants.extend(wants.take(MAX_WANTS - self.wants.len()));
+        self.wants.extend(wants.take(MAX_WANTS));
+        self.wants.sort_by_cached_key(|it| {
+            Reverse(stock.held(it.stream).highest().0.saturating_sub(it.span.through.0))
+        });
+        self.wants.drain(..self.wants.len().saturating_sub(MAX_WANTS));
     }
 
     /// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
     fn left_to_catch_up(&self, index: u8, held: &SpanSet, known: Position) -> Position {
         let newest = known.max(held.highest());
         let is_left = self.leaves_backlog || has_long_gap(held, newest);
-        let older = Position(newest.0.saturating_sub(LONG_GAP_FRAMES / 2));
+        let pulled = if self.link_bytes_per_s.is_some() { 2 * SHORT_GAP_FRAMES } else { LONG_GAP_FRAMES / 2 };
+        let older = Position(newest.0.saturating_sub(pulled));
         if is_left { older.max(self.newest_stale[usize::from(index)]) } else { Position(0) }
     }
 
@@ -261,16 +287,8 @@ impl Puller {
             [&mut self.pushed_frames, &mut self.ordered_frames, &mut self.repaired_frames]
                 .map(std::mem::take);
         let is_wasteful = ordered.saturating_sub(repaired) > usize::from(MAX_TRIES) + (pushed + repaired) / 2;
-        self.backoff = if is_wasteful || self.queue >= LONGEST_QUEUE {
-            MAX_BACKOFF.min(self.backoff + 2)
-        } else {
-            self.backoff.saturating_sub(1)
-        };
-    }
-
-    /// A full link has little room for repairs.
-    pub fn back_off(&mut self) {
-        self.backoff = self.backoff.max(MAX_BACKOFF / 2);
+        self.backoff =
+            if is_wasteful { MAX_BACKOFF.min(self.backoff + 2) } else { self.backoff.saturating_sub(1) };
     }
 
     pub fn due(&self) -> Time {
@@ -292,7 +310,8 @@ impl Puller {
         for stream in 0..stock.streams() as u8 {
             if let Some(asked) = self.probe(now, stream, &source) {
                 let after = stock.held(stream).highest();
-                let beyond = Span { after, through: Position(after.0.saturating_add(LONG_GAP_FRAMES)) };
+                let frames = LONG_GAP_FRAMES.min((2 * self.window() / stock.mean_frame_bytes(stream)) as u64);
+                let beyond = Span { after, through: Position(after.0.saturating_add(frames)) };
                 pulls.entry(asked).or_default().push((stream, beyond));
             }
         }
@@ -303,7 +322,7 @@ impl Puller {
         // Taking those nearly due as well lets them share a request.
         let soon = now + self.loss_delay() / 3;
         let on_order = self.wants.iter().filter(|want| want.due > soon).map(|want| want.ordered_bytes).sum();
-        let window = WINDOW_BYTES >> self.backoff;
+        let window = self.window();
         let mut room = window.saturating_sub(on_order);
         let mut wants = std::mem::take(&mut self.wants);
         let mut remainders = Vec::new();
@@ -320,7 +339,9 @@ impl Puller {
             let reserved = if want.span.len() > SHORT_GAP_FRAMES { window / 2 } else { 0 };
             let frames = (room.saturating_sub(reserved) / frame_bytes) as u64;
             (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
-            if frames == 0 {
+            let is_affordable =
+                if reserved > 0 { self.budget.is_unused(now) } else { self.budget.is_ready(now) };
+            if frames == 0 || !is_affordable {
                 continue;
             }
             if want.span.len() > frames {
@@ -362,8 +383,7 @@ impl Puller {
     ) -> Option<SocketAddr> {
         let watch = Some(self.watches[usize::from(stream)]).filter(|watch| watch.due <= now)?;
         self.watches[usize::from(stream)].due = Time::NEVER;
-        // Behind a long queue the push is only late, and the answer would repeat all that the queue holds.
-        if watch.probes >= MAX_TRIES || self.queue >= LATE_AFTER {
+        if watch.probes >= MAX_TRIES || !self.budget.is_ready(now - LONGEST_QUEUE / 4) {
             return None;
         }
         let (Source { address, round_trip }, wait) = match watch
@@ -371,7 +391,7 @@ impl Puller {
             .filter(|_| watch.probes < MAX_TRIES / 2)
         {
             Some(address) => {
-                (Source { address, round_trip: watch.round_trip }, between_probes(watch.round_trip))
+                (Source { address, round_trip: watch.round_trip }, self.between_probes(watch.round_trip))
             }
             None => source(Need::News { stream }, watch.probes).map(|source| (source, source.round_trip))?,
         };
@@ -379,11 +399,11 @@ impl Puller {
         self.watches[usize::from(stream)] = Watch { due, probes: watch.probes + 1, round_trip, ..watch };
         Some(address)
     }
-}
 
-/// Each answer repeats those that are still on their way, so no more than three are.
-fn between_probes(round_trip: Duration) -> Duration {
-    BEAT.max(round_trip / 3)
+    /// Each answer repeats those that are still on their way, so no more than three are, and on a thin link only one.
+    fn between_probes(&self, round_trip: Duration) -> Duration {
+        BEAT.max(if self.link_bytes_per_s.is_some() { round_trip } else { round_trip / 3 })
+    }
 }
 
 fn has_long_gap(held: &SpanSet, newest: Position) -> bool {

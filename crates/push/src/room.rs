@@ -3,18 +3,24 @@
 //! Every node gets every stream, so each parent can tell for itself what the purges take of a subscriber's link. All
 //! come to the same answer within milliseconds of a burst, with no message between them.
 
-use std::time::Duration;
-
 use larkspur_frame::{FRAME_HEADER_BYTES, FrameRef};
-use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
+use larkspur_types::{Time, water_level};
 
-use crate::timing::{CROWDED_FOR, LATE_AFTER, LONGEST_QUEUE, RATE_AVERAGED_OVER, RATE_KEPT_FOR};
+use crate::timing::{RATE_AVERAGED_OVER, RATE_KEPT_FOR};
 
 /// A link that has shown no loss may begin to at any moment.
 const LEAST_LOSS: f32 = 0.02;
-/// So much loss behind a standing queue is taken for its overflow.
-const OVERFLOW_PERCENT: u8 = 22;
+/// What a frame's bytes are multiplied by on the wire, if it fills a datagram.
+const WITH_HEADERS: f32 = 1.06;
+/// The headers of a light stream's datagrams, which are far from full, at one for every other beat.
+const SMALL_DATAGRAMS_BYTES_PER_S: f32 = 8000.0;
+/// The shares of a subscriber's link that one way may fill with its sums, and two ways. The rest is for gossip, leases,
+/// pulls and catch-up, and keeps the queue short.
+const ONE_WAY_SHARE: f32 = 0.82;
+const TWO_WAYS_SHARE: f32 = 0.66;
+/// The share of a link that frames alone may fill.
+const FRAMES_SHARE: f32 = 0.9;
 
 #[derive(Clone, Copy, Default)]
 struct Rate {
@@ -37,7 +43,7 @@ impl Rates {
             rate.stamp_us = frame.stamp_us;
         }
         if elapsed_s > -over_s {
-            rate.bytes_per_s += (frame.payload.0.len() + FRAME_HEADER_BYTES) as f32 / over_s;
+            rate.bytes_per_s += (frame.payload.0.len() + FRAME_HEADER_BYTES) as f32 * WITH_HEADERS / over_s;
         }
         rate.heard = now;
     }
@@ -48,40 +54,74 @@ impl Rates {
     }
 }
 
-/// Has a subscriber claim no room at all while its link is overfull, since parents would take that for loss and add sums.
-///
-/// A known link with a short queue keeps its sums, which take less of it than pulls would.
-#[derive(Default)]
-pub struct Crowding {
-    overflows_until: Time,
-    has_deep_queue_until: Time,
+/// How the streams divide the link into a site. Each gets what it wants or an equal share, so a burst in one leaves the
+/// others their sums.
+pub(crate) struct Inflow {
+    bytes_per_s: f32,
+    rates: [f32; MAX_INTAKES],
 }
 
-impl Crowding {
-    /// Takes the link's standing queue and its loss, and whether catch-up needs a share of it.
-    pub fn hear(&mut self, now: Time, queue: Duration, loss_percent: u8, has_backlog: bool) {
-        // By itself the delay may be a path that has grown.
-        let overflows = queue >= LATE_AFTER && loss_percent >= OVERFLOW_PERCENT;
-        if overflows {
-            self.overflows_until = now + CROWDED_FOR;
-        }
-        if queue >= LONGEST_QUEUE && (overflows || has_backlog) {
-            self.has_deep_queue_until = now + CROWDED_FOR;
-        }
+impl Inflow {
+    pub fn new(link_bytes_per_s: u32, rates: [f32; MAX_INTAKES]) -> Self {
+        let headers: f32 = rates.iter().map(|rate| (rate / 3.0).min(SMALL_DATAGRAMS_BYTES_PER_S)).sum();
+        Self { bytes_per_s: (link_bytes_per_s as f32 - headers).max(0.0), rates }
     }
 
-    pub fn left_for_the_push(&self, now: Time, link_bytes_per_s: Option<u32>) -> Option<u32> {
-        let has_none =
-            now < self.has_deep_queue_until || link_bytes_per_s.is_none() && now < self.overflows_until;
-        if has_none { Some(0) } else { link_bytes_per_s }
+    /// The most that any stream gets of a `share` of the link, if each wants so many `copies`.
+    fn level(&self, share: f32, copies: f32) -> f32 {
+        water_level((share * self.bytes_per_s) as u32, &mut self.rates.map(|rate| (rate * copies) as u32))
+            as f32
+    }
+
+    pub fn carries(&self, stream: usize) -> bool {
+        self.rates[stream] <= self.level(FRAMES_SHARE, 1.0) + 1.0
+    }
+
+    /// A stream that has no time for a pull gives up its sums for a second way, which also covers spells of loss.
+    pub fn has_second_way(&self, is_urgent: bool, loss: Loss) -> bool {
+        is_urgent && self.both_ways() <= FRAMES_SHARE * self.bytes_per_s
+            || self.sums_on_two_ways() >= loss.sums_beside_another_way()
+    }
+
+    fn both_ways(&self) -> f32 {
+        (2.0 * self.rates.iter().sum::<f32>()).max(1.0)
+    }
+
+    pub fn sums_on_two_ways(&self) -> f32 {
+        TWO_WAYS_SHARE * self.bytes_per_s / self.both_ways() - 1.0
+    }
+
+    /// For a stream of this `rate`.
+    pub fn sums_on_one_way(&self, rate: f32, loss: Loss) -> f32 {
+        self.level(ONE_WAY_SHARE, 1.0 + loss.sums_on_the_only_way()) / rate - 1.0
     }
 }
 
-/// What a link is asked to carry before any sums, in bytes a second.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Load {
-    pub first_ways: f32,
-    pub second_ways: f32,
+/// A link out of a server or a site, whose room is handed to one feed after another.
+#[derive(Clone, Copy)]
+pub(crate) struct Outflow {
+    bytes_per_s: f32,
+    /// Before any sums.
+    taken: f32,
+}
+
+impl Outflow {
+    pub fn new(link_bytes_per_s: u32) -> Self {
+        Self { bytes_per_s: FRAMES_SHARE * link_bytes_per_s as f32, taken: 0.0 }
+    }
+
+    /// Whether there is room for a feed, and for so many `sums` on all.
+    pub fn has_room(&self, rate: f32, sums: f32) -> bool {
+        (self.taken + rate) * (1.0 + sums) <= self.bytes_per_s
+    }
+
+    pub fn take(&mut self, rate: f32) {
+        self.taken += rate;
+    }
+
+    pub fn most_sums(&self) -> f32 {
+        self.bytes_per_s / self.taken.max(1.0) - 1.0
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,21 +133,6 @@ pub(crate) struct Room {
 
 impl Room {
     pub const AMPLE: Self = Self { has_second_ways: true, most_sums: f32::INFINITY };
-
-    /// First ways always go. Their sums come next, since those mend more for each byte than a second way does.
-    pub fn on_link(bytes_per_s: f32, load: Load, loss: Loss) -> Self {
-        let both = load.first_ways + load.second_ways;
-        let has_second_ways = both * (1.0 + loss.sums_beside_another_way()) <= bytes_per_s;
-        let carried = if has_second_ways { both } else { load.first_ways };
-        Self { has_second_ways, most_sums: (bytes_per_s / carried.max(1.0) - 1.0).max(0.0) }
-    }
-
-    pub fn min(self, other: Self) -> Self {
-        Self {
-            has_second_ways: self.has_second_ways && other.has_second_ways,
-            most_sums: self.most_sums.min(other.most_sums),
-        }
-    }
 }
 
 /// The share of a link's packets that are lost. Its methods give the sums that each batch should have.

@@ -1,21 +1,25 @@
 //! Passes each new frame to whoever subscribes to its stream.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_frame::Frame;
 use larkspur_frame::trailer::Link;
-use larkspur_types::{Time, TokenBucket};
+use larkspur_types::Time;
+use larkspur_types::position::MAX_INTAKES;
 
 use crate::queue::{Conditions, SendQueue};
-use crate::room::{Load, Loss, Rates, Room};
+use crate::room::{Inflow, Loss, Outflow, Rates, Room};
 use crate::subscription::{Feed, Spacing, Subscription};
-use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS, RATE_AVERAGED_OVER};
+use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 /// What a server's link is taken to carry, and a site's unless it is known to be less: 1 Gbit/s.
 const USUAL_LINK_BYTES_PER_S: u32 = 125_000_000;
-/// The push's share of a link. The rest is for the datagrams' headers, leases, gossip and pulls.
-const SHARE_OF_A_LINK: f32 = 0.8;
+/// So many other cities at most get the same packets, since a link has room for all of a group or for none.
+const MOST_IN_A_FAR_GROUP: usize = 4;
+/// Where there is room for only one way, the link could carry this much between two datagrams. Headers then take a tenth.
+const BYTES_BETWEEN_DATAGRAMS: f32 = 6000.0;
 
 pub struct Subscriber {
     pub address: SocketAddr,
@@ -44,6 +48,8 @@ struct Group {
     addresses: Vec<SocketAddr>,
     /// For each address, when its subscription ends and its loss in percent.
     members: Vec<(Time, u8)>,
+    /// For each stream, whether it is wanted and the links have room for it.
+    is_fed: [bool; MAX_INTAKES],
     room: Room,
     queue: SendQueue,
 }
@@ -56,9 +62,10 @@ impl Group {
 
     /// A member that leaves its second way unread no longer has the sooner of two. Where time is short, its first makes up for that.
     fn spacing(&self, Feed { spacing, is_second }: Feed) -> Spacing {
-        if self.is_far && !self.room.has_second_ways {
-            // Fuller datagrams leave more room.
-            return spacing.max(Spacing::new(2 * BEAT));
+        if let Some(link) = self.wants.link_bytes_per_s.filter(|_| self.is_far && !self.room.has_second_ways)
+        {
+            let least = Duration::from_secs_f32(BYTES_BETWEEN_DATAGRAMS / link.max(1) as f32);
+            return spacing.max(Spacing::new(least.min(2 * BEAT)));
         }
         let is_quickened = !self.has_beat && !is_second && QUICKENED_SPACINGS.contains(&spacing.duration());
         if is_quickened { Spacing::new(spacing.duration() * 5 / 8) } else { spacing }
@@ -82,13 +89,11 @@ impl Group {
 }
 
 pub struct Sender {
+    /// Those who subscribed earlier are first.
     groups: Vec<Group>,
     rates: Rates,
     /// This node's share of its site's link to other cities, unless that is ample.
     pub site_bytes_per_s: Option<u32>,
-    /// While the first ways alone are too much for that, they get half of it, until their subscribers have turned elsewhere.
-    is_site_overfull: bool,
-    site_budget: TokenBucket,
     next_review: Time,
     random: fastrand::Rng,
     due: Time,
@@ -101,8 +106,6 @@ impl Sender {
             groups: Vec::new(),
             rates: Rates::default(),
             site_bytes_per_s: None,
-            is_site_overfull: false,
-            site_budget: TokenBucket::default(),
             next_review: Time::ZERO,
             random: fastrand::Rng::with_seed(seed),
             due: Time::NEVER,
@@ -139,6 +142,7 @@ impl Sender {
         let suits =
             |group: &Group| group.wants == wants && (group.has_beat, group.is_far) == (has_beat, is_far);
         let mut queue = None;
+        let place = self.groups.iter().position(|group| group.addresses.contains(&address));
         if let Some((group, index)) = Self::find(&mut self.groups, address) {
             if suits(group) {
                 group.members[index] = member;
@@ -152,11 +156,15 @@ impl Sender {
         if wants.is_empty() || self.subscribers().count() >= MAX_SUBSCRIBERS {
             return;
         }
-        let index = self.groups.iter().position(suits).unwrap_or_else(|| {
+        let is_open =
+            |group: &Group| suits(group) && (!is_far || group.addresses.len() < MOST_IN_A_FAR_GROUP);
+        let index = self.groups.iter().position(is_open).unwrap_or_else(|| {
             let queue = queue.unwrap_or_else(|| SendQueue::new(self.random.u32(..)));
-            let (addresses, members) = Default::default();
-            self.groups.push(Group { wants, has_beat, is_far, addresses, members, room: Room::AMPLE, queue });
-            self.groups.len() - 1
+            let ((addresses, members, is_fed), room) = (Default::default(), Room::AMPLE);
+            let place = place.unwrap_or(usize::MAX).min(self.groups.len());
+            self.groups
+                .insert(place, Group { wants, has_beat, is_far, addresses, members, is_fed, room, queue });
+            place
         });
         let group = &mut self.groups[index];
         group.addresses.push(address);
@@ -196,7 +204,7 @@ impl Sender {
         }
         for group in self.groups.iter_mut().filter(|group| group.addresses != from.as_slice()) {
             if let Some(feed) = group.wants.feed(frame.stream)
-                && (group.room.has_second_ways || !feed.is_second)
+                && group.is_fed[usize::from(frame.stream)]
             {
                 group.queue.push(now, frame, link, group.spacing(feed));
                 self.due = self.due.min(group.queue.due());
@@ -204,38 +212,64 @@ impl Sender {
         }
     }
 
-    /// A packet crosses this server's link, and on its way to another city both sites' links as well.
+    /// A packet crosses this server's link, and on its way to another city both sites' links as well. First ways get
+    /// their room before second ways, this city before others, light streams before heavy ones, and earlier subscribers
+    /// before later ones. So a crowd that turns to one parent at once takes nothing from those whom it feeds.
     fn review_room(&mut self, now: Time) {
         self.next_review = now + BEAT;
         let rates = self.rates.bytes_per_s(now);
-        let [mut own, mut far] = [Load::default(); 2];
-        let (mut lost_percent, mut receivers) = (0, 0);
-        for group in &self.groups {
-            for (feed, rate) in group.wants.feeds.iter().zip(rates) {
-                let Some(feed) = feed else { continue };
-                for load in [&mut own].into_iter().chain(group.is_far.then_some(&mut far)) {
-                    let ways = if feed.is_second { &mut load.second_ways } else { &mut load.first_ways };
-                    *ways += rate * group.addresses.len() as f32;
-                }
-            }
-            lost_percent += usize::from(group.loss_percent()) * group.addresses.len();
-            receivers += group.addresses.len();
+        let inflow =
+            |group: &Group| Some(Inflow::new(group.wants.link_bytes_per_s.filter(|_| group.is_far)?, rates));
+        let mut feeds = Vec::new();
+        for (index, group) in self.groups.iter_mut().enumerate() {
+            (group.is_fed, group.room) = (Default::default(), Room::AMPLE);
+            let wanted =
+                group.wants.feeds.iter().enumerate().filter_map(|(stream, &feed)| Some((stream, feed?)));
+            feeds.extend(wanted.map(|(stream, feed)| {
+                (feed.is_second, group.is_far, rates[stream] as u32, index, stream, feed.spacing)
+            }));
         }
-        self.is_site_overfull =
-            self.site_bytes_per_s.is_some_and(|link| far.first_ways > SHARE_OF_A_LINK * link as f32);
-        self.site_budget.set_rate((self.site_bytes_per_s.unwrap_or(0) / 2).into(), RATE_AVERAGED_OVER);
-        let room = |link: u32, load, percent| {
-            Room::on_link(SHARE_OF_A_LINK * link as f32, load, Loss::from_percent(percent))
-        };
-        let mean_percent = (lost_percent / receivers.max(1)) as u8;
-        let own = room(USUAL_LINK_BYTES_PER_S, own, mean_percent);
-        let far =
-            own.min(room(self.site_bytes_per_s.unwrap_or(USUAL_LINK_BYTES_PER_S / 2), far, mean_percent));
-        let all = rates.iter().sum();
+        feeds.sort_unstable();
+        let site_bytes_per_s = self.site_bytes_per_s.unwrap_or(USUAL_LINK_BYTES_PER_S / 2);
+        let mut links = [USUAL_LINK_BYTES_PER_S, site_bytes_per_s].map(Outflow::new);
+        // A stream must get out, however thin the link.
+        let mut has_outlet = [[false; MAX_INTAKES]; 2];
+        for (is_second, is_far, _, index, stream, spacing) in feeds {
+            let (group, links) = (&mut self.groups[index], &mut links[..=usize::from(is_far)]);
+            let (loss, rate) =
+                (Loss::from_percent(group.loss_percent()), rates[stream] * group.addresses.len() as f32);
+            let has_second_way =
+                inflow(group).is_none_or(|it| it.has_second_way(spacing == Spacing::NONE, loss));
+            let has_room = |sums| links.iter().all(|link| link.has_room(rate, sums));
+            let has_outlet = &mut has_outlet[usize::from(is_far)][stream];
+            let is_fed = match is_second {
+                true => has_second_way && has_room(loss.sums_beside_another_way()),
+                false => {
+                    group
+                        .wants
+                        .limit_bytes_per_s
+                        .is_none_or(|link| !is_far || Inflow::new(link, rates).carries(stream))
+                        && (has_room(loss.sums_beside_another_way() / 2.0) || !*has_outlet)
+                }
+            };
+            group.room.has_second_ways &= has_second_way;
+            if is_fed {
+                (group.is_fed[stream], *has_outlet) = (true, true);
+                links.iter_mut().for_each(|link| link.take(rate));
+            }
+        }
         for group in &mut self.groups {
-            let theirs = |link| room(link, Load { first_ways: all, second_ways: all }, group.loss_percent());
-            let theirs = group.wants.link_bytes_per_s.map_or(Room::AMPLE, theirs);
-            group.room = if group.is_far { far.min(theirs) } else { own };
+            let theirs = inflow(group).map_or(f32::INFINITY, |inflow| {
+                let fed =
+                    rates.into_iter().zip(group.is_fed).filter_map(|(rate, is_fed)| is_fed.then_some(rate));
+                match group.room.has_second_ways {
+                    true => inflow.sums_on_two_ways(),
+                    false => inflow
+                        .sums_on_one_way(fed.fold(1.0, f32::max), Loss::from_percent(group.loss_percent())),
+                }
+            });
+            let links = links[..=usize::from(group.is_far)].iter();
+            group.room.most_sums = links.map(Outflow::most_sums).fold(theirs, f32::min).max(0.0);
         }
     }
 
@@ -263,13 +297,6 @@ impl Sender {
                 let loss = Loss::from_percent(group.loss_percent());
                 let link = Conditions { packet_bytes, is_far: group.is_far, loss, room: group.room };
                 for packet in &group.queue.take_packets(now, &link) {
-                    // First ways that overfill the site's link would push its own asks and leases out of the queue.
-                    if group.is_far && self.is_site_overfull {
-                        if !self.site_budget.is_ready(now) {
-                            continue;
-                        }
-                        self.site_budget.spend(now, group.addresses.len() * packet.len());
-                    }
                     send(Outgoing { to: &group.addresses, is_patient, packet });
                 }
             }

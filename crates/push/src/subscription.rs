@@ -33,8 +33,10 @@ pub struct Feed {
 pub struct Subscription {
     /// For each stream, whether it is wanted and how. With none, the subscription ends.
     pub feeds: PerIntake<Option<Feed>>,
-    /// What the subscriber's site can take in, from all its parents together, unless that is ample.
+    /// The room that the subscriber's site has for the push, from all its parents together, unless that is ample.
     pub link_bytes_per_s: Option<u32>,
+    /// The capacity of its link, if that is thin beyond doubt. A stream that does not fit is left to catch-up.
+    pub limit_bytes_per_s: Option<u32>,
     /// Of this parent's datagrams, by [`Receiver::loss_percent`](crate::Receiver::loss_percent).
     pub loss_percent: u8,
 }
@@ -42,7 +44,7 @@ pub struct Subscription {
 impl Subscription {
     /// The loss is filled in as it is sent.
     pub fn new(feeds: PerIntake<Option<Feed>>, link_bytes_per_s: Option<u32>) -> Self {
-        Self { feeds, link_bytes_per_s, loss_percent: 0 }
+        Self { feeds, link_bytes_per_s, limit_bytes_per_s: None, loss_percent: 0 }
     }
 
     pub fn feed(&self, stream: u8) -> Option<Feed> {

@@ -17,11 +17,9 @@ pub(crate) const LULL: Duration = Duration::from_millis(8);
 /// No parent can make a member leave its other messages for longer.
 pub(crate) const LONGEST_REST: Duration = Duration::from_millis(28);
 /// A stream's rate is an average over about this long. A burst is then noticed before it has filled a link's queue.
-pub(crate) const RATE_AVERAGED_OVER: Duration = Duration::from_millis(40);
+pub(crate) const RATE_AVERAGED_OVER: Duration = Duration::from_millis(25);
 /// A stream that has brought nothing for this long has no rate.
 pub(crate) const RATE_KEPT_FOR: Duration = Duration::from_millis(250);
-/// A link that has been overfull gets no redundancy for this long.
-pub(crate) const CROWDED_FOR: Duration = Duration::from_secs(10);
 /// A link overflows if it has in two such periods in a row. A stall's backlog is read far sooner.
 pub(crate) const OVERFLOW_PERIOD: Duration = Duration::from_millis(16);
 /// Frames wait so long for the one that they follow. That is time for a pull across the world.

@@ -12,6 +12,8 @@ use crate::transfer::Transfer;
 
 /// No further transfer begins while those under way take more. It lets an ocean be crossed at about 500 Mbit/s.
 const MOST_OPEN_BYTES: usize = 16 << 20;
+/// The pieces of one request come back to back, and a fresh purge may have to wait for them all.
+const PIECES_ON_A_THIN_LINK: usize = 4;
 
 /// The blobs that a node is fetching. Each name is under way at one source at most.
 pub struct Downloads<Name> {
@@ -23,6 +25,9 @@ pub struct Downloads<Name> {
     most_pieces_per_s: f32,
     limit: TokenBucket,
     is_at_limit: bool,
+    /// In bytes, for the sources in other cities.
+    far_limit: TokenBucket,
+    is_far_limited: bool,
     /// The source that was asked last, so that they take turns.
     last_asked: Option<SocketAddr>,
     next_transfer: u32,
@@ -42,11 +47,19 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
             most_pieces_per_s,
             limit: TokenBucket::new(most_pieces_per_s as u64, 2 * BULK_BURST),
             is_at_limit: false,
+            is_far_limited: false,
+            far_limit: TokenBucket::new(u64::MAX, BULK_BURST),
             last_asked: None,
             next_transfer: seed as u32,
             given_up: Vec::new(),
             set_aside: None,
         }
+    }
+
+    /// Takes no more than this from other cities.
+    pub fn limit_far(&mut self, bytes_per_s: Option<u32>) {
+        self.is_far_limited = bytes_per_s.is_some();
+        self.far_limit.set_rate(bytes_per_s.map_or(u64::MAX, u64::from), BULK_BURST);
     }
 
     pub fn bytes(&self) -> usize {
@@ -163,25 +176,36 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
     pub fn ask(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
         let burst = ((self.most_pieces_per_s * 2.0 * BULK_BURST.as_secs_f32()) as usize).max(1);
         while self.limit.is_ready(now)
-            && let Some((source, flow)) = next_turn(now, &mut self.flows, self.last_asked)
+            && let Some((source, flow)) = next_turn(now, &mut self.flows, self.last_asked, self.far_limit)
         {
-            self.limit
-                .spend(flow.waiting_since(now), flow.ask_next(now, burst, &mut |fetch| send(source, fetch)));
+            let (since, is_limited) = (flow.waiting_since(now), flow.is_far() && self.is_far_limited);
+            let pieces =
+                flow.ask_next(now, if is_limited { PIECES_ON_A_THIN_LINK } else { burst }, &mut |fetch| {
+                    send(source, fetch)
+                });
+            self.limit.spend(since, pieces);
+            self.far_limit.spend(now, usize::from(is_limited) * pieces * self.limits.piece_bytes);
             self.last_asked = Some(source);
         }
         self.is_at_limit = !self.limit.is_ready(now);
-        let next_ask = self.flows.values().map(Flow::next_ask).min().unwrap_or(Time::NEVER);
+        let next_ask =
+            self.flows.values().map(|flow| next_ask(flow, &self.far_limit)).min().unwrap_or(Time::NEVER);
         let next_ask = if self.is_at_limit { self.limit.ready_at() } else { next_ask };
         // Waiting a little beyond the time lets several requests share a turn of the loop.
         self.flows.values().map(Flow::due).fold(next_ask + BULK_BURST / 2, Time::min).max(now)
     }
 }
 
+fn next_ask<Name: Clone>(flow: &Flow<Name>, far_limit: &TokenBucket) -> Time {
+    if flow.is_far() { flow.next_ask().max(far_limit.ready_at()) } else { flow.next_ask() }
+}
+
 fn next_turn<Name: Clone>(
     now: Time,
     flows: &mut BTreeMap<SocketAddr, Flow<Name>>,
     last: Option<SocketAddr>,
+    far_limit: TokenBucket,
 ) -> Option<(SocketAddr, &mut Flow<Name>)> {
-    let able = flows.iter_mut().filter(|(_, flow)| flow.next_ask() <= now);
+    let able = flows.iter_mut().filter(|(_, flow)| next_ask(flow, &far_limit) <= now);
     able.min_by_key(|&(&source, _)| Some(source) <= last).map(|(&source, flow)| (source, flow))
 }

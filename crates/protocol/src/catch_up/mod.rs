@@ -45,6 +45,7 @@ pub(crate) struct CatchUp {
     /// When the last round began, and what the push has sent since.
     round_began: Time,
     pushed_bytes: usize,
+    spare_bytes_per_s: Option<u32>,
     awaits_tally: bool,
     is_worker_busy: bool,
     worker_bytes: usize,
@@ -74,6 +75,7 @@ impl CatchUp {
             briefs: VecDeque::new(),
             round_began: Time::ZERO,
             pushed_bytes: 0,
+            spare_bytes_per_s: None,
             awaits_tally: false,
             is_worker_busy: false,
             worker_bytes: 0,
@@ -148,8 +150,9 @@ impl CatchUp {
     }
 
     /// The push shares the link with the worker, and comes first.
-    pub fn notice_push(&mut self, bytes: usize) {
+    pub fn notice_push(&mut self, bytes: usize, spare_bytes_per_s: Option<u32>) {
         self.pushed_bytes += bytes;
+        self.spare_bytes_per_s = spare_bytes_per_s;
     }
 
     /// Frames up to here may take effect before the stream shows them as held.
@@ -274,6 +277,7 @@ impl CatchUp {
             around: around(cx.config()),
             is_wary,
             is_urgent: self.backlog.is_urgent(now),
+            spare_bytes_per_s: self.spare_bytes_per_s,
             pushed_bytes_per_s: (std::mem::take(&mut self.pushed_bytes) as f32 / elapsed.as_secs_f32())
                 as u64,
         };

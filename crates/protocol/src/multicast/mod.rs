@@ -10,11 +10,8 @@ mod responder;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use larkspur_push::{
-    Crowding, Direct, Outgoing, Overflow, Puller, Receiver, Sender, Stock, Subscriber, Subscription,
-};
+use larkspur_push::{Direct, Outgoing, Overflow, Puller, Receiver, Sender, Stock, Subscriber, Subscription};
 use larkspur_types::Time;
 
 pub(crate) use city::Membership;
@@ -25,10 +22,10 @@ use crate::config::Config;
 use crate::contact::{Need, Source};
 use crate::context::Context;
 use crate::datagram::{MAX_WHOLE_BYTES, Network};
-use crate::position::PerIntake;
+use crate::position::{MAX_INTAKES, PerIntake, Position};
 use crate::span::{Span, SpanSet};
 use crate::streams::{Arrival, Streams};
-use crate::timing::{MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
+use crate::timing::{LATE_AFTER, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
 use crate::trailer::Link;
 use crate::wire::{Ask, Body, CityId, Digest, Pull, Site, Spacing};
 use responder::Responder;
@@ -42,9 +39,11 @@ pub(crate) struct Multicast {
     /// The feeder or intake that last subscribed for each site and way, and until when.
     speakers: BTreeMap<(Site, u8), (SocketAddr, Time)>,
     pub receiver: Receiver,
-    standing_queue: Duration,
+    /// For each stream, the fresh frames since the last tick, and the newest of them.
+    new_frames: [(u32, Position); MAX_INTAKES],
     overflow: Overflow,
-    crowding: Crowding,
+    /// What the push leaves of this node's share of a thin link.
+    pub spare_bytes_per_s: Option<u32>,
     puller: Puller,
     responder: Responder,
 }
@@ -58,9 +57,9 @@ impl Multicast {
             is_intake: matches!(config.credentials, crate::Credentials::Intake(_)),
             speakers: BTreeMap::new(),
             receiver: Receiver::default(),
-            standing_queue: Duration::ZERO,
+            new_frames: Default::default(),
             overflow: Overflow::default(),
-            crowding: Crowding::default(),
+            spare_bytes_per_s: None,
             puller: Puller::default(),
             responder: Responder::new(&config.tuning),
         }
@@ -100,9 +99,11 @@ impl Multicast {
     }
 
     /// Adds what this node has measured of the push to a subscription that it is sending.
-    pub fn complete(&self, now: Time, parent: SocketAddr, subscription: &mut Subscription) {
+    pub fn complete(&self, parent: SocketAddr, subscription: &mut Subscription) {
         subscription.loss_percent = self.receiver.loss_percent(parent);
-        subscription.link_bytes_per_s = self.crowding.left_for_the_push(now, subscription.link_bytes_per_s);
+        if self.puller.leaves_backlog {
+            subscription.link_bytes_per_s = subscription.link_bytes_per_s.map(|link| link / 5 * 3);
+        }
     }
 
     /// Takes how long each stream's frames may wait at this node's parents in its city.
@@ -110,25 +111,28 @@ impl Multicast {
         self.puller.set_spacings(spacings);
     }
 
-    /// Spares a feeder's link to other cities if that is full.
+    /// Tells the overlay what the push has shown of its link and its routes, and takes the link's capacity from it.
     pub fn follow_link(&mut self, now: Time, mut overlay: Option<&mut Overlay>) {
-        if let Some((overlay, bytes_per_s)) = overlay.as_mut().zip(self.overflow.review(now)) {
-            overlay.hear_overflow(now, bytes_per_s);
+        let new_frames = std::mem::take(&mut self.new_frames);
+        if let Some(overlay) = &mut overlay {
+            overlay.hear_frames(now, new_frames);
+            if let Some(bytes_per_s) = self.overflow.review(now) {
+                overlay.hear_overflow(now, bytes_per_s);
+            }
+            if self.overflow.queue >= LATE_AFTER {
+                overlay.hear_queue(now);
+            }
         }
         let overlay = overlay.as_deref();
         if let Some(overlay) = overlay.filter(|_| self.is_intake) {
             self.direct.receivers = overlay.direct_receivers(now);
         }
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
-        self.standing_queue = overlay.map_or(Duration::ZERO, Overlay::standing_queue);
         self.puller.is_in_overlay = overlay.is_some();
-        // Elsewhere the delay is more likely a path that has grown.
-        let is_full =
-            |overlay: &&Overlay| overlay.link_share_bytes_per_s().is_some() || self.puller.leaves_backlog;
-        self.puller.queue = overlay.filter(is_full).map_or(Duration::ZERO, Overlay::standing_queue);
-        if overlay.is_some_and(Overlay::is_overflowing) {
-            self.puller.back_off();
-        }
+        let spare = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
+        let for_pulls = spare.map(|spare| if self.puller.leaves_backlog { spare / 4 } else { spare });
+        self.puller.set_link(overlay.and_then(Overlay::push_bytes_per_s), for_pulls);
+        self.spare_bytes_per_s = spare;
     }
 
     /// Takes whether catch-up is reading a long gap.
@@ -138,6 +142,8 @@ impl Multicast {
 
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival, link: Link, from: Option<SocketAddr>) {
         if arrival.is_fresh {
+            let (count, newest) = &mut self.new_frames[usize::from(arrival.frame.stream)];
+            (*count, *newest) = (*count + 1, arrival.frame.position.max(*newest));
             self.push.enqueue(now, &arrival.frame, link, from);
             if from.is_none() || !self.is_intake {
                 self.direct.enqueue(now, &arrival.frame);
@@ -172,7 +178,10 @@ impl Multicast {
         self.puller.hear_pushed(now, from, stream, gap, streams);
     }
 
-    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, new: &[Arrival]) {
+    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, bytes: usize, new: &[Arrival]) {
+        if !self.push.is_near(from) {
+            self.puller.hear_far_bytes(now, bytes);
+        }
         for Arrival { frame, is_fresh, .. } in new {
             self.puller.hear_repaired(now, from, frame.stream, frame.position, *is_fresh);
         }
@@ -239,12 +248,6 @@ impl Multicast {
         self.speakers.retain(|_, &mut (_, until)| now < until);
         self.receiver.expire(now);
         self.puller.review();
-        self.crowding.hear(
-            now,
-            self.standing_queue,
-            self.receiver.worst_loss_percent(now),
-            self.puller.leaves_backlog,
-        );
     }
 }
 

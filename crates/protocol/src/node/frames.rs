@@ -32,7 +32,7 @@ impl Node {
             }
             Body::Repair => {
                 self.cx.counters.frames_repaired += self.accept_all(now, from, tail, Via::Repair);
-                self.multicast.notice_repair(now, from, &self.arrivals[first..]);
+                self.multicast.notice_repair(now, from, tail.len(), &self.arrivals[first..]);
                 self.receive(now, from, |receiver, door| receiver.link_up(door));
             }
             Body::Pull(pull) => {

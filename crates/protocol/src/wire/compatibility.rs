@@ -94,6 +94,7 @@ fn profile(role: OverlayRole) -> Option<Profile> {
         places_x8: 48,
         weight: 300,
         is_borrowed: true,
+        is_dry: false,
     };
     Some(Profile {
         city: CityId::of(&city()),
@@ -119,6 +120,7 @@ fn ask() -> Body {
         subscribe: Some(Subscription {
             feeds: [None, Some(Feed { spacing: spacing(), is_second: true })].into_iter().collect(),
             link_bytes_per_s: Some(3_000_000),
+            limit_bytes_per_s: Some(3_100_000),
             loss_percent: 9,
         }),
         profile: profile(OverlayRole::Feeder {
@@ -407,7 +409,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("seat", Body::Seat(Box::new(crate::seats::Seat { index: 1, epoch: 4, signature }))),
         ("rival", Body::Overlay(OverlayMessage::Rival(address(2)))),
         ("train_wanted", Body::Overlay(OverlayMessage::TrainWanted { cars: 20 })),
-        ("car", Body::Overlay(OverlayMessage::Car { is_last: true })),
+        ("car", Body::Overlay(OverlayMessage::Car)),
         ("queueing", Body::Queueing { delay_us: 4_500 }),
     ];
     let with_tails = [

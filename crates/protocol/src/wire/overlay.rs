@@ -29,7 +29,7 @@ pub(crate) enum OverlayMessage {
     /// Asks for so many cars, back to back.
     TrainWanted { cars: u8 },
     /// One datagram of a train. Padding follows.
-    Car { is_last: bool },
+    Car,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub(crate) struct Route {
     pub weight: u16,
     /// It is the other feeder's, since the sender has none.
     pub is_borrowed: bool,
+    /// The stream has stopped coming, and it is not yet known whether this route is to blame.
+    pub is_dry: bool,
 }
 
 impl Route {

@@ -107,8 +107,7 @@ fn a_jittery_transit_city_delays_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "the link counts as thin")]
-fn known_issue_jitter_is_taken_for_a_queue() {
+fn jitter_is_not_taken_for_a_queue() {
     let World { mut net, far, .. } = World::new(2);
     let (head, mut random) = (far[0], fastrand::Rng::with_seed(1));
     net.filter(move |packet| Fate::Delay(ms(if packet.to == head { random.u64(..250) } else { 0 })));

@@ -13,6 +13,7 @@ use super::link::{CAR_PADDING, MOST_CARS};
 use super::peers::Peer;
 use super::{Overlay, Turn};
 use crate::config::Tuning;
+use crate::contact::Contact;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::event::Event;
@@ -74,12 +75,22 @@ impl Overlay {
                 self.link.hear_answer(now, &peer.contact, asked);
             }
         }
+        let was_cut_off = peer.contact.is_lost(now) && peer.contact.has_answered();
         peer.contact.answered(now, asked, answer.pulse);
         peer.news_since.take_if(|since| *since <= asked);
         if let Some(subscription) = peer.subscription.as_ref().filter(|_| peer.news_since.is_none()) {
             peer.counts_us = std::array::from_fn(|stream| subscription.feed(stream as u8).is_some());
         }
         peer.profile = profile;
+        for ((was_ahead, flow), theirs) in peer.was_ahead.iter_mut().zip(&self.flows).zip(&answer.digest) {
+            *was_ahead =
+                flow.ran_dry(now).is_some() && theirs.offered().iter().any(|it| flow.is_behind(it.through));
+        }
+        // Others may have come back with it.
+        if was_cut_off && !peer.contact.is_lost(now) {
+            let lost = self.peers.all.values_mut().map(|peer| &mut peer.contact).filter(|it| it.is_lost(now));
+            lost.filter(|it| it.last_asked() < Some(asked)).for_each(Contact::ask_soon);
+        }
     }
 
     /// A push shows that a parent is alive, so it need not be asked. Returns whether the sender is one.
@@ -114,13 +125,17 @@ impl Overlay {
             OverlayMessage::Rival(head) => self.learn(now, head),
             OverlayMessage::TrainWanted { cars } if self.trains_sent.is_ready(now) => {
                 self.trains_sent.spend(now, 1);
-                for left in (0..cars.min(MOST_CARS)).rev() {
-                    let car = Body::Overlay(OverlayMessage::Car { is_last: left == 0 });
-                    cx.outbox.send_with_tail(from, &car, &CAR_PADDING, network);
+                for _ in 0..cars.min(MOST_CARS) {
+                    cx.outbox.send_with_tail(
+                        from,
+                        &Body::Overlay(OverlayMessage::Car),
+                        &CAR_PADDING,
+                        network,
+                    );
                 }
             }
             OverlayMessage::TrainWanted { .. } => {}
-            OverlayMessage::Car { is_last } => self.link.hear_car(now, from, is_last),
+            OverlayMessage::Car => self.link.hear_car(now, from),
         }
     }
 
@@ -151,9 +166,6 @@ impl Overlay {
             let Some((sender, _)) = sender else { break };
             let cars = self.link.expect_train(now, sender.address);
             cx.outbox.send(sender.address, &Body::Overlay(OverlayMessage::TrainWanted { cars }), network);
-        }
-        if std::mem::take(&mut self.link.have_paths_grown) {
-            self.peers.all.values_mut().for_each(|peer| peer.contact.forget_shortest_round_trip());
         }
         if std::mem::take(&mut self.link.has_changed) {
             self.next_choice = now;

@@ -20,7 +20,8 @@ pub(super) const CAR_PADDING: [u8; 480] = [0; _];
 const CAR_BYTES: f32 = 545.0;
 pub(super) const MOST_CARS: u8 = 20;
 const LEAST_CARS: u8 = 6;
-/// The capacity is the most that so many trains have shown, since each may have met its sender's link instead.
+/// A link is thin once so many trains in a row say so, since each may have met its sender's link instead. The fastest
+/// counts, unless it is far faster than the others. A busy host may have read that one in a bunch.
 const TRAINS_KEPT: usize = 3;
 
 /// The share of lost answers is an average over about so many.
@@ -31,23 +32,43 @@ const LOSSY_SHARES: [f32; 2] = [0.4, 0.28];
 
 struct Train {
     from: SocketAddr,
+    asked: Time,
     cars: ArrayVec<Time, { MOST_CARS as usize }>,
 }
 
 impl Train {
-    /// In bytes a second. It is infinite if the cars came too close together to be timed.
-    fn rate(&self) -> Option<f32> {
-        let longest = self.cars.windows(2).map(|pair| pair[1] - pair[0]).max()?;
-        let (mut gaps, mut spread) = (self.cars.len() - 1, self.cars[self.cars.len() - 1] - self.cars[0]);
-        // A stall has split the train.
-        if gaps > 1 && longest > spread * 2 / gaps as u32 {
-            (gaps, spread) = (gaps - 1, spread - longest);
+    /// The shortest first.
+    fn gaps(&self) -> Vec<Duration> {
+        let mut gaps = Vec::from_iter(self.cars.windows(2).map(|pair| pair[1] - pair[0]));
+        gaps.sort_unstable();
+        gaps
+    }
+
+    fn is_exact(&self) -> bool {
+        self.gaps().array_windows::<8>().any(|[least, .., most]| *most < *least * 9 / 8)
+    }
+
+    fn has_ended(&self, now: Time) -> bool {
+        self.cars.last().map_or(now - self.asked > PEER_STALE_AFTER, |&last| now - last > TICK)
+    }
+
+    /// In bytes a second. It is infinite if the cars came too close together to be timed, or too unevenly for a link.
+    fn rate(&self, known: f32) -> Option<f32> {
+        let mut gaps = self.gaps();
+        // A stall may have split the train.
+        let mean = gaps.iter().sum::<Duration>().checked_div(gaps.len() as u32)?;
+        gaps.pop_if(|longest| *longest > 2 * mean);
+        let spread: Duration = gaps.iter().sum();
+        let is_even = gaps[gaps.len() * 7 / 8] <= 2 * gaps[0] + 3 * LEAST_TRAIN_SPREAD;
+        if spread >= LEAST_TRAIN_SPREAD && is_even {
+            return (gaps.len() >= 2).then(|| gaps.len() as f32 * CAR_BYTES / spread.as_secs_f32());
         }
-        if spread >= LEAST_TRAIN_SPREAD {
-            return Some(gaps as f32 * CAR_BYTES / spread.as_secs_f32());
+        if !is_even || gaps.len() >= usize::from(MOST_CARS) / 2 {
+            return Some(f32::INFINITY);
         }
-        // A full queue lets only a few cars in, and those show nothing.
-        (self.cars.len() >= LEAST_CARS.into()).then_some(f32::INFINITY)
+        // A few cars show only the least that the link carries.
+        Some(gaps.len() as f32 * CAR_BYTES / LEAST_TRAIN_SPREAD.as_secs_f32())
+            .filter(|&least| least > known && gaps.len() > 2)
     }
 }
 
@@ -60,17 +81,13 @@ pub(super) struct Link {
     /// It follows the rates only in large steps, since parents are told of each.
     bytes_per_s: f32,
     pub has_changed: bool,
-    /// Answers are late, and yet a train has found the link ample. So it is their paths that have grown.
-    pub have_paths_grown: bool,
-    /// What the purges take, once each and in full frames.
-    pub purge_bytes_per_s: f32,
+    /// Some train was so even that no jitter can have spread it.
+    pub is_certain: bool,
     next_train: Time,
     /// How many trains to ask for ahead of their time.
     trains_wanted: usize,
     /// Of those. It keeps a busy host, whose answers are often late, from asking for many.
     train_budget: TokenBucket,
-    /// How much longer the last few answers took than their paths ever have.
-    queueings: [Duration; 4],
     lost_share: f32,
     pub is_lossy: bool,
 }
@@ -83,12 +100,10 @@ impl Link {
             rates: [f32::INFINITY; _],
             bytes_per_s: f32::INFINITY,
             has_changed: false,
-            have_paths_grown: false,
-            purge_bytes_per_s: 0.0,
+            is_certain: false,
             next_train: now,
             trains_wanted: 0,
             train_budget: TokenBucket::new(1, 4 * TRAIN_INTERVAL),
-            queueings: Default::default(),
             lost_share: 0.0,
             is_lossy: false,
         }
@@ -99,69 +114,71 @@ impl Link {
         if !contact.has_answered() {
             return;
         }
-        self.queueings.rotate_right(1);
-        self.queueings[0] = (now - asked).saturating_sub(contact.shortest_round_trip());
         // The end of a split is no heavy loss.
         if let Some(was_lost) = contact.shows_loss(asked).filter(|_| !contact.is_lost(now)) {
             self.lost_share += (f32::from(was_lost) - self.lost_share) / ANSWERS_AVERAGED;
             self.is_lossy = self.lost_share > LOSSY_SHARES[usize::from(self.is_lossy)];
         }
-        // A queue that is new, or that overflows, may mean that the link has shrunk.
-        let overflows = self.standing_queue() > LATE_AFTER && contact.shows_loss(asked) != Some(false);
-        if overflows || now - asked > contact.round_trip() + LATE_AFTER {
+        if now - asked > contact.round_trip() + LATE_AFTER {
+            self.hear_queue(now);
+        }
+    }
+
+    /// A link that seemed ample may have shrunk.
+    pub fn hear_queue(&mut self, now: Time) {
+        if self.bytes_per_s.is_infinite() {
             self.confirm(now);
         }
     }
 
-    /// The push has filled a link that seemed ample. What gets through stands for its capacity until trains show that.
+    /// The push overflows the link. What gets through stands for its capacity until trains show that.
     pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
-        if self.bytes_per_s.is_infinite() {
-            (self.rates, self.bytes_per_s) = ([bytes_per_s; _], bytes_per_s);
-            (self.has_changed, self.next_train) = (true, now + LONGEST_QUEUE);
+        if self.bytes_per_s.is_finite() {
+            return self.confirm(now);
         }
+        (self.rates, self.bytes_per_s, self.is_certain) = ([bytes_per_s; _], bytes_per_s, false);
+        (self.has_changed, self.next_train) = (true, now + LONGEST_QUEUE);
     }
 
-    /// Wants as many trains as it would take to find an ample link thin.
+    fn is_in_doubt(&self) -> bool {
+        self.rates[0] != self.bytes_per_s && !(0.5..2.0).contains(&(self.rates[0] / self.bytes_per_s))
+    }
+
+    /// Wants as many trains as it takes to change the capacity.
     fn confirm(&mut self, now: Time) {
-        let thin = self.rates.iter().take_while(|rate| rate.is_finite()).count();
-        let under_way = self.senders.iter().filter(|&&(_, asked)| now - asked < LONGEST_QUEUE / 2).count();
-        self.trains_wanted = (TRAINS_KEPT - thin).saturating_sub(under_way.saturating_sub(thin));
+        let under_way = self.senders.iter().filter(|&&(_, asked)| now - asked < LONGEST_QUEUE).count();
+        self.trains_wanted = TRAINS_KEPT.saturating_sub(under_way).max(self.is_in_doubt().into());
     }
 
-    pub fn hear_car(&mut self, now: Time, from: SocketAddr, is_last: bool) {
-        if !self.has_asked(from) {
-            return;
-        }
-        let index = self.arriving.iter().position(|train| train.from == from).unwrap_or_else(|| {
-            self.arriving.push(Train { from, cars: ArrayVec::new() });
-            self.arriving.len() - 1
-        });
-        if self.arriving[index].cars.try_push(now).is_err() || is_last {
+    pub fn hear_car(&mut self, now: Time, from: SocketAddr) {
+        let Some(index) = self.arriving.iter().position(|train| train.from == from) else { return };
+        if self.arriving[index].cars.try_push(now).is_err() || self.arriving[index].cars.is_full() {
             self.judge(now, index);
         }
     }
 
     fn judge(&mut self, now: Time, train: usize) {
-        // A link that is too full to let a train through carries little more than the purges that get through it.
-        let carried = (self.standing_queue() > LATE_AFTER).then_some(self.purge_bytes_per_s.max(CAR_BYTES));
-        let Some(rate) = self.arriving.swap_remove(train).rate().or(carried) else { return };
+        let train = self.arriving.swap_remove(train);
+        let Some(rate) = train.rate(self.bytes_per_s) else { return };
+        self.next_train = now + TRAIN_INTERVAL;
         self.rates.rotate_right(1);
         self.rates[0] = rate;
-        let most = self.rates.into_iter().fold(0.0, f32::max);
-        if most != self.bytes_per_s && !(0.8..1.25).contains(&(most / self.bytes_per_s)) {
+        let mut rates = self.rates;
+        rates.sort_by(|a, b| b.total_cmp(a));
+        let most = rates[usize::from(self.bytes_per_s.is_finite() && rates[0] > 2.0 * rates[1])];
+        if most != self.bytes_per_s && !(0.95..1.1).contains(&(most / self.bytes_per_s)) {
             (self.bytes_per_s, self.has_changed, self.next_train) = (most, true, now + TRAIN_INTERVAL / 5);
         }
+        self.is_certain = self.is_certain && rates[TRAINS_KEPT - 1].is_finite() || train.is_exact();
         self.trains_wanted = 0;
-        if rate.is_finite() {
+        if self.is_in_doubt() {
             self.confirm(now);
-        } else if self.queueings[0] > LATE_AFTER {
-            (self.have_paths_grown, self.queueings) = (true, Default::default());
         }
     }
 
-    /// Judges the trains whose last car was lost, and returns whether to ask for another.
+    /// Judges the trains that have ended, and returns whether to ask for another.
     pub fn wants_train(&mut self, now: Time) -> bool {
-        while let Some(index) = self.arriving.iter().position(|it| it.cars.last() < Some(&(now - TICK))) {
+        while let Some(index) = self.arriving.iter().position(|it| it.has_ended(now)) {
             self.judge(now, index);
         }
         self.senders.retain(|&(_, asked)| now - asked < PEER_STALE_AFTER);
@@ -174,20 +191,19 @@ impl Link {
 
     /// Returns how many cars to ask for.
     pub fn expect_train(&mut self, now: Time, sender: SocketAddr) -> u8 {
-        (self.next_train, self.trains_wanted) = (now + TRAIN_INTERVAL, self.trains_wanted.saturating_sub(1));
+        // It may be lost.
+        (self.next_train, self.trains_wanted) =
+            (now + TRAIN_INTERVAL / 5, self.trains_wanted.saturating_sub(1));
         self.train_budget.spend(now, 1);
         self.senders.push((sender, now));
+        self.arriving.retain(|train| train.from != sender || !train.cars.is_empty());
+        self.arriving.push(Train { from: sender, asked: now, cars: ArrayVec::new() });
         ((self.bytes_per_s * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8).clamp(LEAST_CARS, MOST_CARS)
     }
 
     /// `None` if the link is *ample*: too wide to measure, which is from about 200 Mbit/s.
     pub fn bytes_per_s(&self) -> Option<u32> {
         self.bytes_per_s.is_finite().then_some(self.bytes_per_s as u32)
-    }
-
-    /// It may be a path that has grown. Answers that lay in a frozen process add only so much.
-    pub fn standing_queue(&self) -> Duration {
-        self.queueings.into_iter().fold(4 * LONGEST_QUEUE, Duration::min)
     }
 
     /// Each way, if both lose alike.

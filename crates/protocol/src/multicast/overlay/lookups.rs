@@ -83,12 +83,10 @@ impl Overlay {
         let turn = usize::from(tries);
         let (Need::Gap { stream, .. } | Need::News { stream }) = need;
         let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
-        let source = parent.filter(|_| matches!(need, Need::Gap { .. }) && turn % 2 == 0).or_else(|| {
+        parent.filter(|_| matches!(need, Need::Gap { .. }) && turn % 2 == 0).or_else(|| {
             let stand_ins = self.stand_ins(now, stream);
             stand_ins.get(turn / 2).or(stand_ins.first()).copied()
-        })?;
-        // A pull that is repeated before its answer is through the queue only lengthens the queue.
-        Some(Source { round_trip: source.round_trip + self.queue(), ..source })
+        })
     }
 
     /// The peers from which a frame that has failed to come could be pulled, by how soon it would then be here.

@@ -2,6 +2,7 @@
 //!
 //! Each feeder keeps its own view of it, and takes its parents from the same way through other cities.
 
+mod flow;
 mod gossip;
 mod heads;
 mod link;
@@ -11,19 +12,20 @@ mod peers;
 mod routes;
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
+use larkspur_push::Overflow;
 use larkspur_types::{Time, TokenBucket};
 
 use crate::config::Config;
 use crate::contact::Source;
-use crate::position::{PerIntake, widen};
+use crate::position::{MAX_INTAKES, PerIntake, Position, widen};
 use crate::timing::{
     BEAT, GOSSIP_BURST, LATE_AFTER, LOAD_INTERVAL, PEAK_LOAD_FADES_OVER, PEER_STALE_AFTER, TICK,
 };
 use crate::wire::{
     CityId, CityView, MemberReport, Neighbours, Profile, Route, Spacing, Subscription, WAYS, Way,
 };
+use flow::Flow;
 use heads::Heads;
 use link::Link;
 use peers::Peers;
@@ -31,6 +33,8 @@ use routes::Choice;
 
 /// The most that a node sends for all who ask.
 const TRAINS_PER_S: u64 = 10;
+/// What an intake needs of its link for reports and leases.
+const INTAKES_BYTES_PER_S: u32 = 1_000_000;
 
 /// An ask that is due.
 pub(crate) struct Turn {
@@ -63,6 +67,7 @@ pub(crate) struct Overlay {
     link: Link,
     /// Of each stream. It falls slowly, since bursts come again.
     peak_purges_per_s: PerIntake<f32>,
+    flows: [Flow; MAX_INTAKES],
     fan_out: u8,
     is_leaving: bool,
     choices: PerIntake<[Choice; WAYS]>,
@@ -102,6 +107,7 @@ impl Overlay {
             fellow: None,
             link: Link::new(now),
             peak_purges_per_s: config.intakes.iter().map(|_| 0.0).collect(),
+            flows: Default::default(),
             fan_out: config.tuning.wide_fan_out.max(1),
             is_leaving: false,
             choices: config.intakes.iter().map(|_| Default::default()).collect(),
@@ -211,7 +217,6 @@ impl Overlay {
             }
             *peak = (*peak * kept).max(rate as f32);
         }
-        self.link.purge_bytes_per_s = 10.0 * self.peak_purges_per_s.iter().sum::<f32>();
     }
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.
@@ -219,18 +224,21 @@ impl Overlay {
         self.push_bytes_per_s().map(|link| link / u32::from(self.way.of))
     }
 
-    /// What the site's link has for the push. A fifth is left for the rest, or half where an intake's reports and leases need it.
-    fn push_bytes_per_s(&self) -> Option<u32> {
+    /// What is left of that share for pulls and catch-up, after gossip, leases and the push. A queue shows that something
+    /// else takes a part.
+    pub fn spare_bytes_per_s(&self, push: &Overflow) -> Option<u32> {
+        let (link, share) = (self.push_bytes_per_s()? as f32, self.link_share_bytes_per_s()? as f32);
+        let spare = (0.9 * share - push.bytes_per_s).max(link / 8.0);
+        Some((spare / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2))).max(link / 100.0) as u32)
+    }
+
+    /// What the site's link has for the push. An intake's reports and leases need a part of it.
+    pub fn push_bytes_per_s(&self) -> Option<u32> {
         let link = self.link.bytes_per_s()?;
         let city = |intake| Some(self.peers.all.get(&self.intake_address(intake))?.profile.as_ref()?.city);
         let has_intake =
             self.own_stream.is_some() || self.other_intakes().any(|it| city(it) == Some(self.city));
-        Some(if has_intake { link / 2 } else { link / 5 * 4 })
-    }
-
-    /// How long datagrams wait at that link. On an ample one, a delay is more likely a path that has grown.
-    fn queue(&self) -> Duration {
-        self.link.bytes_per_s().map_or(Duration::ZERO, |_| self.link.standing_queue())
+        Some(if has_intake { link - (link / 2).min(INTAKES_BYTES_PER_S) } else { link })
     }
 
     /// Takes what reaches this node through a link that overflows. The other feeder gets as much.
@@ -238,12 +246,21 @@ impl Overlay {
         self.link.hear_overflow(now, bytes_per_s * f32::from(self.way.of));
     }
 
-    pub fn is_overflowing(&self) -> bool {
-        self.queue() > LATE_AFTER
+    /// Frames have been late for some time.
+    pub fn hear_queue(&mut self, now: Time) {
+        self.link.hear_queue(now);
     }
 
-    pub fn standing_queue(&self) -> Duration {
-        self.link.standing_queue()
+    /// Takes how many fresh frames each stream has brought since the last tick. If one runs dry, every peer is asked.
+    pub fn hear_frames(&mut self, now: Time, frames: [(u32, Position); MAX_INTAKES]) {
+        for ((stream, flow), frames) in (0..).zip(&mut self.flows).zip(frames) {
+            if flow.tick(now, frames) && Some(stream) != self.own_stream {
+                self.peers.all.values_mut().for_each(|peer| peer.refresh(now));
+            }
+            if flow.is_dry() {
+                self.next_choice = now;
+            }
+        }
     }
 
     pub fn is_sound(&self) -> bool {

@@ -22,7 +22,7 @@ use crate::event::{Event, RouteCause};
 use crate::position::PerIntake;
 use crate::timing::{
     BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, OFFER_STANDS_FOR,
-    ROUTE_PROVEN_AFTER, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
+    ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
 };
 use crate::wire::{Feed, OverlayRole, Profile, Route, Spacing, Subscription, WAYS, Way};
 
@@ -30,6 +30,8 @@ use crate::wire::{Feed, OverlayRole, Profile, Route, Spacing, Subscription, WAYS
 const INTAKE_WEIGHT: f32 = 20.0;
 /// How many of the best offers are checked at once for a way that has a parent, and for one that has none.
 const OFFERS_CHECKED: [usize; 2] = [2, 12];
+/// Offers that gain this much are checked as if there were no parent.
+const LARGE_GAIN_US: f32 = 10_000.0;
 /// What a move must gain at least, for the first parent and the second. Round trips vary by less.
 const GAINS_US: [f32; WAYS] = [700.0, 3000.0];
 /// The chance of taking a better offer at each look. All who see it would otherwise move at once.
@@ -68,7 +70,8 @@ impl Overlay {
             let route =
                 if self.own_stream == Some(stream) { Route::default() } else { own.or_else(borrowed)? };
             let (children, places_x8) = (self.children[usize::from(stream)], self.places_x8(stream));
-            (!self.is_leaving).then_some(Route { children, places_x8, ..route })
+            let is_dry = route.is_dry || self.flows[usize::from(stream)].is_dry();
+            (!self.is_leaving).then_some(Route { children, places_x8, is_dry, ..route })
         };
         (0..).zip(&self.choices).map(route).collect()
     }
@@ -99,7 +102,7 @@ impl Overlay {
             .live(now)
             .find(is_fellow)
             .map(|(contact, _)| contact.address)
-            .filter(|_| self.way != Way::ONLY);
+            .filter(|fellow| self.way != Way::ONLY && !self.peers.all[fellow].is_silent(now));
         self.count_children(now);
 
         let mut shortfalls = vec![None; self.peers.all.len()];
@@ -183,7 +186,7 @@ impl Overlay {
             way,
             is_intake,
             is_lossy,
-            is_queued: self.is_overflowing(),
+            ran_dry: self.flows[usize::from(stream)].ran_dry(now),
             weight: 1.0,
             gain_us: 0.0,
             beside: None,
@@ -216,7 +219,8 @@ impl Overlay {
             };
             let peers = peers.filter(|(_, it)| slot == 0 || !it.profile.as_ref().is_some_and(is_overloaded));
             let offers = Vec::from_iter(peers.filter_map(|(index, peer)| Some((index, seeker.offer(peer)?))));
-            let (best, to_ask) = pick(now, &old, offers.iter().map(|(_, offer)| offer), &mut cx.rng);
+            let is_idle = self.flows[usize::from(stream)].is_idle();
+            let (best, to_ask) = pick(now, &old, is_idle, offers.iter().map(|(_, offer)| offer), &mut cx.rng);
             for ((index, offer), best) in offers.iter().zip(best.iter().cycle()) {
                 let shortfall_us = offer.score_us - best.score_us;
                 shortfalls[*index] = Some(shortfalls[*index].map_or(shortfall_us, |it| it.min(shortfall_us)));
@@ -268,6 +272,7 @@ impl Overlay {
             let is_news = match routes {
                 (Some(new), Some(old)) => {
                     new.transit != old.transit
+                        || old.is_dry && !new.is_dry && self.flows[usize::from(stream)].ran_dry(now).is_some()
                         || new.cost_us.abs_diff(old.cost_us) > NEWS_US
                         || new.fullness(0) > 1.0 && new.places_x8 < old.places_x8 - old.places_x8 / 4
                 }
@@ -298,7 +303,12 @@ impl Overlay {
                 let slot = slot.or_else(|| ways.iter().position(|it| it.former == address))?;
                 let is_far = self.city_spacings[usize::from(stream)].duration() <= URGENT_SPACING;
                 let is_urgent = is_far || is_urgent(stream) || is_in_city && self.own_stream.is_some();
+                let successor = ways[slot]
+                    .address()
+                    .filter(|&it| Some(it) != address)
+                    .and_then(|it| self.peers.all.get(&it));
                 let is_second = slot > 0
+                    || successor.is_some_and(|it| it.counts_us[usize::from(stream)])
                     || !self.way.leads(self.city.tag(), stream) && self.fellows_route(stream).is_some();
                 let is_spare = slot > 0 && self.way != Way::ONLY;
                 let spacing = if is_spare { BACKUP_SPACING } else { BEAT * u32::from(!is_urgent) };
@@ -306,6 +316,10 @@ impl Overlay {
             };
             let new =
                 Subscription::new((0..).zip(&self.choices).map(feed).collect(), self.push_bytes_per_s());
+            let new = Subscription {
+                limit_bytes_per_s: self.link.bytes_per_s().filter(|_| self.link.is_certain),
+                ..new
+            };
             let is_news = (peer.is_parent() || !new.is_empty()) && peer.subscription.as_ref() != Some(&new);
             is_news.then_some((peer.contact.address, new))
         };
@@ -334,24 +348,30 @@ fn city_spacing(choice: &Choice, tuning: &Tuning) -> Spacing {
 fn pick<'a>(
     now: Time,
     old: &Choice,
+    is_idle: bool,
     offers: impl Iterator<Item = &'a Offer<'a>>,
     rng: &mut fastrand::Rng,
 ) -> (Option<&'a Offer<'a>>, Vec<SocketAddr>) {
     let mut offers = Vec::from_iter(offers.filter(|offer| !offer.peer.is_silent(now)));
     let find = |address| offers.iter().copied().find(|offer| Some(offer.address) == address);
     let present = find(old.address()).or_else(|| find(old.former));
-    offers.retain(|offer| present.is_none_or(|present| offer.beats(present)));
+    let is_fresh = |offer: &&Offer| now - offer.peer.answered < OFFER_STANDS_FOR;
+    let has_failed = |it: &&Offer| it.is_in_doubt && (is_idle || now - it.peer.pushed > 2 * TICK);
+    let sound = present.filter(|it| !has_failed(it));
+    offers.retain(|it| sound.is_none_or(|present| it.beats(present) && !(it.route.is_dry && is_fresh(it))));
     offers.sort_by(|a, b| a.score_us.total_cmp(&b.score_us));
-    let stands = |offer: &&Offer| now - offer.peer.answered < OFFER_STANDS_FOR;
-    let Some(present) = present else {
-        let unasked = offers.iter().filter(|it| !stands(it) && it.peer.news_since.is_none());
+    let Some(present) = sound else {
+        let unasked = offers.iter().filter(|it| !is_fresh(it) && it.peer.news_since.is_none());
+        let fresh = || offers.iter().copied().filter(is_fresh);
         return (
-            offers.iter().copied().find(stands),
+            fresh().find(|it| it.is_flowing).or(present).or(fresh().min_by_key(|it| it.is_in_doubt)),
             unasked.take(OFFERS_CHECKED[1]).map(|it| it.address).collect(),
         );
     };
-    offers.truncate(OFFERS_CHECKED[0]);
-    let best = offers.iter().copied().find(stands).filter(|_| stands(&present) && rng.f32() < MOVE_CHANCE);
+    let far_better = offers.iter().take_while(|it| it.score_us + LARGE_GAIN_US < present.score_us).count();
+    offers.truncate(far_better.clamp(OFFERS_CHECKED[0], OFFERS_CHECKED[1]));
+    let stands = |it: &&Offer| is_fresh(it) && it.peer.contact.is_current();
+    let best = offers.iter().copied().find(stands).filter(|_| is_fresh(&present) && rng.f32() < MOVE_CHANCE);
     let doubted = offers.iter().copied().chain(offers.first().map(|_| present));
     (best.or(Some(present)), doubted.filter(|it| !stands(it)).map(|it| it.address).collect())
 }

@@ -24,6 +24,8 @@ pub(super) struct Peer {
     pub profile: Option<Profile>,
     /// For each stream, whether this node is among the children in that profile.
     pub counts_us: [bool; MAX_INTAKES],
+    /// For each stream, whether its last answer showed newer frames than this node had.
+    pub was_ahead: [bool; MAX_INTAKES],
     /// When its profile or a push last came.
     pub heard: Time,
     pub answered: Time,
@@ -138,6 +140,7 @@ impl Peers {
                 contact: Contact::new(address),
                 profile: None,
                 counts_us: [false; _],
+                was_ahead: [false; _],
                 heard: now,
                 answered: Time::ZERO,
                 pushed: Time::ZERO,

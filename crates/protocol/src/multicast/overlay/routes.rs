@@ -54,8 +54,8 @@ pub(super) struct Seeker<'a> {
     pub way: Way,
     pub is_intake: bool,
     pub is_lossy: bool,
-    /// Its own link is full. That lengthens every round trip, and shows first in the present parent's.
-    pub is_queued: bool,
+    /// When the stream ran dry, if that was lately.
+    pub ran_dry: Option<Time>,
     pub weight: f32,
     /// What a move must gain at least.
     pub gain_us: f32,
@@ -66,7 +66,11 @@ pub(super) struct Seeker<'a> {
 pub(super) struct Offer<'a> {
     pub address: SocketAddr,
     pub peer: &'a Peer,
-    route: &'a Route,
+    pub route: &'a Route,
+    /// The stream has run dry here, and the peer has not said since that it still gets it.
+    pub is_in_doubt: bool,
+    /// It has said so, and has shown the frames.
+    pub is_flowing: bool,
     is_in_city: bool,
     pub cost_us: u32,
     /// The cost, and all else that counts in choosing.
@@ -95,8 +99,7 @@ impl Seeker<'_> {
             + LOSSY_US * u32::from(profile.is_lossy && !self.is_lossy);
         // No route avoids the stream's own city.
         let hop_us = HOP_US + if route.transit.is_empty() { 0 } else { risk_us };
-        let round_trip =
-            if self.is_queued { peer.contact.shortest_round_trip() } else { peer.contact.round_trip() };
+        let round_trip = peer.contact.round_trip();
         let one_way_us = u32::try_from(round_trip.as_micros() / 2).unwrap_or(u32::MAX);
         let cost_us = route.cost_us.saturating_add(one_way_us).saturating_add(hop_us);
 
@@ -115,7 +118,19 @@ impl Seeker<'_> {
         let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
         // Tolls and handicaps change as others move, so only half of them drives a child away.
         let bar_us = score_us - self.gain_us - (toll_us / self.weight + handicap_us as f32) / 2.0;
-        Some(Offer { address: peer.contact.address, peer, route, is_in_city, cost_us, score_us, bar_us })
+        let is_in_doubt =
+            self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
+        Some(Offer {
+            address: peer.contact.address,
+            peer,
+            route,
+            is_in_doubt,
+            is_flowing: !is_in_doubt && peer.was_ahead[usize::from(self.stream)],
+            is_in_city,
+            cost_us,
+            score_us,
+            bar_us,
+        })
     }
 
     pub fn route_by(&self, offer: &Offer) -> Route {
@@ -124,7 +139,13 @@ impl Seeker<'_> {
         if !(offer.is_in_city && transit.is_empty()) {
             transit.push(self.city.tag());
         }
-        Route { cost_us: offer.cost_us, transit, weight: self.weight.ceil() as u16, ..Route::default() }
+        Route {
+            cost_us: offer.cost_us,
+            transit,
+            weight: self.weight.ceil() as u16,
+            is_dry: offer.is_in_doubt,
+            ..Route::default()
+        }
     }
 }
 
