@@ -186,6 +186,8 @@ fn a_repeat_that_died_with_its_intake_is_sent_again() {
     let has_it = |net: &Net| net[4].host.disk.frames.iter().any(|frame| repeat.may_be_in(frame));
     net.run_until(secs(1), has_it);
     net.run(ms(200));
+    let last = net[4].host.disk.frames.last().unwrap();
+    assert!(repeat.may_be_in(last), "a memo speaks of a repeat that is not saved");
     [0, 4].into_iter().for_each(|intake| net.crash(intake));
     net.heal();
     net[0].host.disk = Disk::empty(5);
