@@ -58,7 +58,8 @@ pub struct HistorySettings {
 
 impl Default for HistorySettings {
     fn default() -> Self {
-        Self { retention_s: 7 * 86_400, max_disk_mib: 2048 }
+        // A week at 3,000 purges a second takes 45 GB on the busiest intake, and eviction begins at seven eighths.
+        Self { retention_s: 7 * 86_400, max_disk_mib: 64 << 10 }
     }
 }
 
