@@ -19,7 +19,7 @@ must never come early, must outlive its intake and a power cut to all, and needs
 
 A frame whose first word is a fixed mark holds *memos*, and no purges. Edges pass it on unread.
 
-1. The intake saves the purges, and then a memo `Again` with a copy of them and the wait. The ID is the memo's. So an intake that has synced as far as an ID has seen what it asks for.
+1. The intake seals the purges, and behind them a memo `Again` with a copy of them and the wait. The ID is the memo's. So an intake that has synced as far as an ID has seen what it asks for.
 2. **Every** intake times every request, from when it first has the memo. It waits a tenth longer than was asked, in steps of 8 s that a peer's clock must show too. No wall clock counts.
 3. The intake that took the request sends the purges again. Any other does so 2 s later for each intake that is in touch and comes before it. So a dead one costs nothing, and nobody is elected: a repeat that goes twice costs a fetch.
 4. Once a majority has saved the repeat, its sender writes a memo `Repeated`, with the position. An intake forgets a request when that position is done. A receipt covers both purges when the request is forgotten.
@@ -34,3 +34,26 @@ A frame whose first word is a fixed mark holds *memos*, and no purges. Edges pas
 - **A due time on the stream's clock.** That clock runs on one machine, and crosses a restart by the wall clock.
 - **No `Waited`.** Each rolling upgrade would begin an hour's wait again, and hourly ones would put it off for ever.
 - **One mark for each stream, at its first unfinished request.** A request and its `Repeated` can lie in different streams, so each start would send some again. The mark is now the whole of what was synced at one moment.
+- **Two submissions, the purges and then the memo.** It was built first. It takes two rounds, and a sender that hangs up between them has purged without a record in the history.
+- **A receipt that covers both as soon as the request is forgotten.** A publisher that serves stale is done later than leases are. So an intake keeps the highest position of a forgotten repeat, and its value every 8 s, and the publisher's own `done` must reach that.
+
+## Measured
+
+`cargo test -p larkspur --test purging_again`: three intakes and two edges, on a machine at a load of 45. One run each, from sending to a receipt that covers both.
+
+| Fault, just after the reply | Asked | Done after | Times that it came |
+|---|---|---|---|
+| Its intake's clocks run five times as fast, and every wall clock leaps two hours | 25 s | 28.0 s | 1 |
+| Its intake is killed for good | 25 s | 28.6 s | 1 |
+| It is wiped | 25 s | 29.6 s | 1 |
+| It is removed | 50 s | 56.4 s | 1 |
+| All lose power for 5 s, and it loses its disk | 25 s | 33.6 s | 1 |
+
+Two publishers then filled their shares of one intake's room, with 180,000 requests of one key and 60 s. Each other intake grew by 18 MiB, or 100 bytes a request.
+All three lost power after 43 s. Each edge then had exactly 360,000 purges, the first repeats 73 s after the first request, and the last about 75 s after the last.
+A key costs three times 8 bytes on the wire, and a request about 20 more.
+
+The model has 14 million states with three restarts. The scripted network passed 150 seeds of random faults. Its tests fail without the second clock, without `Waited`, and without reading the log.
+They first passed with `Repeated` written too early, since other intakes sent the purges before the misled one was back, so one now looks at the frames themselves.
+
+**Not measured:** a start that must read an hour of a busy log, which it does one chunk at a time. Until it has, it sends no repeat and calls none done, and the next intake sends them 2 s late.

@@ -2,6 +2,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 
+use serde_json::{Value, json};
+
 use crate::common::{LARKSPUR, eventually};
 use crate::site::{Site, page};
 
@@ -144,5 +146,33 @@ fn a_list_in_gzip_is_purged_now_and_again() {
             0,
             "the second purge is still to come",
         );
+    });
+}
+
+#[test]
+fn a_narrow_token_is_held_to_its_scope_at_an_edge_too_and_an_operators_purges_for_anyone() {
+    let site = Site::start();
+    let (intakes, operator) = ([site.intake(0)], &site.manifest.operator_token);
+    let request = site.client.post(format!("{}/v1/publishers/p0/tokens", intakes[0])).bearer_auth(operator);
+    let made: Value = request.json(&json!({"prefixes": ["p0.example/blog"]})).send().unwrap().json().unwrap();
+    let (narrow, edge) = (made["token"].as_str().unwrap(), &site.manifest.edges().next().unwrap().http);
+    site.check(&[page("/blog/a")], &[page("/shop")], || {
+        for (path, status) in [("/shop", 403), ("/.*", 403), ("/blog/a", 200)] {
+            let request = site.client.request("PURGE".parse().unwrap(), format!("{edge}{path}"));
+            assert_eq!(
+                request.header("host", "p0.example").bearer_auth(narrow).send().unwrap().status(),
+                status
+            );
+        }
+        let (status, text) =
+            purge(&intakes, narrow, &["--wait", "--file", "-"], "p0.example/shop\np0.example/blog/a");
+        expect(
+            (status, text),
+            2,
+            "line 1 was not purged: a purge of the url https://p0.example/shop is outside",
+        );
+    });
+    site.check(&[page("/shop")], &[page("/blog/a")], || {
+        expect(purge(&intakes, operator, &["--wait", "--publisher", "p0", "p0.example/shop"], ""), 0, "done");
     });
 }
