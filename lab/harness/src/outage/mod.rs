@@ -52,6 +52,9 @@ pub struct OutageArgs {
     /// How long the origin's limit lasts
     #[arg(long, default_value_t = 12, value_parser = value_parser!(u32).range(LEARNING_S as i64 + 1..=600))]
     seconds: u32,
+    /// The publisher's serve_stale_s. Every page has `stale-if-error`
+    #[arg(long, default_value_t = 0)]
+    serve_stale_s: u32,
     #[command(flatten)]
     edges: EdgeArgs,
     /// Runs the cluster with another build of larkspur, to compare the two
@@ -66,6 +69,8 @@ pub struct OutageArgs {
 enum Event {
     /// The publisher purges everything
     PurgeAll,
+    /// The same with a soft purge
+    SoftPurgeAll,
     /// Two of the three intakes die
     NoMajority,
     /// The edges' city is cut off from the intakes
@@ -83,6 +88,16 @@ pub async fn outage(args: OutageArgs) -> Result<()> {
     let children = manifest.edges().filter(|edge| edge.shields.is_empty() == args.edges.shield.is_empty());
     let readers = Readers { client: Client::default(), edges: children.map(|it| it.http.clone()).collect() };
     ensure!(!readers.edges.is_empty(), "every edge is a shield: name one, such as lima-0");
+    let request =
+        Request::patch(format!("{}/v1/publishers/{}", manifest.nodes[0].http, manifest.publishers[0].id));
+    let body = format!(r#"{{"serve_stale_s": {}}}"#, args.serve_stale_s);
+    let reply =
+        readers.client.send(client::authorised(request, &manifest.operator_token), body.into(), PATIENCE);
+    // An earlier release, under `--program`, has no such setting.
+    if args.serve_stale_s > 0 {
+        let reply = reply.await?;
+        ensure!(reply.status() == 200, "the setting got {}", String::from_utf8_lossy(reply.body()));
+    }
     readers.warm(args.pages as usize).await?;
     let striking = timeout(PATIENCE, strike(args.event, &testbed, &manifest));
     striking.await.context("the event did not take hold")??;
@@ -126,10 +141,13 @@ async fn strike(event: Event, testbed: &Testbed, manifest: &Manifest) -> Result<
     let fault = match event {
         Event::NoMajority => r#""fault": "kill", "where": "all", "role": "intake", "count": 2"#,
         Event::CutOff => r#""fault": "partition", "sides": [["lima"], ["rest"]]"#,
-        Event::PurgeAll => {
-            let request = Request::post(format!("{}/v1/purges?wait=applied", manifest.nodes[0].http));
+        Event::PurgeAll | Event::SoftPurgeAll => {
+            let is_soft = matches!(event, Event::SoftPurgeAll);
+            let wait = if is_soft { "connected" } else { "applied" };
+            let body = format!(r#"{{"all": true, "soft": {is_soft}}}"#);
+            let request = Request::post(format!("{}/v1/purges?wait={wait}", manifest.nodes[0].http));
             let request = client::authorised(request, &manifest.publishers[0].token);
-            let reply = client.send(request, r#"{"all": true}"#.into(), PATIENCE).await?;
+            let reply = client.send(request, body.into(), PATIENCE).await?;
             ensure!(reply.status() == 200, "the purge got {}", reply.status());
             return Ok(());
         }
