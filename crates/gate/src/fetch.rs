@@ -58,6 +58,7 @@ impl Fetch {
             self.stamp;
         // Index first: each purge is then either in the pages taken below, or finds its key.
         let keys = gate.acquire(self.stamp.keys().chain(tags).collect(), self.remembered_from);
+        gate.tables().close_runs(&keys);
         let has_tags = keys.len() > self.stamp.keys.len();
         let pages = {
             let mut state = gate.lock();

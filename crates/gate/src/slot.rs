@@ -1,7 +1,9 @@
 //! One key of the index, with the exact dates of its last purges.
 
+use std::cmp::Ordering;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::time::Duration;
 
 use larkspur_types::{Fingerprint, Purge, Time};
 
@@ -14,6 +16,43 @@ pub(crate) type SlotWords = [AtomicU64; SLOT_WORDS];
 const FIELD: u64 = (1 << 24) - 1;
 const HOLDER: u64 = 1 << 24;
 const VERSION: u64 = 1 << 48;
+
+/// What a slot knows of the soft purges before its last. Each is no later than `before`, or belongs to the run that ends in
+/// the last, and is at most `span` earlier. A run goes on until a copy is stamped, so that copies from before it can count
+/// from its first purge.
+#[derive(Clone, Copy)]
+struct SoftRun {
+    before: Time,
+    span: u64,
+    is_closed: bool,
+}
+
+impl SoftRun {
+    /// Units of 16 µs last 18 years, and a span in those of 134 ms ten hours. The longest span stands for an unknown one.
+    const DATE_SHIFT: u32 = 14;
+    const SPAN_SHIFT: u32 = 27;
+    const MAX_SPAN: u64 = (1 << 18) - 1;
+
+    fn from_word(word: u64) -> Self {
+        let before = if word >> 19 == u64::MAX >> 19 { u64::MAX } else { word >> 19 << Self::DATE_SHIFT };
+        Self { before: Time::from_nanos(before), span: word >> 1 & Self::MAX_SPAN, is_closed: word & 1 == 1 }
+    }
+
+    fn to_word(self) -> u64 {
+        let before = self.before.as_nanos().div_ceil(1 << Self::DATE_SHIFT).min(u64::MAX >> 19);
+        before << 19 | self.span.min(Self::MAX_SPAN) << 1 | u64::from(self.is_closed)
+    }
+
+    fn with(self, last: Time, next: Time) -> Self {
+        let step = |time: Time| time.as_nanos() >> Self::SPAN_SHIFT;
+        match next.cmp(&last) {
+            Ordering::Equal => self,
+            Ordering::Less => Self { before: self.before.max(next), ..self },
+            _ if self.is_closed => Self { before: self.before.max(last), span: 0, is_closed: false },
+            _ => Self { span: self.span.max(1) + step(next) - step(last), ..self },
+        }
+    }
+}
 
 /// Why a key is to stay in the index.
 #[derive(Clone, Copy)]
@@ -28,7 +67,7 @@ pub enum Tenancy {
 pub(crate) struct Slot<'a> {
     /// The key, the hard date, the soft date and the state.
     pub words: &'a SlotWords,
-    /// The last soft date but one. It lies apart, since no hit reads it.
+    /// A [`SoftRun`]. It lies apart, since no hit reads it.
     pub earlier_soft: &'a AtomicU64,
 }
 
@@ -75,7 +114,8 @@ impl Slot<'_> {
         state.store(changing, Release);
         let [hard, soft] = purged.to_words();
         self.words.iter().zip([key.to_bits(), hard, soft]).for_each(|(word, new)| word.store(new, Release));
-        self.earlier_soft.store(earlier_soft.as_nanos(), Release);
+        self.earlier_soft
+            .store(SoftRun { before: earlier_soft, span: 0, is_closed: true }.to_word(), Release);
         state.store(changing.wrapping_add(VERSION) | use_of, Release);
     }
 
@@ -90,14 +130,30 @@ impl Slot<'_> {
         }
         _ = soft.fetch_update(AcqRel, Acquire, |last| {
             (last != before).then(|| {
-                self.earlier_soft.fetch_max(last.min(before), Release);
+                // The date is read again, since a new run must begin after every purge that another thread has added.
+                let add =
+                    |word| SoftRun::from_word(word).with(Time::from_nanos(soft.load(Acquire)), purged.last());
+                _ = self.earlier_soft.fetch_update(AcqRel, Acquire, |word| Some(add(word).to_word()));
                 last.max(before)
             })
         });
     }
 
+    /// No earlier than the last soft date but one.
     pub fn earlier_soft(self) -> Time {
-        Time::from_nanos(self.earlier_soft.load(Acquire))
+        let run = SoftRun::from_word(self.earlier_soft.load(Acquire));
+        if run.span == 0 { run.before } else { Time::from_nanos(self.words[2].load(Acquire)) }
+    }
+
+    /// No later than the first soft purge since `validated`, given the date of the `last`. Read that first.
+    pub fn first_soft(self, validated: Time, last: Time) -> Option<Time> {
+        let run = SoftRun::from_word(self.earlier_soft.load(Acquire));
+        (run.before <= validated && run.span < SoftRun::MAX_SPAN)
+            .then(|| last - Duration::from_nanos(1 + (run.span << SoftRun::SPAN_SHIFT)))
+    }
+
+    pub fn close_run(self) {
+        _ = self.earlier_soft.fetch_update(Relaxed, Relaxed, |word| (word & 1 == 0).then_some(word | 1));
     }
 
     /// Higher for a key that is more worth keeping, and zero for one that no copy carries.

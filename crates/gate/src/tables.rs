@@ -290,8 +290,7 @@ impl Tables {
     /// Since when a copy has been in doubt, on the machine's clock, and why. `None` if it is not, or the time is unknown.
     /// The lease ends at `lease_end` under everyone's bound, and `shortening` sooner under the copy's.
     ///
-    /// Where the first purge that it has not answered has no exact date, as after two of one key, the doubt counts from
-    /// the copy's last validation.
+    /// Where the first purge that it has not answered has no known date, the doubt counts from the copy's last validation.
     pub fn doubt(
         &self,
         now: Time,
@@ -302,13 +301,11 @@ impl Tables {
         let (lapses, earliest) = (self.lapses(), self.lineage().reading(validated));
         let soft_purged = |&key: &Fingerprint| match self.index().get(key) {
             Some((_, purged)) if purged.soft_before <= validated => None,
-            Some((slot, purged))
-                if slot.earlier_soft() <= validated && slot.read() == Some((key, purged)) =>
-            {
-                let date = self.lineage().reading(purged.soft_before - Duration::from_nanos(1));
-                Some(lapses.date_purge(date, shortening).max(earliest))
+            Some((slot, purged)) => {
+                let first = slot.first_soft(validated, purged.soft_before);
+                let first = first.filter(|_| slot.read() == Some((key, purged))).unwrap_or(Time::ZERO);
+                Some(lapses.date_purge(self.lineage().reading(first), shortening).max(earliest))
             }
-            Some(_) => Some(earliest),
             None => (validated < self.unindexed(key, validated).soft_before).then_some(earliest),
         };
         let soft_purged = keys.iter().filter_map(soft_purged).min();
@@ -320,6 +317,12 @@ impl Tables {
         let soft_purged_for = soft_purged.map(|since| now - since);
         let grace = Grace { soft_purged_for, is_unconfirmed: silent.or(swept).is_some() };
         lapses.has_timed(since).then_some((since, grace))
+    }
+
+    /// Call it for each new stamp, so that its copy's doubt can count from the very next soft purge.
+    pub fn close_runs(&self, keys: &[Fingerprint]) {
+        let slots = keys.iter().filter_map(|&key| self.index().get(key));
+        slots.filter(|(_, purged)| purged.soft_before > Time::ZERO).for_each(|(slot, _)| slot.close_run());
     }
 
     /// Every copy that was last validated before this is to be checked.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_gate::{Gate, Stamp};
-use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, Time};
+use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
 
 const URL: Fingerprint = Fingerprint::from_hash(2);
 const PUBLISHER: Fingerprint = Fingerprint::from_hash(4);
@@ -54,8 +54,53 @@ fn a_soft_purge_counts_from_its_date_and_a_second_one_gives_no_more_time() {
 
     let (gate, copy) = site();
     soft_purge_while_confirmed(&gate, 20);
-    soft_purge_while_confirmed(&gate, 50);
-    assert_eq!(last_second(&gate, &copy, 51), Some(92));
+    (30..=50).for_each(|now| soft_purge_while_confirmed(&gate, now));
+    assert_eq!(last_second(&gate, &copy, 51), Some(109));
+}
+
+#[test]
+fn a_copy_that_came_between_soft_purges_counts_from_the_next_and_an_earlier_one_from_its_fetch() {
+    let (gate, copy) = site();
+    soft_purge_while_confirmed(&gate, 20);
+    let later = gate.begin_fetch(at(21), [URL, PUBLISHER]).finish([], None);
+    (40..=50).for_each(|now| soft_purge_while_confirmed(&gate, now));
+    let doubted_s =
+        [&copy, &later].map(|copy| copy.grace(at(55)).unwrap().soft_purged_for.unwrap().as_secs());
+    assert_eq!(doubted_s, [52, 15]);
+}
+
+#[test]
+fn whatever_the_order_of_purges_fetches_and_lapses_no_doubt_is_dated_late() {
+    for seed in 0..2000 {
+        let (mut rng, (gate, first)) = (fastrand::Rng::with_seed(seed), site());
+        // Each copy has the time of its fetch, and that by which receipts take its doubt to have begun.
+        let (mut copies, mut lease_end) =
+            (vec![(first, 3, Time::NEVER)], at(2) + lease_term(STALENESS_BOUND));
+        for now in (6..80).step_by(3) {
+            match rng.u8(..3) {
+                0 => copies.push((
+                    gate.begin_fetch(at(now), [URL, PUBLISHER]).finish([], None),
+                    now,
+                    Time::NEVER,
+                )),
+                1 => {
+                    gate.confirm(at(now));
+                    lease_end = at(now) + lease_term(STALENESS_BOUND);
+                }
+                _ => {
+                    let heard = now - rng.u64(..5);
+                    gate.apply_late([Purge::new(URL, true)], at(heard - rng.u64(..2)), at(heard));
+                    for (_, fetched, due) in copies.iter_mut().filter(|copy| copy.1 <= heard) {
+                        *due = at(now).min(lease_end.max(at(*fetched))).min(*due);
+                    }
+                }
+            }
+            for (copy, _, due) in copies.iter().filter(|copy| copy.2 < Time::NEVER) {
+                let doubted_for = copy.grace(at(now)).unwrap().soft_purged_for.unwrap();
+                assert!(at(now) - doubted_for <= *due, "seed {seed} at {now}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -309,6 +309,7 @@ fn add_keys(region: &Region, stamp: &mut Stamp, keys: Vec<Fingerprint>) {
             region.inbox().post(Errand::Index(key));
         }
     }
+    tables.close_runs(&keys);
     stamp.keys.extend(keys);
     stamp.keys.sort_unstable();
 }
