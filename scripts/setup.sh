@@ -6,7 +6,7 @@ in_turn() {
   { flock 9 && "$@"; } 9<scripts/setup.sh
 }
 
-# Installs Debian packages.
+# Installs Debian packages, and leaves none of their services running.
 need_packages() {
   local package missing=() as_root=()
   if ! command -v dpkg-query >/dev/null; then
@@ -22,6 +22,11 @@ need_packages() {
   in_turn "${as_root[@]}" apt-get update -qq
   in_turn "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}" >/dev/null
+  for package in "${missing[@]}"; do
+    [[ -x /etc/init.d/$package ]] || continue
+    "${as_root[@]}" invoke-rc.d --quiet "$package" stop >&2
+    "${as_root[@]}" update-rc.d "$package" disable >&2
+  done
 }
 
 # Provides a C compiler, and a Rust as new as Cargo.toml asks for.

@@ -49,6 +49,7 @@ class Contract(unittest.TestCase):
     name: ClassVar[str]
     # Markup that includes the page at {}.
     include: ClassVar[str]
+    http2_scheme = "http"
     cluster: ClassVar[Cluster]
     folder: ClassVar[Path]
     pid: ClassVar[int]
@@ -343,7 +344,7 @@ class Contract(unittest.TestCase):
             self.assertEqual((part.status, part.body.decode()), (206, text[3:7]))
             self.assertEqual(gzip.decompress(self.get("/large", Accept_Encoding="gzip").body).decode(), text)
         curl = "curl --silent --http2-prior-knowledge --header Host:p0.example --write-out /%{http_version}"
-        command = [*curl.split(), f"http://127.0.0.1:{self.http2_port}/two"]
+        command = [*curl.split(), "--insecure", f"{self.http2_scheme}://127.0.0.1:{self.http2_port}/two"]
         self.warm("/two")
         self.assertEqual(subprocess.check_output(command), b"1/2")
         self.change("/two")

@@ -27,9 +27,7 @@ class Unconfirmed(Site):
         self.assertEqual(whole, [1] * len(self.paths), "a body was fetched again")
 
 
-class Varnish(Unconfirmed):
-    cache = "varnish"
-
+class OriginErrors(Unconfirmed):
     def ride_out_errors(self, readers: int) -> None:
         release = threading.Event()
         for path in self.paths:
@@ -77,10 +75,9 @@ class SweptVarnish(unittest.TestCase):
         self.assertTrue(all(each["If-None-Match"] for each in page.requests), "the body was fetched again")
 
 
-class Nginx(Unconfirmed):
-    cache = "nginx"
-
+class UnconfirmedReboots(Unconfirmed):
     def reboot(self) -> None:
+        self.await_disk()
         self.stop("cache", signal.SIGTERM)
         self.boot()
 
@@ -92,3 +89,15 @@ class Nginx(Unconfirmed):
         self.assertEqual(self.stale(self.paths), [])
         self.reboot()
         self.assert_kept()
+
+
+class Varnish(OriginErrors):
+    cache = "varnish"
+
+
+class Nginx(UnconfirmedReboots):
+    cache = "nginx"
+
+
+class TrafficServer(OriginErrors, UnconfirmedReboots):
+    cache = "trafficserver"

@@ -1,4 +1,4 @@
-"""Copies outlive the agent, and on nginx the machine. With state that is old, torn or missing, none is stale.
+"""Copies outlive the agent, and on a disk the machine. With state that is old, torn or missing, none is stale.
 
 A boot is a time namespace and a boot id of its own, with the gate's folder emptied.
 A stopped process must get its ports back, so `run` gives these tests a network namespace.
@@ -8,6 +8,7 @@ import contextlib
 import hashlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -23,6 +24,7 @@ from pathlib import Path
 from typing import Any
 
 import sites
+import traffic_server
 from rig import (
     LARKSPUR,
     MODULES,
@@ -38,6 +40,12 @@ from rig import (
 
 TOKEN = "a" * 64
 HOSTS = ["a.example", "b.example", "c.example"]
+# The first loads the module.
+CONFIGS = {
+    "nginx": ["nginx.conf"],
+    "varnish": ["site.vcl"],
+    "trafficserver": ["cache/plugin.config", "cache/records.config"],
+}
 NGINX = """
 load_module {modules}/ngx_http_larkspur_module.so;
 daemon off; user root; pid nginx.pid;
@@ -104,6 +112,10 @@ class Site(unittest.TestCase):
             "site.vcl": VCL.format(**fields),
         }.items():
             (self.folder / name).write_text(text)
+        rule = f"map / http://127.0.0.1:{origin.server_port}/"
+        config = traffic_server.Config(rule, {"cache.dir.sync_frequency": 1}, "stats_over_http.so")
+        if self.cache == "trafficserver":
+            config.write(self.folder / "cache", self.folder / "run" / "gate", self.port)
         subprocess.run([LARKSPUR, "node", "enrol", "agent"], cwd=self.folder, check=True, capture_output=True)
         self.start_intake()
         self.uptime_s = 1_000_000
@@ -162,6 +174,8 @@ class Site(unittest.TestCase):
     def start_cache(self) -> None:
         if self.cache == "nginx":
             self.start_on_machine("cache", "nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf")
+        elif self.cache == "trafficserver":
+            self.start_on_machine("cache", *traffic_server.command(self.folder / "cache"))
         else:
             options = f"-F -j none -T none -s malloc,64m -a 127.0.0.1:{self.port}".split()
             paths = ["-p", f"vmod_path={LARKSPUR.parent}", "-p", f"vcl_path={MODULES / 'varnish'}"]
@@ -169,7 +183,22 @@ class Site(unittest.TestCase):
             self.start_on_machine("cache", "varnishd", *options, *paths, *state)
         eventually("the cache listens", lambda: is_listening(self.port))
 
+    def await_disk(self) -> None:
+        """However it is stopped, Traffic Server forgets what it has stored since it last saved its directory."""
+
+        def syncs() -> int:
+            figures = json.loads(send(self.port, "GET", "/_stats", {}).body)["global"]
+            return int(figures["proxy.process.cache.sync.count"])
+
+        # It saves only after a change, and may have begun to already.
+        for _ in range(2 if self.cache == "trafficserver" else 0):
+            before = syncs()
+            self.pages(str(uuid.uuid4()), 1)
+            eventually("the directory is saved", lambda count: syncs() > count, before)
+
     def shut_down(self, how: signal.Signals = signal.SIGTERM) -> None:
+        if how == signal.SIGTERM:
+            self.await_disk()
         self.stop("cache", how)
         self.stop("agent", how)
 
@@ -250,9 +279,9 @@ class Site(unittest.TestCase):
         self.await_caches(2)
 
     def drop_module_and_move(self) -> None:
-        config = self.folder / {"nginx": "nginx.conf", "varnish": "site.vcl"}[self.cache]
-        text = config.read_text().replace(f":{self.port};", f":{self.port + 1};")
-        config.write_text("\n".join(line for line in text.splitlines() if "larkspur" not in line))
+        for config in (self.folder / name for name in CONFIGS[self.cache]):
+            text = re.sub(rf"\b{self.port}\b", str(self.port + 1), config.read_text())
+            config.write_text("\n".join(line for line in text.splitlines() if "larkspur" not in line))
         self.port += 1
 
     def passes_health_check(self) -> bool:
@@ -306,7 +335,7 @@ class AgentRestarts(Site):
             is_done = "pending" not in wanted
             self.assertEqual(self.receipt(20 if is_done else 2)["done"], is_done)
 
-        config = self.folder / {"nginx": "nginx.conf", "varnish": "site.vcl"}[self.cache]
+        config = self.folder / CONFIGS[self.cache][0]
         guarded = config.read_text()
         await_servers(applied=1)
         eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)
@@ -411,9 +440,7 @@ class Varnish(AgentRestarts):
     cache = "varnish"
 
 
-class Nginx(AgentRestarts):
-    cache = "nginx"
-
+class Reboots(AgentRestarts):
     def test_a_cache_that_loses_the_module_is_waited_for_beside_another(self) -> None:
         self.start_other_cache()
         self.stop("cache", signal.SIGKILL)
@@ -456,6 +483,7 @@ class Nginx(AgentRestarts):
             self.change(before)
             self.await_new(before)
             if how == signal.SIGKILL:
+                self.await_disk()
                 self.await_checkpoint()
             self.change(unsaved)
             self.shut_down(how)
@@ -530,8 +558,7 @@ class Nginx(AgentRestarts):
             self.assertEqual(self.stale(changed), [])
 
 
-class NginxPastRetention(Site):
-    cache = "nginx"
+class PastRetention(Site):
     retention_s = 1
 
     def test_an_absence_that_the_logs_no_longer_cover_costs_the_cache(self) -> None:
@@ -550,3 +577,19 @@ class NginxPastRetention(Site):
         self.start_intake()
         self.boot()
         self.assertEqual((self.stale(changed), self.hits(kept)), ([], 0))
+
+
+class Nginx(Reboots):
+    cache = "nginx"
+
+
+class NginxPastRetention(PastRetention):
+    cache = "nginx"
+
+
+class TrafficServer(Reboots):
+    cache = "trafficserver"
+
+
+class TrafficServerPastRetention(PastRetention):
+    cache = "trafficserver"

@@ -164,3 +164,19 @@ class Varnish(Choice):
 
 class Nginx(Choice):
     cache = "nginx"
+
+
+class TrafficServer(Choice):
+    cache = "trafficserver"
+
+    def test_a_soft_purged_copy_is_served_while_one_fetch_replaces_it(self) -> None:
+        """It hides a copy during its revalidation, so readers after the first wait for the new page."""
+        self.begin(LONG_S)
+        page = self.warm("max-age=3600, stale-while-revalidate=3600")
+        page.hold = threading.Event()
+        page.requests.clear()
+        self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
+        self.assert_stale("soft-purged-stale-while-revalidate", self.get())
+        eventually("the origin is asked", lambda: page.requests)
+        threading.Timer(0.3, page.hold.set).start()
+        self.assertEqual((self.get().body, len(page.requests)), (b"2", 1))

@@ -19,8 +19,8 @@ from typing import ClassVar
 from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, port_of, read_together, running, send
 
 WORLD = """city,name,continent,lat,lon,servers,intake
-paris,Paris,eu,48.9,2.4,3,0
-rouen,Rouen,eu,49.4,1.1,3,0
+paris,Paris,eu,48.9,2.4,4,0
+rouen,Rouen,eu,49.4,1.1,4,0
 london,London,eu,51.5,-0.1,1,0
 amsterdam,Amsterdam,eu,52.4,4.9,1,1
 brussels,Brussels,eu,50.8,4.4,0,1
@@ -79,7 +79,7 @@ class TierTest(unittest.TestCase):
             route.page.headers = {key.replace("_", "-"): value for key, value in headers.items()}
             self.assertEqual(read(route.sibling, route.path, host).body, b"1")
             route.page.requests.clear()
-        self.assertEqual(len(found), 3)
+        self.assertEqual(len(found), 4)
         return found
 
     def assert_served(self, routes: list[Route], body: bytes, fetches: int, host: str = "p0.example") -> None:
@@ -128,7 +128,7 @@ class Purges(TierTest):
             eventually("the child has the purge", is_refilled, route)
         # The new processes hear only the shields, which are still confirmed.
         self.cut_off(SHIELDS, CHILDREN, seconds=7)
-        self.cluster.apply({"fault": "kill", "where": CHILDREN, "role": "edge", "count": 3, "for_ms": 300})
+        self.cluster.apply({"fault": "kill", "where": CHILDREN, "role": "edge", "count": 4, "for_ms": 300})
         ends, old = time.monotonic() + 6, set()
         while time.monotonic() < ends:
             for route in routes:
@@ -254,7 +254,10 @@ class Headers(TierTest):
 
 class PersonalPages(TierTest):
     def test_every_reader_gets_their_own_page_if_their_edge_would_not_share_it(self) -> None:
-        everyone, readers = ["built-in", "varnish", "nginx"], [f"reader-{number}" for number in range(5)]
+        everyone, readers = (
+            ["built-in", "varnish", "nginx", "trafficserver"],
+            [f"reader-{number}" for number in range(5)],
+        )
         routes = self.routes("own")
 
         def pages(route: Route) -> list[list[str]]:

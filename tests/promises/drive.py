@@ -184,7 +184,9 @@ def main() -> None:
     target.add_argument("--upgrade", choices=upgrade.ORDERS, help="upgrade a local network from --released")
     target.add_argument("--cluster", type=Path, help="only load a running one, listed as in cluster.json")
     local = parser.add_argument_group("with --binary")
-    local.add_argument("--cache", choices=["varnish", "nginx", "mixed"], help="in place of the built-in one")
+    local.add_argument(
+        "--cache", choices=["varnish", "nginx", "trafficserver", "mixed"], help="in place of the built-in one"
+    )
     local.add_argument("--shield", metavar="CITIES", help="whose edges all others fetch through")
     local.add_argument("--disk", action="store_true", help="give the built-in edges disks")
     local.add_argument("--servers", type=int, default=18)

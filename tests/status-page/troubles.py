@@ -161,7 +161,7 @@ def check_failed_disk(page: Page, cluster: Cluster) -> None:
 def check_troubles(page: Page, larkspur: str, folder: Path) -> None:
     with started(larkspur, folder / "caches", "--cache=mixed", "--servers=9") as cluster:
         check_all_well(page, cluster)
-        for kind in ("varnish", "nginx"):
+        for kind in ("varnish", "nginx", "trafficserver"):
             check_dead_cache(page, cluster, kind, "kill", 12)
             check_dead_cache(page, cluster, kind, "pause", 16)
         check_unguarded_cache(page, cluster)

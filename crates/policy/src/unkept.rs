@@ -9,6 +9,7 @@ use larkspur_clock::boot_time;
 
 /// Each further reply that may not be kept begins it anew.
 const TERM: Duration = Duration::from_secs(120);
+const FAILURE_TERM: Duration = Duration::from_secs(1);
 
 /// A hash of the cache key, and when its term ends. A race or a collision only changes who waits.
 static SLOTS: [[AtomicU64; 2]; 4096] = [const { [AtomicU64::new(0), AtomicU64::new(0)] }; _];
@@ -21,8 +22,22 @@ pub fn contains(hash: u64) -> bool {
 /// Call it for each reply that says something of the page.
 pub fn note(hash: u64, may_store: bool) {
     if !may_store || contains(hash) {
-        let [page, until] = &SLOTS[hash as usize % SLOTS.len()];
-        page.store(hash, Relaxed);
-        until.store(if may_store { 0 } else { (boot_time() + TERM).as_nanos() }, Relaxed);
+        remember(hash, if may_store { Duration::ZERO } else { TERM });
     }
+}
+
+/// For a cache that hides a copy while it is revalidated. If each reader of a busy page asked a failing origin, few
+/// would ever find the copy to fall back on. So for a moment they share the failure, if the copy may stand in for it.
+pub fn note_failure(hash_of_stamp: u64) {
+    remember(hash_of_stamp, FAILURE_TERM);
+}
+
+pub fn has_just_failed(hash_of_stamp: u64) -> bool {
+    contains(hash_of_stamp)
+}
+
+fn remember(hash: u64, term: Duration) {
+    let [page, until] = &SLOTS[hash as usize % SLOTS.len()];
+    page.store(hash, Relaxed);
+    until.store((boot_time() + term).as_nanos(), Relaxed);
 }

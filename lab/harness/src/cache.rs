@@ -1,4 +1,4 @@
-//! The config of a real Varnish or nginx for an edge.
+//! The config of a real Varnish, nginx or Traffic Server for an edge.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -13,6 +13,7 @@ const GATE_FILE: &str = "gate";
 pub enum Cache {
     Varnish,
     Nginx,
+    TrafficServer,
 }
 
 /// One edge's cache, and all that it talks to.
@@ -42,6 +43,7 @@ impl Cache {
         match self {
             Self::Varnish => "varnish",
             Self::Nginx => "nginx",
+            Self::TrafficServer => "trafficserver",
         }
     }
 
@@ -50,6 +52,7 @@ impl Cache {
         let module = larkspur.with_file_name(match self {
             Self::Varnish => "libvmod_larkspur.so",
             Self::Nginx => "ngx_http_larkspur_module.so",
+            Self::TrafficServer => "larkspur.so",
         });
         ensure!(
             module.exists(),
@@ -67,6 +70,7 @@ impl Site {
         match self.cache {
             Cache::Varnish => varnish(self),
             Cache::Nginx => nginx(self),
+            Cache::TrafficServer => traffic_server(self),
         }
     }
 }
@@ -175,5 +179,43 @@ http {{
     fs::write(folder.join("nginx.conf"), config)?;
     let mut command = Command::new("nginx");
     command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(folder);
+    Ok(command)
+}
+
+fn traffic_server(Site { module, folder, listen, origin, shields, intakes, .. }: &Site) -> Result<Command> {
+    let urls = |before: &str, addresses: &[SocketAddr]| -> String {
+        addresses.iter().map(|address| format!(" {before}http://{address}")).collect()
+    };
+    let (root, gate, module) = (folder.join("trafficserver"), folder.join(GATE_FILE), module.display());
+    let shields = match urls("@pparam=", shields) {
+        none if none.is_empty() => none,
+        parameters => format!(" @plugin={module}{parameters}"),
+    };
+    let ip = if listen.is_ipv6() { format!("[{}]", listen.ip()) } else { listen.ip().to_string() };
+    let port = format!("CONFIG proxy.config.http.server_ports STRING {}:ip-in={ip}", listen.port());
+    // The other caches share no reply that sets a cookie.
+    let cookies =
+        "cond %{READ_RESPONSE_HDR_HOOK}\ncond %{HEADER:Set-Cookie} /./\nset-http-cntl SERVER_NO_STORE on";
+    fs::create_dir_all(&root)?;
+    for (name, text) in [
+        ("runroot.yaml", include_str!("trafficserver/runroot.yaml").into()),
+        ("records.config", format!("{}{port}", include_str!("trafficserver/records.config"))),
+        (
+            "plugin.config",
+            format!(
+                "{module} --gate {}{}\nheader_rewrite.so cookies.config",
+                gate.display(),
+                urls("--intake ", intakes)
+            ),
+        ),
+        ("cookies.config", cookies.into()),
+        ("remap.config", format!("map / http://{origin}/{shields}")),
+        ("storage.config", include_str!("trafficserver/storage.config").into()),
+        ("ip_allow.yaml", include_str!("trafficserver/ip_allow.yaml").into()),
+    ] {
+        fs::write(root.join(name), text + "\n")?;
+    }
+    let mut command = Command::new("traffic_server");
+    command.env("TS_RUNROOT", root);
     Ok(command)
 }

@@ -26,7 +26,9 @@ pub struct EdgeArgs {
 pub enum CacheChoice {
     Varnish,
     Nginx,
-    /// The built-in cache, Varnish and nginx in turn
+    #[value(name = "trafficserver")]
+    TrafficServer,
+    /// The built-in cache and those three in turn
     Mixed,
 }
 
@@ -60,7 +62,10 @@ impl Edges {
             caches[node] = args.cache.and_then(|choice| match choice {
                 CacheChoice::Varnish => Some(Cache::Varnish),
                 CacheChoice::Nginx => Some(Cache::Nginx),
-                CacheChoice::Mixed => [None, Some(Cache::Varnish), Some(Cache::Nginx)][turn % 3],
+                CacheChoice::TrafficServer => Some(Cache::TrafficServer),
+                CacheChoice::Mixed => {
+                    [None, Some(Cache::Varnish), Some(Cache::Nginx), Some(Cache::TrafficServer)][turn % 4]
+                }
             });
         }
         let usual = Settings::default();

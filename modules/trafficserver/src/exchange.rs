@@ -1,0 +1,377 @@
+//! What the plugin does at each step of one transaction.
+//!
+//! Two invariants hold. A copy that the policy refuses leaves the lookup as stale, with every fallback to it closed, so
+//! only a 304 or its publisher's choice can bring it to the reader.
+//! And each reply that may be stored gets a stamp from before its request was sent.
+
+use std::ffi::c_int;
+use std::sync::Arc;
+
+use larkspur_policy::{self as policy, HeaderLine, Served, Visit};
+
+use crate::fetch::{DEMAND, Fetch, HIDDEN, STAMP};
+use crate::head::Head;
+use crate::names::Names;
+use crate::route::{self, Route, Shields};
+use crate::settings::Settings;
+use crate::stand_in::{self, Fallback, StandIn};
+use crate::sys::*;
+use crate::transaction::Transaction;
+
+const LOCK_WAIT_MS: i64 = 2000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Next {
+    Step,
+    /// The same, and call the exchange after all other plugins at this hook.
+    ComeLast(c_int),
+    /// The same, and call the exchange once the upstream request is on its way.
+    ComeOnceSent,
+    Error,
+}
+
+pub struct Exchange {
+    settings: &'static Settings,
+    pub shields: Option<Arc<Shields>>,
+    visit: Visit,
+    names: Names,
+    served: Served,
+    /// Whether the cache was searched. If not, nothing can be stored.
+    was_looked_up: bool,
+    own_status: Option<u16>,
+    is_for_intake: bool,
+    fetch: Option<Box<Fetch>>,
+    /// Until a reply shows that it is not needed.
+    fallback: Option<Box<Fallback>>,
+    route: Option<Box<Route>>,
+    /// The shield of the route, until it has replied.
+    silent_shield: Option<usize>,
+    was_forwarded: bool,
+}
+
+impl Exchange {
+    pub const HOOKS: [c_int; 7] = [
+        TS_HTTP_READ_REQUEST_HDR_HOOK,
+        TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK,
+        TS_HTTP_OS_DNS_HOOK,
+        TS_HTTP_SEND_REQUEST_HDR_HOOK,
+        TS_HTTP_READ_RESPONSE_HDR_HOOK,
+        TS_HTTP_SEND_RESPONSE_HDR_HOOK,
+        TS_HTTP_TXN_CLOSE_HOOK,
+    ];
+
+    pub fn new(settings: &'static Settings) -> Self {
+        Self {
+            settings,
+            shields: None,
+            visit: Visit::arrive(),
+            names: Names::default(),
+            served: Served::Bypass,
+            was_looked_up: false,
+            own_status: None,
+            is_for_intake: false,
+            fetch: None,
+            fallback: None,
+            route: None,
+            silent_shield: None,
+            was_forwarded: false,
+        }
+    }
+
+    pub fn come_first(&mut self, transaction: &Transaction, hook: c_int) -> Next {
+        let next = match hook {
+            TS_HTTP_READ_REQUEST_HDR_HOOK => self.arrive(transaction),
+            TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.judge_copy(transaction),
+            TS_HTTP_OS_DNS_HOOK => self.follow_route(transaction),
+            TS_HTTP_SEND_REQUEST_HDR_HOOK => self.was_looked_up.then_some(Next::ComeLast(hook)),
+            TS_HTTP_READ_RESPONSE_HDR_HOOK => self.hear_reply(transaction),
+            TS_HTTP_SEND_RESPONSE_HDR_HOOK => self.deliver(transaction),
+            _ => None,
+        };
+        next.unwrap_or(Next::Step)
+    }
+
+    pub fn come_last(&mut self, transaction: &Transaction, hook: c_int) -> Next {
+        let next = match hook {
+            TS_HTTP_POST_REMAP_HOOK => keep_templates_apart(transaction),
+            TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.plan_fetch(transaction),
+            TS_HTTP_SEND_REQUEST_HDR_HOOK => self.ask(transaction),
+            TS_HTTP_READ_RESPONSE_HDR_HOOK => self.settle_reply(transaction),
+            _ => None,
+        };
+        next.unwrap_or(Next::Step)
+    }
+
+    pub fn come_once_sent(&self, transaction: &Transaction) {
+        self.route.iter().for_each(|route| route.await_rest_of_reply(transaction));
+    }
+
+    fn answer(&mut self, transaction: &Transaction, status: u16, body: &str) -> Option<Next> {
+        self.own_status = Some(status);
+        transaction.set_error(status, body.as_bytes());
+        Some(Next::Error)
+    }
+
+    fn arrive(&mut self, transaction: &Transaction) -> Option<Next> {
+        let (Settings { gate, intakes }, mut request) = (self.settings, transaction.request()?);
+        self.names.note(&request);
+        let (method, has_demand) = (request.method(), request.get(DEMAND).is_some());
+        if let Some(answer) = self.names.lend(|asked| policy::own_answer(gate, method, asked, has_demand)) {
+            return self.answer(transaction, answer.status, answer.body);
+        }
+        if intakes.is_empty() || !policy::is_purge_method(method) {
+            return request.get("Surrogate-Capability").map(|_| Next::ComeLast(TS_HTTP_POST_REMAP_HOOK));
+        }
+        let address = transaction.sender().map(|address| address.to_string()).unwrap_or_default();
+        request.set("Larkspur-Sender", policy::sender(gate, self.names.as_sent().host, address.as_bytes()));
+        // Otherwise Traffic Server answers a PURGE itself.
+        transaction.override_setting("http.cache.http", 0);
+        transaction.set_control(TS_HTTP_CNTL_SKIP_REMAPPING, true);
+        (self.is_for_intake, self.route) = (true, Route::to_intakes(transaction, intakes).map(Box::new));
+        None
+    }
+
+    /// It runs again after a failure to get the write lock, and for each redirect that is followed.
+    fn judge_copy(&mut self, transaction: &Transaction) -> Option<Next> {
+        let status = transaction.lookup_status().filter(|&status| status != TS_CACHE_LOOKUP_SKIPPED)?;
+        self.names.note(&transaction.request()?);
+        self.visit.begin_lookup();
+        if let Some(fetch) = &mut self.fetch {
+            fetch.refill.add_url(self.names.latest());
+            self.route.iter_mut().for_each(|route| route.leave(transaction));
+        }
+        let gate = &self.settings.gate;
+        let is_allowed = transaction.copy().is_some_and(|copy| {
+            let stamp = copy.get(STAMP).unwrap_or_default();
+            limit_conditions(transaction, &copy);
+            self.names.lend(|request| {
+                let is_allowed = self.visit.judge(gate, request, stamp);
+                if is_allowed {
+                    self.visit.show(gate, request, || (stamp, copy.status(), unhidden_lines(&copy)));
+                }
+                is_allowed
+            })
+        });
+        let mut is_hit = is_allowed && status == TS_CACHE_LOOKUP_HIT_FRESH;
+        self.fallback = None;
+        if self.visit.is_refused() {
+            match stand_in::choose(gate, transaction, &self.names, &mut self.visit) {
+                Some(StandIn::IfFetchFails(fallback)) => self.fallback = Some(Box::new(fallback)),
+                stand_in => is_hit = stand_in.is_some(),
+            }
+            // Now already, since esi and compress prepare to transform a copy only if it is fresh.
+            transaction.set_lookup_status(if is_hit {
+                TS_CACHE_LOOKUP_HIT_FRESH
+            } else {
+                TS_CACHE_LOOKUP_HIT_STALE
+            });
+        }
+        (self.was_looked_up, self.served) = (true, if is_hit { Served::Hit } else { Served::Fetched });
+        (!is_hit).then_some(Next::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
+    }
+
+    fn plan_fetch(&mut self, transaction: &Transaction) -> Option<Next> {
+        let is_withheld = self.visit.is_refused() && self.served != Served::Hit;
+        if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {
+            self.withhold_copy(transaction);
+        }
+        if self.fetch.is_some() || transaction.lookup_status() == Some(TS_CACHE_LOOKUP_HIT_FRESH) {
+            return None;
+        }
+        if self.route.is_none() {
+            let shields = self.shields.as_ref().filter(|_| suits_shield(transaction))?;
+            self.silent_shield = shields.choose(&transaction.cache_key()?);
+            self.route = Route::through(transaction, shields, self.silent_shield?).map(Box::new);
+        }
+        self.route.as_mut()?.start(transaction);
+        None
+    }
+
+    fn withhold_copy(&self, transaction: &Transaction) {
+        transaction.set_lookup_status(TS_CACHE_LOOKUP_HIT_STALE);
+        // Traffic Server would fall back on a template without filling it in.
+        let falls_back =
+            self.fallback.is_some() && transaction.copy().is_some_and(|copy| !copy.is_assembled());
+        // Every fallback to a stale copy asks whether its age is within this.
+        transaction.override_setting("http.cache.max_stale_age", if falls_back { i64::MAX } else { -1 });
+        transaction.override_setting("http.negative_revalidating_enabled", falls_back.into());
+        transaction.override_setting("http.negative_revalidating_lifetime", 0);
+        // The other actions serve the copy or an error to a reader who loses the race for the write lock.
+        transaction.override_setting("http.cache.open_write_fail_action", 0);
+        // Without that lock, it could neither revalidate the copy nor fall back on it.
+        if self.visit.is_in_doubt() {
+            let pause_ms = transaction.setting("http.cache.open_read_retry_time").clamp(1, LOCK_WAIT_MS);
+            transaction.override_setting("http.cache.max_open_write_retries", LOCK_WAIT_MS / pause_ms);
+        }
+    }
+
+    fn follow_route(&mut self, transaction: &Transaction) -> Option<Next> {
+        let route = self.route.as_mut()?;
+        // For a request that skips the cache, the URL's own host is looked up first.
+        if route.advance(transaction).is_none() && self.is_for_intake {
+            route.start(transaction);
+        }
+        let shield = self.silent_shield.take_if(|_| !route.is_at_first())?;
+        self.shields.as_ref()?.rest(shield);
+        None
+    }
+
+    fn is_at_shield(&self, transaction: &Transaction) -> bool {
+        !self.is_for_intake
+            && self.route.as_ref().is_some_and(|route| route.is_at_first())
+            && !transaction.is_intercepted()
+    }
+
+    fn ask(&mut self, transaction: &Transaction) -> Option<Next> {
+        let (gate, is_at_shield) = (&self.settings.gate, self.is_at_shield(transaction));
+        let fetch = self.fetch.get_or_insert_with(|| Box::new(Fetch::begin(gate, transaction, &self.names)));
+        fetch.limit_validators(gate, transaction, &self.names);
+        let mut request = transaction.upstream_request()?;
+        request.remove(DEMAND);
+        if is_at_shield {
+            request.add(DEMAND, fetch.refill.demand());
+        } else if self.shields.is_some() {
+            fetch.refill.pass_over_shield();
+        }
+        self.served = Served::Fetched;
+        is_at_shield.then_some(Next::ComeOnceSent)
+    }
+
+    /// Takes the reply as it came.
+    fn hear_reply(&mut self, transaction: &Transaction) -> Option<Next> {
+        let reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
+        if self.is_for_intake && !settles_purge(&reply) {
+            self.route.as_mut()?.try_next(transaction);
+        }
+        let is_at_shield = self.is_at_shield(transaction);
+        self.silent_shield = None;
+        self.was_forwarded = true;
+        if let Some(fetch) = &mut self.fetch {
+            let is_unlabelled = is_at_shield && !fetch.refill.hear_shield(reply.lines());
+            fetch.refill.hear(reply.lines());
+            fetch.is_dropped = is_unlabelled;
+            if is_unlabelled {
+                // Other plugins see it all the same. With this status, none transforms it or takes it for a failure.
+                transaction.upstream_reply()?.set_status(204);
+            }
+        }
+        Some(Next::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK))
+    }
+
+    /// Takes the reply as the config has left it.
+    fn settle_reply(&mut self, transaction: &Transaction) -> Option<Next> {
+        transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
+        let is_at_shield = self.is_at_shield(transaction);
+        if let Some(fetch) = &mut self.fetch {
+            fetch.refill.hear(transaction.upstream_reply()?.lines());
+            if is_at_shield && (fetch.is_dropped || fetch.may_be_anothers(transaction)) {
+                transaction.set_control(TS_HTTP_CNTL_SERVER_NO_STORE, false);
+                self.route.as_mut()?.try_next(transaction);
+                return None;
+            }
+            self.route.iter().for_each(|route| _ = route.restore_url(transaction));
+            // The request is stored with the copy.
+            transaction.upstream_request()?.remove(DEMAND);
+            match fetch.finish(transaction) {
+                Some(served) => self.served = served,
+                None => {
+                    return self.answer(
+                        transaction,
+                        502,
+                        "the origin said 304 to a request with no validator\n",
+                    );
+                }
+            }
+        }
+        let mut reply = transaction.upstream_reply()?;
+        if reply.status() == 200 {
+            limit_conditions(transaction, &reply);
+        }
+        self.fallback.take_if(|_| !policy::is_failure(reply.status()));
+        // Traffic Server falls back only after these.
+        if self.fallback.is_some() && ![500, 502, 503, 504].contains(&reply.status()) {
+            reply.set_status(503);
+        }
+        hide_lines(&mut reply);
+        None
+    }
+
+    fn deliver(&mut self, transaction: &Transaction) -> Option<Next> {
+        let mut reply = transaction.reply()?;
+        if let Some(fallback) = self.fallback.take() {
+            policy::unkept::note_failure(fallback.copy);
+            if !policy::is_failure(reply.status()) {
+                (self.visit, self.served) = (fallback.visit, Served::Hit);
+            }
+        }
+        if let Some(status) = self.own_status {
+            reply.set_status(status);
+            reply.set("Cache-Control", "no-store");
+        } else if self.is_for_intake {
+            (!settles_purge(&reply)).then(|| reply.set_status(503));
+        } else if self.was_looked_up || self.was_forwarded {
+            reply.add("Larkspur-Tags", "hidden");
+            reply.add("Cache-Status", &*self.visit.cache_status(self.served));
+            let mut name = [0; policy::NAME_BYTES];
+            let length = self.settings.gate.name(&mut name);
+            (length > 0).then(|| reply.add("Larkspur-Edge", &name[..length]));
+        } else {
+            // A plugin such as slice has made it, perhaps of copies.
+            reply.set("Larkspur-Tags", "hidden");
+        }
+        None
+    }
+}
+
+fn settles_purge(reply: &Head<'_>) -> bool {
+    policy::settles_purge(reply.status(), reply.get("Larkspur-Purge-Id").is_some())
+}
+
+/// An origin may answer `Surrogate-Capability` with a template, and no `Vary`. The generation is a part of the cache key
+/// that no other plugin's key replaces.
+fn keep_templates_apart(transaction: &Transaction) -> Option<Next> {
+    let (request, name) = (transaction.request()?, "http.cache.generation");
+    let lines =
+        request.lines().into_iter().filter(|line| line.name.eq_ignore_ascii_case(b"surrogate-capability"));
+    let key = route::hash((transaction.setting(name), Vec::from_iter(lines.map(|line| line.value))));
+    transaction.override_setting(name, (key >> 1) as i64);
+    None
+}
+
+/// Only with the pristine host is the cache key apart from the URL that the route changes.
+fn suits_shield(transaction: &Transaction) -> bool {
+    let is_plain = |request: Head<'_>| {
+        let lacks = |name| request.get(name).is_none();
+        request.method() == b"GET" && ["Range", "Content-Length", "Transfer-Encoding"].into_iter().all(lacks)
+    };
+    transaction.request().is_some_and(is_plain)
+        && !transaction.control(TS_HTTP_CNTL_SERVER_NO_STORE)
+        && transaction.setting("url_remap.pristine_host_hdr") != 0
+        && transaction.setting("http.number_of_redirections") == 0
+}
+
+/// Traffic Server answers 304 by rules under which a reader could keep a version that was purged.
+fn limit_conditions(transaction: &Transaction, reply: &Head<'_>) -> Option<()> {
+    let (mut request, line) = (transaction.request()?, |name| reply.get(name).unwrap_or_default());
+    // A template's validators stay the same when a fragment changes.
+    let has_date = |since| policy::reader_has_date(since, line("Last-Modified"), line("Date"));
+    if request.get("If-Modified-Since").is_some_and(|since| !has_date(since) || reply.is_assembled()) {
+        request.remove("If-Modified-Since");
+    }
+    (request.get("If-None-Match").is_some() && reply.is_assembled()).then(|| request.remove("If-None-Match"))
+}
+
+/// It is done before the reply is stored, so that no hit has to look through the headers.
+fn hide_lines(reply: &mut Head<'_>) {
+    let tags = reply.lines().into_iter().filter(|line| policy::is_tag_header(line.name));
+    for (name, value) in Vec::from_iter(tags.map(|line| (line.name.to_vec(), line.value.to_vec()))) {
+        reply.remove(&name);
+        reply.add([HIDDEN.as_bytes(), &name].concat(), value);
+    }
+    ["Larkspur-Label", "Larkspur-Edge", "Larkspur-Tags"].into_iter().for_each(|name| reply.remove(name));
+}
+
+fn unhidden_lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
+    let unhide = |name: &'a [u8]| name.strip_prefix(HIDDEN.as_bytes()).unwrap_or(name);
+    copy.lines().into_iter().map(move |line| HeaderLine { name: unhide(line.name), ..line })
+}

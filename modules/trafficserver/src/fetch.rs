@@ -1,0 +1,105 @@
+//! What the plugin does to the upstream request and reply of a read that may be stored.
+
+use larkspur_policy::{Fate, Gate, Keeping, OldCopy, Refill, Sent, Served, Spelling, Usable, Wishes, vary};
+
+use crate::names::Names;
+use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
+use crate::transaction::Transaction;
+
+/// Traffic Server stores a header whose name begins with this, and never sends it.
+pub const HIDDEN: &str = "@";
+pub const STAMP: &str = "@Larkspur-Stamp";
+pub const DEMAND: &str = "Larkspur-Demand";
+
+/// It lasts through retries and followed redirects.
+pub struct Fetch {
+    pub refill: Refill,
+    /// The latest reply is a shield's refusal.
+    pub is_dropped: bool,
+    sent: Sent,
+}
+
+impl Fetch {
+    pub fn begin(gate: &Gate, transaction: &Transaction, names: &Names) -> Self {
+        let mut refill = names.lend(|request| Refill::begin(gate, request));
+        let cache_key = transaction.cache_key().unwrap_or_default();
+        refill.name_page(&cache_key);
+        // A plugin such as cachekey can drop parameters from the key alone. The URL without them names this copy too.
+        let split = |url: &[u8]| url.iter().position(|&byte| byte == b'?').unwrap_or(url.len());
+        for url in [names.as_sent(), names.latest()] {
+            let target = [&url.target[..split(url.target)], &cache_key[split(&cache_key)..]].concat();
+            if target != url.target {
+                refill.add_url(Spelling { host: names.as_sent().host, target: &target });
+            }
+        }
+        let generation = transaction.setting("http.cache.generation").to_le_bytes();
+        refill.ask_shield([&cache_key[..], &generation], Wishes::default());
+        Self { refill, is_dropped: false, sent: Sent::Nothing }
+    }
+
+    /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
+    pub fn limit_validators(&mut self, gate: &Gate, transaction: &Transaction, names: &Names) {
+        self.sent = Sent::Nothing;
+        let (Some(copy), Some(mut request)) = (transaction.copy(), transaction.upstream_request()) else {
+            return;
+        };
+        let old = OldCopy { stamp: copy.get(STAMP).unwrap_or_default(), ..OldCopy::default() };
+        let usable = names.lend(|request| self.refill.replaces(gate, request, old));
+        for (condition, validator, sent, is_usable) in [
+            ("If-Modified-Since", "Last-Modified", Sent::Date, usable == Usable::Any),
+            ("If-None-Match", "ETag", Sent::Etag, usable != Usable::None),
+        ] {
+            let own = copy.get(validator).filter(|_| is_usable);
+            // Traffic Server drops the mark of a weak ETag.
+            let is_own =
+                |value: &[u8]| own.is_some_and(|own| own == value || own.strip_prefix(b"W/") == Some(value));
+            let own = own.filter(|_| request.get(condition).is_some_and(is_own));
+            request.remove(condition);
+            if let Some(own) = own {
+                request.add(condition, own);
+                self.sent = sent;
+            }
+        }
+    }
+
+    /// Whether the config, as far as it has run, would not have shared the shield's reply.
+    pub fn may_be_anothers(&self, transaction: &Transaction) -> bool {
+        let Some(reply) = transaction.upstream_reply() else { return false };
+        let (vary, stated_s) = (vary::of(reply.lines()), transaction.max_age_s().unwrap_or(f64::INFINITY));
+        let keeping = Keeping { lifetime_s: stated_s - self.refill.held_s(), vary: &vary };
+        self.refill.may_be_anothers(transaction.would_store().then_some(keeping))
+    }
+
+    /// Stamps the reply, which the config has had its turn at. `None` if it must not be used.
+    pub fn finish(&mut self, transaction: &Transaction) -> Option<Served> {
+        let mut reply = transaction.upstream_reply()?;
+        let old_vary = transaction.copy().map(|copy| vary::of(copy.lines()));
+        let (new_vary, fate) = (vary::of(reply.lines()), self.refill.fate(reply.status(), self.sent));
+        match (fate, &old_vary) {
+            // Traffic Server could answer it with the copy.
+            (Fate::Unasked, Some(_)) => return None,
+            (Fate::Renewed, Some(old)) if !old.is_empty() => {
+                reply.set("Vary", vary::join([&old[..], &new_vary]))
+            }
+            (Fate::Replaced, Some(old)) => self.refill.uncover_variants(old, &new_vary),
+            _ => {}
+        }
+        if !new_vary.is_empty() {
+            self.refill.be_variant();
+        }
+        if self.refill.is_shared() {
+            reply.set("Age", reply.age_s().saturating_add(self.refill.held_s() as u64).to_string());
+        }
+        reply.set(STAMP, self.refill.stamp());
+        // A plugin's own reply may be made of copies, whose purges would not reach it.
+        if fate == Fate::Spared || !self.refill.may_store() || transaction.is_intercepted() {
+            transaction.set_control(NO_STORE, true);
+        }
+        Some(match (fate == Fate::Renewed, transaction.would_store()) {
+            (false, false) => Served::Fetched,
+            (false, true) => Served::FetchedAndStored,
+            (true, false) => Served::Renewed,
+            (true, true) => Served::RenewedAndStored,
+        })
+    }
+}

@@ -1,0 +1,186 @@
+//! The head of one of a transaction's messages.
+
+use std::ffi::c_int;
+use std::marker::PhantomData;
+use std::ptr::null_mut;
+
+use larkspur_policy::HeaderLine;
+
+use crate::sys::*;
+
+/// In place of the index of a list's member.
+const WHOLE_VALUE: c_int = -1;
+
+/// Any change may move its texts, so hold only one for each message.
+///
+/// Each `unsafe` block here rests on this: both handles are valid until the hook ends, which `'hook` does not outlast.
+pub struct Head<'hook> {
+    buffer: Handle,
+    place: Handle,
+    hook: PhantomData<&'hook ()>,
+}
+
+/// The caller chooses a lifetime within which the text stays in place.
+pub unsafe fn text<'a>(get: impl FnOnce(&mut c_int) -> *const u8) -> &'a [u8] {
+    let mut length = 0;
+    let start = get(&mut length);
+    if start.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(start, length as usize) } }
+}
+
+impl Head<'_> {
+    pub unsafe fn of(transaction: Handle, get: HeadGetter) -> Option<Self> {
+        let mut head = Self { buffer: null_mut(), place: null_mut(), hook: PhantomData };
+        (unsafe { get(transaction, &mut head.buffer, &mut head.place) } == TS_SUCCESS).then_some(head)
+    }
+
+    pub fn buffer(&mut self) -> Handle {
+        self.buffer
+    }
+
+    pub fn method(&self) -> &[u8] {
+        unsafe { text(|length| TSHttpHdrMethodGet(self.buffer, self.place, length)) }
+    }
+
+    pub fn status(&self) -> u16 {
+        unsafe { TSHttpHdrStatusGet(self.buffer, self.place) as u16 }
+    }
+
+    pub fn set_status(&mut self, status: u16) {
+        unsafe {
+            TSHttpHdrStatusSet(self.buffer, self.place, status.into());
+            let reason = TSHttpHdrReasonLookup(status.into());
+            if !reason.is_null() {
+                TSHttpHdrReasonSet(self.buffer, self.place, reason, -1);
+            }
+        }
+    }
+
+    fn url(&self) -> Handle {
+        let mut url = null_mut();
+        assert_eq!(unsafe { TSHttpHdrUrlGet(self.buffer, self.place, &mut url) }, TS_SUCCESS);
+        url
+    }
+
+    fn url_part(&self, url: Handle, get: TextGetter) -> &[u8] {
+        unsafe { text(|length| get(self.buffer, url, length)) }
+    }
+
+    /// The scheme, host and port of a request's URL.
+    pub fn server(&self) -> (&[u8], &[u8], u16) {
+        let url = self.url();
+        let port = unsafe { TSUrlPortGet(self.buffer, url) };
+        (self.url_part(url, TSUrlSchemeGet), self.url_part(url, TSUrlHostGet), port as u16)
+    }
+
+    pub fn set_scheme(&mut self, scheme: &str) {
+        unsafe { TSUrlSchemeSet(self.buffer, self.url(), scheme.as_ptr(), scheme.len() as c_int) };
+    }
+
+    pub fn set_url_host(&mut self, host: &str) {
+        unsafe { TSUrlHostSet(self.buffer, self.url(), host.as_ptr(), host.len() as c_int) };
+    }
+
+    /// Gives the path and query in pieces, as Traffic Server would send them.
+    pub fn write_target(&self, mut write: impl FnMut(&[u8])) {
+        let url = self.url();
+        write(b"/");
+        write(self.url_part(url, TSUrlPathGet));
+        for (mark, get) in [(b";", TSUrlHttpParamsGet as TextGetter), (b"?", TSUrlHttpQueryGet)] {
+            let part = self.url_part(url, get);
+            if !part.is_empty() {
+                write(mark);
+                write(part);
+            }
+        }
+    }
+
+    fn find(&self, name: &[u8]) -> Option<Handle> {
+        let line = unsafe { TSMimeHdrFieldFind(self.buffer, self.place, name.as_ptr(), name.len() as c_int) };
+        (!line.is_null()).then_some(line)
+    }
+
+    /// Releases the line's handle. The text belongs to the head.
+    unsafe fn take_value(&self, line: Handle) -> &[u8] {
+        let Self { buffer, place, .. } = *self;
+        unsafe {
+            let value = text(|length| TSMimeHdrFieldValueStringGet(buffer, place, line, WHOLE_VALUE, length));
+            TSHandleMLocRelease(buffer, place, line);
+            value
+        }
+    }
+
+    /// The value of the first line with this name.
+    pub fn get(&self, name: &str) -> Option<&[u8]> {
+        self.find(name.as_bytes()).map(|line| unsafe { self.take_value(line) })
+    }
+
+    /// It takes several calls for each line, so a hit must do without it.
+    pub fn lines(&self) -> Vec<HeaderLine<'_>> {
+        let mut lines = Vec::new();
+        unsafe {
+            let mut line = TSMimeHdrFieldGet(self.buffer, self.place, 0);
+            while !line.is_null() {
+                let next = TSMimeHdrFieldNext(self.buffer, self.place, line);
+                let name = text(|length| TSMimeHdrFieldNameGet(self.buffer, self.place, line, length));
+                lines.push(HeaderLine { name, value: self.take_value(line) });
+                line = next;
+            }
+        }
+        lines
+    }
+
+    /// The lines whose names are wanted, as they would be sent.
+    pub fn to_text(&self, is_wanted: impl Fn(&[u8]) -> bool) -> Vec<u8> {
+        let lines = self.lines().into_iter().filter(|line| is_wanted(line.name));
+        lines.flat_map(|line| [line.name, b": ", line.value, b"\r\n"]).flatten().copied().collect()
+    }
+
+    pub fn date_s(&self) -> Option<libc::time_t> {
+        self.get("Date")
+            .filter(|date| !date.is_empty())
+            .map(|date| unsafe { TSMimeParseDate(date.as_ptr(), date.len() as c_int) })
+    }
+
+    pub fn age_s(&self) -> u64 {
+        self.get("Age").and_then(|text| str::from_utf8(text).ok()?.parse().ok()).unwrap_or(0)
+    }
+
+    /// Whether it is that of a template, which the plugin esi fills in.
+    pub fn is_assembled(&self) -> bool {
+        self.get("X-Esi").is_some()
+    }
+
+    pub fn add(&mut self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        let (Self { buffer, place, .. }, name, value) = (&*self, name.as_ref(), value.as_ref());
+        let (buffer, place, mut line) = (*buffer, *place, null_mut());
+        unsafe {
+            let made =
+                TSMimeHdrFieldCreateNamed(buffer, place, name.as_ptr(), name.len() as c_int, &mut line);
+            assert_eq!(made, TS_SUCCESS, "only a stored head cannot be changed");
+            TSMimeHdrFieldValueStringSet(
+                buffer,
+                place,
+                line,
+                WHOLE_VALUE,
+                value.as_ptr(),
+                value.len() as c_int,
+            );
+            TSMimeHdrFieldAppend(buffer, place, line);
+            TSHandleMLocRelease(buffer, place, line);
+        }
+    }
+
+    pub fn remove(&mut self, name: impl AsRef<[u8]>) {
+        while let Some(line) = self.find(name.as_ref()) {
+            unsafe {
+                TSMimeHdrFieldDestroy(self.buffer, self.place, line);
+                TSHandleMLocRelease(self.buffer, self.place, line);
+            }
+        }
+    }
+
+    pub fn set(&mut self, name: &str, value: impl AsRef<[u8]>) {
+        self.remove(name);
+        self.add(name, value);
+    }
+}

@@ -1,0 +1,142 @@
+//! Takes Traffic Server's calls, and passes each to its transaction's [`Exchange`].
+//!
+//! At each step it runs the global hooks in the order of `plugin.config`, and then the transaction's in the order of their
+//! adding. So the plugin's global hook comes first, and a hook which that one adds comes last. A hook stays for
+//! retries, and adding it again does nothing.
+
+use std::ffi::c_int;
+use std::ptr::null_mut;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+use larkspur_policy::ATTEND_INTERVAL;
+
+use crate::exchange::{Exchange, Next};
+use crate::route::Shields;
+use crate::settings::Settings;
+use crate::sys::*;
+use crate::transaction::Transaction;
+
+struct Plugin {
+    settings: Settings,
+    /// Where each transaction keeps its exchange.
+    slot: c_int,
+    /// The continuation for hooks that come last.
+    last: Handle,
+}
+
+// SAFETY: a continuation with no mutex and no data is never changed.
+unsafe impl Send for Plugin {}
+unsafe impl Sync for Plugin {}
+
+static PLUGIN: OnceLock<Plugin> = OnceLock::new();
+
+fn plugin() -> &'static Plugin {
+    PLUGIN.get().expect("hooks are added only afterwards")
+}
+
+pub fn install(settings: Settings) -> Result<(), String> {
+    let (name, mut slot) = (c"larkspur".as_ptr(), 0);
+    // SAFETY: the continuations last as long as the process.
+    unsafe {
+        if TSUserArgIndexReserve(TS_USER_ARGS_TXN, name, name, &mut slot) != TS_SUCCESS {
+            return Err("transactions have no room for another plugin's state".into());
+        }
+        let [first, last] = [come_first, come_last].map(|handler| TSContCreate(handler, null_mut()));
+        PLUGIN.set(Plugin { settings, slot, last }).or(Err("plugin.config names the plugin twice"))?;
+        for hook in Exchange::HOOKS {
+            TSHttpHookAdd(hook, first);
+        }
+        TSLifecycleHookAdd(TS_LIFECYCLE_PORTS_READY_HOOK, TSContCreate(attend, null_mut()));
+    }
+    Ok(())
+}
+
+pub fn check_installed() -> Result<(), String> {
+    PLUGIN.get().map(drop).ok_or("add larkspur.so to plugin.config, and restart".into())
+}
+
+unsafe extern "C" fn attend(_: Handle, _: c_int, _: Handle) -> c_int {
+    thread::spawn(|| {
+        let (gate, mut told) = (&plugin().settings.gate, None);
+        loop {
+            gate.attend(None);
+            let trouble = gate.trouble();
+            if let Some(text) = trouble.as_ref().filter(|_| trouble != told) {
+                // SAFETY: the format fits its arguments.
+                unsafe { TSError(c"larkspur: %.*s".as_ptr(), text.len() as c_int, text.as_ptr()) };
+            }
+            told = trouble;
+            thread::sleep(ATTEND_INTERVAL);
+        }
+    });
+    0
+}
+
+/// Null if the request could not be parsed. A transaction runs one hook at a time, and only that may use it.
+unsafe fn exchange_of(transaction: Handle) -> *mut Exchange {
+    unsafe { TSUserArgGet(transaction, plugin().slot) }.cast()
+}
+
+pub unsafe fn offer_shields(transaction: Handle, shields: &Arc<Shields>) {
+    if let Some(exchange) = unsafe { exchange_of(transaction).as_mut() } {
+        exchange.shields = Some(Arc::clone(shields));
+    }
+}
+
+unsafe extern "C" fn come_first(_: Handle, event: c_int, handle: Handle) -> c_int {
+    let hook = event - TS_EVENT_HTTP_READ_REQUEST_HDR;
+    // SAFETY: each of these hooks is given its transaction.
+    unsafe {
+        let (transaction, mut exchange) = (Transaction::new(handle), exchange_of(handle));
+        if hook == TS_HTTP_READ_REQUEST_HDR_HOOK && exchange.is_null() {
+            exchange = Box::into_raw(Box::new(Exchange::new(&plugin().settings)));
+            TSUserArgSet(handle, plugin().slot, exchange.cast());
+        } else if hook == TS_HTTP_TXN_CLOSE_HOOK && !exchange.is_null() {
+            drop(Box::from_raw(std::mem::take(&mut exchange)));
+            TSUserArgSet(handle, plugin().slot, null_mut());
+        }
+        resume(handle, exchange.as_mut().map_or(Next::Step, |it| it.come_first(&transaction, hook)))
+    }
+}
+
+unsafe extern "C" fn come_last(_: Handle, event: c_int, handle: Handle) -> c_int {
+    let hook = event - TS_EVENT_HTTP_READ_REQUEST_HDR;
+    // SAFETY: only a transaction with an exchange gets such a hook.
+    unsafe { resume(handle, (*exchange_of(handle)).come_last(&Transaction::new(handle), hook)) }
+}
+
+unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c_int {
+    // SAFETY: the timer ends with its transaction, and Traffic Server calls none that has ended.
+    unsafe {
+        let handle = TSContDataGet(timer);
+        if event - TS_EVENT_HTTP_READ_REQUEST_HDR == TS_HTTP_TXN_CLOSE_HOOK {
+            TSContDestroy(timer);
+            return resume(handle, Next::Step);
+        }
+        if let Some(exchange) = exchange_of(handle).as_ref() {
+            exchange.come_once_sent(&Transaction::new(handle));
+        }
+    }
+    0
+}
+
+/// The next hooks run inside this call, and may end the transaction. So nothing of that may be borrowed any more.
+unsafe fn resume(transaction: Handle, next: Next) -> c_int {
+    unsafe {
+        match next {
+            Next::ComeLast(hook) => TSHttpTxnHookAdd(transaction, hook, plugin().last),
+            Next::ComeOnceSent => {
+                // A transaction is a continuation too. With its mutex, the timer runs only between its events.
+                let timer = TSContCreate(come_once_sent, TSContMutexGet(transaction));
+                TSContDataSet(timer, transaction);
+                TSHttpTxnHookAdd(transaction, TS_HTTP_TXN_CLOSE_HOOK, timer);
+                TSContScheduleOnThread(timer, 0, TSEventThreadSelf());
+            }
+            Next::Step | Next::Error => {}
+        }
+        let event = if next == Next::Error { TS_EVENT_HTTP_ERROR } else { TS_EVENT_HTTP_CONTINUE };
+        TSHttpTxnReenable(transaction, event);
+    }
+    0
+}

@@ -1,0 +1,79 @@
+//! Makes Apache Traffic Server obey a Larkspur agent. This file has the functions by which it loads the plugin.
+//!
+//! `larkspur-policy` makes every decision. `journal/traffic-server.md` says what each hook promises.
+#![expect(clippy::missing_safety_doc, reason = "only Traffic Server calls these, as its headers say")]
+
+mod exchange;
+mod fetch;
+mod head;
+mod hooks;
+mod names;
+mod route;
+mod settings;
+mod stand_in;
+mod sys;
+mod transaction;
+
+use std::ffi::{CStr, CString, c_char, c_int};
+use std::sync::Arc;
+
+use crate::route::Shields;
+use crate::settings::Settings;
+use crate::sys::*;
+
+unsafe fn words(count: c_int, first: *const *const c_char) -> Vec<String> {
+    let word = |place| unsafe { CStr::from_ptr(*first.add(place)) }.to_string_lossy().into_owned();
+    (0..count as usize).map(word).collect()
+}
+
+fn message(error: &str) -> CString {
+    CString::new(format!("larkspur: {error}")).unwrap_or_default()
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn TSPluginInit(count: c_int, arguments: *const *const c_char) {
+    let name = c"larkspur".as_ptr();
+    // So that a rule of remap.config gets this very library, and not a copy with statics of its own.
+    TSPluginDSOReloadEnable(0);
+    unsafe {
+        TSPluginRegister(&Registration { name, vendor: name, contact: name });
+        if let Err(error) = Settings::read(&words(count, arguments)).and_then(hooks::install) {
+            TSEmergency(c"%s".as_ptr(), message(&error).as_ptr());
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn TSRemapInit(_: Handle, _: *mut c_char, _: c_int) -> c_int {
+    TS_SUCCESS
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn TSRemapNewInstance(
+    count: c_int,
+    arguments: *const *const c_char,
+    instance: *mut Box<Arc<Shields>>,
+    error_text: *mut c_char,
+    room: c_int,
+) -> c_int {
+    unsafe {
+        // The first two are the rule's URLs.
+        match hooks::check_installed().and_then(|()| Shields::read(&words(count, arguments)[2..])) {
+            Ok(shields) => instance.write(Box::new(Arc::new(shields))),
+            Err(error) => {
+                libc::snprintf(error_text, room as usize, c"%s".as_ptr(), message(&error).as_ptr());
+                return TS_ERROR;
+            }
+        }
+    }
+    TS_SUCCESS
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn TSRemapDeleteInstance(_: Option<Box<Arc<Shields>>>) {}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn TSRemapDoRemap(shields: &Arc<Shields>, transaction: Handle, _: Handle) -> c_int {
+    unsafe { hooks::offer_shields(transaction, shields) };
+    TSREMAP_NO_REMAP
+}

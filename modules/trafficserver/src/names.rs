@@ -1,0 +1,53 @@
+//! The URLs by which one request's page can be purged.
+
+use larkspur_policy::{Request, Spelling};
+use smallvec::SmallVec;
+
+use crate::head::Head;
+
+/// The config changes the request in place, so they are copied. Most need no allocation.
+#[derive(Default)]
+pub struct Names {
+    text: SmallVec<[u8; 256]>,
+    /// Of `X-Forwarded-Host`, and then of each URL's host and target.
+    ends: SmallVec<[usize; 5]>,
+}
+
+impl Names {
+    /// Adds the URL that the request has now.
+    pub fn note(&mut self, request: &Head<'_>) {
+        for name in &["X-Forwarded-Host", "Host"][self.ends.len().min(1)..] {
+            self.text.extend_from_slice(request.get(name).unwrap_or_default());
+            self.ends.push(self.text.len());
+        }
+        request.write_target(|piece| self.text.extend_from_slice(piece));
+        self.ends.push(self.text.len());
+    }
+
+    fn url(&self, number: usize) -> Spelling<'_> {
+        let ends = &self.ends[2 * number..];
+        Spelling { host: &self.text[ends[0]..ends[1]], target: &self.text[ends[1]..ends[2]] }
+    }
+
+    pub fn as_sent(&self) -> Spelling<'_> {
+        self.url(0)
+    }
+
+    pub fn latest(&self) -> Spelling<'_> {
+        self.url(self.ends.len() / 2 - 1)
+    }
+
+    pub fn lend<T>(&self, to: impl FnOnce(&Request<'_>) -> T) -> T {
+        let (sent, mut urls) = (self.as_sent(), SmallVec::<[_; 4]>::new());
+        urls.push(sent);
+        for later in (1..self.ends.len() / 2).map(|number| self.url(number)) {
+            // A remap rule gives the request its origin's host, and the publisher knows the new path under its own.
+            for url in [Spelling { host: sent.host, ..later }, later] {
+                if !urls.contains(&url) {
+                    urls.push(url);
+                }
+            }
+        }
+        to(&Request { urls: &urls, front_host: &self.text[..self.ends[0]], ..Request::default() })
+    }
+}

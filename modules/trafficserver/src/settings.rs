@@ -1,0 +1,85 @@
+//! The plugin's line in `plugin.config`, and the setups in which it refuses to start.
+
+use std::ffi::CStr;
+use std::fs;
+use std::path::Path;
+
+use larkspur_policy::{DEFAULT_GATE, Gate};
+
+use crate::route::Server;
+use crate::sys::*;
+
+pub struct Settings {
+    pub gate: Gate,
+    pub intakes: Vec<Server>,
+}
+
+impl Settings {
+    /// The first word is the plugin's file.
+    pub fn read(words: &[String]) -> Result<Self, String> {
+        check_version()?;
+        check_plugins(&words[0])?;
+        check_records()?;
+        let (mut gate, mut intakes) = (DEFAULT_GATE, Vec::new());
+        let mut rest = words[1..].iter().map(String::as_str);
+        while let Some(word) = rest.next() {
+            match word.split_once('=').unwrap_or_else(|| (word, rest.next().unwrap_or_default())) {
+                ("--gate", path) if path.starts_with('/') => gate = path,
+                ("--intake", url) => intakes.push(Server::parse(url)?),
+                _ => {
+                    return Err(format!(
+                        "cannot use `{word}`: the options are --gate /PATH and --intake URL"
+                    ));
+                }
+            }
+        }
+        Ok(Self { gate: Gate::new(gate.into()), intakes })
+    }
+}
+
+/// Other releases number their hooks differently.
+fn check_version() -> Result<(), String> {
+    match (TSTrafficServerVersionGetMajor(), TSTrafficServerVersionGetMinor()) {
+        (TS_VERSION_MAJOR, TS_VERSION_MINOR) => Ok(()),
+        (major, minor) => Err(format!(
+            "this is Traffic Server {major}.{minor}, and the plugin needs {TS_VERSION_MAJOR}.{TS_VERSION_MINOR}"
+        )),
+    }
+}
+
+/// A plugin that came earlier could change a URL or remove tags unseen.
+fn check_plugins(own_file: &str) -> Result<(), String> {
+    // SAFETY: the text lasts as long as the process.
+    let folder = unsafe { CStr::from_ptr(TSConfigDirGet()) }.to_string_lossy();
+    let text =
+        fs::read(format!("{folder}/plugin.config")).map_err(|error| format!("plugin.config: {error}"))?;
+    let text = String::from_utf8_lossy(&text);
+    let files = text.lines().filter_map(|line| match line.trim().strip_prefix('"') {
+        Some(quoted) => quoted.split('"').next(),
+        None => line.split('#').next()?.split_whitespace().next(),
+    });
+    for (place, file) in files.enumerate() {
+        if place == 0 && file != own_file {
+            return Err(format!("{own_file} must come before {file} in plugin.config"));
+        }
+        if Path::new(file).ends_with("inliner.so") {
+            return Err(format!(
+                "remove {file} from plugin.config: no purge reaches the images that it stores"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn check_records() -> Result<(), String> {
+    let (name, mut value) = (c"proxy.config.http.push_method_enabled", 0);
+    // SAFETY: it only reads the name.
+    unsafe { TSMgmtIntGet(name.as_ptr(), &mut value) };
+    match value {
+        0 => Ok(()),
+        _ => Err(format!(
+            "set {} to 0: nothing shows whether a pushed page is older than a purge",
+            name.to_string_lossy()
+        )),
+    }
+}

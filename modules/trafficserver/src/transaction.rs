@@ -1,0 +1,158 @@
+//! One of Traffic Server's transactions, for the length of one hook.
+
+use std::ffi::c_int;
+use std::net::IpAddr;
+use std::ptr::{null, null_mut};
+
+use crate::head::{Head, text};
+use crate::sys::*;
+
+/// Each `unsafe` block here rests on this: the handle is valid, and no other thread uses it, until the hook ends.
+pub struct Transaction(Handle);
+
+/// The key of a setting that a transaction can have its own value of.
+fn key_of(setting: &str) -> c_int {
+    let (name, mut key) = (format!("proxy.config.{setting}"), 0);
+    // SAFETY: it only reads the name.
+    let found = unsafe { TSHttpTxnConfigFind(name.as_ptr(), name.len() as c_int, &mut key, &mut 0) };
+    assert_eq!(found, TS_SUCCESS, "{name}");
+    key
+}
+
+impl Transaction {
+    pub unsafe fn new(handle: Handle) -> Self {
+        Self(handle)
+    }
+
+    pub fn request(&self) -> Option<Head<'_>> {
+        unsafe { Head::of(self.0, TSHttpTxnClientReqGet) }
+    }
+
+    pub fn reply(&self) -> Option<Head<'_>> {
+        unsafe { Head::of(self.0, TSHttpTxnClientRespGet) }
+    }
+
+    pub fn upstream_request(&self) -> Option<Head<'_>> {
+        unsafe { Head::of(self.0, TSHttpTxnServerReqGet) }
+    }
+
+    pub fn upstream_reply(&self) -> Option<Head<'_>> {
+        unsafe { Head::of(self.0, TSHttpTxnServerRespGet) }
+    }
+
+    /// That of the copy which the lookup found. It cannot be changed.
+    pub fn copy(&self) -> Option<Head<'_>> {
+        unsafe { Head::of(self.0, TSHttpTxnCachedRespGet) }
+    }
+
+    pub fn lookup_status(&self) -> Option<c_int> {
+        let mut status = 0;
+        (unsafe { TSHttpTxnCacheLookupStatusGet(self.0, &mut status) } == TS_SUCCESS).then_some(status)
+    }
+
+    pub fn set_lookup_status(&self, status: c_int) {
+        unsafe { TSHttpTxnCacheLookupStatusSet(self.0, status) };
+    }
+
+    /// It has the form of a URL. Hold no head of the request meanwhile.
+    pub fn cache_key(&self) -> Option<Vec<u8>> {
+        let (buffer, mut url) = (self.request()?.buffer(), null_mut());
+        unsafe {
+            if TSUrlCreate(buffer, &mut url) != TS_SUCCESS
+                || TSHttpTxnCacheLookupUrlGet(self.0, buffer, url) != TS_SUCCESS
+            {
+                return None;
+            }
+            let key = text(|length| TSUrlStringGet(buffer, url, length));
+            let owned = key.to_vec();
+            _TSfree(if key.is_empty() { null() } else { key.as_ptr() });
+            Some(owned)
+        }
+    }
+
+    /// The name lacks its `proxy.config.`.
+    pub fn setting(&self, name: &str) -> i64 {
+        let mut value = 0;
+        unsafe { TSHttpTxnConfigIntGet(self.0, key_of(name), &mut value) };
+        value
+    }
+
+    pub fn override_setting(&self, name: &str, value: i64) {
+        assert_eq!(unsafe { TSHttpTxnConfigIntSet(self.0, key_of(name), value) }, TS_SUCCESS, "{name}");
+    }
+
+    pub fn control(&self, control: c_int) -> bool {
+        unsafe { TSHttpTxnCntlGet(self.0, control) }
+    }
+
+    pub fn set_control(&self, control: c_int, is_on: bool) {
+        unsafe { TSHttpTxnCntlSet(self.0, control, is_on) };
+    }
+
+    /// Whether the config would store the upstream reply as it now stands.
+    pub fn would_store(&self) -> bool {
+        unsafe { TSHttpTxnIsCacheable(self.0, null_mut(), null_mut()) != 0 }
+    }
+
+    /// The lifetime that the upstream reply's `Cache-Control` states.
+    pub fn max_age_s(&self) -> Option<f64> {
+        u32::try_from(unsafe { TSHttpTxnGetMaxAge(self.0, null_mut()) }).ok().map(f64::from)
+    }
+
+    /// Whether a plugin has made the upstream reply, and not a server.
+    pub fn is_intercepted(&self) -> bool {
+        let mut socket = -1;
+        unsafe { TSHttpTxnServerFdGet(self.0, &mut socket) };
+        socket < 0
+    }
+
+    /// Whether a plugin has made the request.
+    pub fn is_internal(&self) -> bool {
+        unsafe { TSHttpTxnIsInternal(self.0) != 0 }
+    }
+
+    /// As it was before any remap rule.
+    pub fn readers_scheme(&self) -> Option<Vec<u8>> {
+        let (mut buffer, mut url) = (null_mut(), null_mut());
+        let is_known = unsafe { TSHttpTxnPristineUrlGet(self.0, &mut buffer, &mut url) } == TS_SUCCESS;
+        is_known.then(|| unsafe { text(|length| TSUrlSchemeGet(buffer, url, length)) }.to_vec())
+    }
+
+    pub fn sender(&self) -> Option<IpAddr> {
+        unsafe {
+            let address = TSHttpTxnClientAddrGet(self.0);
+            match address.as_ref()?.sa_family.into() {
+                libc::AF_INET => {
+                    Some((*address.cast::<libc::sockaddr_in>()).sin_addr.s_addr.to_ne_bytes().into())
+                }
+                libc::AF_INET6 => Some((*address.cast::<libc::sockaddr_in6>()).sin6_addr.s6_addr.into()),
+                _ => None,
+            }
+        }
+    }
+
+    /// Has Traffic Server take this request too, as from the same reader, and discard the reply.
+    pub fn ask_in_background(&self, request: &[u8]) {
+        unsafe {
+            let (sender, length) = (TSHttpTxnClientAddrGet(self.0), request.len() as c_int);
+            if !sender.is_null() {
+                TSFetchUrl(request.as_ptr(), length, sender, null_mut(), NO_CALLBACK, FetchEvents::default());
+            }
+        }
+    }
+
+    /// The name in `action` must outlast the transaction.
+    pub unsafe fn set_next_parent(&self, action: &ResponseAction) {
+        unsafe { TSHttpTxnResponseActionSet(self.0, action) }
+    }
+
+    /// For the reply to a hook that ends with an error. A status below 400 must be set again on that reply.
+    pub fn set_error(&self, status: u16, body: &[u8]) {
+        // Traffic Server frees both.
+        let copy = |text: &[u8]| unsafe { _TSstrdup(text.as_ptr(), text.len() as i64, null()) };
+        unsafe {
+            TSHttpTxnStatusSet(self.0, status.into());
+            TSHttpTxnErrorBodySet(self.0, copy(body), body.len(), copy(b"text/plain"));
+        }
+    }
+}

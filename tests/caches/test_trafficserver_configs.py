@@ -1,0 +1,365 @@
+"""Each way in which Traffic Server can serve a copy by itself, its other plugins, and its shields."""
+
+import contextlib
+import gzip
+import http.client
+import socket
+import ssl
+import subprocess
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from typing import ClassVar
+
+import sites
+import traffic_server
+from contract import LONG_AGO
+from rig import (
+    PAGES,
+    PATIENCE_S,
+    WITHHELD,
+    Cluster,
+    Origin,
+    OriginServer,
+    Page,
+    eventually,
+    free_port,
+    port_of,
+    read_together,
+    send,
+)
+from shielded import serving
+from sites import Site
+from traffic_server import PLUGIN, Config
+
+PLAIN = "map / ORIGIN/"
+SHIELDED = f"{PLAIN} @plugin={PLUGIN} @pparam=SHIELD"
+COMPRESSING = {"compress.config": "cache true\ncompressible-content-type text/*\nminimum-content-length 0"}
+LUA_HITS = """function do_remap()
+    ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
+        ts.http.config_int_set(TS_LUA_CONFIG_HTTP_CACHE_MAX_STALE_AGE, 9999)
+        if ts.http.get_cache_lookup_status() == TS_LUA_CACHE_LOOKUP_HIT_STALE then
+            ts.http.set_cache_lookup_status(TS_LUA_CACHE_LOOKUP_HIT_FRESH)
+        end
+    end)
+end"""
+
+
+def rewriting(rule: str, *lines: str) -> Config:
+    """The lines are header_rewrite's, for the origin's reply."""
+    rules = "\n".join(["cond %{READ_RESPONSE_HDR_HOOK}", *lines])
+    return Config(f"{rule} @plugin=header_rewrite.so @pparam=rules", files={"rules": rules})
+
+
+def setUpModule() -> None:
+    stack = unittest.enterModuleContext(contextlib.ExitStack())
+    Case.cluster = Cluster(stack, "trafficserver", "--servers 6 --intakes london,frankfurt,paris --shield oc")
+
+
+class Case(unittest.TestCase):
+    cluster: ClassVar[Cluster]
+
+    def write(self, config: Config) -> Site:
+        site = sites.beside(self.cluster).new_site()
+        shield = next(edge["http"] for edge in self.cluster.edges if not edge.get("cache"))
+        remap = config.remap.replace("ORIGIN", f"http://127.0.0.1:{self.cluster.origin_port}")
+        replace(config, remap=remap.replace("SHIELD", shield)).write(
+            site.folder, self.cluster.gate, site.port
+        )
+        return site
+
+    def start(self, config: Config, program: str = "traffic_server") -> Site:
+        site = self.write(config)
+        return self.enterContext(site.running(*traffic_server.command(site.folder, program)))
+
+    def page(self, name: object = "", **headers: str) -> tuple[str, Page]:
+        path = f"/{self.id()}/{name}".replace(" ", "-")
+        PAGES[path].headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        return path, PAGES[path]
+
+    def change(self, path: str, soft: bool = False) -> None:
+        PAGES[path].version += 1
+        self.cluster.purge(urls=[f"p0.example{path}"], soft=soft)
+
+
+class Fallbacks(Case):
+    def test_no_setting_makes_a_purged_copy_fresh(self) -> None:
+        never = "@plugin=conf_remap.so @pparam=proxy.config.http.cache.when_to_revalidate=3"
+        for name, config in {
+            "never revalidate": Config(f"{PLAIN} {never}"),
+            "no validators of its own": Config(PLAIN, {"http.cache.when_to_revalidate": 4}),
+            "cache.config": Config(PLAIN, files={"cache.config": "dest_domain=. ttl-in-cache=1d"}),
+            "Lua": Config(f"{PLAIN} @plugin=tslua.so @pparam=hits.lua", files={"hits.lua": LUA_HITS}),
+        }.items():
+            site, (path, page) = self.start(config), self.page(name)
+            for soft in False, True:
+                for headers in (
+                    {},
+                    {"Cache_Control": "max-stale"},
+                    {"Range": "bytes=0-9"},
+                    {"Authorization": "a"},
+                ):
+                    with self.subTest(name, soft=soft, **headers):
+                        site.warm(path)
+                        self.change(path, soft)
+                        self.assertEqual(int(site.get(path, "p0.example", **headers).body), page.version)
+
+    def test_an_origin_that_is_gone_brings_back_an_expired_copy_but_no_purged_one(self) -> None:
+        with serving(OriginServer(("127.0.0.1", free_port()), Origin)) as origin:
+            site = self.start(Config(f"map / http://127.0.0.1:{origin.server_port}/"))
+            expired, hard, soft = (self.page(number, Cache_Control="max-age=2")[0] for number in range(3))
+            for path in hard, soft, expired:
+                site.warm(path)
+        self.change(hard)
+        self.change(soft, soft=True)
+        eventually("it has expired", lambda: site.get(expired).headers["Warning"])
+        # After a failure it marks the origin as down, and falls back without asking.
+        for _ in range(3):
+            self.assertEqual([site.get(path).status for path in (expired, hard, soft)], [200, 502, 502])
+
+    def test_a_reader_who_finds_another_revalidating_gets_no_purged_copy(self) -> None:
+        for action in range(6):
+            # With no waiting, a reader cannot join the first, and both want the write lock.
+            records = {"http.cache.open_write_fail_action": action, "exec_thread.limit": 4}
+            site, (path, page) = self.start(Config(PLAIN, records)), self.page(action)
+            with self.subTest(action), ThreadPoolExecutor(16) as pool:
+                for soft in False, True:
+                    site.warm(path)
+                    self.change(path, soft)
+                    replies = pool.map(site.get, [path] * 16)
+                    self.assertEqual({(it.status, it.body) for it in replies}, {(200, b"%d" % page.version)})
+
+    def test_a_setting_that_is_reloaded_later_is_overridden_too(self) -> None:
+        name = "proxy.config.http.negative_revalidating_enabled"
+        site = self.start(Config(PLAIN, {name.removeprefix("proxy.config."): 0}), "traffic_manager")
+        control = [*traffic_server.command(site.folder, "traffic_ctl"), "config", "set", name, "1"]
+        site.warm(self.page("ready")[0])
+        subprocess.check_output(control)
+
+        def falls_back() -> bool:
+            page.status = 200
+            site.warm(path)
+            page.status = 503
+            asked = len(page.requests)
+            eventually("it has expired", lambda: site.get(path) and len(page.requests) > asked)
+            return site.get(path).status == 200
+
+        path, page = self.page(Cache_Control="max-age=1")
+        eventually("the setting is in force", falls_back)
+        self.change(path, soft=True)
+        self.assertEqual(site.get(path).status, 503)
+
+    def test_a_reader_who_would_join_a_body_that_is_still_coming_obeys_a_purge(self) -> None:
+        site, (path, page), end = self.start(Config(PLAIN)), self.page(), threading.Event()
+        self.addCleanup(end.set)
+
+        def begin() -> tuple[str, bytes]:
+            connection = http.client.HTTPConnection("127.0.0.1", site.port, PATIENCE_S)
+            self.addCleanup(connection.close)
+            connection.request("GET", path, headers={"Host": "p0.example"})
+            reply = self.enterContext(connection.getresponse())
+            return reply.headers["Cache-Status"], reply.read(1_000_000)[-1:]
+
+        page.text, page.unfinished_until = "a" * 3_000_000, end
+        begin()
+        self.assertEqual(begin(), ("larkspur; hit", b"a"))
+        page.text, page.unfinished_until = "b", None
+        self.change(path)
+        self.assertEqual(begin()[1], b"b")
+
+
+class Validators(Case):
+    def test_a_readers_validator_renews_no_copy(self) -> None:
+        site = self.start(Config(PLAIN))
+        for name, value in ("Authorization", "any"), ("Range", "bytes=0-0"):
+            with self.subTest(name):
+                path, page = self.page(name, ETag=WITHHELD, Cache_Control="public, max-age=3600")
+                site.warm(path)
+                del page.headers["ETag"]
+                self.change(path, soft=True)
+                send(site.port, "GET", path, {"Host": "p0.example", "If-None-Match": '"2"', name: value})
+                self.assertEqual(site.get(path).body, b"2")
+
+    def test_a_304_that_nobody_asked_for_brings_back_no_copy(self) -> None:
+        site, (path, page) = self.start(Config(PLAIN)), self.page()
+        site.warm(path)
+        self.change(path)
+        page.status, page.headers = 304, {"Cache-Control": "no-store"}
+        self.assertEqual(site.get(path).status, 502)
+
+    def test_a_reader_with_a_later_date_gets_a_page_that_was_rolled_back(self) -> None:
+        site, (path, _) = self.start(Config(PLAIN)), self.page(Last_Modified=LONG_AGO)
+        later = LONG_AGO.replace("Mon, 01", "Tue, 02")
+        self.assertEqual(
+            [site.get(path, If_Modified_Since=it).status for it in (later, later, LONG_AGO)], [200, 200, 304]
+        )
+
+    def test_a_304_keeps_the_copys_vary(self) -> None:
+        site, (path, page) = self.start(Config(PLAIN)), self.page(Vary="X-Team")
+        site.warm(path, X_Team="red")
+        page.headers["Vary"] = "X-Other"
+        self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+        site.warm(path, X_Team="red")
+        self.assertFalse(site.get(path, X_Team="blue").is_hit)
+
+
+class OtherPlugins(Case):
+    def test_tags_count_whether_a_rule_removes_or_adds_them(self) -> None:
+        site = self.start(rewriting(PLAIN, "rm-header Cache-Tag", "set-header Surrogate-Key added"))
+        path, page = self.page(Cache_Tag="removed")
+        for tag in "removed", "added":
+            site.warm(path)
+            page.version += 1
+            self.cluster.purge(tags=[tag])
+            self.assertEqual(int(site.get(path).body), page.version)
+
+    def test_hosts_that_share_an_origins_key_are_each_purged(self) -> None:
+        site, (path, page) = self.start(Config(PLAIN, {"url_remap.pristine_host_hdr": 0})), self.page()
+        for publisher in "p0", "p1":
+            site.warm(path, "p0.example")
+            site.warm(path, "p1.example")
+            page.version += 1
+            self.cluster.purge(publisher, urls=[f"{publisher}.example{path}"])
+            self.assertEqual(int(site.get(path, f"{publisher}.example").body), page.version)
+
+    def test_a_redirect_that_is_followed_is_purged_by_either_end(self) -> None:
+        for keeps_key in 0, 1:
+            records: dict[str, int | str] = {
+                "http.number_of_redirections": 2,
+                "http.redirect.actions": "default:follow,self:follow,loopback:follow",
+                "http.redirect_use_orig_cache_key": keeps_key,
+                # With the first key, a reader waits for its own write lock.
+                "cache.read_while_writer.max_retries": 1,
+            }
+            site, (target, page) = self.start(Config(PLAIN, records)), self.page(keeps_key, Cache_Tag="there")
+            location = f"http://127.0.0.1:{self.cluster.origin_port}{target}"
+            path, redirect = self.page(f"from{keeps_key}", Location=location, Cache_Tag="here")
+            redirect.status = 302
+            for purge in {"urls": [f"p0.example{path}"]}, {"tags": ["here"]}, {"tags": ["there"]}:
+                with self.subTest(keeps_key, **purge):
+                    for _ in range(3):
+                        self.assertEqual(int(site.get(path).body), page.version)
+                    page.version += 1
+                    self.cluster.purge("p0", True, **purge)
+                    self.assertEqual(int(site.get(path).body), page.version)
+
+    def test_a_compressed_copy_is_checked_and_purged_like_its_original(self) -> None:
+        site, (path, page) = (
+            self.start(Config(PLAIN, {}, "compress.so compress.config", COMPRESSING)),
+            self.page(),
+        )
+        for soft, step in (True, 0), (True, 1), (False, 1):
+            site.warm(path)
+            site.warm(path, Accept_Encoding="gzip")
+            page.version += step
+            self.cluster.purge(urls=[f"p0.example{path}"], soft=soft)
+            for coding in "gzip", "identity", "gzip":
+                reply = site.get(path, Accept_Encoding=coding)
+                body = gzip.decompress(reply.body) if reply.headers["Content-Encoding"] else reply.body
+                self.assertEqual(int(body), page.version)
+
+    def test_an_assembled_page_is_never_answered_with_304(self) -> None:
+        site, (fragment, _) = self.start(Config(f"{PLAIN} @plugin=esi.so")), self.page("fragment")
+        path, page = self.page(X_Esi="1")
+        page.text = f'<esi:include src="http://p0.example{fragment}"/>'
+        site.warm(path)
+        self.change(fragment)
+        self.assertEqual(site.get(path, If_None_Match='"1"').body, b"2")
+        self.change(fragment)
+        self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+        self.assertEqual(site.get(path, If_None_Match='"1"').body, b"3")
+
+    def test_a_file_that_a_plugin_makes_of_others_shows_their_purges(self) -> None:
+        site = self.start(Config(f"{PLAIN} @plugin=combo_handler.so", plugins="combo_handler.so combo"))
+        for path in "/p0.example/a.js", "/p0.example/b.js":
+            PAGES[path].headers |= {"Cache-Tag": path, "Content-Type": "text/javascript"}
+        for expected in b"11", b"11", b"12":
+            if expected == b"12":
+                PAGES["/p0.example/b.js"].version = 2
+                self.cluster.purge(tags=["/p0.example/b.js"])
+            self.assertEqual(site.get("/combo?a.js&b.js").body, expected)
+
+    def test_every_slice_of_a_file_is_purged(self) -> None:
+        rule = f"{PLAIN} @plugin=slice.so @pparam=--blockbytes-test=4 @plugin=cache_range_requests.so"
+        site, (path, page) = self.start(Config(rule)), self.page()
+        for page.text, soft in ("0123456789", False), ("abcdefghij", True), ("klmnopqrst", False):
+            self.change(path, soft)
+            self.assertEqual(site.get(path, Range="bytes=5-6").body.decode(), page.text[5:7])
+            self.assertEqual(site.get(path).body.decode(), page.text)
+            site.warm(path)
+
+
+class Shields(Case):
+    def children(self, config: Config) -> tuple[Site, Site]:
+        """Both are known to use the shield."""
+        first, second = self.start(config), self.start(config)
+
+        def share_a_fetch() -> bool:
+            path, page = self.page(f"probe-{time.monotonic()}")
+            return first.get(path).body == second.get(path).body and len(page.requests) == 1
+
+        eventually("they use the shield", share_a_fetch)
+        return first, second
+
+    def test_a_page_is_stored_whichever_way_the_shield_fails(self) -> None:
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        for name, port in {
+            "dead": free_port(),
+            "refusing": port_of(self.cluster.edge),
+            "silent": silent,
+        }.items():
+            with self.subTest(name):
+                rule = SHIELDED.replace("SHIELD", f"http://127.0.0.1:{port}")
+                site, (path, page) = (
+                    self.start(Config(rule, {}, "compress.so compress.config", COMPRESSING)),
+                    self.page(name),
+                )
+                for version in b"1", b"2":
+                    self.assertEqual(gzip.decompress(site.get(path, Accept_Encoding="gzip").body), version)
+                    site.warm(path, Accept_Encoding="gzip")
+                    self.change(path)
+                self.assertEqual([asked["Larkspur-Demand"] for asked in page.requests], [None, None])
+
+    def test_a_shield_may_take_as_long_as_its_origin(self) -> None:
+        (site, _), (path, page) = self.children(Config(SHIELDED)), self.page()
+        page.hold = threading.Event()
+        threading.Timer(8, page.hold.set).start()
+        self.assertEqual((site.get(path).body, len(page.requests)), (b"1", 1))
+
+    def test_an_origin_with_tls_can_have_a_shield_without(self) -> None:
+        context, origin = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), OriginServer(("127.0.0.1", 0), Origin)
+        context.load_cert_chain(traffic_server.write_certificate(self.cluster.folder))
+        origin.socket = context.wrap_socket(origin.socket, server_side=True)
+        self.enterContext(serving(origin))
+        rule = SHIELDED.replace("ORIGIN", f"https://127.0.0.1:{origin.server_port}")
+        site, _ = self.children(Config(rule, {"ssl.client.verify.server.policy": "DISABLED"}))
+        self.assertEqual(site.get(self.page()[0], "a-host-that-the-shield-refuses").body, b"1")
+
+    def test_a_page_that_a_rule_withholds_goes_to_no_other_reader(self) -> None:
+        site, _ = self.children(
+            rewriting(SHIELDED, "cond %{HEADER:Own} =yes", "set-http-cntl SERVER_NO_STORE on")
+        )
+        (path, page), readers = self.page(Own="yes"), [f"reader-{number}" for number in range(5)]
+        page.is_personal = True
+        self.assertEqual([read_together(site.port, path, readers) for _ in range(2)], [readers] * 2)
+
+
+class Refusals(Case):
+    def test_what_cannot_be_guarded_is_named(self) -> None:
+        for words, config in {
+            "proxy.config.http.push_method_enabled": Config(PLAIN, {"http.push_method_enabled": 1}),
+            "must come before xdebug.so": Config(PLAIN, files={"plugin.config": f"xdebug.so\n{PLUGIN}"}),
+            "remove inliner.so": Config(PLAIN, plugins="inliner.so"),
+            "cannot use `--gait`": Config(PLAIN, files={"plugin.config": f"# Ours\n {PLUGIN} --gait /run"}),
+            "add larkspur.so to plugin.config": Config(SHIELDED, files={"plugin.config": ""}),
+            "`shield:80` is not like": Config(SHIELDED.replace("SHIELD", "shield:80")),
+        }.items():
+            with self.subTest(words):
+                command = traffic_server.command(self.write(config).folder)
+                ended = subprocess.run(
+                    command, capture_output=True, text=True, timeout=PATIENCE_S, check=False
+                )
+                self.assertIn(words, ended.stderr)
+                self.assertNotEqual(ended.returncode, 0)
