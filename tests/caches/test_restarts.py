@@ -499,7 +499,9 @@ class Reboots(AgentRestarts):
         kept, old = self.pages("kept"), self.pages("old")
         self.shut_down()
         backup = self.checkpoint.read_bytes()
-        for number, (checkpoint, hits) in enumerate([(backup, len(kept)), (backup[:-9], 0), (b"", 0)]):
+        # A file that is torn at its end may still hold an earlier save.
+        cases = [(backup, [len(kept)]), (backup[:-9], [0, len(kept)]), (backup[:24], [0]), (b"", [0])]
+        for number, (checkpoint, hits) in enumerate(cases):
             self.boot()
             new = self.pages(f"new-{number}")
             self.read(old)
@@ -513,7 +515,8 @@ class Reboots(AgentRestarts):
             for path in new:
                 PAGES[f"{path}/twin"].headers["Surrogate-Key"] = path
             self.read([f"{path}/twin" for path in new])
-            self.assertEqual((self.stale(old + new), self.hits(kept)), ([], hits))
+            self.assertEqual(self.stale(old + new), [])
+            self.assertIn(self.hits(kept), hits)
             self.shut_down()
 
     def test_files_that_are_older_than_the_checkpoint_are_not_stale(self) -> None:

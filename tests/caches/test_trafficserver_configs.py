@@ -45,6 +45,12 @@ LUA_HITS = """function do_remap()
         end
     end)
 end"""
+LUA_ORIGIN = r"""function do_remap()
+    ts.http.server_intercept(function()
+        local part = ts.fetch("http://p0.example/part").body
+        ts.say("HTTP/1.1 200 OK\r\nCache-Control: max-age=3600\r\nContent-Length: 3\r\n\r\n<" .. part .. ">")
+    end)
+end"""
 
 
 def rewriting(rule: str, *lines: str) -> Config:
@@ -271,15 +277,12 @@ class OtherPlugins(Case):
         self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
         self.assertEqual(site.get(path, If_None_Match='"1"').body, b"3")
 
-    def test_a_file_that_a_plugin_makes_of_others_shows_their_purges(self) -> None:
-        site = self.start(Config(f"{PLAIN} @plugin=combo_handler.so", plugins="combo_handler.so combo"))
-        for path in "/p0.example/a.js", "/p0.example/b.js":
-            PAGES[path].headers |= {"Cache-Tag": path, "Content-Type": "text/javascript"}
-        for expected in b"11", b"11", b"12":
-            if expected == b"12":
-                PAGES["/p0.example/b.js"].version = 2
-                self.cluster.purge(tags=["/p0.example/b.js"])
-            self.assertEqual(site.get("/combo?a.js&b.js").body, expected)
+    def test_a_page_that_a_plugin_makes_of_another_shows_its_purges(self) -> None:
+        rules = f"map http://p0.example/made ORIGIN/made @plugin=tslua.so @pparam=made.lua\n{PLAIN}"
+        site = self.start(Config(rules, files={"made.lua": LUA_ORIGIN}))
+        for expected in b"<1>", b"<2>":
+            self.assertEqual({site.get("/made").body for _ in range(3)}, {expected})
+            self.change("/part")
 
     def test_every_slice_of_a_file_is_purged(self) -> None:
         rule = f"{PLAIN} @plugin=slice.so @pparam=--blockbytes-test=4 @plugin=cache_range_requests.so"

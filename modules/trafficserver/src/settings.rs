@@ -62,9 +62,9 @@ fn check_plugins(own_file: &str) -> Result<(), String> {
         if place == 0 && file != own_file {
             return Err(format!("{own_file} must come before {file} in plugin.config"));
         }
-        if Path::new(file).ends_with("inliner.so") {
+        if ["combo_handler.so", "inliner.so"].iter().any(|name| Path::new(file).ends_with(name)) {
             return Err(format!(
-                "remove {file} from plugin.config: no purge reaches the images that it stores"
+                "remove {file} from plugin.config: no purge reaches the parts that it joins"
             ));
         }
     }
