@@ -9,26 +9,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_types::{Time, grace_wait, lease_wait};
-use serde::{Deserialize, Serialize};
 
 use super::peer_clocks::PeerClocks;
 use super::receipts::Terms;
+use super::rungs::{RUNGS_S, Rungs};
 use crate::position::{Positions, Progress};
 use crate::timing::{LEASE_RENEWAL_INTERVAL, ORIGIN_STEP};
 
-/// Intakes tell each other how far graces of these many seconds are over. Any other goes by the next longer.
-pub(crate) const RUNGS_S: [u32; 5] = [15, 60, 300, 3600, 86_400];
 /// A wait ends late by at most one part in this many, since older samples are kept further apart.
 const AGE_RESOLUTION: u32 = 128;
-
-pub(crate) type Rungs = [Progress; RUNGS_S.len()];
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct GraceReport {
-    /// By the sender alone.
-    pub released: Rungs,
-    pub outwaited: Rungs,
-}
 
 #[derive(Default)]
 struct AgedProgress {
