@@ -93,7 +93,6 @@ impl Intake {
         let outlook = Outlook {
             voters: quorum.voters(),
             processes: others.chain([(quorum.index(), self.node.cx.incarnation())]).collect(),
-            working: quorum.working(now).collect(),
             confirmed_as_of: quorum.confirmed_as_of(now),
             table_done: self.table_done(),
             step_horizon: clocks.horizon(now, ORIGIN_STEP),

@@ -1,6 +1,6 @@
 //! An intake's side of origin leases: it notes them, waits for them, and works out which changes of origin are done.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::own::{OriginGrant, length, overdue_after, renewal_interval};
 use super::rounds::Rounds;
 use crate::lease::{GraceReport, Graces, PeerClocks, RUNGS_S, Rungs};
 use crate::network_id::NetworkId;
-use crate::position::Progress;
+use crate::position::{MAX_INTAKES, Progress};
 use crate::roster::Voters;
 use crate::timing::{INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
 
@@ -23,6 +23,8 @@ use crate::timing::{INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, OR
 const MAX_UNANSWERED: usize = 4096;
 /// The file is written at least this often, so that the next process does not wait again for what has passed.
 const STEPS_BETWEEN_WRITES: u64 = 8;
+/// About a minute, in which a voter that is only rebooting comes back.
+const COPYING_STEPS: u64 = 8;
 
 /// What one authentic ask says of an edge.
 pub(crate) struct OriginAsk {
@@ -59,8 +61,10 @@ pub(crate) struct OriginLeases {
     copying: Option<Copying>,
     /// The intakes that have lately said that they know every lease, and when.
     known_by: BTreeMap<u8, Time>,
-    /// The intakes whose last word, under these voters, was that they have nothing more to copy.
-    copied_by: BTreeSet<u8>,
+    /// The processes whose last word, under these voters, was that they have nothing more to copy.
+    copied_by: BTreeMap<u8, Option<u64>>,
+    /// Until this step it holds up a change of voters for one that it has yet to read.
+    copies_until: u64,
     /// Whether the file on disk has the present voters, and whether the one being written does.
     has_stored_voters: [bool; 2],
     /// The number of the file that it started with, and the highest ever given.
@@ -104,7 +108,8 @@ impl OriginLeases {
             unknown_until: None,
             copying: None,
             known_by: BTreeMap::new(),
-            copied_by: BTreeSet::new(),
+            copied_by: BTreeMap::new(),
+            copies_until: 0,
             has_stored_voters: [false; 2],
             written: 0,
             last_write: 0,
@@ -186,7 +191,7 @@ impl OriginLeases {
 
     fn begin_copying(&mut self, knowledge: Knowledge) {
         (self.knowledge, self.copying, self.rounds) = (knowledge, None, Rounds::default());
-        self.unknown_until = None;
+        (self.unknown_until, self.copies_until) = (None, self.holders.step + COPYING_STEPS);
         self.unanswered.clear();
         self.released.clear();
         self.graces_released.clear();
@@ -265,7 +270,7 @@ impl OriginLeases {
                 }
             }
             Topic::Progress { released, done, is_copying } => {
-                _ = if is_copying { self.copied_by.remove(&index) } else { self.copied_by.insert(index) };
+                self.copied_by.insert(index, (!is_copying).then_some(incarnation));
                 let known = self.released.entry(index).or_default();
                 *known = released.max(*known);
                 self.count_releases(done);
@@ -321,8 +326,9 @@ impl OriginLeases {
         }
         if self.release(outlook.table_done) || self.next_progress <= now {
             self.next_progress = now + ORIGIN_PROGRESS_INTERVAL;
+            let others = (0..MAX_INTAKES as u8).filter(|&it| self.voters.contains(it) && it != self.index);
             let is_copying = !self.has_stored_voters[0]
-                || self.is_copying(outlook.working.iter().copied().filter(|&it| it != self.index));
+                || self.holders.step < self.copies_until && self.is_copying(others);
             let progress = Topic::Progress { released: self.own_release(), done: self.done, is_copying };
             topics.extend(outlook.processes.keys().map(|&index| (index, progress.clone())));
         }
@@ -400,9 +406,9 @@ impl OriginLeases {
         self.copying.as_ref().is_some_and(|copying| others.any(|index| !copying.has_read(index)))
     }
 
-    /// Whether that intake has read all that it can, and has these voters in its file.
-    pub fn has_copied(&self, index: u8) -> bool {
-        self.copied_by.contains(&index)
+    /// Whether that process has read all that it can, and has these voters in its file.
+    pub fn has_copied(&self, index: u8, incarnation: u64) -> bool {
+        self.copied_by.get(&index) == Some(&Some(incarnation))
     }
 
     /// About how long the version can take to be done. Others that lack leases are taken to have the whole wait before them.

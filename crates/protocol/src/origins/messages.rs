@@ -69,7 +69,7 @@ pub(crate) enum Topic {
     Progress {
         released: u64,
         done: u64,
-        /// Whether it has yet to read the leases of an intake that works, or to store its voters.
+        /// Whether it has yet to read the leases of a voter, or to store its voters.
         is_copying: bool,
     },
     Graces(Box<GraceReport>),

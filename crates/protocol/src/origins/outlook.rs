@@ -2,7 +2,6 @@ use std::collections::BTreeMap;
 
 use larkspur_types::Time;
 
-use crate::position::PerIntake;
 use crate::roster::Voters;
 
 /// What origin leases need to know from the rest of an intake.
@@ -10,8 +9,6 @@ pub(crate) struct Outlook {
     pub voters: Voters,
     /// The incarnation of the recovered process at each index, this intake's included.
     pub processes: BTreeMap<u8, u64>,
-    /// Those of them that are in touch and can save.
-    pub working: PerIntake<u8>,
     /// `processes` lacks no replacement that had recovered before this time.
     pub confirmed_as_of: Option<Time>,
     /// No edge with an earlier version of the table is confirmed, or ever will be again.

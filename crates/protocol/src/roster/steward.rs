@@ -63,9 +63,11 @@ impl Steward {
             let has_run_out = |(_, at)| at < clocks.horizon(now, lease_wait(STALENESS_BOUND));
             voters.since == 0 || self.caught_up.is_some_and(has_run_out)
         };
+        let process = |index| quorum.latest(index).map_or(config.incarnation, |it| it.0.nonce.incarnation);
         let are_ready = |next: Voters| {
             next.are_most(quorum.working(now))
-                && next.among(quorum.working(now).filter(|&index| !origins.has_copied(index))) == 0
+                && next.among(quorum.working(now).filter(|&index| !origins.has_copied(index, process(index))))
+                    == 0
         };
         let is_allowed =
             |next: &Roster| next.voters() == voters || may_change_voters() && are_ready(next.voters());

@@ -144,7 +144,8 @@ impl EdgeHost for Host {
 
 impl IntakeHost for Host {
     fn write(&mut self, batch: Batch) {
-        assert!(batch.frames.iter().all(|frame| usize::from(frame.stream) < self.disk.marks.fences.len()));
+        let marks = batch.marks.as_ref().filter(|it| it.roster.is_some()).unwrap_or(&self.disk.marks);
+        assert!(batch.frames.iter().all(|frame| usize::from(frame.stream) < marks.fences.len()));
         assert!(self.disk.unsynced.replace(batch.clone()).is_none(), "two batches at once");
         self.note(Told::Write(Box::new(batch)));
     }

@@ -550,5 +550,7 @@ fn changes_of_voters_under_faults_forget_no_lease_and_cost_no_wait() {
         net[edge].is_paused = false;
         net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
     };
-    assert_eq!(Vec::from_iter((0..20).filter(waits)), [0; 0]);
+    // Each of the later seeds aims a fault at the moment of a change.
+    let seeds = (0..10).chain([24, 34, 78, 104, 114, 126, 179, 220, 591]);
+    assert_eq!(Vec::from_iter(seeds.filter(waits)), [0; 0]);
 }
