@@ -140,4 +140,15 @@ so two harmless events in a row threw away what was still true. The two are now 
 | Count changes of voters from the roster, to tell which were the last | A city gets its old index back, so the roster does not show how many there have been. Each intake names the voters that it had before |
 | Keep every roster of the last 80 minutes, and read a majority of each | It would also cover two changes in a row, but an intake that was down has not seen them |
 
-**What still waits.** If too few intakes are up to finish a copy, and a voter is then removed or two are added, the leases stay unknown for 80 minutes.
+`changes_of_voters_under_faults_…` adds one intake and removes another among 40 crashes, reboots and splits, most of them under a second apart. No seed gave a false `done`.
+
+| Rule | Seeds of 600 that end in the wait |
+|---|---|
+| The level | 52 |
+| The facts | 24 |
+| And a change of voters waits a minute for one that is unread, and takes no dead process's word | 6 |
+
+The last row was tuned on those seeds. I had expected the facts alone to do. But a change waited only for the voters that were up, and a rebooting one is not.
+
+**What still waits.** Three of the six were traced. In each, half of the remaining voters rebooted after a removal was proposed, and before they had stored it. Their files may then be old, and with the voter that has left they made a majority.
+Reading that voter too would mend the scripts, but a real one has stopped long before a reboot ends. Two changes in a row with a voter down throughout can cost the wait too, if another has rebooted.
