@@ -22,6 +22,12 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// That the built-in edge gives.
+    pub const ALL: [Self; 7] = {
+        use Reason::*;
+        [UriMiss, VaryMiss, Expired, Purged, SoftPurged, Unconfirmed, Bypass]
+    };
+
     /// Its name in metrics, and its parameters in `Cache-Status`.
     pub fn names(self) -> (&'static str, &'static str) {
         match self {

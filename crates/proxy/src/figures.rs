@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use larkspur_policy::Reason;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
@@ -12,7 +13,6 @@ use serde_json::{Map, Value};
 
 use crate::Proxy;
 use crate::metrics::UNSTORED_NAMES;
-use crate::reply::Reason;
 use crate::shields::PASSED_OVER_NAMES;
 
 struct Figure {

@@ -1,9 +1,9 @@
 //! What the cache counts.
 
+use larkspur_policy::Reason;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::disk::DiskCounts;
-use crate::reply::Reason;
 use crate::shields::PASSED_OVER_NAMES;
 
 /// Why a reply was not stored.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use http::header::{CACHE_CONTROL, RETRY_AFTER};
 use http::{HeaderValue, StatusCode};
 use larkspur_gate::{self as gate, Delivery, Doubt, Reader, Verdict};
-use larkspur_policy::Occasion;
+use larkspur_policy::{Forward, Occasion, Reason};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
@@ -19,7 +19,7 @@ use crate::fetch::Job;
 use crate::flight::{Flight, FlightKey, Outcome};
 use crate::origin::Failure;
 use crate::read::Read;
-use crate::reply::{self, Forward, Reason, Refusal, Response};
+use crate::reply::{self, Refusal, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
 use crate::waiting::Place;
@@ -226,7 +226,7 @@ impl Miss {
 
     /// A child gets the origin's headers and no others.
     fn describe(&self, forward: Forward, response: Response) -> Response {
-        if self.read.child.is_some() { response } else { forward.label(response) }
+        if self.read.child.is_some() { response } else { reply::label(response, forward) }
     }
 
     fn reply_from(
@@ -251,7 +251,7 @@ impl Miss {
     }
 
     fn forward(&self, origin_status: Option<StatusCode>) -> Forward {
-        Forward::new(self.reason.unwrap_or(Reason::UriMiss), origin_status)
+        Forward::new(self.reason.unwrap_or(Reason::UriMiss), origin_status.map(u16::from))
     }
 
     fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
@@ -264,12 +264,12 @@ impl Miss {
             _ if self.read.child.is_some() => own,
             Outcome::Void => None,
             Outcome::Unshared { origin_status, .. } | Outcome::Declined { origin_status, .. } => {
-                Some(self.forward(Some(origin_status)).label(own?))
+                Some(reply::label(own?, self.forward(Some(origin_status))))
             }
             Outcome::Shared { ref object, origin_status, stored, .. } => {
                 let forward = Forward { stored, ..self.forward(Some(origin_status)) };
                 own.filter(|_| self.accepts(object))
-                    .map(|response| forward.label(self.wait_for_body(object, response)))
+                    .map(|response| reply::label(self.wait_for_body(object, response), forward))
             }
         }
     }
@@ -335,7 +335,7 @@ impl Miss {
                 self.describe(forward, sparing_origin(refusal))
             }
             // The trouble may lie between this edge and the origin, so a child tries for itself.
-            Failure::Unreachable | Failure::BadReply | Failure::Timeout => forward.label(refusal),
+            Failure::Unreachable | Failure::BadReply | Failure::Timeout => reply::label(refusal, forward),
         })
     }
 }

@@ -9,6 +9,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use larkspur_keys::{Tag, Url};
+use larkspur_policy::{Forward, Reason};
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Purge;
 
@@ -16,7 +17,7 @@ use crate::Proxy;
 use crate::body::Body;
 use crate::origin::Failure;
 use crate::read::Read;
-use crate::reply::{self, Forward, Reason, Refusal, Response};
+use crate::reply::{self, Refusal, Response};
 use crate::rules::fields;
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Response {
@@ -50,7 +51,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
                 reply.headers.insert(HIDDEN_TAGS_HEADER, HeaderValue::from_static("hidden"));
             }
             let response = reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
-            Forward::new(Reason::Bypass, Some(reply.status)).label(response)
+            reply::label(response, Forward::new(Reason::Bypass, Some(reply.status.into())))
         }
         Err(failure) => {
             proxy.metrics.fetch_failures.inc();
@@ -60,7 +61,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
 }
 
 fn fail(failure: Failure) -> Response {
-    Forward::new(Reason::Bypass, None).label(Refusal::of(failure, Reason::Bypass).response())
+    reply::label(Refusal::of(failure, Reason::Bypass).response(), Forward::new(Reason::Bypass, None))
 }
 
 /// RFC 9111, section 4.4, and RFC 9875. It reaches this edge alone, since a reader must not be able to purge the world.

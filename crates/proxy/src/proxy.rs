@@ -182,5 +182,6 @@ impl Proxy {
 fn is_probe(request: &Parts, Refusal(status, _): Refusal) -> bool {
     let names_no_site = matches!(status, StatusCode::MISDIRECTED_REQUEST | StatusCode::SERVICE_UNAVAILABLE)
         || request.uri.authority().is_none() && !request.headers.contains_key(HOST);
-    names_no_site && matches!(request.method, Method::GET | Method::HEAD) && request.uri.path() == "/readyz"
+    names_no_site
+        && larkspur_policy::is_health_check(request.method.as_str().as_bytes(), request.uri.path().as_bytes())
 }

@@ -1,13 +1,12 @@
 //! What a reader gets, and the `Cache-Status` (RFC 9211) that explains it.
 
-use std::fmt::Write;
-
 use bytes::Bytes;
 use http::header::{
     AGE, ALLOW, CACHE_CONTROL, CACHE_STATUS, CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH,
     CONTENT_RANGE, CONTENT_TYPE, RANGE, RETRY_AFTER,
 };
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use larkspur_policy::{Forward, Reason};
 use larkspur_types::Time;
 
 use crate::body::Body;
@@ -18,73 +17,15 @@ use crate::rules::{conditional, fields};
 
 pub type Response = http::Response<Body>;
 
-/// Why a request went to the origin.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Reason {
-    UriMiss,
-    VaryMiss,
-    Expired,
-    Purged,
-    SoftPurged,
-    Unconfirmed,
-    Bypass,
-}
-
-impl Reason {
-    pub const ALL: [Self; 7] = [
-        Self::UriMiss,
-        Self::VaryMiss,
-        Self::Expired,
-        Self::Purged,
-        Self::SoftPurged,
-        Self::Unconfirmed,
-        Self::Bypass,
-    ];
-
-    /// Its name in metrics, and its parameters in `Cache-Status`.
-    pub fn names(self) -> (&'static str, &'static str) {
-        match self {
-            Self::UriMiss => ("uri_miss", "fwd=uri-miss"),
-            Self::VaryMiss => ("vary_miss", "fwd=vary-miss"),
-            Self::Expired => ("expired", "fwd=stale"),
-            Self::Purged => ("purged", "fwd=miss; detail=purged"),
-            Self::SoftPurged => ("soft_purged", "fwd=stale; detail=soft-purged"),
-            Self::Unconfirmed => ("unconfirmed", "fwd=stale; detail=unconfirmed"),
-            Self::Bypass => ("bypass", "fwd=bypass"),
-        }
-    }
-}
-
 pub const HIT: HeaderValue = HeaderValue::from_static("larkspur; hit");
 
 pub fn stale(detail: &str, occasion: larkspur_policy::Occasion) -> HeaderValue {
     ascii(occasion.cache_status(detail))
 }
 
-/// How a forwarded request went.
-#[derive(Clone, Copy)]
-pub struct Forward {
-    pub reason: Reason,
-    pub origin_status: Option<StatusCode>,
-    pub stored: bool,
-    pub collapsed: bool,
-}
-
-impl Forward {
-    pub fn new(reason: Reason, origin_status: Option<StatusCode>) -> Self {
-        Self { reason, origin_status, stored: false, collapsed: false }
-    }
-
-    pub fn label(self, mut response: Response) -> Response {
-        let mut text = format!("larkspur; {}", self.reason.names().1);
-        if let Some(status) = self.origin_status {
-            let _ = write!(text, "; fwd-status={}", status.as_u16());
-        }
-        text += if self.stored { "; stored" } else { "" };
-        text += if self.collapsed { "; collapsed" } else { "" };
-        response.headers_mut().append(CACHE_STATUS, ascii(text));
-        response
-    }
+pub fn label(mut response: Response, forward: Forward) -> Response {
+    response.headers_mut().append(CACHE_STATUS, ascii(forward.to_string()));
+    response
 }
 
 fn ascii(text: String) -> HeaderValue {

@@ -111,9 +111,8 @@ fn is_for_guests(said: &Directives, reply: &HeaderMap) -> bool {
     stated_lifetime(reply, said).is_none_or(|seconds| seconds == 0 && !is_public(said))
 }
 
-/// The origin is down or shedding load, which says nothing about the page.
 pub fn is_failure(status: StatusCode) -> bool {
-    matches!(status.as_u16(), 408 | 429 | 500..)
+    larkspur_policy::is_failure(status.into())
 }
 
 /// The others answer one reader's conditions, range, headers, address or rate, none of which is in the key.
