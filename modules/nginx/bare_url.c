@@ -33,12 +33,21 @@ static ngx_http_variable_value_t *assigned_variables(ngx_http_request_t *r) {
 /* Has nginx make the key as if there were no query, and puts the request back as it was. */
 static ngx_int_t make_bare_key(ngx_http_request_t *r, ngx_array_t *bare) {
     ngx_http_variable_value_t *variables = assigned_variables(r);
-    const ngx_str_t args = r->args, unparsed_uri = r->unparsed_uri;
+    ngx_http_cache_t tried = {0}, *cache = r->cache;
+    if (!variables || ngx_array_init(&tried.keys, r->pool, 2, sizeof(ngx_str_t)) != NGX_OK)
+        return NGX_ERROR;
+    const ngx_str_t args = r->args, unparsed_uri = r->unparsed_uri, upstream_uri = r->upstream->uri;
+    real_values_t real = ngx_larkspur_begin_trial(r, variables);
     r->args.len = 0;
     r->unparsed_uri.len = path_length(text(r->unparsed_uri));
-    ngx_int_t outcome = ngx_larkspur_try_key(r, variables, bare);
+    r->cache = &tried;
+    ngx_int_t outcome = r->upstream->create_key(r);
+    r->cache = cache;
     r->args = args;
     r->unparsed_uri = unparsed_uri;
+    r->upstream->uri = upstream_uri;
+    ngx_larkspur_end_trial(r, real);
+    *bare = tried.keys;
     return outcome;
 }
 
@@ -50,7 +59,7 @@ static bool is_same_key(const ngx_array_t *key, const ngx_array_t *bare) {
     return true;
 }
 
-ngx_int_t ngx_larkspur_add_bare_urls(ngx_http_request_t *r, larkspur_request *request) {
+ngx_int_t ngx_larkspur_try_bare_url(ngx_http_request_t *r, larkspur_request *request) {
     if (!r->args.len && path_length(text(r->unparsed_uri)) == r->unparsed_uri.len)
         return NGX_OK;
     /* The default key ends in the URL for the origin, which a proxy_pass with variables has already made. */
@@ -60,17 +69,6 @@ ngx_int_t ngx_larkspur_add_bare_urls(ngx_http_request_t *r, larkspur_request *re
     ngx_array_t bare;
     if (make_bare_key(r, &bare) != NGX_OK)
         return NGX_ERROR;
-    if (!is_same_key(&r->cache->keys, &bare))
-        return NGX_OK;
-    larkspur_url *urls = ngx_palloc(r->pool, 2 * request->url_count * sizeof *urls), *next = urls;
-    if (!urls)
-        return NGX_ERROR;
-    /* Each goes before its own URL, so that the last stays last. */
-    for (const larkspur_url *url = request->urls; url < request->urls + request->url_count; url++) {
-        *next++ = (larkspur_url){url->host, {url->path_and_query.data, path_length(url->path_and_query)}};
-        *next++ = *url;
-    }
-    request->urls = urls;
-    request->url_count = next - urls;
+    request->ignores_query = is_same_key(&r->cache->keys, &bare);
     return NGX_OK;
 }

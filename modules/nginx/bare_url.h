@@ -4,7 +4,7 @@
 
 #include "module.h"
 
-/* Adds each of the request's URLs without its query, if that would find the same copy. */
-ngx_int_t ngx_larkspur_add_bare_urls(ngx_http_request_t *r, larkspur_request *request);
+/* Sets `ignores_query`. */
+ngx_int_t ngx_larkspur_try_bare_url(ngx_http_request_t *r, larkspur_request *request);
 
 #endif

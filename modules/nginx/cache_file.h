@@ -25,14 +25,10 @@ larkspur_note ngx_larkspur_read_note(ngx_http_cache_t *c);
 /* The head of a new file with a note added, or NULL if that is too long. */
 ngx_buf_t *ngx_larkspur_add_note(ngx_http_request_t *r, const ngx_buf_t *head, larkspur_text stamp);
 
-/* Of whichever file has the request's key by now. */
-larkspur_note ngx_larkspur_read_current_note(ngx_http_request_t *r);
-
-/* False if it does not fit, or cannot be written. A file that has been replaced is left alone. */
-bool ngx_larkspur_rewrite_note(ngx_http_request_t *r, larkspur_note note);
-
-/* Has whichever file has the request's key read as purged, with a note that is_condemned knows. */
-void ngx_larkspur_condemn_copy(ngx_http_request_t *r);
+/* Whichever has the request's key by now. */
+static inline larkspur_file file_of(const ngx_http_cache_t *c) {
+    return (larkspur_file){text(c->file.name), offsetof(ngx_http_file_cache_header_t, body_start)};
+}
 
 static inline bool is_condemned(larkspur_note note) {
     return note.room && !note.stamp.length;

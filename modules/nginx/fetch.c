@@ -230,8 +230,7 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
 }
 
 bool ngx_larkspur_is_superseded(ngx_http_request_t *r, const reader_t *reader) {
-    return r->cache->node->exists &&
-           larkspur_is_superseded(reader->fetch->refill, gate_of(r), &reader->request, ngx_larkspur_read_current_note(r).stamp);
+    return r->cache->node->exists && larkspur_is_superseded(reader->fetch->refill, gate_of(r), &reader->request, file_of(r->cache));
 }
 
 /* A body that ends with its connection may have been cut short. */

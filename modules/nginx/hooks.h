@@ -15,27 +15,23 @@ ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf);
 /* reply_filter.c */
 void ngx_larkspur_add_reply_filter(void);
 
-/* answer.c: a handler for the first phase. */
-ngx_int_t ngx_larkspur_answer(ngx_http_request_t *r);
+/* answer.c and purges.c: each returns whether it has taken the request. */
+bool ngx_larkspur_answer(ngx_http_request_t *r);
+bool ngx_larkspur_divert_purge(ngx_http_request_t *r);
 
-/* purges.c: a handler for the first phase. */
-ngx_int_t ngx_larkspur_divert_purge(ngx_http_request_t *r);
-
-/* purges.c: a handler for the server's rewrite phase. A purge's subrequests, as by `mirror`, get none of its headers. */
+/* purges.c: a purge's subrequests, as by `mirror`, get none of its headers. */
 ngx_int_t ngx_larkspur_hide_token(ngx_http_request_t *r);
 /* purges.c: keeps a frozen intake from holding a purge for nginx's own minute. */
 void ngx_larkspur_hurry_purges(ngx_conf_t *cf);
-/* purges.c: has nginx keep headers whose names it finds invalid. The handlers drop them from all but purges. */
+/* purges.c: has nginx keep headers whose names it finds invalid. The second drops them from all but purges. */
 void ngx_larkspur_keep_odd_headers(ngx_conf_t *cf, server_conf_t *server);
-ngx_int_t ngx_larkspur_drop_odd_headers(ngx_http_request_t *r);
-/* A request that nginx could not parse skips the first phase, and may yet reach an error_page. */
-ngx_int_t ngx_larkspur_drop_odd_headers_after_error(ngx_http_request_t *r);
+void ngx_larkspur_drop_odd_headers(ngx_http_request_t *r);
 
 /* rewrites.c: for each block. */
 void ngx_larkspur_follow_rewrites(ngx_conf_t *cf);
 
-/* slices.c: a handler for the rewrite phases. */
-ngx_int_t ngx_larkspur_restore_slice(ngx_http_request_t *r);
+/* slices.c: after a redirect. */
+void ngx_larkspur_restore_slice(ngx_http_request_t *r);
 
 /* attendance.c: for each process that nginx starts. */
 ngx_int_t ngx_larkspur_attend(ngx_cycle_t *cycle);

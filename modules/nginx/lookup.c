@@ -162,7 +162,7 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         .finalize_request = u->finalize_request,
         .visit = larkspur_arrive(),
     };
-    if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_add_bare_urls(r, &reader->request) != NGX_OK ||
+    if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_try_bare_url(r, &reader->request) != NGX_OK ||
         ngx_larkspur_note_slice(r) != NGX_OK || ngx_larkspur_note_lookup(r) != NGX_OK || add_capabilities_to_key(r) != NGX_OK ||
         ngx_larkspur_lift_needless_lock(r) != NGX_OK)
         return NGX_ERROR;

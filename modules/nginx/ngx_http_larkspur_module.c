@@ -12,30 +12,28 @@
 
 #define DEFAULT_GATE "/run/larkspur/gate"
 
-/* In each phase the last one runs first. */
-static const struct {
-    ngx_http_phases phase;
-    ngx_http_handler_pt handler;
-} hooks[] = {
-    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_divert_purge},
-    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_answer},
-    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_drop_odd_headers},
-    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
-    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
-    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_hide_token},
-    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_note_step},
-    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_restore_slice},
-    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_note_step},
-    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_restore_slice},
-};
+static ngx_int_t arrive(ngx_http_request_t *r) {
+    ngx_larkspur_drop_odd_headers(r);
+    return ngx_larkspur_answer(r) || ngx_larkspur_divert_purge(r) ? NGX_DONE : NGX_DECLINED;
+}
+
+static ngx_int_t follow(ngx_http_request_t *r) {
+    if (!r->internal)
+        return NGX_DECLINED;
+    ngx_larkspur_restore_slice(r);
+    /* A request that nginx could not parse skips the first phase, and may yet reach an error_page. */
+    ngx_larkspur_drop_odd_headers(r);
+    return ngx_larkspur_hide_token(r) == NGX_OK ? ngx_larkspur_note_step(r) : NGX_ERROR;
+}
 
 static ngx_int_t add_hooks(ngx_conf_t *cf) {
     ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
-    for (size_t index = 0; index < sizeof hooks / sizeof *hooks; index++) {
-        ngx_http_handler_pt *place = ngx_array_push(&core->phases[hooks[index].phase].handlers);
+    const ngx_http_phases phases[] = {NGX_HTTP_POST_READ_PHASE, NGX_HTTP_SERVER_REWRITE_PHASE, NGX_HTTP_REWRITE_PHASE};
+    for (size_t index = 0; index < sizeof phases / sizeof *phases; index++) {
+        ngx_http_handler_pt *place = ngx_array_push(&core->phases[phases[index]].handlers);
         if (!place)
             return NGX_ERROR;
-        *place = hooks[index].handler;
+        *place = index ? follow : arrive;
     }
     ngx_larkspur_add_reply_filter();
     return ngx_larkspur_install_shields(cf);

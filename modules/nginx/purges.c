@@ -15,23 +15,23 @@ static bool is_diverted(ngx_http_request_t *r) {
     return r->method == NGX_HTTP_UNKNOWN && server->purge_location.len && larkspur_is_purge(text(r->method_name));
 }
 
-ngx_int_t ngx_larkspur_divert_purge(ngx_http_request_t *r) {
+bool ngx_larkspur_divert_purge(ngx_http_request_t *r) {
     if (!is_diverted(r))
-        return NGX_DECLINED;
+        return false;
     server_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_larkspur_module);
     /* As if it had had its one error page already. */
     r->error_page = 1;
     ngx_http_named_location(r, &server->purge_location);
     ngx_http_finalize_request(r, NGX_DONE);
-    return NGX_DONE;
+    return true;
 }
 
 ngx_int_t ngx_larkspur_hide_token(ngx_http_request_t *r) {
     if (r == r->main || !is_diverted(r->main))
-        return NGX_DECLINED;
+        return NGX_OK;
     r->headers_in.authorization = NULL;
     r->headers_in.user = r->headers_in.passwd = (ngx_str_t){0};
-    return ngx_list_init(&r->headers_in.headers, r->pool, 1, sizeof(ngx_table_elt_t)) == NGX_OK ? NGX_DECLINED : NGX_ERROR;
+    return ngx_list_init(&r->headers_in.headers, r->pool, 1, sizeof(ngx_table_elt_t));
 }
 
 void ngx_larkspur_hurry_purges(ngx_conf_t *cf) {
@@ -71,9 +71,9 @@ static bool would_drop(void **settings, ngx_str_t name) {
     return false;
 }
 
-ngx_int_t ngx_larkspur_drop_odd_headers(ngx_http_request_t *r) {
+void ngx_larkspur_drop_odd_headers(ngx_http_request_t *r) {
     if (!main_conf_of(r)->keeps_odd_headers || r != r->main || is_diverted(r))
-        return NGX_DECLINED;
+        return;
     /* nginx goes by the connection's server until it has read the host. */
     void **settings = r->http_connection->conf_ctx->srv_conf;
     ngx_list_part_t rest = r->headers_in.headers.part;
@@ -83,9 +83,4 @@ ngx_int_t ngx_larkspur_drop_odd_headers(ngx_http_request_t *r) {
         else if (would_drop(settings, line->key))
             erase_request_line(line);
     }
-    return NGX_DECLINED;
-}
-
-ngx_int_t ngx_larkspur_drop_odd_headers_after_error(ngx_http_request_t *r) {
-    return r->internal ? ngx_larkspur_drop_odd_headers(r) : NGX_DECLINED;
 }

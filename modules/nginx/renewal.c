@@ -83,8 +83,8 @@ ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     }
     if (!fetch->may_store || ngx_larkspur_is_superseded(r, reader))
         return NGX_OK;
-    /* The old note may lack a tag that the page has now. */
-    if (is_for_same_readers && ngx_larkspur_rewrite_note(r, note))
+    /* The old note may lack a tag that the page has now. The request holds the old file open, so no other has its inode. */
+    if (is_for_same_readers && larkspur_rewrite_note(file_of(r->cache), r->cache->uniq, note))
         extend_life(r, fetch);
     else
         ngx_larkspur_delete_copy(r->cache);

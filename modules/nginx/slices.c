@@ -30,11 +30,10 @@ ngx_int_t ngx_larkspur_note_slice(ngx_http_request_t *r) {
     return NGX_OK;
 }
 
-ngx_int_t ngx_larkspur_restore_slice(ngx_http_request_t *r) {
+void ngx_larkspur_restore_slice(ngx_http_request_t *r) {
     const visit_t *visit = ngx_larkspur_visit(r);
     if (visit && visit->slice == r)
         ngx_http_set_ctx(r, visit->slice_context, ngx_http_slice_filter_module);
-    return NGX_DECLINED;
 }
 
 /* The validator that a download's slices are compared by, if the first has any. */
@@ -72,8 +71,8 @@ larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next) {
 ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r) {
     ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: the file may have changed since its first slice");
     /* The next download must not begin with it. */
-    if (r->parent->cache)
-        ngx_larkspur_condemn_copy(r->parent);
+    if (r->parent->cache && !larkspur_condemn(file_of(r->parent->cache)))
+        ngx_larkspur_delete_copy(r->parent->cache);
     return NGX_ERROR;
 }
 

@@ -17,7 +17,4 @@ typedef struct {
 real_values_t ngx_larkspur_begin_trial(ngx_http_request_t *r, ngx_http_variable_value_t *variables);
 void ngx_larkspur_end_trial(ngx_http_request_t *r, real_values_t real);
 
-/* The parts of the cache key that nginx would make of these `variables`. Those may be NULL for want of memory. */
-ngx_int_t ngx_larkspur_try_key(ngx_http_request_t *r, ngx_http_variable_value_t *variables, ngx_array_t *key);
-
 #endif

@@ -8,11 +8,12 @@ fn main() {
         if Vec::from_iter(varnish.version.split('.').flat_map(str::parse::<u32>)) >= vec![7, 5] {
             println!("cargo::rustc-cfg=names_successor");
         }
-        let headers = ["cache/cache_varnishd.h", "cache/cache_filter.h", "vcl.h", "vrt_obj.h", "vtim.h"];
+        let headers =
+            ["cache/cache_varnishd.h", "cache/cache_filter.h", "vcl.h", "vrt_obj.h", "vsha256.h", "vtim.h"];
         bindgen::builder()
             .header_contents("all.h", &headers.map(|name| format!("#include <{name}>\n")).concat())
             .clang_args(varnish.include_paths.iter().map(|path| format!("-I{}", path.display())))
-            .allowlist_item("(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VFP|VMOD|VRT|VTIM|WS|vcl)_.*")
+            .allowlist_item("(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VFP|VMOD|VRT|VSHA256|VTIM|WS|vcl)_.*")
             .allowlist_item("Obj.*|VSLb.*|cache_param|oc_flags")
             .prepend_enum_name(false)
             .derive_default(true)

@@ -8,17 +8,18 @@ sub larkspur_answer {
 }
 
 sub vcl_recv {
-    larkspur.arrive();
-    if (req.restarts > 0 && larkspur.owes_pass()) {
-        return (pass);
-    }
-    if (req.restarts > 0 && larkspur.owes_lookup()) {
-        return (hash);
-    }
-    call larkspur_answer;
-    if (larkspur.takes_purge()) {
-        set req.http.Larkspur-Sender = larkspur.sender(client.ip);
-        return (pass);
+    if (larkspur.arrive()) {
+        if (larkspur.owes_pass()) {
+            return (pass);
+        }
+        if (larkspur.owes_lookup()) {
+            return (hash);
+        }
+        call larkspur_answer;
+        if (larkspur.takes_purge()) {
+            set req.http.Larkspur-Sender = larkspur.sender(client.ip);
+            return (pass);
+        }
     }
 }
 
@@ -88,8 +89,7 @@ sub vcl_backend_error {
 }
 
 sub vcl_deliver {
-    larkspur.deliver();
-    if (larkspur.is_final()) {
+    if (larkspur.deliver()) {
         return (deliver);
     }
 }

@@ -137,6 +137,8 @@ typedef struct {
   larkspur_lines headers;
   // The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy.
   bool is_last_url_canonical;
+  // The cache key would be the same with no query. A purge of the path alone then reaches this reader.
+  bool ignores_query;
 } larkspur_request;
 
 // What a cache with files keeps at the end of each one's head.
@@ -152,6 +154,12 @@ typedef struct {
 typedef struct {
   uint64_t opaque[12];
 } larkspur_visit;
+
+typedef struct {
+  larkspur_text path;
+  // The offset of the 16 bits that give its head's length.
+  uint64_t length_at;
+} larkspur_file;
 
 // What a child wants of its shield, beyond the purges.
 typedef struct {
@@ -249,9 +257,6 @@ void larkspur_be_variant(larkspur_refill *refill);
 // Or else it replaces that copy, and the variants which that has hidden must not come back.
 void larkspur_uncover_variants(const larkspur_refill *refill, larkspur_text old_vary, larkspur_text new_vary);
 
-// Whether a fetch that began later has made this stamp. If so, leave its file in place.
-bool larkspur_is_superseded(const larkspur_refill *refill, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
-
 // Call it for each reply whose fate is to replace the page, with a hash of that one's cache key.
 void larkspur_note_keeping(uint64_t hash, bool may_store);
 
@@ -260,6 +265,15 @@ bool larkspur_is_unkept(uint64_t hash);
 
 // For a file that is stored in slices. Give the stamps of a download's first slice and of its next, if that has one.
 larkspur_joint larkspur_check_joint(const larkspur_gate *gate, const larkspur_request *request, larkspur_text first, larkspur_text next, larkspur_likeness likeness);
+
+// Whether a fetch that began later has stored or renewed the page. If so, leave its file in place.
+bool larkspur_is_superseded(const larkspur_refill *refill, const larkspur_gate *gate, const larkspur_request *request, larkspur_file file);
+
+// False if it does not fit, or cannot be written. A file that no longer has this inode is left alone.
+bool larkspur_rewrite_note(larkspur_file file, uint64_t inode, larkspur_note note);
+
+// Leaves the note its room but no stamp, so that the copy reads as purged. False if that cannot be written.
+bool larkspur_condemn(larkspur_file file);
 
 // Call it before the origin request is sent. One thread at a time may use the result.
 larkspur_refill *larkspur_refill_begin(const larkspur_gate *gate, const larkspur_request *request);

@@ -22,7 +22,7 @@ impl CNote {
         Self { stamp: Text::of(stamp), changes: Text::of(changes), room }
     }
 
-    unsafe fn get<'a>(self) -> FileNote<'a> {
+    pub(crate) unsafe fn get<'a>(self) -> FileNote<'a> {
         unsafe { FileNote { stamp: self.stamp.bytes(), changes: self.changes.bytes(), room: self.room } }
     }
 }
@@ -139,17 +139,6 @@ pub extern "C" fn larkspur_be_variant(refill: &mut Refill) {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_uncover_variants(refill: &Refill, old_vary: Text, new_vary: Text) {
     unsafe { refill.uncover_variants(old_vary.bytes(), new_vary.bytes()) }
-}
-
-/// Whether a fetch that began later has made this stamp. If so, leave its file in place.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_is_superseded(
-    refill: &Refill,
-    gate: &Gate,
-    request: &CRequest,
-    stamp: Text,
-) -> bool {
-    unsafe { request.lend(|request| refill.is_superseded_by(gate, request, stamp.bytes())) }
 }
 
 /// Call it for each reply whose fate is to replace the page, with a hash of that one's cache key.

@@ -83,18 +83,27 @@ pub struct CRequest {
     headers: Lines,
     /// The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy.
     is_last_url_canonical: bool,
+    /// The cache key would be the same with no query. A purge of the path alone then reaches this reader.
+    ignores_query: bool,
 }
 
 impl CRequest {
     pub(crate) unsafe fn lend<T>(&self, to: impl FnOnce(&Request<'_>) -> T) -> T {
-        let &Self { urls, url_count, front_host, headers, is_last_url_canonical } = self;
+        let &Self { urls, url_count, front_host, headers, is_last_url_canonical, ignores_query } = self;
         // SAFETY: each pointer is null where the header allows that, and otherwise valid during the call.
         unsafe {
             let spelling =
                 |url: &Url| Spelling { host: url.host.bytes(), target: url.path_and_query.bytes() };
-            let urls: SmallVec<[_; 4]> = slice(urls, url_count).iter().map(spelling).collect();
+            let mut all = SmallVec::<[_; 4]>::new();
+            for url in slice(urls, url_count).iter().map(spelling) {
+                // It goes before its own URL, so that the last stays last.
+                if ignores_query {
+                    all.push(url.without_query());
+                }
+                all.push(url);
+            }
             to(&Request {
-                urls: &urls,
+                urls: &all,
                 front_host: front_host.bytes(),
                 headers: &headers.to_vec(),
                 is_last_url_canonical,

@@ -3,6 +3,7 @@
 
 mod files;
 mod handles;
+mod notes;
 mod refill;
 mod visit;
 

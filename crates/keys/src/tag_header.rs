@@ -1,5 +1,6 @@
 //! The headers in which an origin lists a reply's tags.
 
+use arrayvec::ArrayVec;
 use larkspur_types::Fingerprint;
 
 use crate::{PublisherKeys, Tag};
@@ -14,12 +15,27 @@ impl PublisherKeys {
 impl Tag {
     /// Whether a header of this lower-case name lists tags. Every cache and framework has a name of its own.
     pub fn is_header(name: &str) -> bool {
-        let name = name.strip_prefix("x-").unwrap_or(name);
-        let singular = name.strip_suffix('s').unwrap_or(name);
-        singular.ends_with("cache-tag")
-            || singular.ends_with("surrogate-key")
-            || matches!(singular, "xkey" | "ykey" | "cdn-tag" | "magento-tag" | "litespeed-tag")
-            || matches!(name, "cache-groups" | "typo3-pid")
+        Self::is_header_in_any_case(name.as_bytes())
+    }
+
+    /// Every hit of a guarded cache asks this of each header, and nearly all fail by their ends.
+    #[inline]
+    pub fn is_header_in_any_case(name: &[u8]) -> bool {
+        let end = name.last_chunk().map_or([0; 2], |end: &[u8; 2]| end.map(|letter| letter | 0x20));
+        matches!(&end, b"ag" | b"gs" | b"ey" | b"ys" | b"ps" | b"id") && Self::is_known(name)
+    }
+
+    fn is_known(name: &[u8]) -> bool {
+        // Of a longer name only the end counts.
+        let mut name =
+            ArrayVec::<u8, 32>::try_from(&name[name.len().saturating_sub(32)..]).unwrap_or_default();
+        name.make_ascii_lowercase();
+        let name = name.strip_prefix(b"x-").unwrap_or(&name);
+        let singular = name.strip_suffix(b"s").unwrap_or(name);
+        singular.ends_with(b"cache-tag")
+            || singular.ends_with(b"surrogate-key")
+            || matches!(singular, b"xkey" | b"ykey" | b"cdn-tag" | b"magento-tag" | b"litespeed-tag")
+            || matches!(name, b"cache-groups" | b"typo3-pid")
     }
 
     /// TYPO3's Varnish extension names a page by its number. This is TYPO3's own tag for that page.

@@ -3,14 +3,12 @@
 use larkspur_gate::validators::Validators;
 use larkspur_keys::Tag;
 use larkspur_shm::parse_date;
-use smallvec::SmallVec;
 
 /// Whether a header lists tags, which no reader may get. A reply that has lost one, or that a copy may have had a part
 /// in, gets `Larkspur-Tags: hidden`. A Larkspur cache in front then does not keep it.
+#[inline]
 pub fn is_tag_header(name: &[u8]) -> bool {
-    let mut name = SmallVec::<[u8; 64]>::from_slice(name);
-    name.make_ascii_lowercase();
-    str::from_utf8(&name).is_ok_and(Tag::is_header)
+    Tag::is_header_in_any_case(name)
 }
 
 /// Whether a reader's `If-Modified-Since` shows that it has this very reply, and not one that was rolled back. If not,

@@ -27,7 +27,7 @@ impl<'a> Spelling<'a> {
         start.map_or(&[], |start| &self.target[start..])
     }
 
-    fn without_query(self) -> Self {
+    pub fn without_query(self) -> Self {
         Self { target: &self.target[..self.target.len() - self.query().len()], ..self }
     }
 }

@@ -78,11 +78,7 @@ extern "C" fn vmod_fall_back(ctx: Ctx) {
     ClientTask::of(ctx, VCL_MET_SYNTH).map(|task| falls_back(ctx, task));
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) {
-    let Some(mut task) = ClientTask::of(ctx, VCL_MET_DELIVER).filter(|&task| !falls_back(ctx, task)) else {
-        return;
-    };
+fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
     let (req, reply, gate) = (task.req, Ptr(ctx.http_resp), &vcl.settings().gate);
     let object = Stored::new(req.wrk, req.objcore).expect("there is an object to deliver");
     let served = match req.is_hit() != 0 {
@@ -118,8 +114,19 @@ extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) {
     }
 }
 
+fn is_final(ctx: Ctx, vcl: Vcl, task: Ptr<ClientTask>) -> bool {
+    task.answer.is_some() || is_for_intake(ctx, vcl)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
+    let task = ClientTask::of(ctx, VCL_MET_DELIVER).filter(|&task| !falls_back(ctx, task));
+    task.inspect(|&task| deliver(ctx, vcl, task));
+    // VCL may not return once the task has failed or been restarted.
+    task.is_some_and(|task| is_final(ctx, vcl, task) && unsafe { VRT_handled(ctx.0) } == 0).into()
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn vmod_is_final(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
-    let task = ClientTask::of(ctx, VCL_MET_DELIVER | VCL_MET_SYNTH);
-    task.is_some_and(|task| task.answer.is_some() || is_for_intake(ctx, vcl)).into()
+    ClientTask::of(ctx, VCL_MET_SYNTH).is_some_and(|task| is_final(ctx, vcl, task)).into()
 }

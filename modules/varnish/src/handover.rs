@@ -16,12 +16,19 @@ pub struct Handover {
 
 impl Handover {
     pub fn request(&self) -> Request<'_> {
-        Request { urls: &self.urls, front_host: self.front_host, ..Request::default() }
+        let [sent, rewritten] = self.urls;
+        // Most URLs are not rewritten, and then these are the very same bytes.
+        let is_same = std::ptr::eq(sent.host, rewritten.host) && std::ptr::eq(sent.target, rewritten.target);
+        Request {
+            urls: &self.urls[..if is_same { 1 } else { 2 }],
+            front_host: self.front_host,
+            ..Request::default()
+        }
     }
 
     /// VCL may put any text in a URL, so each part has its length. It returns whether there was room.
     pub fn write_to(self, request: Http) -> bool {
-        let urls = &self.urls[..if self.urls[0] == self.urls[1] { 1 } else { 2 }];
+        let urls = self.request().urls;
         let mut value = vec![if self.is_forced { b'F' } else { b'-' }];
         for part in [self.front_host].into_iter().chain(urls.iter().flat_map(|url| [url.host, url.target])) {
             value.extend([format!("{}:", part.len()).as_bytes(), part].concat());

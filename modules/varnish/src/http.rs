@@ -28,7 +28,9 @@ const SPARE_LINES: u16 = 3;
 pub type Http = Ptr<http>;
 
 pub fn split(line: &[u8]) -> HeaderLine<'_> {
-    let (name, rest) = line.split_at(line.iter().position(|&byte| byte == b':').unwrap_or(line.len()));
+    // Varnish's own calls keep this one in the processor's cache.
+    let colon = some(unsafe { libc::memchr(line.as_ptr().cast(), b':'.into(), line.len()) });
+    let (name, rest) = line.split_at(colon.map_or(line.len(), |colon| colon.0.addr() - line.as_ptr().addr()));
     HeaderLine { name, value: rest.get(1..).unwrap_or_default() }
 }
 
@@ -78,9 +80,9 @@ impl Http {
 
     /// It leaves half of the workspace, since an overflow would fail the task.
     fn allocate(self, size: usize) -> Option<Ptr<u8>> {
-        let room = unsafe { WS_ReserveAll(self.ws) };
-        unsafe { WS_Release(self.ws, 0) };
-        (size <= room as usize / 2).then(|| some(unsafe { WS_Alloc(self.ws, size as u32) }.cast()))?
+        let (fits, start) = unsafe { (size <= WS_ReserveAll(self.ws) as usize / 2, (*self.ws).f) };
+        unsafe { WS_Release(self.ws, if fits { size as u32 } else { 0 }) };
+        fits.then_some(Ptr(start.cast()))
     }
 
     /// Returns whether there was room.

@@ -1,11 +1,9 @@
 //! Hides from each lookup the objects that its reader may not have.
 
-use std::ffi::c_char;
-
 use larkspur_policy::{Candidate, Occasion, Pick, Visit, is_failure, vary};
 
 use crate::config::Vcl;
-use crate::http::{ASKED, VARY, split};
+use crate::http::{ASKED, VARY};
 use crate::object::Stored;
 use crate::reader::{ClientTask, Fallback};
 use crate::sys::*;
@@ -13,6 +11,7 @@ use crate::task::{Ctx, Ptr};
 
 type Step = *const [vcf_return; 1];
 
+const CAPABILITY: &[u8] = b"surrogate-capability:";
 const EACH_OBJECT: i32 = 0;
 const AFTER_OBJECTS: i32 = 1;
 
@@ -114,7 +113,9 @@ extern "C" fn filter(
     if !std::mem::replace(&mut task.is_walking, step == EACH_OBJECT) && step <= AFTER_OBJECTS {
         task.visit.begin_lookup();
     }
-    task.asked.urls[1] = Ptr(req.http).url();
+    if step != AFTER_OBJECTS && !task.has_fresh_object {
+        task.asked.urls[1] = Ptr(req.http).url();
+    }
     match step {
         EACH_OBJECT => {
             return judge(task, Stored::new(req.wrk, *Ptr(object)).expect("it has met one")).cast();
@@ -136,12 +137,10 @@ extern "C" fn filter(
     (&raw const VCF_DEFAULT).cast()
 }
 
-fn hash(ctx: Ctx, string: *const c_char) {
-    unsafe {
-        if let Some(mut strands) = ctx.allocated(VRT_AllocStrandsWS(ctx.ws, 1)) {
-            *strands.p = string;
-            VRT_hashdata(ctx.0, strands.0);
-        }
+/// As `hash_data()` does, without its line in the log.
+fn hash(ctx: Ctx, text: &[u8]) {
+    for part in [text, b"\0"] {
+        unsafe { VSHA256_Update(ctx.specific.cast(), part.as_ptr().cast(), part.len()) };
     }
 }
 
@@ -152,15 +151,16 @@ extern "C" fn vmod_guard_lookup(ctx: Ctx, vcl: Vcl) {
     if !req.vcf.is_null() && req.vcf != &raw mut task.filter {
         return ctx.fail(c"another module filters this lookup, and Varnish allows only one");
     }
-    task.settings = Some(vcl.settings());
+    (task.settings, task.has_fresh_object) = (Some(vcl.settings()), false);
     task.visit.begin_lookup();
     task.filter = vcf { magic: VCF_MAGIC, func: Some(filter), priv_: task.0.cast() };
     req.vcf = &raw mut task.filter;
     // So a lookup that skips this call cannot find a stamped object.
-    hash(ctx, c"L".as_ptr());
-    // An origin may answer this header with a template, and no `Vary`. Each line has a zero after it.
-    let is_capability = |line: &&[u8]| split(line).name.eq_ignore_ascii_case(b"surrogate-capability");
-    Ptr(req.http0).whole_lines().filter(is_capability).for_each(|line| hash(ctx, line.as_ptr().cast()));
+    hash(ctx, b"L");
+    // An origin may answer this header with a template, and no `Vary`.
+    let is_capability =
+        |line: &&[u8]| line.get(..CAPABILITY.len()).is_some_and(|it| it.eq_ignore_ascii_case(CAPABILITY));
+    Ptr(req.http0).whole_lines().filter(is_capability).for_each(|line| hash(ctx, line));
 }
 
 #[unsafe(no_mangle)]

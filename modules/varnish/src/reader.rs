@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ffi::{c_char, c_void};
 use std::ptr::null_mut;
 
-use larkspur_policy::{OwnAnswer, Request, Visit, own_answer};
+use larkspur_policy::{OwnAnswer, Request, Visit, is_purge_method, own_answer};
 
 use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
@@ -95,9 +95,11 @@ fn front_hosts(ctx: Ctx) -> &'static [u8] {
 impl ClientTask {
     pub fn of(ctx: Ctx, methods: u32) -> Option<Ptr<Self>> {
         static KIND: StateKind = StateKind::new(c"larkspur reader", end);
-        ctx.state(methods, &KIND, || match ROLLED_BACK.take() {
-            Some((owner, task)) if owner == identity(ctx.req()) => task,
-            _ => ctx.keep(Self::new(ctx)),
+        ctx.state(methods, &KIND, || {
+            match (ctx.method != VCL_MET_RECV).then(|| ROLLED_BACK.take()).flatten() {
+                Some((owner, task)) if owner == identity(ctx.req()) => task,
+                _ => ctx.keep(Self::new(ctx)),
+            }
         })
     }
 
@@ -122,6 +124,15 @@ impl ClientTask {
         }
     }
 
+    fn decide_answer(&mut self, vcl: Vcl) -> Option<OwnAnswer> {
+        if self.req.esi_level == 0 && !std::mem::replace(&mut self.has_decided_answer, true) {
+            let (sent, request) =
+                (Ptr(self.req.http0), Request { urls: &self.asked.urls[..1], ..self.asked.request() });
+            self.answer = own_answer(&vcl.settings().gate, sent.method(), &request, sent.has(DEMAND));
+        }
+        self.answer
+    }
+
     /// With what it asks for.
     pub fn visit(&mut self) -> (&mut Visit, Request<'_>) {
         (
@@ -138,22 +149,20 @@ impl ClientTask {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn vmod_arrive(ctx: Ctx) {
-    // A request that is piped after a restart would take this to the origin.
-    if ClientTask::of(ctx, VCL_MET_RECV).is_some() && ctx.req().restarts > 0 {
-        Ptr(ctx.http_req).unset(ASKED);
+extern "C" fn vmod_arrive(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
+    let Some(mut task) = ClientTask::of(ctx, VCL_MET_RECV) else { return 0 };
+    let (request, is_restart) = (Ptr(ctx.http_req), task.req.restarts > 0);
+    if is_restart {
+        // A request that is piped now would take this to the origin.
+        request.unset(ASKED);
     }
+    (is_restart || task.decide_answer(vcl).is_some() || is_purge_method(request.method())).into()
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_own_status(ctx: Ctx, vcl: Vcl) -> VCL_INT {
-    let Some(mut task) = ClientTask::of(ctx, VCL_MET_TASK_C) else { return 0 };
-    if task.req.esi_level == 0 && !std::mem::replace(&mut task.has_decided_answer, true) {
-        let (sent, asked) = (Ptr(task.req.http0), task.asked);
-        let request = Request { urls: &asked.urls[..1], ..asked.request() };
-        task.answer = own_answer(&vcl.settings().gate, sent.method(), &request, sent.has(DEMAND));
-    }
-    task.answer.map_or(0, |answer| answer.status.into())
+    let answer = ClientTask::of(ctx, VCL_MET_TASK_C).and_then(|mut task| task.decide_answer(vcl));
+    answer.map_or(0, |answer| answer.status.into())
 }
 
 #[unsafe(no_mangle)]

@@ -1,0 +1,66 @@
+//! Reads and rewrites the note of whichever file has a request's key by now.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use larkspur_policy::note::FileNote;
+use larkspur_policy::{Gate, Refill};
+
+use crate::files::CNote;
+use crate::handles::{CRequest, Text};
+
+#[repr(C)]
+pub struct CacheFile {
+    path: Text,
+    /// The offset of the 16 bits that give its head's length.
+    length_at: u64,
+}
+
+impl CacheFile {
+    /// With its head.
+    unsafe fn open(&self) -> Option<(File, Vec<u8>)> {
+        let path = OsStr::from_bytes(unsafe { self.path.bytes() });
+        let (file, mut length) = (File::options().read(true).write(true).open(path).ok()?, [0; 2]);
+        file.read_exact_at(&mut length, self.length_at).ok()?;
+        let mut head = vec![0; u16::from_ne_bytes(length).into()];
+        file.read_exact_at(&mut head, 0).is_ok().then_some((file, head))
+    }
+}
+
+fn write(file: &File, head: &[u8], note: FileNote<'_>) -> Option<()> {
+    let bytes = note.to_bytes()?;
+    file.write_all_at(&bytes, head.len().checked_sub(bytes.len())? as u64).ok()
+}
+
+/// Whether a fetch that began later has stored or renewed the page. If so, leave its file in place.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_superseded(
+    refill: &Refill,
+    gate: &Gate,
+    request: &CRequest,
+    file: CacheFile,
+) -> bool {
+    let head = unsafe { file.open() }.map(|(_, head)| head).unwrap_or_default();
+    let stamp = FileNote::read(&head).unwrap_or_default().stamp;
+    unsafe { request.lend(|request| refill.is_superseded_by(gate, request, stamp)) }
+}
+
+/// False if it does not fit, or cannot be written. A file that no longer has this inode is left alone.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_rewrite_note(file: CacheFile, inode: u64, note: CNote) -> bool {
+    unsafe { file.open() }.is_some_and(|(file, head)| {
+        file.metadata()
+            .is_ok_and(|it| it.ino() != inode || write(&file, &head, unsafe { note.get() }).is_some())
+    })
+}
+
+/// Leaves the note its room but no stamp, so that the copy reads as purged. False if that cannot be written.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_condemn(file: CacheFile) -> bool {
+    unsafe { file.open() }.is_none_or(|(file, head)| {
+        let blank = FileNote::read(&head).map(|note| FileNote { room: note.room, ..FileNote::default() });
+        blank.is_none_or(|blank| write(&file, &head, blank).is_some())
+    })
+}
