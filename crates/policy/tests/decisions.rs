@@ -1,0 +1,138 @@
+//! The decisions that every module shares, against a real gate and no cache.
+
+use larkspur_clock::boot_time;
+use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Url};
+use larkspur_policy::Candidate::{FailureMarker, PassMarker, Reply};
+use larkspur_policy::{
+    Candidate, Fate, Gate, OldCopy, Pick, Refill, Request, Sent, Served, Spelling, Usable, Visit, head,
+};
+use larkspur_shm::{Layout, Writer};
+use larkspur_types::Purge;
+
+const PAGE: Request<'_> = Request {
+    urls: &[Spelling { host: b"news.example", target: b"/a" }],
+    front_host: b"",
+    headers: &[],
+    is_last_url_canonical: false,
+};
+const TAGGED: &str = "ETag: \"1\"\nCache-Tag: red";
+
+struct Rig {
+    agent: Writer,
+    gate: Gate,
+    keys: PublisherKeys,
+    _folder: tempfile::TempDir,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, keys) = (folder.path().join("gate"), Fingerprinter::new([7; 32]).publisher("news"));
+        let layout = Layout { quota: Default::default(), network: 1, former_network: 1 };
+        let (mut agent, _) = Writer::open(&path, layout, None).unwrap();
+        assert!(agent.set_owner(&Host::parse("news.example").unwrap(), keys, 1));
+        agent.confirm(boot_time() + std::time::Duration::from_hours(1));
+        Self { agent, gate: Gate::new(path), keys, _folder: folder }
+    }
+
+    fn fetch(&self, reply: &str) -> Vec<u8> {
+        let mut refill = Refill::begin(&self.gate, &PAGE);
+        refill.hear(head::whole_lines(reply.as_bytes()));
+        refill.stamp().into()
+    }
+
+    fn purge_red(&mut self, is_soft: bool) {
+        let mut found = Vec::new();
+        self.keys.tags_in_header("cache-tag", b"red", &mut found);
+        self.agent.apply([Purge::new(found[0], is_soft)], boot_time());
+    }
+
+    fn refill(&self, old: OldCopy<'_>) -> (Usable, Refill) {
+        let mut refill = Refill::begin(&self.gate, &PAGE);
+        (refill.replaces(&self.gate, &PAGE, old), refill)
+    }
+
+    fn look_up<const N: usize>(&self, newest_first: [(&[u8], Candidate); N]) -> [Pick; N] {
+        let mut visit = Visit::arrive();
+        newest_first.map(|(stamp, met)| visit.choose(&self.gate, &PAGE, stamp, met))
+    }
+}
+
+#[test]
+fn validators_and_the_fate_of_a_copy_follow_its_purges() {
+    let mut rig = Rig::new();
+    let stamp = rig.fetch(TAGGED);
+    let ask = |rig: &Rig| {
+        let (usable, mut refill) = rig.refill(OldCopy { stamp: &stamp, ..OldCopy::default() });
+        (usable, [404, 304, 429].map(|status| refill.fate(status, Sent::Etag)))
+    };
+    assert_eq!(ask(&rig), (Usable::Any, [Fate::Replaced, Fate::Renewed, Fate::Left]));
+    rig.purge_red(true);
+    assert_eq!(ask(&rig), (Usable::EtagOnly, [Fate::Replaced, Fate::Renewed, Fate::Spared]));
+    rig.purge_red(false);
+    assert_eq!(ask(&rig), (Usable::None, [Fate::Replaced, Fate::Unasked, Fate::Left]));
+}
+
+#[test]
+fn no_304_is_asked_for_that_could_give_away_or_pile_up_headers() {
+    let mut rig = Rig::new();
+    let stamp = rig.fetch(TAGGED);
+    let old = OldCopy { stamp: &stamp, ..OldCopy::default() };
+    assert_eq!(rig.refill(OldCopy { head: b"SET-COOKIE: a", ..old }).0, Usable::None);
+    assert_eq!(rig.refill(OldCopy { growth: 600, ..old }).0, Usable::None);
+    assert_eq!(rig.refill(OldCopy { shows_miss: true, ..old }).0, Usable::Any);
+    rig.purge_red(true);
+    assert_eq!(rig.refill(OldCopy { shows_miss: true, ..old }).0, Usable::None);
+}
+
+#[test]
+fn an_overtaken_reply_is_only_for_readers_who_came_before_its_fetch() {
+    let (mut rig, mut early) = (Rig::new(), Visit::arrive());
+    let stamp = rig.fetch(TAGGED);
+    rig.purge_red(false);
+    assert!(early.judge(&rig.gate, &PAGE, &stamp));
+    assert_eq!(early.cache_status(Served::Hit), "larkspur; fwd=miss; detail=purged; collapsed");
+    assert!(!Visit::arrive().judge(&rig.gate, &PAGE, &stamp));
+}
+
+#[test]
+fn a_purged_copy_takes_older_ones_with_it_and_a_failure_hides_none() {
+    let mut rig = Rig::new();
+    let [older, page, error] = ["", TAGGED, TAGGED].map(|reply| rig.fetch(reply));
+    rig.purge_red(true);
+    let met = [
+        (&b""[..], FailureMarker),
+        (&error, Reply(503)),
+        (b"", FailureMarker),
+        (&page, Reply(200)),
+        (&older, Reply(200)),
+    ];
+    assert_eq!(rig.look_up(met), [Pick::Hurry, Pick::Skip, Pick::Discard, Pick::Refill, Pick::Discard]);
+    assert_eq!(rig.look_up([(&page, PassMarker), (&older, PassMarker)]), [Pick::Discard, Pick::Allow]);
+}
+
+#[test]
+fn an_unconfirmed_lookup_discards_nothing() {
+    let mut rig = Rig::new();
+    let [older, page] = ["", TAGGED].map(|reply| rig.fetch(reply));
+    rig.agent.withdraw_confirmation();
+    assert_eq!(rig.look_up([(&page, Reply(200)), (&older, Reply(200))]), [Pick::Refill, Pick::Skip]);
+}
+
+#[test]
+fn the_agent_is_shown_only_the_page_that_it_watches_for_and_no_cookie() {
+    let rig = Rig::new();
+    let (stamp, url) = (rig.fetch(TAGGED), Url::from_request(Host::parse("news.example").unwrap(), "/a"));
+    let read = |host: &[u8]| {
+        let (mut visit, request) =
+            (Visit::arrive(), Request { urls: &[Spelling { host, target: b"/a" }], ..PAGE });
+        assert!(visit.judge(&rig.gate, &request, &stamp));
+        visit.show(&rig.gate, &request, || {
+            (&stamp[..], 200, head::whole_lines(b"Cache-Tag: red\nSet-Cookie: a"))
+        });
+        rig.agent.watch_for(rig.keys.url(&url), b"/a").map(|seen| seen.copy.headers)
+    };
+    assert_eq!(read(b"news.example"), None);
+    assert_eq!(read(b"other.example"), None);
+    assert_eq!(read(b"news.example"), Some(vec![("cache-tag".into(), b"red".into())]));
+}
