@@ -18,6 +18,9 @@ Dropping them as soon as they are hidden was weighed. Variants that overlap only
 
 **Tests.** `test_a_purge_uncovers_no_variant_that_its_copy_had_hidden`, the same in `crates/proxy`, and `test_a_purge_uncovers_no_variant_that_was_fetched_under_another_spelling`.
 
+**With no purge too.** They also came back when the copy that hid them expired and was replaced. They now go then as well, which happens once in a lifetime and so is no endless pushing.
+A cache that evicts the newer copy can still uncover them, as it does alone. The test is `test_no_variant_comes_back_when_the_copy_that_hid_it_has_expired`, and the same in `crates/proxy`.
+
 ## The shield's copy
 
 **Cause.** The child had the newer version from the origin, since it had passed its shield over. Its demand said nothing of that, so the shield's older copy met it.

@@ -21,3 +21,7 @@ renewed copy was dead and cost another fetch.
 **Cost.** A body crosses between the tiers once more after a child's own fetch, after a shield restarts, and whenever the origin's 304 changes a header other than `Date`, `Expires` or `Age`, as a request's id does.
 
 **Tests.** `test_headers_that_the_config_withholds_come_on_no_304_of_the_shield`, `test_a_shields_copy_comes_whole_only_if_its_headers_have_changed`, and the members' header in `compare.py`.
+
+**What it still costs.** An unconfirmed child gets a body again from its shield, under the same `ETag`, if its own did not come from that copy or the headers have changed. That is once for each page, and the origin is not asked.
+A digest of the child's own reply would spare only origins whose headers never differ. Refusing the 304 later, by a restart in `vcl_deliver`, would miss a background fetch whose VCL adds to `Vary`, and so risk a reader's header for the sake of a transfer.
+Neither was built. The expected failure is `test_an_unconfirmed_child_keeps_a_body_that_was_not_from_the_shields_copy`.

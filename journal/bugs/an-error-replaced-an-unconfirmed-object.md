@@ -11,3 +11,5 @@
 **Cost.** Those readers get the origin's status, but Varnish's error page and no `Retry-After`.
 
 **Test.** `test_an_error_from_the_origin_does_not_cost_an_unconfirmed_copy` in `tests/caches/test_varnish.py`.
+
+That fix has been [replaced](an-error-hid-a-copy.md), and its cost is gone.

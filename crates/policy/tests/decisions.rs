@@ -113,7 +113,7 @@ fn a_purged_copy_takes_older_ones_with_it_and_a_failure_hides_none() {
 
 #[test]
 fn an_unconfirmed_lookup_discards_nothing() {
-    let mut rig = Rig::new();
+    let rig = Rig::new();
     let [older, page] = ["", TAGGED].map(|reply| rig.fetch(reply));
     rig.agent.withdraw_confirmation();
     assert_eq!(rig.look_up([(&page, Reply(200)), (&older, Reply(200))]), [Pick::Refill, Pick::Skip]);
