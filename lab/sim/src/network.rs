@@ -156,6 +156,8 @@ pub struct CityNetwork<'run> {
     pub wide_area_bytes: u64,
     /// The same by kind of message, of what its own machines offered to that link.
     pub wide_area_kinds: FxHashMap<&'static str, u64>,
+    /// What other cities offered to it, if the city is watched.
+    pub inward_kinds: Option<FxHashMap<&'static str, u64>>,
     /// Datagrams that met that link's queues full.
     pub queue_drops: u64,
     pub links: Links,
@@ -181,6 +183,7 @@ impl<'run> CityNetwork<'run> {
             places,
             wide_area_bytes: 0,
             wide_area_kinds: FxHashMap::default(),
+            inward_kinds: None,
             queue_drops: 0,
             links,
             faults_start_ns: 0,
@@ -244,7 +247,7 @@ impl<'run> CityNetwork<'run> {
     pub fn pass(&mut self, now_ns: u64, passage: Passage, events: &mut EventQueue) {
         if self.links.city_of(passage.node) != self.city {
             self.leave_city(now_ns, HOP_NS, passage, events);
-        } else if let Some(entered_ns) = self.enter_city(now_ns, passage.message.len() + TAG_BYTES) {
+        } else if let Some(entered_ns) = self.enter_city(now_ns, &passage.message) {
             self.arrive(entered_ns + HOP_NS, passage, events);
         }
     }
@@ -268,7 +271,12 @@ impl<'run> CityNetwork<'run> {
     }
 
     #[inline]
-    fn enter_city(&mut self, now_ns: u64, bytes: usize) -> Option<u64> {
+    fn enter_city(&mut self, now_ns: u64, message: &[u8]) -> Option<u64> {
+        let bytes = message.len() + TAG_BYTES;
+        if let Some(kinds) = &mut self.inward_kinds {
+            *kinds.entry(message_kind(message).unwrap_or("Fragment")).or_default() +=
+                (bytes + HEADER_BYTES) as u64;
+        }
         let mbit_s = self.links.wide_area_mbit_s(self.city, self.fault_time_ns(now_ns));
         let entered_ns = self.inward.admit(now_ns, bytes, mbit_s);
         self.queue_drops += u64::from(entered_ns.is_none());
@@ -299,7 +307,7 @@ impl<'run> CityNetwork<'run> {
         let bytes = message.len() + TAG_BYTES;
         let neighbour = (self.links.city_of(sender) == self.city).then_some(sender);
         let is_in_city = neighbour.is_some() || self.place.gateway.is_some();
-        let in_city_ns = if is_in_city { now_ns } else { self.enter_city(now_ns, bytes)? };
+        let in_city_ns = if is_in_city { now_ns } else { self.enter_city(now_ns, message)? };
         let received_ns = (self.shared_inward.admit(now_ns, nic, neighbour, bytes)).and_then(|ns| {
             Some(ns.max(in_city_ns).max(nic.inward.admit(now_ns, bytes, nic.inward_mbit_s)?))
         });

@@ -176,6 +176,14 @@ impl<'run> Simulation<'run> {
         &self.cities[place.shard].machines[place.machine]
     }
 
+    /// The bytes of each kind that have been offered to a node's wide-area link, inwards since the first call and outwards.
+    pub fn link_bytes(&mut self, node: usize) -> Vec<(String, u64)> {
+        let network = &mut self.cities[self.shared.places[node].shard].env.network;
+        let inward =
+            network.inward_kinds.get_or_insert_default().iter().map(|(kind, &it)| (format!("in_{kind}"), it));
+        inward.chain(network.wide_area_kinds.iter().map(|(kind, &it)| (format!("out_{kind}"), it))).collect()
+    }
+
     /// In the order of the nodes.
     pub fn machines(&self) -> impl Iterator<Item = &Machine> {
         (0..self.shared.places.len()).map(|node| self.machine(node))

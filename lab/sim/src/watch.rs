@@ -29,9 +29,10 @@ impl<'plan> Watch<'plan> {
     }
 
     /// Each node's new events and then its status, on standard error. Counters show how much they have risen.
-    pub fn print(&mut self, time: &str, simulation: &Simulation) -> Result<()> {
+    pub fn print(&mut self, time: &str, simulation: &mut Simulation) -> Result<()> {
         let mut out = std::io::stderr().lock();
         for (node, printed, cursor) in &mut self.nodes {
+            let link_bytes = simulation.link_bytes(*node);
             let (machine, name) = (simulation.machine(*node), &self.plan.world.nodes()[*node].name);
             if let Some((events, now)) = machine.events(simulation.now_ns) {
                 let (missed, new) = events.read(cursor);
@@ -56,6 +57,9 @@ impl<'plan> Watch<'plan> {
                 status["intake"] = whole;
             }
             if let Some(counters) = status.get_mut("counters") {
+                link_bytes
+                    .into_iter()
+                    .for_each(|(kind, bytes)| counters[format!("link_{kind}")] = bytes.into());
                 let earlier = std::mem::replace(printed, counters.clone());
                 counters.as_object_mut().into_iter().for_each(|counters| {
                     counters.retain(|name, count| {
