@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 const RECHECK: Duration = Duration::from_millis(500);
 /// A busy path has more to lose, and is also checked once in so many large messages.
 const BUSY_MESSAGES: u32 = 128;
+/// Fragments always get through, and for fewer messages than this they cost less than probes would.
+const MESSAGES_WORTH_A_PROBE: u32 = 16;
 /// The least wait for an echo. It allows for a queue that has built up since the last.
 const LEAST_TIMEOUT: Duration = Duration::from_millis(100);
 /// An echo that takes this much longer than the quickest has waited in a queue.
@@ -49,7 +51,7 @@ impl Path {
             least_round_trip: Duration::MAX,
             last_used: now,
             last_probed: Time::ZERO,
-            messages_since_probe: 0,
+            messages_since_probe: MESSAGES_WORTH_A_PROBE,
             last_proven: now,
             rounds: 0,
             small_echoes: 0,
@@ -82,7 +84,8 @@ impl Path {
             // The waits double, so a path that stays small or silent costs a round a second.
             rounds => timeout.saturating_mul(2_u32.saturating_pow(rounds - 1)).min(2 * RECHECK),
         };
-        if now - self.last_probed < wait {
+        let is_worthwhile = self.takes_full_size || self.messages_since_probe >= MESSAGES_WORTH_A_PROBE;
+        if now - self.last_probed < wait || !is_worthwhile {
             return &[];
         }
         // With so many messages in flight, to wait for a lone probe would lose more than a whole round costs.

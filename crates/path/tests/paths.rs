@@ -201,6 +201,13 @@ fn regular_pauses_cost_no_fragments() {
 }
 
 #[test]
+fn a_path_that_is_seldom_used_is_seldom_probed() {
+    let mut network = Network::new(1500, 0.3);
+    network.run(100, 600);
+    assert!(network.nodes[0].counters().mtu_probes_sent < 50, "{:?}", network.nodes[0].counters());
+}
+
+#[test]
 fn ordinary_loss_is_not_taken_for_a_small_mtu() {
     for loss in [0.1, 0.3] {
         let tally = Network::new(1500, loss).run(50_000, 2);
