@@ -13,7 +13,10 @@ use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Time, TokenBucket};
 
 use crate::subscription::Spacing;
-use crate::timing::{BEAT, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR, PUSH_FLOWING_FOR, REPAIR_GRACE, next_beat};
+use crate::timing::{
+    BEAT, LATE_AFTER, LEAST_SPACING, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR, PUSH_FLOWING_FOR, REPAIR_GRACE,
+    next_beat,
+};
 
 /// A longer gap is better read in chunks than pulled frame by frame.
 pub const LONG_GAP_FRAMES: u64 = 1024;
@@ -123,6 +126,8 @@ pub struct Puller {
     link_bytes_per_s: Option<u32>,
     /// What the push leaves of such a link. Long gaps get only what the losses of the moment do not use.
     budget: TokenBucket,
+    /// How long answers wait on the way in. A pull that is repeated sooner only lengthens that.
+    queue: Duration,
     /// Since the last review.
     pushed_frames: usize,
     ordered_frames: usize,
@@ -137,14 +142,17 @@ impl Puller {
         self.spacings = spacings;
     }
 
-    pub fn set_link(&mut self, bytes_per_s: Option<u32>, spare_bytes_per_s: Option<u32>) {
-        self.link_bytes_per_s = bytes_per_s;
+    pub fn set_link(&mut self, bytes_per_s: Option<u32>, spare_bytes_per_s: Option<u32>, queue: Duration) {
+        (self.link_bytes_per_s, self.queue) = (bytes_per_s, queue);
         self.budget.set_rate(spare_bytes_per_s.map_or(u64::MAX, u64::from), LONGEST_QUEUE / 2);
     }
 
     /// So many bytes of repairs have come from another city.
     pub fn hear_far_bytes(&mut self, now: Time, bytes: usize) {
-        self.budget.spend(now, bytes);
+        // What was ordered before the link was known must not stop all repair for seconds.
+        if self.budget.is_ready(now) {
+            self.budget.spend(now, bytes);
+        }
     }
 
     fn spacing(&self, stream: u8) -> Duration {
@@ -164,7 +172,8 @@ impl Puller {
 
     /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
     fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
-        round_trip * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
+        let queue = if round_trip > LEAST_SPACING { self.queue } else { Duration::ZERO };
+        (round_trip + queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
     }
 
     /// A parent has pushed a new frame, which `overtook` these positions.
@@ -363,7 +372,8 @@ impl Puller {
             }
             room -= want.ordered_bytes;
             // A far source is not waited for if the next is nearer, unless it has said that it holds the frames.
-            let next = source(want.need(), want.tries).filter(|_| !is_offered);
+            let next =
+                source(want.need(), want.tries).filter(|_| !is_offered && self.link_bytes_per_s.is_none());
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
             // A whole region pulls its backlog at once, and may share a link on which the answers queue.
             let least = if want.is_backlog { LONGEST_QUEUE } else { Duration::ZERO };
@@ -383,7 +393,11 @@ impl Puller {
     ) -> Option<SocketAddr> {
         let watch = Some(self.watches[usize::from(stream)]).filter(|watch| watch.due <= now)?;
         self.watches[usize::from(stream)].due = Time::NEVER;
-        if watch.probes >= MAX_TRIES || !self.budget.is_ready(now - LONGEST_QUEUE / 4) {
+        // Behind a long queue the push is only late, and the answer would repeat all that the queue holds.
+        if watch.probes >= MAX_TRIES
+            || self.queue >= LATE_AFTER
+            || !self.budget.is_ready(now - LONGEST_QUEUE / 4)
+        {
             return None;
         }
         let (Source { address, round_trip }, wait) = match watch

@@ -73,8 +73,9 @@ impl Inflow {
             as f32
     }
 
+    /// With the repairs that it then needs.
     pub fn carries(&self, stream: usize) -> bool {
-        self.rates[stream] <= self.level(FRAMES_SHARE, 1.0) + 1.0
+        self.rates[stream] <= self.level(ONE_WAY_SHARE, 1.0) / 1.1 + 1.0
     }
 
     /// A stream that has no time for a pull gives up its sums for a second way, which also covers spells of loss.

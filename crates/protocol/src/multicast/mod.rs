@@ -10,6 +10,7 @@ mod responder;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_push::{Direct, Outgoing, Overflow, Puller, Receiver, Sender, Stock, Subscriber, Subscription};
 use larkspur_types::Time;
@@ -130,8 +131,11 @@ impl Multicast {
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
         self.puller.is_in_overlay = overlay.is_some();
         let spare = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
-        let for_pulls = spare.map(|spare| if self.puller.leaves_backlog { spare / 4 } else { spare });
-        self.puller.set_link(overlay.and_then(Overlay::push_bytes_per_s), for_pulls);
+        let for_pulls = spare.map(|spare| spare / if self.puller.leaves_backlog { 4 } else { 1 });
+        // On an ample link a delay is more likely a path that has grown.
+        let queue = spare.map_or(Duration::ZERO, |_| self.overflow.queue);
+        self.puller.set_link(overlay.and_then(Overlay::push_bytes_per_s), for_pulls, queue);
+        self.responder.limit_far(self.push.site_bytes_per_s.map(|share| share / 8));
         self.spare_bytes_per_s = spare;
     }
 
@@ -205,7 +209,7 @@ impl Multicast {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        self.responder.answer(now, asker, pull, streams, cx, network);
+        self.responder.answer(now, (asker, !self.push.is_near(asker)), pull, streams, cx, network);
     }
 
     /// Sends the pushes and then the pulls that are due, and returns how many bytes it has pushed and repaired since

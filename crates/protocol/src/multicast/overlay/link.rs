@@ -84,10 +84,12 @@ pub(super) struct Link {
     /// Some train was so even that no jitter can have spread it.
     pub is_certain: bool,
     next_train: Time,
-    /// How many trains to ask for ahead of their time.
-    trains_wanted: usize,
-    /// Of those. It keeps a busy host, whose answers are often late, from asking for many.
+    /// Until then one train follows another, since a full link loses most requests.
+    hurries_until: Time,
+    /// It keeps a busy host, whose answers are often late, from asking for many.
     train_budget: TokenBucket,
+    /// The last answer.
+    was_late: bool,
     lost_share: f32,
     pub is_lossy: bool,
 }
@@ -102,8 +104,9 @@ impl Link {
             has_changed: false,
             is_certain: false,
             next_train: now,
-            trains_wanted: 0,
-            train_budget: TokenBucket::new(1, 4 * TRAIN_INTERVAL),
+            hurries_until: now,
+            train_budget: TokenBucket::new(1, 8 * TRAIN_INTERVAL),
+            was_late: false,
             lost_share: 0.0,
             is_lossy: false,
         }
@@ -119,7 +122,9 @@ impl Link {
             self.lost_share += (f32::from(was_lost) - self.lost_share) / ANSWERS_AVERAGED;
             self.is_lossy = self.lost_share > LOSSY_SHARES[usize::from(self.is_lossy)];
         }
-        if now - asked > contact.round_trip() + LATE_AFTER {
+        // This site's own queue delays every answer.
+        let is_late = now - asked > contact.round_trip() + LATE_AFTER;
+        if std::mem::replace(&mut self.was_late, is_late) && is_late {
             self.hear_queue(now);
         }
     }
@@ -127,27 +132,23 @@ impl Link {
     /// A link that seemed ample may have shrunk.
     pub fn hear_queue(&mut self, now: Time) {
         if self.bytes_per_s.is_infinite() {
-            self.confirm(now);
+            self.hurry(now);
         }
     }
 
     /// The push overflows the link. What gets through stands for its capacity until trains show that.
     pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
-        if self.bytes_per_s.is_finite() {
-            return self.confirm(now);
+        if self.bytes_per_s.is_infinite() {
+            let measured = self.rates.into_iter().filter(|it| it.is_finite()).fold(bytes_per_s, f32::max);
+            (self.rates, self.bytes_per_s, self.has_changed) = ([measured; _], measured, true);
         }
-        (self.rates, self.bytes_per_s, self.is_certain) = ([bytes_per_s; _], bytes_per_s, false);
-        (self.has_changed, self.next_train) = (true, now + LONGEST_QUEUE);
+        self.hurry(now);
     }
 
-    fn is_in_doubt(&self) -> bool {
-        self.rates[0] != self.bytes_per_s && !(0.5..2.0).contains(&(self.rates[0] / self.bytes_per_s))
-    }
-
-    /// Wants as many trains as it takes to change the capacity.
-    fn confirm(&mut self, now: Time) {
-        let under_way = self.senders.iter().filter(|&&(_, asked)| now - asked < LONGEST_QUEUE).count();
-        self.trains_wanted = TRAINS_KEPT.saturating_sub(under_way).max(self.is_in_doubt().into());
+    fn hurry(&mut self, now: Time) {
+        if std::mem::replace(&mut self.hurries_until, now + LONGEST_QUEUE) <= now {
+            self.next_train = now.max(self.train_budget.ready_at());
+        }
     }
 
     pub fn hear_car(&mut self, now: Time, from: SocketAddr) {
@@ -160,19 +161,23 @@ impl Link {
     fn judge(&mut self, now: Time, train: usize) {
         let train = self.arriving.swap_remove(train);
         let Some(rate) = train.rate(self.bytes_per_s) else { return };
-        self.next_train = now + TRAIN_INTERVAL;
-        self.rates.rotate_right(1);
-        self.rates[0] = rate;
+        for _ in 0..=usize::from(train.is_exact()) {
+            self.rates.rotate_right(1);
+            self.rates[0] = rate;
+        }
         let mut rates = self.rates;
         rates.sort_by(|a, b| b.total_cmp(a));
         let most = rates[usize::from(self.bytes_per_s.is_finite() && rates[0] > 2.0 * rates[1])];
         if most != self.bytes_per_s && !(0.95..1.1).contains(&(most / self.bytes_per_s)) {
-            (self.bytes_per_s, self.has_changed, self.next_train) = (most, true, now + TRAIN_INTERVAL / 5);
+            (self.bytes_per_s, self.has_changed) = (most, true);
         }
         self.is_certain = self.is_certain && rates[TRAINS_KEPT - 1].is_finite() || train.is_exact();
-        self.trains_wanted = 0;
-        if self.is_in_doubt() {
-            self.confirm(now);
+        if rate == self.bytes_per_s || (0.7..1.4).contains(&(rate / self.bytes_per_s)) {
+            let wait =
+                if rate.is_infinite() || self.is_certain { TRAIN_INTERVAL } else { TRAIN_INTERVAL / 5 };
+            (self.hurries_until, self.next_train) = (now, now + wait);
+        } else {
+            self.hurry(now);
         }
     }
 
@@ -182,7 +187,7 @@ impl Link {
             self.judge(now, index);
         }
         self.senders.retain(|&(_, asked)| now - asked < PEER_STALE_AFTER);
-        self.next_train <= now || self.trains_wanted > 0 && self.train_budget.is_ready(now)
+        self.next_train <= now
     }
 
     pub fn has_asked(&self, sender: SocketAddr) -> bool {
@@ -191,14 +196,17 @@ impl Link {
 
     /// Returns how many cars to ask for.
     pub fn expect_train(&mut self, now: Time, sender: SocketAddr) -> u8 {
+        let cars =
+            ((self.bytes_per_s * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8).clamp(LEAST_CARS, MOST_CARS);
+        let takes = Duration::from_secs_f32(f32::from(cars) * CAR_BYTES / self.rates[0].max(CAR_BYTES));
         // It may be lost.
-        (self.next_train, self.trains_wanted) =
-            (now + TRAIN_INTERVAL / 5, self.trains_wanted.saturating_sub(1));
+        let wait = if now < self.hurries_until { TICK / 2 + 3 * takes } else { TRAIN_INTERVAL };
         self.train_budget.spend(now, 1);
+        self.next_train = (now + wait.min(TRAIN_INTERVAL / 5)).max(self.train_budget.ready_at());
         self.senders.push((sender, now));
         self.arriving.retain(|train| train.from != sender || !train.cars.is_empty());
         self.arriving.push(Train { from: sender, asked: now, cars: ArrayVec::new() });
-        ((self.bytes_per_s * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8).clamp(LEAST_CARS, MOST_CARS)
+        cars
     }
 
     /// `None` if the link is *ample*: too wide to measure, which is from about 200 Mbit/s.

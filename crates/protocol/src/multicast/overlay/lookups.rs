@@ -103,7 +103,12 @@ impl Overlay {
             let there = Duration::from_micros(route.map_or(0, |route| route.cost_us.into()));
             let here = (missed + source.round_trip).max(there + source.round_trip * 2 / 3);
             (
-                (passes(&self.city.tag()), contact.is_doubtful(), parents_city.is_some_and(passes), here),
+                (
+                    passes(&self.city.tag()),
+                    contact.is_doubtful() || profile.link_bytes_per_s.is_some(),
+                    parents_city.is_some_and(passes),
+                    here,
+                ),
                 source,
             )
         }));

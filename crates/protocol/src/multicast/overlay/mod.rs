@@ -68,6 +68,8 @@ pub(crate) struct Overlay {
     /// Of each stream. It falls slowly, since bursts come again.
     peak_purges_per_s: PerIntake<f32>,
     flows: [Flow; MAX_INTAKES],
+    /// What all streams take at present.
+    one_way_bytes_per_s: f32,
     fan_out: u8,
     is_leaving: bool,
     choices: PerIntake<[Choice; WAYS]>,
@@ -108,6 +110,7 @@ impl Overlay {
             link: Link::new(now),
             peak_purges_per_s: config.intakes.iter().map(|_| 0.0).collect(),
             flows: Default::default(),
+            one_way_bytes_per_s: 0.0,
             fan_out: config.tuning.wide_fan_out.max(1),
             is_leaving: false,
             choices: config.intakes.iter().map(|_| Default::default()).collect(),
@@ -210,6 +213,7 @@ impl Overlay {
 
     /// Takes what each stream has brought in the last [`LOAD_INTERVAL`].
     pub fn hear_load(&mut self, now: Time, purges_per_s: &[u32]) {
+        self.one_way_bytes_per_s = 12.0 * purges_per_s.iter().map(|&rate| rate as f32).sum::<f32>();
         let kept = 1.0 - LOAD_INTERVAL.div_duration_f32(PEAK_LOAD_FADES_OVER);
         for (peak, &rate) in self.peak_purges_per_s.iter_mut().zip(purges_per_s) {
             if rate as f32 > 2.0 * *peak && self.link.bytes_per_s().is_some() {
@@ -221,24 +225,28 @@ impl Overlay {
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.
     pub fn link_share_bytes_per_s(&self) -> Option<u32> {
-        self.push_bytes_per_s().map(|link| link / u32::from(self.way.of))
+        self.push_bytes_per_s().map(|link| link / u32::from(self.way.of) / (1 + u32::from(self.has_intake())))
     }
 
     /// What is left of that share for pulls and catch-up, after gossip, leases and the push. A queue shows that something
     /// else takes a part.
     pub fn spare_bytes_per_s(&self, push: &Overflow) -> Option<u32> {
         let (link, share) = (self.push_bytes_per_s()? as f32, self.link_share_bytes_per_s()? as f32);
-        let spare = (0.9 * share - push.bytes_per_s).max(link / 8.0);
-        Some((spare / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2))).max(link / 100.0) as u32)
+        // The other feeder may be the one that takes a burst.
+        let pushed = push.bytes_per_s.max(self.one_way_bytes_per_s * share / link);
+        let spare = (0.9 * share - pushed).max(share / 6.0);
+        Some((spare / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2))).max(share / 10.0) as u32)
     }
 
     /// What the site's link has for the push. An intake's reports and leases need a part of it.
     pub fn push_bytes_per_s(&self) -> Option<u32> {
         let link = self.link.bytes_per_s()?;
+        Some(if self.has_intake() { link - (link / 2).min(INTAKES_BYTES_PER_S) } else { link })
+    }
+
+    fn has_intake(&self) -> bool {
         let city = |intake| Some(self.peers.all.get(&self.intake_address(intake))?.profile.as_ref()?.city);
-        let has_intake =
-            self.own_stream.is_some() || self.other_intakes().any(|it| city(it) == Some(self.city));
-        Some(if has_intake { link - (link / 2).min(INTAKES_BYTES_PER_S) } else { link })
+        self.own_stream.is_some() || self.other_intakes().any(|it| city(it) == Some(self.city))
     }
 
     /// Takes what reaches this node through a link that overflows. The other feeder gets as much.
