@@ -1,5 +1,6 @@
 """Each client purges with only its base URL and token changed, and every edge must then show it."""
 
+import io
 import json
 import os
 import subprocess
@@ -269,6 +270,15 @@ class Generated(unittest.TestCase):
         self.assertEqual(call("history", url_query=url).purges[0].id, saved.id)
         self.assertEqual(call("explain", url_query=url).edges[0].findings[0].verdict, "purged")
         self.assertEqual(call("purge", body=models.Request(urls=["/no-host"])).code, "bad_key")
+
+    def test_lines_go_as_a_file_and_come_back_as_text(self) -> None:
+        lines = b'{"urls": ["/no-host"]}\n{"tags": ["a"], "again_after_s": 5, "reason": "why"}\n'
+        body = import_module("generated.types").File(io.BytesIO(lines))
+        with import_module("generated").AuthenticatedClient(cluster.intake, cluster.token) as client:
+            text = import_module("generated.api.default.purge_lines").sync(client=client, body=body)
+        parse = import_module("generated.models").LineResult.from_dict
+        refused, saved = (parse(json.loads(line)) for line in text.splitlines())
+        self.assertEqual((refused.code, saved.understood.again_after_s), ("bad_key", 5))
 
 
 class Wagtail(unittest.TestCase):

@@ -106,7 +106,8 @@ pub async fn answer(service: &Service, caller: &Caller, body: &mut Body) -> Resu
     }
     service.hold_back(admitted, &verdict).await;
     let mut reply = leased_reply(json, Some(memory));
-    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/jsonl"));
+    // Generators of clients take any text, but few of them know `application/jsonl`.
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/jsonl"));
     Ok(reply)
 }
 

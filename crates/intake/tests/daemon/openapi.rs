@@ -77,6 +77,10 @@ fn every_reply_is_as_the_document_says() {
 
     for (publisher, status, words) in [(0, 200, "understood"), (1, 200, "forbidden"), (2, 429, "")] {
         let reply = intake.call("POST /v1/purges/lines", &[&intake.bearer(publisher)], example.to_string());
+        // The document can call the whole reply only a text.
+        let mut document = document.clone();
+        document["paths"]["/v1/purges/lines"]["post"]["responses"]["200"]["content"]["text/jsonl"]["schema"] =
+            json!({"$ref": "#/components/schemas/LineResult"});
         check(&document, "/paths/~1v1~1purges~1lines/post", &reply.expect(status, words));
     }
 
