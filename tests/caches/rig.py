@@ -26,6 +26,8 @@ LARKSPUR = Path(os.environ["LARKSPUR"])
 SMALL_WORLD = "--servers 6 --intakes london,frankfurt,paris"
 # As the value of a header that the origin would otherwise send.
 WITHHELD = "withheld"
+# As a status.
+HANGS_UP = 0
 MODULES = Path(__file__).resolve().parents[2] / "modules"
 
 
@@ -67,6 +69,8 @@ class Origin(BaseHTTPRequestHandler):
             body = gzip.compress(body)
         if hold:
             hold.wait(PATIENCE_S)
+        if status == HANGS_UP:
+            return
         if status == 200 and self.headers["If-None-Match"] == headers["ETag"]:
             status, body = 304, b""
         elif status == 200 and (wanted := self.headers["Range"]):
@@ -175,13 +179,15 @@ def running(*command: str | Path, **options: Any) -> Iterator["subprocess.Popen[
 class Cluster:
     """`larkspur up --cache`. Tests put caches of their own beside the agent of one edge."""
 
-    def __init__(self, stack: contextlib.ExitStack, cache: str, world: str = SMALL_WORLD) -> None:
+    def __init__(
+        self, stack: contextlib.ExitStack, cache: str, world: str = SMALL_WORLD, publishers: int = 8
+    ) -> None:
         origin = stack.enter_context(OriginServer(("127.0.0.1", 0), Origin))
         threading.Thread(target=origin.serve_forever, daemon=True).start()
         stack.callback(origin.shutdown)
         self.origin_port = origin.server_port
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        options = f"--cache {cache} --publishers 8 {world}"
+        options = f"--cache {cache} --publishers {publishers} {world}"
         options += f" --origin http://127.0.0.1:{self.origin_port}"
         up = stack.enter_context(
             running(LARKSPUR, "up", "--dir", self.folder, *options.split(), stdout=subprocess.PIPE)

@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
 
-from rig import PAGES, SMALL_WORLD, Cluster, Page, Reply, eventually, port_of, send
+import sites
+from rig import HANGS_UP, PAGES, SMALL_WORLD, Cluster, Page, Reply, eventually, port_of, send
 
 ON_ERROR = "max-age=3600, stale-if-error=3600"
 # Every read of a test comes within the first. The second is waited out.
@@ -27,9 +28,10 @@ class Choice(unittest.TestCase):
         if cls is Choice:
             raise unittest.SkipTest("it names no cache")
         stack = cls.enterClassContext(contextlib.ExitStack())
-        cls.cluster = Cluster(stack, cls.cache or "mixed", cls.world)
+        cls.cluster = Cluster(stack, cls.cache or "mixed", cls.world, publishers=12)
         edges = (edge for edge in cls.cluster.edges if edge.get("cache") == cls.cache)
         cls.cluster.edge = next(edge for edge in edges if edge["city"] not in SMALL_WORLD)
+        cls.cluster.gate = cls.cluster.gate_of(cls.cluster.edge)
         cls.unused = iter(cls.cluster.tokens)
 
     def setUp(self) -> None:
@@ -127,6 +129,19 @@ class Choice(unittest.TestCase):
         self.assertTrue(self.ask_intake(f"/{self.purge(soft=False)}?wait=applied")["done"])
         self.assertGreaterEqual(self.get().status, 429)
 
+    def test_it_stands_in_for_no_reply_too_and_for_readers_who_waited_for_that(self) -> None:
+        self.begin(LONG_S)
+        page = self.warm(ON_ERROR)
+        page.status = HANGS_UP
+        self.purge(soft=True)
+        page.hold = threading.Event()
+        threading.Timer(0.3, page.hold.set).start()
+        with ThreadPoolExecutor(4) as pool:
+            for reply in pool.map(self.get, [""] * 8):
+                self.assert_stale("soft-purged-stale-if-error", reply)
+        page.status = 200
+        eventually("the new page is served", lambda: self.get().body == b"2")
+
     def test_a_soft_purge_is_done_once_the_cap_has_run_out_even_if_that_is_raised(self) -> None:
         self.begin(SHORT_S)
         self.warm(ON_ERROR).status = 500
@@ -160,6 +175,18 @@ class BuiltIn(Choice):
 
 class Varnish(Choice):
     cache = "varnish"
+
+    def test_it_stands_in_for_an_abandoned_fetch_and_vcl_recv_runs_once(self) -> None:
+        self.begin(LONG_S)
+        vcl = """sub vcl_recv { set req.url = "/app" + req.url; }
+            sub vcl_miss { set req.url += "?missed"; }
+            sub vcl_backend_response { if (beresp.status >= 500) { return (abandon); } }"""
+        site = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
+        page = PAGES[f"/app{self.path}"] = Page(headers={"Cache-Control": ON_ERROR})
+        site.warm(self.path, self.host)
+        page.status = 500
+        self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
+        self.assert_stale("soft-purged-stale-if-error", site.get(self.path, self.host))
 
 
 class Nginx(Choice):
