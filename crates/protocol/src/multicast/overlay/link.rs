@@ -139,8 +139,9 @@ impl Link {
     /// The push overflows the link. What gets through stands for its capacity until trains show that.
     pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
         if self.bytes_per_s.is_infinite() {
-            let measured = self.rates.into_iter().filter(|it| it.is_finite()).fold(bytes_per_s, f32::max);
-            (self.rates, self.bytes_per_s, self.has_changed) = ([measured; _], measured, true);
+            self.bytes_per_s =
+                if self.is_certain && self.rates[0].is_finite() { self.rates[0] } else { bytes_per_s };
+            (self.rates, self.has_changed) = ([self.bytes_per_s; _], true);
         }
         self.hurry(now);
     }
@@ -167,7 +168,8 @@ impl Link {
         }
         let mut rates = self.rates;
         rates.sort_by(|a, b| b.total_cmp(a));
-        let most = rates[usize::from(self.bytes_per_s.is_finite() && rates[0] > 2.0 * rates[1])];
+        let is_outlier = rates[0] > 2.0 * rates[1] || train.is_exact();
+        let most = rates[usize::from(self.bytes_per_s.is_finite() && is_outlier)];
         if most != self.bytes_per_s && !(0.95..1.1).contains(&(most / self.bytes_per_s)) {
             (self.bytes_per_s, self.has_changed) = (most, true);
         }
