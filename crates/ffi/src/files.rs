@@ -1,7 +1,7 @@
 //! For a cache such as nginx, which keeps each copy in a file, with the headers as they first came.
 
 use larkspur_policy::note::FileNote;
-use larkspur_policy::{Gate, Joint, Likeness, Occasion, Refill, changes, joint, unkept, vary};
+use larkspur_policy::{Gate, Joint, Likeness, Occasion, Refill, changes, unkept, vary};
 
 use crate::handles::{CRequest, Header, Lines, Pool, Text};
 use crate::visit::{CVisit, Ruling};
@@ -162,5 +162,5 @@ pub unsafe extern "C" fn larkspur_check_joint(
     next: Text,
     likeness: Likeness,
 ) -> Joint {
-    unsafe { request.lend(|request| joint(gate, request, first.bytes(), next.bytes(), likeness)) }
+    unsafe { request.lend(|request| gate.check_joint(request, [first.bytes(), next.bytes()], likeness)) }
 }

@@ -2,9 +2,10 @@ use std::{env, fs};
 
 const HEADER: &str = "include/larkspur.h";
 /// The others have types that the calls pass on as they are.
-const SOURCES: [&str; 5] = [
+const SOURCES: [&str; 6] = [
     "src/lib.rs",
     "../policy/src/lib.rs",
+    "../shm/src/child.rs",
     "../shm/src/gate.rs",
     "../shm/src/slices.rs",
     "../gate/src/validators.rs",

@@ -31,7 +31,6 @@ pub mod head;
 pub mod note;
 mod refill;
 mod request;
-mod slices;
 mod stale;
 mod status;
 pub mod syntax;
@@ -43,12 +42,11 @@ pub use delivery::{is_tag_header, reader_has_date};
 pub use directives::Directives;
 pub use larkspur_gate::validators::Usable;
 pub use larkspur_keys::is_purge_method;
-pub use larkspur_shm::{Gate, HeaderLine, Joint, Request, Spelling};
-pub use refill::{Fate, Keeping, OldCopy, Refill, Sent, Wishes};
+pub use larkspur_shm::{Gate, HeaderLine, Joint, Likeness, Request, Spelling, Wishes};
+pub use refill::{Fate, Keeping, OldCopy, Refill, Sent};
 pub use request::{
     ATTEND_INTERVAL, DEFAULT_GATE, NAME_BYTES, OwnAnswer, is_health_check, own_answer, sender, settles_purge,
 };
-pub use slices::{Likeness, joint};
 pub use stale::Occasion;
 pub use status::{Forward, Reason, is_failure};
 pub use visit::{Candidate, Pick, Served, Visit};

@@ -3,7 +3,7 @@
 use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_shm::{Fetch, Gate, HeaderLine, Renewal, Request, Spelling};
+use larkspur_shm::{Fetch, Gate, HeaderLine, Renewal, Request, Spelling, Wishes};
 use larkspur_tier::LABEL_HEADER;
 use larkspur_types::Time;
 
@@ -39,18 +39,6 @@ pub struct OldCopy<'a> {
     pub growth: usize,
     /// The cache could not show its config a hit after a 304. See [`crate::Visit::is_reuse`].
     pub shows_miss: bool,
-}
-
-/// What a child wants of its shield, beyond the purges.
-#[derive(Clone, Copy, Default)]
-#[repr(C)]
-pub struct Wishes {
-    /// The shield's copy is known to be old, as when a file's slices differ.
-    pub insists: bool,
-    /// This cache would ask the origin in HTTP/1.0.
-    pub is_http_10: bool,
-    /// It cannot refuse a 304 once its config has judged that. So a copy with new headers must come whole.
-    pub cannot_refuse_304: bool,
 }
 
 /// How a config would keep a reply.
@@ -124,15 +112,7 @@ impl Refill {
     /// Prepares the demand. The shield shares its copy only among requests with the same `cache_key`.
     pub fn ask_shield<'a>(&mut self, cache_key: impl IntoIterator<Item = &'a [u8]>, wishes: Wishes) {
         cache_key.into_iter().for_each(|part| self.fetch.keep_apart(part));
-        if wishes.insists {
-            self.fetch.insist();
-        }
-        if wishes.is_http_10 {
-            self.fetch.use_http_10();
-        }
-        if wishes.cannot_refuse_304 {
-            self.fetch.limit_304();
-        }
+        self.fetch.wish(wishes);
     }
 
     /// The value of `Larkspur-Demand`, which only a shield may get.

@@ -6,14 +6,24 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use crate::inbox::Errand;
 use crate::region::Region;
 
+/// What a child wants of its shield, beyond the purges.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Wishes {
+    /// The shield's copy is known to be old, as when a file's slices differ.
+    pub insists: bool,
+    /// This cache would ask the origin in HTTP/1.0.
+    pub is_http_10: bool,
+    /// It cannot refuse a 304 once its config has judged that. So a copy with new headers must come whole.
+    pub cannot_refuse_304: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Child {
     /// The gate keeps under this key when the page was last fetched past the shield, even once that copy is evicted.
     page: Option<Fingerprint>,
     pub cache_key: u64,
-    pub insists: bool,
-    pub is_http_10: bool,
-    pub takes_any_304: bool,
+    pub wishes: Wishes,
     /// With its text.
     pub demand: Option<(Demand, String)>,
     /// The reply is a shield's, and so from the origin that the table has for its host.
@@ -25,7 +35,7 @@ pub(crate) struct Child {
 
 impl Child {
     pub fn new(page: Option<Fingerprint>) -> Self {
-        Self { page, takes_any_304: true, ..Self::default() }
+        Self { page, ..Self::default() }
     }
 
     pub fn forget_demand(&mut self) {

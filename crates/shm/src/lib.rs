@@ -61,6 +61,7 @@ mod writer;
 
 pub use attendance::Attendance;
 pub use checkpoint::Checkpoints;
+pub use child::Wishes;
 pub use commit::Commit;
 pub use fetch::{Fetch, Renewal, parse_date};
 pub use gate::{Finding, Gate};
@@ -70,5 +71,5 @@ pub use region::Layout;
 pub use request::{HeaderLine, Request, Spelling};
 pub use restore::Saved;
 pub use sightings::{JudgedSighting, Sighting};
-pub use slices::{Joint, Slices};
+pub use slices::{Joint, Likeness};
 pub use writer::{Inheritance, Usage, Writer};

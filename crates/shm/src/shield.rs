@@ -7,6 +7,7 @@ use larkspur_gate::{Doubt, Verdict};
 use larkspur_tier::{Label, Provenance, Terms, TierKeys};
 use larkspur_types::{Fingerprint, Time};
 
+use crate::child::Wishes;
 use crate::fetch::{Fetch, ReplyLines, distinct};
 use crate::region::Region;
 use crate::stamp::Stamp;
@@ -22,19 +23,9 @@ impl Fetch {
         self.child.cache_key = digest.finish();
     }
 
-    /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.
-    pub fn insist(&mut self) {
-        self.child.insists = true;
-    }
-
-    /// Has a shield ask the origin in HTTP/1.0, as this cache would. Call it before the demand.
-    pub fn use_http_10(&mut self) {
-        self.child.is_http_10 = true;
-    }
-
-    /// Has a shield send its copy whole if that has headers which the config has yet to judge. Call it before the demand.
-    pub fn limit_304(&mut self) {
-        self.child.takes_any_304 = false;
+    /// Call it before the demand.
+    pub fn wish(&mut self, wishes: Wishes) {
+        self.child.wishes = wishes;
     }
 
     /// For the header of the request to a shield. Without an agent it is one that every shield refuses.
@@ -67,15 +58,18 @@ impl Fetch {
         };
         let last_had = self.replaced.iter().filter(is_outdated).map(|old| old.stamped);
         let last_had =
-            last_had.chain(self.child.last_detour(region)).chain(self.child.insists.then_some(began));
+            last_had.chain(self.child.last_detour(region)).chain(self.child.wishes.insists.then_some(began));
         Terms {
             cache_key: self.child.cache_key,
             owners: self.asked.owners().map(|owner| owner.everything()).collect(),
             keys,
             clean_for: if is_confirmed { began - clean_from } else { Duration::ZERO },
             max_age: last_had.max().map(|time| began - time),
-            is_http_10: self.child.is_http_10,
-            accepted_headers: (!self.child.takes_any_304)
+            is_http_10: self.child.wishes.is_http_10,
+            accepted_headers: self
+                .child
+                .wishes
+                .cannot_refuse_304
                 .then(|| self.replaced.as_ref().and_then(|old| old.shields_headers).unwrap_or(0)),
         }
     }

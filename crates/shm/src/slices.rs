@@ -1,4 +1,4 @@
-//! Joining a file's slices, which a cache stores as copies of their own, when no validator shows their versions.
+//! Joining a file's slices, which a cache stores as copies of their own. A purge may reach only some.
 
 use larkspur_clock::boot_time;
 use larkspur_gate::validators::Trust;
@@ -18,23 +18,33 @@ pub enum Joint {
     FirstIsPurged,
 }
 
-/// The stamps of a download's first slice and of its next, which has none if it is not stored yet.
-#[derive(Clone, Copy)]
-pub struct Slices<'a> {
-    pub first: &'a [u8],
-    pub next: &'a [u8],
-    pub have_same_validator: bool,
+/// How the next slice's validator compares with the first's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(C)]
+pub enum Likeness {
+    Same,
+    /// The first has none, or the operator hides it because an origin's mirrors disagree on it.
+    Unknown,
+    CopyDiffers,
+    ReplyDiffers,
 }
 
 impl Gate {
-    pub fn check_joint(&self, request: &Request<'_>, slices: Slices<'_>) -> Joint {
-        let Some(first) = Stamp::parse(slices.first, self.region(boot_time()).as_deref()) else {
+    /// Takes the stamps of a download's first slice and of its next, which has none if it is not stored yet.
+    pub fn check_joint(&self, request: &Request<'_>, stamps: [&[u8]; 2], likeness: Likeness) -> Joint {
+        match likeness {
+            // The origin's reply will decide which is old.
+            Likeness::CopyDiffers => return Joint::NextIsOlder,
+            Likeness::ReplyDiffers => return Joint::FirstIsPurged,
+            Likeness::Same | Likeness::Unknown => {}
+        }
+        let Some(first) = Stamp::parse(stamps[0], self.region(boot_time()).as_deref()) else {
             return Joint::Sound;
         };
-        if slices.have_same_validator && first.trust == Trust::Strong {
+        if likeness == Likeness::Same && first.trust == Trust::Strong {
             return Joint::Sound;
         }
-        let finding = self.check(request, slices.first);
+        let finding = self.check(request, stamps[0]);
         // A stamp that was dead from the start says nothing of purges.
         if finding.is_confirmed && first.epoch.is_none() {
             return Joint::Sound;
@@ -44,7 +54,7 @@ impl Gate {
         }
         let now = boot_time();
         let region = self.region(now);
-        let (Some(region), Some(next)) = (region.as_deref(), Stamp::parse(slices.next, region.as_deref()))
+        let (Some(region), Some(next)) = (region.as_deref(), Stamp::parse(stamps[1], region.as_deref()))
         else {
             return Joint::Sound;
         };
