@@ -1,9 +1,10 @@
-"""Varnish and nginx alone, with the agent, and with purges forwarded to xkey. Started by `run`."""
+"""Each cache alone, with the agent, and with purges forwarded to xkey. Started by `run`."""
 
 import argparse
 import json
 import os
 import random
+import shutil
 import statistics
 import subprocess
 import threading
@@ -86,7 +87,7 @@ class Load(NamedTuple):
     is_agent_apart: bool = False
 
     def __str__(self) -> str:
-        return f"{self.cache:14} batch {self.batch:3}{', agent apart' if self.is_agent_apart else ''}"
+        return f"{self.cache:19} batch {self.batch:3}{', agent apart' if self.is_agent_apart else ''}"
 
 
 class Rig:
@@ -117,6 +118,26 @@ class Rig:
         vmod_path = f"vmod_path={self.args.larkspur.parent}:{modules}"
         return start(self.cores, "varnishd", *options.split(), *paths, "-p", vmod_path)
 
+    def traffic_server(self, port: int, plugin: str = "") -> int:
+        folder = shutil.copytree(HERE / "../../lab/harness/src/trafficserver", self.work / str(port))
+        size = 2**28 + self.args.pages * (self.args.bytes + 5000)
+        with (folder / "records.config").open("a") as records:
+            print(f"CONFIG proxy.config.http.server_ports STRING {port}:ip-in=127.0.0.1", file=records)
+            for name, value in {
+                "exec_thread.limit": self.args.cores,
+                "cache.ram_cache.size": size,
+                "cache.ram_cache.use_seen_filter": 0,
+            }.items():
+                print(f"CONFIG proxy.config.{name} INT {value}", file=records)
+        # Each volume has one lock, and a thread that finds it taken puts its reader aside for 2 ms.
+        (folder / "volume.config").write_text(
+            "".join(f"volume={n} scheme=http size=12%\n" for n in range(1, 9))
+        )
+        (folder / "storage.config").write_text(f". {2**31 + size}\n")
+        (folder / "remap.config").write_text("map / http://127.0.0.1:8000/\n")
+        (folder / "plugin.config").write_text(f"{plugin}\n")
+        return start(self.cores, "env", f"TS_RUNROOT={folder}", "traffic_server")
+
     def to_intake(self, tags: list[str]) -> str:
         body, token = json.dumps({"tags": tags}), self.token
         head = f"POST /v1/purges HTTP/1.1\r\nHost: intake\r\nAuthorization: Bearer {token}\r\n"
@@ -134,6 +155,7 @@ class Rig:
 
         use_gate = f'sub vcl_init {{ larkspur.use_gate("{gate}"); }}\n'
         guarded = f"larkspur_gate {gate}; {proxy(8085)}"
+        plugin = f"{self.args.larkspur.with_name('larkspur.so')} --gate {gate}"
         starters = {
             "varnish": (8081, lambda: self.varnish(8081, f"vcl 4.1;\n{BACKEND}{HIDE_TAGS}")),
             "varnish+agent": (
@@ -143,6 +165,8 @@ class Rig:
             "varnish+xkey": (8083, lambda: self.varnish(8083, (HERE / "xkey.vcl").read_text())),
             "nginx": (8084, lambda: self.nginx("alone", self.cores, proxy(8084))),
             "nginx+agent": (8085, lambda: self.nginx("guarded", self.cores, guarded, module=True)),
+            "trafficserver": (8086, lambda: self.traffic_server(8086)),
+            "trafficserver+agent": (8087, lambda: self.traffic_server(8087, plugin)),
         }
         caches = {}
         for name in self.args.caches:
@@ -248,6 +272,7 @@ def main() -> None:
     )
     parser.add_argument("--bytes", type=int, default=1024, help="in each page")
     names = ["varnish", "varnish+agent", "varnish+xkey", "nginx", "nginx+agent"]
+    names += ["trafficserver", "trafficserver+agent"]
     parser.add_argument("--caches", nargs="+", choices=names, default=names, help="to compare")
     parser.add_argument(
         "--parts",
@@ -265,6 +290,8 @@ def main() -> None:
         if "+" in name:
             race(cache)
     rig.warm(list(caches.values()))
+    # It takes a copy into memory only at its first hit.
+    rig.warm([cache for name, cache in caches.items() if "trafficserver" in name])
     print(f"  index: {json.loads(get(7401, '/status'))['details']}", flush=True)
     # A cache alone gets no purges. An intake makes frames of them, so their batches matter only to xkey.
     loads = [Load(name, 100 if "+" in name else 0) for name in caches]

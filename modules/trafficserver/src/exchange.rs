@@ -7,14 +7,15 @@
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use larkspur_policy::{self as policy, HeaderLine, Served, Visit};
+use larkspur_policy::{self as policy, Served, Visit};
 
-use crate::fetch::{DEMAND, Fetch, HIDDEN, STAMP};
+use crate::fetch::{DEMAND, Fetch};
 use crate::head::Head;
 use crate::names::Names;
 use crate::route::{self, Route, Shields};
 use crate::settings::Settings;
 use crate::stand_in::{self, Fallback, StandIn};
+use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
 
@@ -142,12 +143,12 @@ impl Exchange {
         }
         let gate = &self.settings.gate;
         let is_allowed = transaction.copy().is_some_and(|copy| {
-            let stamp = copy.get(STAMP).unwrap_or_default();
+            let stamp = stored::stamp(&copy);
             limit_conditions(transaction, &copy);
             self.names.lend(|request| {
                 let is_allowed = self.visit.judge(gate, request, stamp);
                 if is_allowed {
-                    self.visit.show(gate, request, || (stamp, copy.status(), unhidden_lines(&copy)));
+                    self.visit.show(gate, request, || (stamp, copy.status(), stored::lines(&copy)));
                 }
                 is_allowed
             })
@@ -292,7 +293,9 @@ impl Exchange {
         if self.fallback.is_some() && ![500, 502, 503, 504].contains(&reply.status()) {
             reply.set_status(503);
         }
-        hide_lines(&mut reply);
+        if self.fetch.is_none() {
+            stored::write(&mut reply, "", None);
+        }
         None
     }
 
@@ -310,14 +313,12 @@ impl Exchange {
         } else if self.is_for_intake {
             (!settles_purge(&reply)).then(|| reply.set_status(503));
         } else if self.was_looked_up || self.was_forwarded {
-            reply.add("Larkspur-Tags", "hidden");
-            reply.add("Cache-Status", &*self.visit.cache_status(self.served));
             let mut name = [0; policy::NAME_BYTES];
             let length = self.settings.gate.name(&mut name);
-            (length > 0).then(|| reply.add("Larkspur-Edge", &name[..length]));
+            stored::fill_in(&mut reply, &self.visit.cache_status(self.served), &name[..length]);
         } else {
             // A plugin such as slice has made it, perhaps of copies.
-            reply.set("Larkspur-Tags", "hidden");
+            stored::hide_tags(&mut reply);
         }
         None
     }
@@ -359,19 +360,4 @@ fn limit_conditions(transaction: &Transaction, reply: &Head<'_>) -> Option<()> {
         request.remove("If-Modified-Since");
     }
     (request.get("If-None-Match").is_some() && reply.is_assembled()).then(|| request.remove("If-None-Match"))
-}
-
-/// It is done before the reply is stored, so that no hit has to look through the headers.
-fn hide_lines(reply: &mut Head<'_>) {
-    let tags = reply.lines().into_iter().filter(|line| policy::is_tag_header(line.name));
-    for (name, value) in Vec::from_iter(tags.map(|line| (line.name.to_vec(), line.value.to_vec()))) {
-        reply.remove(&name);
-        reply.add([HIDDEN.as_bytes(), &name].concat(), value);
-    }
-    ["Larkspur-Label", "Larkspur-Edge", "Larkspur-Tags"].into_iter().for_each(|name| reply.remove(name));
-}
-
-fn unhidden_lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
-    let unhide = |name: &'a [u8]| name.strip_prefix(HIDDEN.as_bytes()).unwrap_or(name);
-    copy.lines().into_iter().map(move |line| HeaderLine { name: unhide(line.name), ..line })
 }

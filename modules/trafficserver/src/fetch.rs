@@ -3,12 +3,10 @@
 use larkspur_policy::{Fate, Gate, Keeping, OldCopy, Refill, Sent, Served, Spelling, Usable, Wishes, vary};
 
 use crate::names::Names;
+use crate::stored;
 use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
 use crate::transaction::Transaction;
 
-/// Traffic Server stores a header whose name begins with this, and never sends it.
-pub const HIDDEN: &str = "@";
-pub const STAMP: &str = "@Larkspur-Stamp";
 pub const DEMAND: &str = "Larkspur-Demand";
 
 /// It lasts through retries and followed redirects.
@@ -43,7 +41,7 @@ impl Fetch {
         let (Some(copy), Some(mut request)) = (transaction.copy(), transaction.upstream_request()) else {
             return;
         };
-        let old = OldCopy { stamp: copy.get(STAMP).unwrap_or_default(), ..OldCopy::default() };
+        let old = OldCopy { stamp: stored::stamp(&copy), ..OldCopy::default() };
         let usable = names.lend(|request| self.refill.replaces(gate, request, old));
         for (condition, validator, sent, is_usable) in [
             ("If-Modified-Since", "Last-Modified", Sent::Date, usable == Usable::Any),
@@ -90,7 +88,7 @@ impl Fetch {
         if self.refill.is_shared() {
             reply.set("Age", reply.age_s().saturating_add(self.refill.held_s() as u64).to_string());
         }
-        reply.set(STAMP, self.refill.stamp());
+        stored::write(&mut reply, self.refill.stamp(), transaction.copy().filter(|_| fate == Fate::Renewed));
         // A plugin's own reply may be made of copies, whose purges would not reach it.
         if fate == Fate::Spared || !self.refill.may_store() || transaction.is_intercepted() {
             transaction.set_control(NO_STORE, true);

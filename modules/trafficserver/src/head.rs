@@ -179,6 +179,24 @@ impl Head<'_> {
         }
     }
 
+    /// Gives the first line with this name another value, or else adds one.
+    pub fn change(&mut self, name: &str, value: impl AsRef<[u8]>) {
+        let (Self { buffer, place, .. }, value) = (&*self, value.as_ref());
+        let Some(line) = self.find(name.as_bytes()) else { return self.add(name, value) };
+        unsafe {
+            TSMimeHdrFieldValueStringSet(
+                *buffer,
+                *place,
+                line,
+                WHOLE_VALUE,
+                value.as_ptr(),
+                value.len() as c_int,
+            );
+            TSHandleMLocRelease(*buffer, *place, line);
+        }
+    }
+
+    /// Leaves only this line with its name.
     pub fn set(&mut self, name: &str, value: impl AsRef<[u8]>) {
         self.remove(name);
         self.add(name, value);

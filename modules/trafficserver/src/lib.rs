@@ -11,6 +11,7 @@ mod names;
 mod route;
 mod settings;
 mod stand_in;
+mod stored;
 mod sys;
 mod transaction;
 

@@ -4,10 +4,10 @@ use std::time::UNIX_EPOCH;
 
 use larkspur_policy::{Directives, Gate, Occasion, Visit, unkept};
 
-use crate::fetch::STAMP;
 use crate::head::Head;
 use crate::names::Names;
 use crate::route::hash;
+use crate::stored;
 use crate::sys::TS_CACHE_LOOKUP_HIT_FRESH;
 use crate::transaction::Transaction;
 
@@ -25,7 +25,7 @@ pub struct Fallback {
 /// Call it at the lookup, since no hook runs between a failed connection and the choice of a reply.
 pub fn choose(gate: &Gate, transaction: &Transaction, names: &Names, visit: &mut Visit) -> Option<StandIn> {
     let copy = transaction.copy().filter(|_| visit.is_in_doubt())?;
-    let (stamp, head) = (copy.get(STAMP)?, copy.to_text(|_| true));
+    let (stamp, head) = (stored::stamp(&copy), copy.to_text(|_| true));
     let is_fresh = transaction.lookup_status() == Some(TS_CACHE_LOOKUP_HIT_FRESH);
     let ttl_left_s = if is_fresh { 1.0 } else { stated_ttl_left_s(&copy)?.min(0.0) };
     let allowed = |occasion| {
