@@ -118,7 +118,7 @@ class Rig:
         vmod_path = f"vmod_path={self.args.larkspur.parent}:{modules}"
         return start(self.cores, "varnishd", *options.split(), *paths, "-p", vmod_path)
 
-    def traffic_server(self, port: int, plugin: str = "", trial: str = "") -> int:
+    def traffic_server(self, port: int, plugin: str = "") -> int:
         folder = shutil.copytree(HERE / "../../lab/harness/src/trafficserver", self.work / str(port))
         size = 2**28 + self.args.pages * (self.args.bytes + 5000)
         with (folder / "records.config").open("a") as records:
@@ -136,7 +136,7 @@ class Rig:
         (folder / "storage.config").write_text(f". {2**31 + size}\n")
         (folder / "remap.config").write_text("map / http://127.0.0.1:8000/\n")
         (folder / "plugin.config").write_text(f"{plugin}\n")
-        return start(self.cores, "env", f"TRIAL={trial}", f"TS_RUNROOT={folder}", "traffic_server")
+        return start(self.cores, "env", f"TS_RUNROOT={folder}", "traffic_server")
 
     def to_intake(self, tags: list[str]) -> str:
         body, token = json.dumps({"tags": tags}), self.token
@@ -167,12 +167,6 @@ class Rig:
             "nginx+agent": (8085, lambda: self.nginx("guarded", self.cores, guarded, module=True)),
             "trafficserver": (8086, lambda: self.traffic_server(8086)),
             "trafficserver+agent": (8087, lambda: self.traffic_server(8087, plugin)),
-            "trafficserver+agent-empty": (8088, lambda: self.traffic_server(8088, plugin, "empty")),
-            "trafficserver+agent-one-line": (8089, lambda: self.traffic_server(8089, plugin, "one-line")),
-            "trafficserver+agent-earlier": (
-                8090,
-                lambda: self.traffic_server(8090, plugin.replace("larkspur.so", "earlier.so")),
-            ),
         }
         caches = {}
         for name in self.args.caches:
@@ -279,7 +273,6 @@ def main() -> None:
     parser.add_argument("--bytes", type=int, default=1024, help="in each page")
     names = ["varnish", "varnish+agent", "varnish+xkey", "nginx", "nginx+agent"]
     names += ["trafficserver", "trafficserver+agent"]
-    names += [f"trafficserver+agent-{trial}" for trial in ("empty", "one-line", "earlier")]
     parser.add_argument("--caches", nargs="+", choices=names, default=names, help="to compare")
     parser.add_argument(
         "--parts",

@@ -84,13 +84,7 @@ pub unsafe fn offer_shields(transaction: Handle, shields: &Arc<Shields>) {
     }
 }
 
-pub static TRIAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-
 unsafe extern "C" fn come_first(_: Handle, event: c_int, handle: Handle) -> c_int {
-    if *TRIAL == "empty" {
-        return unsafe { resume(handle, Next::Step) };
-    }
     let hook = event - TS_EVENT_HTTP_READ_REQUEST_HDR;
     // SAFETY: each of these hooks is given its transaction.
     unsafe {

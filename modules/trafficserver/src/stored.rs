@@ -46,21 +46,12 @@ pub fn write(reply: &mut Head<'_>, stamp: &str, renewed: Option<Head<'_>>) {
     let old_tags = renewed.as_ref().filter(|_| tags.is_empty()).map(|copy| stamp_and_tags(copy).1);
     names.iter().for_each(|name| reply.remove(name));
     reply.set(TAGS, [stamp.as_bytes(), old_tags.unwrap_or(&tags)].concat());
-    if *crate::hooks::TRIAL == "one-line" {
-        return;
-    }
     reply.set(STATUS, [&statuses, UNGUARDED].concat());
     reply.set(EDGE, "");
 }
 
 /// Gives the lines of a reader's reply their true values.
 pub fn fill_in(reply: &mut Head<'_>, status: &str, edge: &[u8]) {
-    if *crate::hooks::TRIAL == "one-line" {
-        return reply.change(
-            TAGS,
-            [b"hidden\r\nCache-Status: ", status.as_bytes(), b"\r\nLarkspur-Edge: ", edge].concat(),
-        );
-    }
     hide_tags(reply);
     match reply.get(STATUS).map(|list| list.strip_suffix(UNGUARDED)) {
         Some(Some([])) => reply.change(STATUS, status),
