@@ -55,7 +55,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Varnish or nginx is down in {{ $labels.city }}; an intake's page names it"
+          summary: "A cache is down in {{ $labels.city }}; an intake's page names it"
       - alert: LarkspurBoundMissed
         expr: max by (city) (larkspur_city_bound_missed_servers) > 0
         for: 2m

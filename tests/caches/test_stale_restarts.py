@@ -62,6 +62,7 @@ class Nginx(Site):
 
     def test_a_reboot_that_applies_the_purge_again_starts_no_second_grace(self) -> None:
         self.choose()
+        self.await_disk()
         self.await_checkpoint()
         self.purge_page(soft=True)
         eventually("it falls back", lambda: "soft-purged-stale" in self.get().cache_status)
@@ -76,3 +77,7 @@ class Nginx(Site):
         eventually("it falls back", lambda: "unconfirmed-stale" in self.get().cache_status)
         time.sleep(max(0, deadline - time.monotonic()))
         self.assertEqual(self.get().status, 500)
+
+
+class TrafficServer(Nginx):
+    cache = "trafficserver"

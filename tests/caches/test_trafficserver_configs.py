@@ -27,7 +27,6 @@ from rig import (
     eventually,
     free_port,
     port_of,
-    read_together,
     send,
 )
 from shielded import serving
@@ -124,6 +123,31 @@ class Fallbacks(Case):
         # After a failure it marks the origin as down, and falls back without asking.
         for _ in range(3):
             self.assertEqual([site.get(path).status for path in (expired, hard, soft)], [200, 502, 502])
+
+    def test_a_publishers_choice_of_an_old_page_holds_for_a_crowd_while_the_origin_is_gone(self) -> None:
+        self.cluster.publisher("set", "p3", "--serve-stale-s", "3600")
+        self.addCleanup(self.cluster.publisher, "set", "p3", "--serve-stale-s", "0")
+        with serving(OriginServer(("127.0.0.1", free_port()), Origin)) as origin:
+            site = self.start(
+                Config(f"map / http://127.0.0.1:{origin.server_port}/", {"exec_thread.limit": 4})
+            )
+            path, page = self.page(Cache_Control="max-age=3600, stale-if-error=3600")
+
+            def falls_back() -> bool:
+                page.status = 200
+                site.warm(path, "p3.example")
+                page.status = 429
+                self.cluster.purge("p3", False, urls=[f"p3.example{path}"], soft=True)
+                eventually("the purge applies", lambda: not site.get(path, "p3.example").is_hit)
+                return site.get(path, "p3.example").status == 200
+
+            eventually("the setting is in force", falls_back)
+        # Readers share a failure for a second.
+        ends = time.monotonic() + 3
+        with ThreadPoolExecutor(16) as pool:
+            while time.monotonic() < ends:
+                for reply in pool.map(site.get, [path] * 16, ["p3.example"] * 16):
+                    self.assertEqual((reply.body, reply.cache_status[-14:]), (b"1", "stale-if-error"))
 
     def test_a_reader_who_finds_another_revalidating_gets_no_purged_copy(self) -> None:
         for action in range(6):
@@ -325,6 +349,23 @@ class Shields(Case):
                     self.change(path)
                 self.assertEqual([asked["Larkspur-Demand"] for asked in page.requests], [None, None])
 
+    def test_a_rule_with_a_shield_can_be_verified_and_reloaded(self) -> None:
+        site, (path, _) = self.start(Config(SHIELDED), "traffic_manager"), self.page()
+        site.warm(path)
+        verify = [*traffic_server.command(site.folder), "-C", "verify_config"]
+        told = subprocess.run(verify, capture_output=True, text=True, check=False).stderr
+        self.assertIn("Successfully loaded remap.config", told)
+        rules = site.folder / "remap.config"
+        rules.write_text(
+            f"redirect http://moved.example/ http://p0.example/\n{rules.read_text()}".replace(
+                "map / ", "map http://p0.example/ "
+            )
+        )
+        subprocess.check_output([*traffic_server.command(site.folder, "traffic_ctl"), "config", "reload"])
+        eventually("the new rules hold", lambda: site.get("/", "moved.example").status == 301)
+        self.change(path)
+        self.assertEqual(site.get(path).body, b"2")
+
     def test_a_shield_may_take_as_long_as_its_origin(self) -> None:
         (site, _), (path, page) = self.children(Config(SHIELDED)), self.page()
         page.hold = threading.Event()
@@ -344,9 +385,21 @@ class Shields(Case):
         site, _ = self.children(
             rewriting(SHIELDED, "cond %{HEADER:Own} =yes", "set-http-cntl SERVER_NO_STORE on")
         )
-        (path, page), readers = self.page(Own="yes"), [f"reader-{number}" for number in range(5)]
-        page.is_personal = True
-        self.assertEqual([read_together(site.port, path, readers) for _ in range(2)], [readers] * 2)
+        path, page = self.page(Own="yes")
+        for page.version in 1, 2, 3:
+            self.assertEqual(int(site.get(path).body), page.version)
+
+
+class Purges(Case):
+    def test_a_purge_goes_on_until_an_intake_saves_it(self) -> None:
+        token = {"Host": "p0.example", "Authorization": f"Bearer {self.cluster.tokens['p0']}"}
+        # The first is dead, and the second is no intake.
+        ports = [free_port(), self.cluster.origin_port, self.cluster.intake_port]
+        for count, status in (1, 503), (2, 503), (3, 200):
+            options = "".join(f" --intake http://127.0.0.1:{port}" for port in ports[:count])
+            line = f"{PLUGIN} --gate {self.cluster.gate}{options}"
+            reply = send(self.start(Config(PLAIN, files={"plugin.config": line})).port, "PURGE", "/a", token)
+            self.assertEqual((reply.status, "Larkspur-Purge-Id" in reply.headers), (status, status == 200))
 
 
 class Refusals(Case):

@@ -241,8 +241,12 @@ impl Exchange {
     /// Takes the reply as it came.
     fn hear_reply(&mut self, transaction: &Transaction) -> Option<Next> {
         let reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
-        if self.is_for_intake && !settles_purge(&reply) {
-            self.route.as_mut()?.try_next(transaction);
+        if self.is_for_intake {
+            self.route.as_mut().filter(|_| !settles_purge(&reply))?.try_next(transaction);
+            return None;
+        }
+        if !self.was_looked_up && transaction.is_intercepted() {
+            return None;
         }
         let is_at_shield = self.is_at_shield(transaction);
         self.silent_shield = None;

@@ -53,7 +53,10 @@ pub fn install(settings: Settings) -> Result<(), String> {
 }
 
 pub fn check_installed() -> Result<(), String> {
-    PLUGIN.get().map(drop).ok_or("add larkspur.so to plugin.config, and restart".into())
+    // That command reads the remap rules, but starts no global plugin.
+    let is_fine = PLUGIN.get().is_some()
+        || std::env::args_os().any(|word| word.as_encoded_bytes().ends_with(b"verify_config"));
+    is_fine.then_some(()).ok_or("add larkspur.so to plugin.config, and restart".into())
 }
 
 unsafe extern "C" fn attend(_: Handle, _: c_int, _: Handle) -> c_int {
@@ -88,8 +91,9 @@ unsafe extern "C" fn come_first(_: Handle, event: c_int, handle: Handle) -> c_in
     let hook = event - TS_EVENT_HTTP_READ_REQUEST_HDR;
     // SAFETY: each of these hooks is given its transaction.
     unsafe {
-        let (transaction, mut exchange) = (Transaction::new(handle), exchange_of(handle));
-        if hook == TS_HTTP_READ_REQUEST_HDR_HOOK && exchange.is_null() {
+        let (transaction, is_new) = (Transaction::new(handle), hook == TS_HTTP_READ_REQUEST_HDR_HOOK);
+        let mut exchange = if is_new { null_mut() } else { exchange_of(handle) };
+        if is_new {
             exchange = Box::into_raw(Box::new(Exchange::new(&plugin().settings)));
             TSUserArgSet(handle, plugin().slot, exchange.cast());
         } else if hook == TS_HTTP_TXN_CLOSE_HOOK && !exchange.is_null() {

@@ -24,7 +24,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Run one edge beside Varnish or nginx, which then obeys purges
+    /// Run one edge beside Varnish, nginx or Traffic Server, which then obeys purges
     Agent {
         /// An edge's TOML file, with an [agent] section in place of [edge]
         #[arg(long, value_name = "FILE")]

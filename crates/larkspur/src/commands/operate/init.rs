@@ -28,7 +28,7 @@ pub struct Args {
     /// An edge's city and machine, once for each. More can be added at any time
     #[arg(long = "edge", value_name = "CITY=IP", value_parser = Place::parse)]
     edges: Vec<Place>,
-    /// The same for an edge whose cache is your own Varnish or nginx
+    /// The same for an edge whose cache is your own Varnish, nginx or Traffic Server
     #[arg(long = "agent", value_name = "CITY=IP", value_parser = Place::parse)]
     agents: Vec<Place>,
     /// Serve HTTPS with certificate.pem and key.pem, which you put beside each config.

@@ -27,7 +27,7 @@ const SYMPTOMS = {
     state: "cache down",
     tone: "bad",
     isOut: true,
-    effect: "Varnish or nginx is stopped or frozen, so reads there fail",
+    effect: "The cache is stopped or frozen, so reads there fail",
   },
   bound_missed: {
     state: "tight bound missed",
