@@ -156,9 +156,9 @@ impl Node {
         self.arrivals.drain(..)
     }
 
-    /// Pushes small new changes to the table to all subscribers, and hands the host what it lacks.
+    /// Pushes new changes to the table to all subscribers, and hands the host what it lacks.
     pub fn spread_table(&mut self, host: &mut impl TableHost) {
-        if let Some((parcel, bytes)) = self.table.take_news() {
+        for (parcel, bytes) in self.table.take_news() {
             let subscribers = self.multicast.subscriber_addresses();
             self.cx.counters.table_bytes_sent += (bytes.len() * subscribers.len()) as u64;
             host.send(&subscribers, self.cx.outbox.encode(&Body::TableParcel(parcel), &bytes));

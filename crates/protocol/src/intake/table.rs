@@ -255,7 +255,9 @@ impl TableDuties {
                 [] => change,
                 ref edits => host.carry_edits(base, &change, edits).unwrap_or(change),
             };
-            if let Some((parcel, bytes)) = self.voter.vote(now, &voting, &mut node.table, complete) {
+            for (parcel, bytes) in
+                self.voter.vote(now, &voting, &mut node.table, complete).unwrap_or_default()
+            {
                 send_to_intakes(
                     now,
                     overlay,

@@ -5,6 +5,7 @@ use larkspur_types::Time;
 
 use super::parcel::{LIMITS, Outgoing, Parcel, TableParcel, TableRequest};
 use super::rules::Revision;
+use super::slices::Slices;
 use crate::bulk::{Downloads, MOST_PROBES, Piece, Received, patience};
 use crate::contact::Source;
 
@@ -47,12 +48,20 @@ pub(super) struct Fetcher {
     /// Whom to turn to if the source is silent.
     spare: Option<Lead>,
     downloads: Downloads<Parcel>,
+    slices: Slices,
 }
 
 impl Fetcher {
     pub fn new(wants_secrets: bool, mbit_s: u32, seed: u64) -> Self {
         let downloads = Downloads::new(LIMITS, mbit_s, seed);
-        Self { wants_secrets, wants_snapshot: false, session: None, spare: None, downloads }
+        Self {
+            wants_secrets,
+            wants_snapshot: false,
+            session: None,
+            spare: None,
+            downloads,
+            slices: Slices::default(),
+        }
     }
 
     pub fn for_snapshots(mbit_s: u32, seed: u64) -> Self {
@@ -102,12 +111,15 @@ impl Fetcher {
         self.session.as_mut().filter(|session| session.lead.source.address == source)
     }
 
-    /// Returns the bytes of a small parcel, which may come from anyone, unasked. Begins to fetch a larger one.
+    /// Returns the bytes of a parcel that is small or sliced, which may come from anyone, unasked. Begins to fetch any other.
     pub fn handle_parcel(&mut self, received: Received<TableParcel>, held: Revision) -> Option<Bytes> {
         let Received { came, from, header: announced, bytes } = received;
         let parcel = announced.parcel;
         if parcel.has_secrets != self.wants_secrets || !parcel.is_of_use(held) {
             return None;
+        }
+        if !parcel.is_small() && !bytes.is_empty() {
+            return self.slices.take(parcel, bytes);
         }
         let session = self.session_with(from).filter(|session| !matches!(session.stage, Stage::Fetching(_)));
         if parcel.is_small() {

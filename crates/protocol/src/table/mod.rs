@@ -13,6 +13,7 @@ mod proposer;
 mod replica;
 mod rules;
 mod server;
+mod slices;
 mod voter;
 
 pub use disk::{StoredTable, TableBatch};

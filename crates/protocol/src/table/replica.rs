@@ -13,6 +13,7 @@ use super::parcel::{Outgoing, Parcel, TableParcel, TableRequest};
 use super::proof::is_foreign;
 use super::rules::{Ballot, Revision};
 use super::server::Server;
+use super::slices::pushed;
 use crate::bulk::{Fetch, Piece, Received};
 use crate::config::Config;
 use crate::contact::Source;
@@ -262,15 +263,15 @@ impl Replica {
         due.min(snapshot_due).min(self.server.poll(now, &mut send))
     }
 
-    /// Newly released changes, if they fit one message. Pushing that saves each hop a wait and a round trip.
-    pub fn take_news(&mut self) -> Option<(TableParcel, Vec<u8>)> {
+    /// Newly released changes, unless they are large. Pushing that saves each hop a wait and a round trip.
+    pub fn take_news(&mut self) -> Vec<(TableParcel, Vec<u8>)> {
         if self.announced.version >= self.offered() {
-            return None;
+            return Vec::new();
         }
         self.sign();
         let entries = self.history.for_edge(self.announced, self.released);
-        self.announced = entries.last()?.revision;
-        whole_parcel(&entries, None)
+        self.announced = entries.last().map_or(self.announced, |last| last.revision);
+        pushed(&entries, None)
     }
 
     /// What the host should install next. There is one update at a time.
@@ -306,13 +307,4 @@ impl Replica {
         }
         Some(revision.version)
     }
-}
-
-/// The entries in one message, if they fit. Only a proposal, which goes to intakes alone, carries secrets.
-pub(super) fn whole_parcel(
-    entries: &[&TableEntry],
-    ballot: Option<Ballot>,
-) -> Option<(TableParcel, Vec<u8>)> {
-    let parcel = Parcel::of(entries, ballot.is_some()).filter(Parcel::is_small)?;
-    Some((TableParcel { parcel, ballot }, parcel.parts(entries).concat()))
 }

@@ -9,8 +9,9 @@ use super::disk::{Recorder, StoredTable, TableBatch};
 use super::entry::{Base, TableContent, TableEntry};
 use super::parcel::TableParcel;
 use super::proposer::{Proposer, Settled, TableRefusal};
-use super::replica::{Replica, whole_parcel};
+use super::replica::Replica;
 use super::rules::{Ballot, Proposal, Registers, Revision};
+use super::slices::pushed;
 use crate::network_id::NetworkId;
 use crate::roster::{Roster, Voters};
 use crate::timing::CHANGE_DUE_AFTER;
@@ -169,7 +170,7 @@ impl Voter {
         result
     }
 
-    /// Counts the votes, and bids or proposes if there is cause. Returns a new proposal that fits one piece.
+    /// Counts the votes, and bids or proposes if there is cause. Returns the messages that push a new proposal.
     /// `complete` has the last word on the host's change to a version.
     pub fn vote(
         &mut self,
@@ -177,7 +178,7 @@ impl Voter {
         voting: &Voting,
         replica: &mut Replica,
         complete: impl FnOnce(u64, TableContent) -> TableContent,
-    ) -> Option<(TableParcel, Vec<u8>)> {
+    ) -> Option<Vec<(TableParcel, Vec<u8>)>> {
         // Each version is chosen by the voters that the one before it has.
         let knows_voters = |replica: &Replica| {
             voting.voters == voting.roster.voters()
@@ -247,7 +248,7 @@ impl Voter {
         }
         self.registers.propose(self.accepted.as_ref().map(|(entry, _)| entry.revision));
         let (ballot, entry) = self.proposal()?;
-        whole_parcel(&[entry], Some(ballot))
+        Some(pushed(&[entry], Some(ballot)))
     }
 
     /// Ends the host's proposal, if its outcome is known or its time is up.

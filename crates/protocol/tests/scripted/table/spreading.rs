@@ -19,17 +19,29 @@ fn world() -> Net {
 
 #[test]
 fn a_change_is_in_force_everywhere_within_a_second_of_its_proposal_at_ten_percent_loss() {
+    let times = times_at_ten_percent_loss(200);
+    assert!(times[19] < secs(1), "{times:?}");
+}
+
+#[test]
+fn a_change_of_many_datagrams_is_pushed_and_so_takes_little_longer_than_a_small_one() {
+    let [small, large] = [200, 8000].map(times_at_ten_percent_loss);
+    assert!(large[10] < small[10] * 2, "{small:?} {large:?}");
+}
+
+/// From each proposal until it is in force everywhere, in rising order.
+fn times_at_ten_percent_loss(bytes: usize) -> Vec<Duration> {
     let mut net = world();
     add_loss(&mut net, 10, 1);
     let mut times: Vec<Duration> = Vec::new();
     for version in 1..=20 {
-        net.propose(version as usize % 5, &text(200));
+        net.propose(version as usize % 5, &text(bytes));
         times.push(net.run_until(secs(3), |net| net.all_have(version)));
         net.run_until(secs(3), |net| net.table_done() == version);
     }
     times.sort();
     println!("median {:?}, worst {:?}", times[10], times[19]);
-    assert!(times[19] < secs(1), "{times:?}");
+    times
 }
 
 #[test]
