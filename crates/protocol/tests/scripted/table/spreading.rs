@@ -149,7 +149,7 @@ fn intakes_that_cannot_reach_each_other_agree_through_a_city() {
 fn secrets_are_not_sent_to_an_edge_that_asks_for_them() {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");
-    let packets = net.record(|net| _ = net.acknowledged_change(0, &text(5000)));
+    let packets = net.record(|net| _ = net.acknowledged_change(0, &text(200_000)));
     let request = packets.iter().find(|packet| (packet.from, packet.kind()) == (1, kind::TABLE_REQUEST));
     let mut request = request.unwrap().bytes.clone();
     net.run(ms(500));
