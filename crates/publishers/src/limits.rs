@@ -1,5 +1,7 @@
 //! What a table may hold. Every node has room for that much, so no change that is saved can stop one.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 
 use crate::Objection::Limit;
@@ -41,10 +43,7 @@ impl Publishers {
     /// Encodes a change to this version, having made sure that every node can read it back, apply it and hold the
     /// result. A full table can still be revoked from and removed from.
     pub fn encode_checked(&self, change: &Change) -> Result<Encoded> {
-        let (encoded, unreadable) = (change.encode(), "nodes could not read this change back");
-        let read = self.decode(&encoded.public, &encoded.secret).context(unreadable)?;
-        ensure!(read == *change, unreadable);
-        let next = self.after(self.version + 1, &read).context(unreadable)?;
+        let (encoded, next) = self.try_out(change)?;
         let grows = next.record_bytes > self.record_bytes
             || next.revoked_bytes() > self.revoked_bytes() + SMALL_REVOCATION_BYTES;
         // A table of an earlier release can be past the limit already.
@@ -52,6 +51,32 @@ impl Publishers {
             next.check_hosts()?;
         }
         if grows { next.check_bytes().map(|()| encoded) } else { Ok(encoded) }
+    }
+
+    /// Likewise for a change that the [`Headroom`] has taken. Applying it to the whole table would copy a shard for each
+    /// of its keys, so it is tried on just the publishers that it could clash with.
+    pub(crate) fn encode_joined(&self, change: &Change) -> Option<Encoded> {
+        let (revoked, operators) = (self.revoked.clone(), Arc::clone(&self.operators));
+        let mut excerpt = Self { revoked, operators, ..Self::default() };
+        for new in change.updates.iter().flat_map(|(_, record)| record) {
+            let listers = new.hosts.iter().filter_map(|host| Some(self.listed(host)?.publisher));
+            for owner in listers.chain(new.tokens.iter().filter_map(|token| self.by_token_hash(&token.hash)))
+            {
+                if excerpt.by_id(&owner.id).is_none() {
+                    excerpt.put(Arc::clone(owner), None).ok()?;
+                }
+            }
+        }
+        let tried = excerpt.try_out(change);
+        debug_assert!(tried.is_ok(), "requests that were joined clash");
+        Some(tried.ok()?.0)
+    }
+
+    fn try_out(&self, change: &Change) -> Result<(Encoded, Self)> {
+        let (encoded, unreadable) = (change.encode(), "nodes could not read this change back");
+        let read = self.decode(&encoded.public, &encoded.secret).context(unreadable)?;
+        ensure!(read == *change, unreadable);
+        Ok((encoded, self.after(self.version + 1, &read).context(unreadable)?))
     }
 
     pub fn check_limits(&self) -> Result<()> {

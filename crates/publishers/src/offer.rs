@@ -63,6 +63,6 @@ impl Publishers {
             }
         }
         let change = gathering.into_change();
-        (change.requests.len() > own).then(|| self.encode_checked(&change).ok())?
+        (change.requests.len() > own).then(|| self.encode_joined(&change))?
     }
 }

@@ -77,8 +77,6 @@ impl Publishers {
             }
         }
         let joined = gathering.map(Gathering::into_change).filter(|change| change.requests.len() > 1);
-        let joined = joined.map(|change| self.encode_checked(&change));
-        debug_assert!(joined.as_ref().is_none_or(Result::is_ok), "requests that were joined clash");
-        (joined.and_then(Result::ok).or(first), outcomes)
+        (joined.and_then(|change| self.encode_joined(&change)).or(first), outcomes)
     }
 }

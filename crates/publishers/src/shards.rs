@@ -16,6 +16,11 @@ pub(crate) trait Keyed: Clone {
     type Key: Hash + Eq + ?Sized;
 
     fn key(&self) -> &Self::Key;
+
+    /// Whether it is surely a clone of `other`. It follows no pointer.
+    fn is_clone_of(&self, _other: &Self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone)]
@@ -146,8 +151,12 @@ impl<T: Keyed> Shards<T> {
         items
     }
 
-    /// Every item that `other` may lack or hold differently. Shards that the two share are skipped.
+    /// Every item that `other` may lack or hold differently. What the two share is skipped.
     pub fn unshared<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a T> {
-        differing((&self.groups, &other.groups)).flat_map(differing).flat_map(|(own, _)| &own.items)
+        differing((&self.groups, &other.groups)).flat_map(differing).flat_map(|(own, other)| {
+            let is_shared =
+                |(place, item): &(usize, &T)| other.items.get(*place).is_some_and(|it| it.is_clone_of(item));
+            own.items.iter().enumerate().filter(move |it| !is_shared(it)).map(|(_, item)| item)
+        })
     }
 }

@@ -279,7 +279,7 @@ impl Publishers {
     }
 
     /// Indexes a publisher, and carries over from `old` whatever has not changed.
-    fn put(&mut self, publisher: Arc<Publisher>, old: Option<&Self>) -> Result<()> {
+    pub(crate) fn put(&mut self, publisher: Arc<Publisher>, old: Option<&Self>) -> Result<()> {
         let (version, was) = (self.version, old.and_then(|old| old.entry(&publisher.id)));
         let same_bound = was.and_then(|was| was.publisher.staleness_bound_s) == publisher.staleness_bound_s
             && was.and_then(|was| was.publisher.serve_stale_s) == publisher.serve_stale_s;
@@ -422,6 +422,11 @@ impl Keyed for Entry {
     fn key(&self) -> &str {
         &self.publisher.id
     }
+
+    fn is_clone_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.publisher, &other.publisher)
+            && (self.since, self.bound_since) == (other.since, other.bound_since)
+    }
 }
 
 #[derive(Clone)]
@@ -436,6 +441,11 @@ impl Keyed for HostEntry {
 
     fn key(&self) -> &str {
         &self.publisher.hosts[self.index]
+    }
+
+    fn is_clone_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.publisher, &other.publisher)
+            && (self.index, self.generation) == (other.index, other.generation)
     }
 }
 
