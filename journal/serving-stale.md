@@ -48,3 +48,55 @@ or has been done for the former N, the host's present publisher waits the former
 An edge's clock may be a tenth slow, and an intake's a tenth fast, so the two waits differ by 11/9. A cache could count N and the
 intake 1.22 N, which breaks the cap on a slow clock. Or 0.82 N and N, which takes a fifth from what the publisher asked for.
 The cache counts 0.9 N, so the cap holds in true time, and the intake 1.1 N.
+
+## Whether a purge was soft
+
+A receipt is asked for by ID, at any intake. The first plan put softness under the ID's MAC. But the history makes IDs afresh from its
+records, so it would have listed earlier releases' soft purges under IDs that nobody was given. A receipt already fetches the purge's
+record, so it goes by that, and takes the longer wait if the record is out of reach.
+
+## Two soft purges
+
+The gate kept each key's last two soft dates, so after two a copy counted from its last fetch. That is safe, and at first looked harmless.
+It is not: a page that was cached an hour ago and purged twice, as many a CMS does, had no fallback at all, and a late purge counted as two.
+
+| Option | Why not |
+|---|---|
+| A third date in each slot | A fifth more index, and three purges still lose |
+| Merge purges that are under 10 s apart | A page that is purged, fetched and purged again loses up to 10 s |
+| **Merge until a copy with that key is stamped** | Chosen. No copy lies inside such a run, so its start can be coarse, and it fits the word that was there |
+
+A copy still counts from its last fetch if another page under the same tag was fetched between two soft purges of that tag.
+
+## What was checked
+
+The model (`lab/model/src/graces.rs`) passed at its first run, with 13.9 million states, and fails without any one of eight rules.
+The rules came from the table above and not from the model. The model restates them, and leaves out own bounds, sweeps and clocks.
+
+Receipts on six real nginx edges, with N = 10, on a busy machine:
+
+| Purge | Done after |
+|---|---|
+| Hard, 15 in turn | 0.39 to 0.73 s |
+| Soft, one | 11.7 s |
+| Hard, with an edge cut off and a bound of 2 s, one | 13.0 s |
+
+A rise waits for the next lease, so a soft purge just after the command might have had no grace. In 20 tries each had one.
+
+## Outages, on every cache
+
+`larkspur outage EVENT --cache CACHE --shield lima-0 --servers 4 --reads 1000 --capacity 166 --pages 7000`, with and without `--serve-stale-s 300`.
+That is a third of the default load. The shield is in the children's city, so `cut-off` cuts it off too. Each is one run of a dev build,
+on 32 cores at load averages of 60 to 230. A cell has what the origin was offered over what it served, and readers' errors.
+
+| Cache | `purge-all` | `soft-purge-all` | With the setting | `cut-off` | With the setting |
+|---|---|---|---|---|---|
+| Built-in | 1.21, 11.4% | 1.23, 11.5% | 1.22, none | **1.65**, 51.5% | 1.24, none |
+| Varnish | 1.22, 11.5% | 1.22, 9.8% | 1.20, none | 1.23, 49.5% | 1.23, none |
+| nginx | 1.22, 10.6% | 1.21, 10.6% | 1.22, none | 1.23, 49.1% | 1.22, none |
+| Traffic Server | 1.22, 10.3% | 1.23, 11.1% | 1.21, none | 1.24, 54.5% | 1.28, **1.6%** |
+
+- The other publisher had no error in any run. 99% of errors came within 1.2 s, except on a cut-off Traffic Server, where that took 3.4 and 3.8 s.
+- Traffic Server hides a copy while it is revalidated, and a reader who gives up waiting for it has none to fall back on. Its errors under the setting took 2.7 s and more, which fits that.
+- The 1.65 came at the highest load, 231, and the origin served only 143 of its 166 a second.
+- With `no-majority --origin silent` and the setting, no reader got an error. The p99 was 1.5 s on Varnish, 3.8 s on nginx and 1.0 s on Traffic Server.

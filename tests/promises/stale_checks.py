@@ -38,7 +38,7 @@ def stale_within_the_cap(history: History) -> Finding:
 
 def stale_receipt(history: History) -> Finding:
     finding = judge_old_pages(history, lambda outage: outage.done or math.inf)
-    stale = sum("stale-if-error" in read[3] for outage in history.all(Outage) for read in outage.reads)
+    stale = sum("-stale-" in read[3] for outage in history.all(Outage) for read in outage.reads)
     finding.note = f"{stale} reads were served stale"
     return finding
 
