@@ -100,3 +100,14 @@ on 32 cores at load averages of 60 to 230. A cell has what the origin was offere
 - Traffic Server hides a copy while it is revalidated, and a reader who gives up waiting for it has none to fall back on. Its errors under the setting took 2.7 s and more, which fits that.
 - The 1.65 came at the highest load, 231, and the origin served only 143 of its 166 a second.
 - With `no-majority --origin silent` and the setting, no reader got an error. The p99 was 1.5 s on Varnish, 3.8 s on nginx and 1.0 s on Traffic Server.
+
+At the default load, with five children, `cut-off` gave:
+
+| Cache | Without the setting | With it |
+|---|---|---|
+| nginx | 1.21, 45.3% | 1.22, none |
+| Varnish, each run | 4.96, 48.8%; 4.46, 57.9%; 1.21, 45.2% | 2.90, 15.2%; 1.48, none |
+
+In Varnish's three bad runs even the other publisher's reads took 7 to 20 s, and requests reached the origin in bursts, with whole seconds of nearly none.
+The good run without the setting was profiled: each Varnish took 0.4 of a core and about 460 threads, and no function of the module took over 1% of that.
+So the likely cause is that thousands of threads lost their processors to other work. That is not proven, and needs a quiet machine.
