@@ -45,13 +45,14 @@ fn update(blueprint: &Blueprint) -> Result<()> {
     }
     // As a replacement, which takes any number of publishers in one text.
     let wanted = saved.after(version + 1, &saved.plan(0, &operations)?)?;
-    let changed = match intakes.push(&PublishersFile::new(wanted), Some(version), PATIENCE_S) {
-        Ok(changed) => changed.context("the intakes have stopped")?,
+    if let Err(error) = intakes.push(&PublishersFile::new(wanted), Some(version), 0) {
         // Intakes that have just started make changes of their own, and a replacement is for one version only.
-        Err(error) => return if read()?.0 == version { Err(error) } else { update(blueprint) },
-    };
+        return if read()?.0 == version { Err(error) } else { update(blueprint) };
+    }
     let (_, table) = intakes.pull(true)?.context("the intakes have stopped")?;
     publishers_file::write(&blueprint.publishers_path(), &table)?;
+    // Unlike the push, this does not wait for an earlier run's edges, whose leases on its origin may still run.
+    let changed = intakes.change(Vec::new(), PATIENCE_S)?.context("the intakes have stopped")?;
     ensure!(changed.error.is_none(), "some nodes do not take them up");
     Ok(())
 }

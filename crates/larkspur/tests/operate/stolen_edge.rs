@@ -54,7 +54,7 @@ fn forgeries(thief: &Thief, network: NetworkId) -> Vec<Packet> {
         }
         net.heal();
         net.run_until(secs(5), |net| net.all_have(3));
-        net.acknowledged_change(0, &[b'x'; 5000]);
+        net.acknowledged_change(0, &vec![b'x'; 200_000]);
         net.crash(2);
         net.restart(0);
         net.run_until(secs(25), |net| net.state(0) == IntakeState::Accepting);
