@@ -32,6 +32,15 @@ The reply comes about 0.2 s later, since it waits for the edges' word.
 **Loss.** With 40 slices nearly everyone misses one. So a proposal's slices are now sent three times, and an edge's twice by each parent. In the scripted network, a change of 8,000 bytes at 10% loss went from a median of 624 ms to 242,
 where one of 200 bytes takes 258. On real processes two runs gave a p50 of 0.86 and 1.9 s, at loads of up to 180. **So the goal is missed under loss.** An erasure code would do better for fewer bytes, and was not tried.
 
+The copies cost something when cores are short. These pairs ran side by side with 16 edges, at a load of over 200, and give p50 and p95 in seconds. Two runs with copies on a machine so busy that purges took seconds gave 6 and 9 s, and half their requests got a 503.
+
+| | Each slice once | With copies |
+|---|---|---|
+| No loss, twice | 1.4, 2.3; 1.0, 1.7 | 2.9, 6.6; 1.2, 1.9 |
+| 10% loss | 3.6, 8.8 | 1.1, 1.7 |
+
+They were kept, since the promises are made at 10% loss.
+
 **A million in the table.** The first run, with 8 edges, gave 3.1 s and 5.6 s, and 80 of 10,000 requests got a 503. I counted the work and did not profile that run. Two things grew with the table:
 
 - Each change was applied to a copy of the table up to three times before it was proposed, to be sure that no node would fail on it. One of those was on the protocol's thread. Each write copies a shard of an index.

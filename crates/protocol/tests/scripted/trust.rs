@@ -94,7 +94,7 @@ fn an_edge_cannot_use_up_the_tables_versions() {
 
 #[test]
 fn an_edge_that_asks_for_the_secrets_gets_no_answer() {
-    let large = [b's'; 5000];
+    let large = vec![b's'; 200_000];
     let mut requests = impostors().record(|net| _ = net.acknowledged_change(0, &large));
     requests.retain(|packet| packet.from < 3);
     for asked in [kind::TABLE_REQUEST, kind::TABLE_FETCH] {
