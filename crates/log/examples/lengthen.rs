@@ -15,7 +15,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (mut log, stored) = Log::open(Folder::lock(folder)?, Options::new(0, 1, 1), Time::ZERO)?;
     let last = stored.ends.last().ok_or("the log is empty")?;
     let (mut tip, stamp_us, key) = (last.borrowed().tip(), last.stamp_us, MacKey::new(&[0; 32]));
-    let mut seal = |number: u64| {
+    let mut seal = move |number: u64| {
         let purge = |_| Purge::new(Fingerprint::from_hash(fastrand::u64(..)), false).to_bytes();
         let purges = Vec::from_iter((0..1 + u8::from(number.is_multiple_of(3))).flat_map(purge));
         let bare = Frame {
@@ -29,8 +29,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         tip = frame.borrowed().tip();
         frame
     };
-    for _minute in 0..60 * hours.parse::<u64>()? {
-        let frames = (0..60 * FRAMES_PER_S).map(&mut seal).collect();
+    let (minutes, (sender, sealed)) = (60 * hours.parse::<u64>()?, std::sync::mpsc::sync_channel(2));
+    std::thread::spawn(move || {
+        (0..minutes).try_for_each(|_| sender.send((0..60 * FRAMES_PER_S).map(&mut seal).collect()))
+    });
+    for frames in sealed {
         log.commit(Time::ZERO, &Batch { frames, marks: None })?;
     }
     println!("{:?}", log.reader().stats());

@@ -80,7 +80,13 @@ impl Index {
         if read.span.is_empty() || stream.highest <= read.span.after {
             return Vec::new();
         }
-        let first = stream.chunks.partition_point(|&(chunk, _)| chunk < chunk_of(read.span.after.next()));
+        // Every later segment is asked too, and a day has hundreds. A search of each would miss the processor's cache.
+        let is_before = |&(chunk, _): &(u64, Extent)| chunk < chunk_of(read.span.after.next());
+        let first = if stream.chunks.first().is_some_and(is_before) {
+            stream.chunks.partition_point(is_before)
+        } else {
+            0
+        };
         let plain =
             stream.chunks[first..].iter().take_while(|(chunk, _)| *chunk <= chunk_of(read.span.through));
         let openings = stream.openings.iter().filter(|(span, _)| span.intersection(read.span).is_some());
