@@ -2,6 +2,8 @@
 //!
 //! Datagrams and wake-ups are what costs, so frames wait for company, and a sum rides with a later batch if it can.
 
+use std::time::Duration;
+
 use larkspur_frame::Frame;
 use larkspur_frame::trailer::Link;
 use larkspur_types::Time;
@@ -11,12 +13,14 @@ use crate::code::Encoder;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::{Loss, Room};
 use crate::subscription::Spacing;
-use crate::timing::{BEAT, LEAST_SPACING, LULL, nearest_beat};
+use crate::timing::{BEAT, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
 /// Frames that fill this much wait for no more company. A longer train saves little, and queues behind the others.
 const TRAIN_BYTES: usize = 4800;
-/// How many sums follow the last batch before a lull, at most. No later packet would reveal its loss.
+/// How many sums follow the last batch before a lull. No later packet would reveal its loss.
 const SUMS_IN_A_LULL: f32 = 3.0;
+/// Short ones go on for this long, which outlasts most spells of loss.
+const SHORT_SUMS_FOR: Duration = Duration::from_millis(64);
 
 /// What a link is like at the moment.
 pub(crate) struct Conditions {
@@ -38,6 +42,8 @@ pub(crate) struct SendQueue {
     /// When frames last left, and how many sums have since. Those do not make a link busy.
     last_sent: Time,
     lone_sums: u8,
+    /// Between the last few times that frames left.
+    mean_gap: Duration,
     /// The least among the newest frames, which leave or have left together.
     spacing: Spacing,
     due: Time,
@@ -53,6 +59,7 @@ impl SendQueue {
             owed: 0.0,
             last_sent: Time::ZERO,
             lone_sums: 0,
+            mean_gap: Duration::ZERO,
             spacing: Spacing::NONE,
             due: Time::NEVER,
         }
@@ -110,27 +117,42 @@ impl SendQueue {
         if self.waiting.is_empty() {
             self.lone_sums += 1;
         } else {
+            self.mean_gap = (3 * self.mean_gap + (now - self.last_sent).min(LONGEST_QUEUE)) / 4;
             (self.last_sent, self.lone_sums, self.waiting_bytes) = (now, 0, 0);
         }
-        let lull = match self.lone_sums {
-            0 => LULL.max(self.spacing.duration() * 3 / 2),
-            sums => LULL * (1 << sums),
-        };
-        // Without room, a stream of many short lulls must not have a sum in each.
-        let lull = if link.room.most_sums < 0.5 { 4 * lull } else { lull };
-        let share = if self.encoder.sum_bytes() < LARGE_BYTES { 1.0 } else { link.loss.sums_in_a_hurry() };
-        let has_next = self.lone_sums == 0
-            || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
-        self.due = if has_next { nearest_beat(now + lull) } else { Time::NEVER };
+        self.due = self.next_sum(now, link);
         let next_ms = (self.due - now).as_micros().div_ceil(1000).try_into().unwrap_or(0);
         let packets = match self.lone_sums {
             0 => self.pack(next_ms, link),
             _ => vec![self.packet(next_ms, true, Vec::new())],
         };
-        if !has_next {
+        if self.due == Time::NEVER {
             self.encoder.forget();
         }
         packets
+    }
+
+    /// When a sum is to leave alone, unless a frame comes first.
+    fn next_sum(&self, now: Time, link: &Conditions) -> Time {
+        let (quiet, is_short) = (now - self.last_sent, self.encoder.sum_bytes() < LARGE_BYTES);
+        let is_cheap = is_short && link.room.most_sums >= 2.0 * SUMS_IN_A_LULL;
+        let share = if is_short { 1.0 } else { link.loss.sums_in_a_hurry() };
+        let has_next = self.lone_sums == 0
+            || is_cheap && quiet < SHORT_SUMS_FOR
+            || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
+        // Where frames are few, none is likely to come and give the sum a ride.
+        let least = if is_cheap && self.mean_gap > 2 * LULL { 2 * LEAST_SPACING } else { LULL };
+        let lull = match self.lone_sums {
+            0 => least.max(self.spacing.duration() * 3 / 2),
+            _ => (quiet + least / 2).min(2 * LULL + quiet / 4),
+        };
+        // Without room, a stream of many short lulls must not have a sum in each.
+        let lull = if link.room.most_sums < 0.5 { 4 * lull } else { lull };
+        match has_next {
+            true if lull < LULL => now + lull,
+            true => nearest_beat(now + lull),
+            false => Time::NEVER,
+        }
     }
 
     fn packet(&mut self, next_ms: u8, has_sum: bool, batch: Vec<u8>) -> Vec<u8> {

@@ -11,7 +11,7 @@ use crate::wire::{Ask, Body};
 
 impl Edge {
     pub(super) fn send_asks(&mut self, now: Time, network: &mut impl Network) {
-        self.node.multicast.direct.receivers = Vec::from_iter(self.city.peer().map(|peer| peer.address));
+        self.node.multicast.direct.receivers = self.city.direct_receivers(now);
         for Turn { address, subscribe, wants_peers, member } in self.city.turns(now, self.node.cx.tuning()) {
             let profile = self.city.profile(&self.node.cx);
             let ask = Ask { subscribe, profile, wants_peers, member, ..self.node.plain_ask(now) };

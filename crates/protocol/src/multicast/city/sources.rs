@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_push::Direct;
 use larkspur_types::Time;
 
 use super::{Membership, Standing};
@@ -166,6 +167,17 @@ impl Membership {
     /// A member in another part of the city's tree.
     pub fn peer(&self) -> Option<Source> {
         Some(self.near_source(self.view.as_ref()?.peer)).filter(|peer| peer.address != self.address)
+    }
+
+    /// Its peer, and for a feeder the nearest cities too, where both links have room.
+    pub fn direct_receivers(&self, now: Time) -> Vec<SocketAddr> {
+        let mut receivers = Vec::from_iter(self.peer().map(|peer| peer.address));
+        if let Some(overlay) = self.overlay().filter(|it| Direct::fits(it.link_share_bytes_per_s())) {
+            let neighbours = overlay.neighbours().iter().filter_map(|&it| overlay.reach(now, it));
+            let with_room = neighbours.filter(|(_, profile)| Direct::fits(profile.link_bytes_per_s));
+            receivers.extend(with_room.map(|(source, _)| source.address));
+        }
+        receivers
     }
 
     /// The standbys' parents are the feeders, so they turn to other cities at once. The rest try a peer and each
