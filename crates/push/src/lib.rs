@@ -30,4 +30,3 @@ pub use pull::{LONG_GAP_FRAMES, Need, Puller, Pulls, Source, Stock};
 pub use receiver::{Holder, Receiver};
 pub use sender::{Outgoing, Sender, Subscriber};
 pub use subscription::{Feed, Spacing, Subscription};
-#[macro_export] macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d as f32, |v| v.parse().unwrap())); *V }}; }

@@ -12,7 +12,7 @@ use crate::batch::{Batches, LARGE_BYTES, LastWhole};
 use crate::code::Encoder;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::{Loss, Room};
-use crate::subscription::{Feed, Spacing};
+use crate::subscription::Spacing;
 use crate::timing::{BEAT, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
 /// Frames that fill this much wait for no more company. A longer train saves little, and queues behind the others.
@@ -46,7 +46,6 @@ pub(crate) struct SendQueue {
     mean_gap: Duration,
     /// The least among the newest frames, which leave or have left together.
     spacing: Spacing,
-    is_second: bool,
     due: Time,
 }
 
@@ -62,7 +61,6 @@ impl SendQueue {
             lone_sums: 0,
             mean_gap: Duration::ZERO,
             spacing: Spacing::NONE,
-            is_second: false,
             due: Time::NEVER,
         }
     }
@@ -96,8 +94,7 @@ impl SendQueue {
     }
 
     /// A frame that finds the link idle leaves at once. None waits beyond the time that the last packet named.
-    pub fn push(&mut self, now: Time, frame: &Frame, link: Link, Feed { spacing, is_second }: Feed) {
-        self.is_second = is_second && (self.is_second || self.waiting.is_empty());
+    pub fn push(&mut self, now: Time, frame: &Frame, link: Link, spacing: Spacing) {
         self.spacing = if self.waiting.is_empty() { spacing } else { self.spacing.min(spacing) };
         let spaced = self.last_sent + spacing.duration();
         let due = if spacing.duration() < BEAT || spaced <= now { spaced } else { nearest_beat(spaced) };
@@ -144,7 +141,7 @@ impl SendQueue {
             || is_cheap && quiet < SHORT_SUMS_FOR
             || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
         // Where frames are few, none is likely to come and give the sum a ride.
-        let least = if is_cheap && self.mean_gap > 2 * LULL { 2 * LEAST_SPACING } else if link.is_far { Duration::from_millis(if self.is_second { crate::k!("L2",8) } else { crate::k!("L1",8) } as u64) } else { LULL };
+        let least = if is_cheap && self.mean_gap > 2 * LULL { 2 * LEAST_SPACING } else { LULL };
         let lull = match self.lone_sums {
             0 => least.max(self.spacing.duration() * 3 / 2),
             _ => (quiet + least / 2).min(2 * LULL + quiet / 4),
@@ -190,13 +187,13 @@ impl SendQueue {
     fn sums_for(&self, batch: &[u8], is_first: bool, link: &Conditions) -> f32 {
         let is_cheap = batch.len() < if link.is_far { LARGE_BYTES } else { link.packet_bytes / 2 };
         let wanted = if is_first && is_cheap && (!link.is_far || self.spacing == Spacing::NONE) {
-            link.loss.sums_in_a_hurry() * if !link.is_far { 1.0 } else if self.is_second { crate::k!("H2",1) } else { crate::k!("H1",1) }
+            link.loss.sums_in_a_hurry()
         } else if !link.room.has_second_ways {
             link.loss.sums_on_the_only_way()
         } else if link.is_far && is_cheap {
-            link.loss.sums_for_small_frames() * if self.is_second { crate::k!("S2",1) } else { crate::k!("S1",1) }
+            link.loss.sums_for_small_frames()
         } else if link.is_far {
-            link.loss.sums_beside_another_way() * if self.is_second { crate::k!("B2",1) } else { crate::k!("B1",1) }
+            link.loss.sums_beside_another_way()
         } else {
             // Inside a city a pull takes a millisecond.
             0.0

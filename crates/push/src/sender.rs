@@ -41,7 +41,7 @@ pub struct Outgoing<'a> {
 
 /// Subscribers who get the very same packets.
 struct Group {
-    /// With no loss or bids, since those are each member's own.
+    /// With no loss, since that is each member's own.
     wants: Subscription,
     has_beat: bool,
     is_far: bool,
@@ -68,14 +68,14 @@ impl Group {
             return spacing.max(Spacing::new(least.min(2 * BEAT)));
         }
         let is_quickened = !self.has_beat && !is_second && QUICKENED_SPACINGS.contains(&spacing.duration());
-        if is_quickened { Spacing::new(spacing.duration() * crate::k!("QK",5) as u32 / 8) } else { spacing }
+        if is_quickened { Spacing::new(spacing.duration() * 5 / 8) } else { spacing }
     }
 
     /// Whether the next packets can wait until something else wakes their receivers.
     fn is_patient(&self) -> bool {
         let can_wait = |least| self.queue.urgency().is_none_or(|spacing| spacing.duration() >= least);
         match self.has_beat {
-            true => can_wait(BEAT) || self.queue.urgency() == Some(Spacing::new(LEAST_SPACING)),
+            true => can_wait(LEAST_SPACING),
             false => {
                 self.wants.feeds.iter().flatten().all(|feed| feed.is_second)
                     && can_wait(*QUICKENED_SPACINGS.start())
@@ -138,7 +138,7 @@ impl Sender {
         wants: &Subscription,
     ) {
         let member = (until, wants.loss_percent);
-        let wants = Subscription { loss_percent: 0, bids: Default::default(), ..wants.clone() };
+        let wants = Subscription { loss_percent: 0, ..wants.clone() };
         let suits =
             |group: &Group| group.wants == wants && (group.has_beat, group.is_far) == (has_beat, is_far);
         let mut queue = None;
@@ -206,7 +206,7 @@ impl Sender {
             if let Some(feed) = group.wants.feed(frame.stream)
                 && group.is_fed[usize::from(frame.stream)]
             {
-                group.queue.push(now, frame, link, Feed { spacing: group.spacing(feed), ..feed });
+                group.queue.push(now, frame, link, group.spacing(feed));
                 self.due = self.due.min(group.queue.due());
             }
         }

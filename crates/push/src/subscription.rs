@@ -39,14 +39,12 @@ pub struct Subscription {
     pub limit_bytes_per_s: Option<u32>,
     /// Of this parent's datagrams, by [`Receiver::loss_percent`](crate::Receiver::loss_percent).
     pub loss_percent: u8,
-    /// For each stream, what another city would lose by leaving this parent, in ms times its weight.
-    pub bids: PerIntake<u16>,
 }
 
 impl Subscription {
-    /// The loss and the bids are filled in as it is sent.
+    /// The loss is filled in as it is sent.
     pub fn new(feeds: PerIntake<Option<Feed>>, link_bytes_per_s: Option<u32>) -> Self {
-        Self { feeds, link_bytes_per_s, limit_bytes_per_s: None, loss_percent: 0, bids: PerIntake::new() }
+        Self { feeds, link_bytes_per_s, limit_bytes_per_s: None, loss_percent: 0 }
     }
 
     pub fn feed(&self, stream: u8) -> Option<Feed> {

@@ -73,8 +73,6 @@ pub(crate) struct Route {
     /// How many the sender feeds with the stream, and eight times how many it has places for.
     pub children: u16,
     pub places_x8: u16,
-    /// The lowest bid that has a place, if all are taken.
-    pub price: u16,
     /// What a delay on this route costs the sender and all that it feeds. A near city weighs one.
     pub weight: u16,
     /// It is the other feeder's, since the sender has none.

@@ -20,7 +20,7 @@ use crate::event::Event;
 use crate::timing::{
     ASK_CALMLY, Cadence, EXPLORES_FOR, GOSSIP_BURST, HEAD_KNOWN_FOR, PEER_STALE_AFTER, TICK, WIDE_RETRY,
 };
-use crate::wire::{Answer, Ask, Body, OverlayMessage, OverlayRole, Profile, Subscription, Way};
+use crate::wire::{Answer, Ask, Body, OverlayMessage, OverlayRole, Profile, Way};
 
 const PEERS_IN_A_LIST: usize = 32;
 /// So many of the peers that come nearest to being parents share one ask of each round with the neighbours.
@@ -222,7 +222,7 @@ impl Overlay {
                 let wants_peers = if is_known { std::mem::take(&mut self.wants_list) } else { is_intake };
                 turns.push(Turn {
                     wants_peers,
-                    subscribe: peer.subscription.clone().map(|it| Subscription { bids: peer.bids.into_iter().take(it.feeds.len()).collect(), ..it }),
+                    subscribe: peer.subscription.clone(),
                     ..Turn::plain(address)
                 });
             }

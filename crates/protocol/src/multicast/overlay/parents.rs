@@ -10,7 +10,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_push::k;
 use larkspur_types::Time;
 
 use super::Overlay;
@@ -72,7 +71,7 @@ impl Overlay {
                 if self.own_stream == Some(stream) { Route::default() } else { own.or_else(borrowed)? };
             let (children, places_x8) = (self.children[usize::from(stream)], self.places_x8(stream));
             let is_dry = route.is_dry || self.flows[usize::from(stream)].is_dry();
-            (!self.is_leaving).then_some(Route { children, places_x8, price: self.peers.prices[usize::from(stream)], is_dry, ..route })
+            (!self.is_leaving).then_some(Route { children, places_x8, is_dry, ..route })
         };
         (0..).zip(&self.choices).map(route).collect()
     }
@@ -145,26 +144,18 @@ impl Overlay {
     /// A feeder shares its link with the intake in its city, and so counts half of that one's children as its own.
     pub(super) fn count_children(&mut self, now: Time) {
         self.children.fill(0);
-        let mut bids = vec![Vec::new(); self.children.len()];
         for peer in self.peers.all.values() {
             let Some(profile) = &peer.profile else { continue };
             if profile.city != self.city && peer.is_child(now) {
-                for stream in (0..bids.len()).filter(|&it| peer.wants.feed(it as u8).is_some()) {
-                    self.children[stream] = self.children[stream].saturating_add(1);
-                    bids[stream].push(peer.wants.bids.get(stream).copied().unwrap_or(0));
-                }
+                (0..).zip(&mut self.children).for_each(|(it, count)| {
+                    *count = count.saturating_add(peer.wants.feed(it).is_some().into())
+                });
             } else if let Some(stream) =
                 profile.intake().filter(|_| profile.city == self.city).map(usize::from)
             {
                 let shared = profile.routes[stream].as_ref().map_or(0, |it| it.children / WAYS as u16);
-                let shared = if self.link.bytes_per_s().is_none() && k!("AUC",1) > 0.0 { u16::from(self.fan_out / 2) } else { shared };
                 self.children[stream] = self.children[stream].saturating_add(shared);
             }
-        }
-        for (stream, mut bids) in bids.into_iter().enumerate() {
-            bids.sort_unstable();
-            let excess = self.children[stream].checked_sub(self.places_x8(stream as u8) / 8);
-            self.peers.prices[stream] = excess.and_then(|it| bids.get(usize::from(it))).copied().unwrap_or(0);
         }
     }
 
@@ -173,7 +164,7 @@ impl Overlay {
         let (mut fastest_us, mut total) = (u32::MAX, 0.0);
         for peer in self.peers.all.values().filter(|peer| !peer.is_silent(now)) {
             fastest_us = seeker.offer(peer).map_or(fastest_us, |offer| offer.cost_us.min(fastest_us));
-            if peer.wants.feed(seeker.stream).is_some_and(|it| it.spacing != ms(k!("BK",13))) && peer.is_child(now) {
+            if peer.wants.feed(seeker.stream).is_some() && peer.is_child(now) {
                 // Only the route that a child shows counts. Two may be each other's second parents.
                 let is_next =
                     |route: &&Route| route.transit.iter().nth_back(1).is_none_or(|&it| it == self.city.tag());
@@ -190,7 +181,6 @@ impl Overlay {
         let (city, way, is_lossy, is_intake) =
             (self.city, self.way, self.link.is_lossy, self.own_stream.is_some());
         let seeker = Seeker {
-            now,
             stream,
             city,
             way,
@@ -209,14 +199,13 @@ impl Overlay {
         let weight = (own + *smoothed) * f32::from(way.of) / WAYS as f32;
         // One that is heavy enough for a spare leaves it to that to go through other cities.
         let mut beside =
-            self.fellows_route(stream).filter(|_| way.index > 0 && weight < SPARE_FROM_WEIGHTS[0] * k!("BS",1)).cloned();
-        let is_critical = self::weight((k!("SC",0) * 1000.0) as u32) <= own && !is_intake;
-        let (mut taken, mut bids) = (None, Vec::new());
+            self.fellows_route(stream).filter(|_| way.index > 0 && weight < SPARE_FROM_WEIGHTS[0]).cloned();
+        let mut taken = None;
         for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
             let is_spare = slot > 0 && way != Way::ONLY;
             let least_weight = SPARE_FROM_WEIGHTS[usize::from(old.parent.is_some())];
-            let is_worthwhile = (if k!("SC",0) > 0.0 { is_critical } else { weight >= least_weight * k!("SP",1) }) && self.link.bytes_per_s().is_none();
+            let is_worthwhile = weight >= least_weight && self.link.bytes_per_s().is_none();
             if slot >= cx.tuning().parents.max(1).into() || is_spare && !is_worthwhile {
                 break;
             }
@@ -235,11 +224,6 @@ impl Overlay {
             for ((index, offer), best) in offers.iter().zip(best.iter().cycle()) {
                 let shortfall_us = offer.score_us - best.score_us;
                 shortfalls[*index] = Some(shortfalls[*index].map_or(shortfall_us, |it| it.min(shortfall_us)));
-            }
-            if let Some(best) = best {
-                let others = offers.iter().filter(|(_, it)| it.address != best.address && !it.peer.is_silent(now));
-                let next_us = others.map(|(_, it)| it.score_us).fold(f32::INFINITY, f32::min);
-                bids.push((best.address, ((next_us - best.score_us + best.price_us) * weight / 1000.0).min(k!("MAXBID",5000)) as u16));
             }
             let mut new = Choice { parent: best.map(|it| (it.address, seeker.route_by(it))), ..old };
             let may_be_cut_off = |address| {
@@ -267,9 +251,6 @@ impl Overlay {
             }
             (beside, taken) = (new.route().cloned(), new.address());
             self.choices[usize::from(stream)][slot] = new;
-        }
-        for (address, peer) in &mut self.peers.all {
-            peer.bids[usize::from(stream)] = bids.iter().find(|it| it.0 == *address).map_or(0, |it| it.1);
         }
     }
 
@@ -314,10 +295,6 @@ impl Overlay {
     }
 
     fn renew_subscriptions(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool) {
-        let wanted = PerIntake::from_iter((0..self.choices.len() as u8).map(|stream| {
-            let children = self.peers.all.values().filter(|it| it.is_child(now) && it.profile.as_ref().is_some_and(|it| !self.is_fellow_feeder(it)));
-            children.filter_map(|it| Some(it.wants.feed(stream)?.spacing)).map(|it| if it == ms(1.0) { ms(k!("UP",0)) } else { it }).min()
-        }));
         let subscription = |peer: &Peer| {
             let address = Some(peer.contact.address);
             let is_in_city = peer.profile.as_ref().is_some_and(|it| it.city == self.city);
@@ -325,7 +302,7 @@ impl Overlay {
                 let slot = ways.iter().position(|it| it.address() == address);
                 let slot = slot.or_else(|| ways.iter().position(|it| it.former == address))?;
                 let is_far = self.city_spacings[usize::from(stream)].duration() <= URGENT_SPACING;
-                let is_urgent = is_far || is_urgent(stream);
+                let is_urgent = is_far || is_urgent(stream) || is_in_city && self.own_stream.is_some();
                 let successor = ways[slot]
                     .address()
                     .filter(|&it| Some(it) != address)
@@ -334,12 +311,8 @@ impl Overlay {
                     || successor.is_some_and(|it| it.counts_us[usize::from(stream)])
                     || !self.way.leads(self.city.tag(), stream) && self.fellows_route(stream).is_some();
                 let is_spare = slot > 0 && self.way != Way::ONLY;
-                let city = self.city_spacings[usize::from(stream)].duration().as_millis() as f32;
-                let own = if self.own_stream.is_some() { if is_urgent && !is_far && k!("NEAR",1) > 0.0 { 0.0 } else if is_in_city { k!("IC",1) } else { k!("IF",1) } }
-                    else if city <= k!("CRIT",4) { 0.0 } else if is_far { if is_second { k!("MID2",0) } else { k!("MID",0) } }
-                    else { ((city * k!("WS",0.5) / 4.0).floor() * 4.0).clamp(4.0, if is_second { k!("W2",4) } else { k!("W1",4) }) };
-                let spacing = if is_spare { ms(k!("BK",13)) } else { wanted[usize::from(stream)].map_or(ms(own), |it| it.min(ms(own))) };
-                Some(Feed { spacing, is_second })
+                let spacing = if is_spare { BACKUP_SPACING } else { BEAT * u32::from(!is_urgent) };
+                Some(Feed { spacing: Spacing::new(spacing), is_second })
             };
             let new =
                 Subscription::new((0..).zip(&self.choices).map(feed).collect(), self.push_bytes_per_s());
@@ -359,7 +332,6 @@ impl Overlay {
     }
 }
 
-fn ms(x: f32) -> Spacing { Spacing::new(Duration::from_millis(x as u64)) }
 /// About what the push sends on one way. Few purges have a frame each, and many share theirs.
 fn way_bytes_per_s(purges_per_s: f32) -> f32 {
     14.0 * purges_per_s + 40.0 * purges_per_s.clamp(100.0, 500.0)

@@ -34,8 +34,6 @@ pub(super) struct Peer {
     pub pushing_since: Time,
     /// What it is being asked to push, once it has been a parent.
     pub subscription: Option<Subscription>,
-    /// What a place among its children is worth to this node.
-    pub bids: [u16; MAX_INTAKES],
     /// What it has asked this node to push.
     pub wants: Subscription,
     /// When this node's subscription or routes changed, if the peer has not yet answered an ask that says so.
@@ -99,8 +97,6 @@ pub(super) struct Peers {
     pub present: PerIntake<u8>,
     seeds: Vec<SocketAddr>,
     pub neighbours: Neighbours,
-    /// For each stream, the lowest bid of a child that has a place, if all are taken.
-    pub prices: [u16; MAX_INTAKES],
 }
 
 impl Peers {
@@ -113,7 +109,6 @@ impl Peers {
             present: PerIntake::new(),
             seeds: Vec::new(),
             neighbours: Neighbours::new(),
-            prices: [0; _],
         };
         peers.follow_roster(now, config, &[]);
         peers
@@ -151,7 +146,6 @@ impl Peers {
                 pushed: Time::ZERO,
                 pushing_since: Time::ZERO,
                 subscription: None,
-                bids: [0; _],
                 wants: Subscription::default(),
                 news_since: None,
                 shortfall_us: f32::INFINITY,

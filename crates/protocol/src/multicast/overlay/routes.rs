@@ -6,7 +6,6 @@
 
 use std::net::SocketAddr;
 
-use larkspur_push::k;
 use larkspur_types::Time;
 
 use super::peers::Peer;
@@ -50,7 +49,6 @@ impl Choice {
 
 /// One way of one stream at this node, for which a parent is sought.
 pub(super) struct Seeker<'a> {
-    pub now: Time,
     pub stream: u8,
     pub city: CityId,
     pub way: Way,
@@ -77,7 +75,6 @@ pub(super) struct Offer<'a> {
     pub cost_us: u32,
     /// The cost, and all else that counts in choosing.
     pub score_us: f32,
-    pub price_us: f32,
     /// The score that another offer must be under, to take this one's place.
     bar_us: f32,
 }
@@ -115,17 +112,12 @@ impl Seeker<'_> {
         };
         let handicap_us = OTHER_WAY_US
             * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
-            + k!("IH",3) as u32 * 1000 * u32::from(profile.intake().is_some_and(|it| it != self.stream))
             + SHARED_US * shared;
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
-        let fullness = if is_in_city { 0.0 } else { route.fullness(newcomers) };
-        let is_auction = k!("AUC",1) > 0.0 && profile.link_bytes_per_s.is_none();
-        let toll_us = if is_auction { k!("SOFT",0) * 1000.0 * fullness.min(1.0).powi(2) } else { toll_us(profile, fullness) };
-        let age = (self.now - peer.answered).as_secs_f32() / k!("FADE",3);
-        let price_us = if is_auction && fullness > 1.0 { (f32::from(route.price) * k!("MK",1.1) + 1.0) * 1000.0 / self.weight / (1.0 + age.powi(3)) } else { 0.0 };
-        let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight + price_us;
+        let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
+        let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
         // Tolls and handicaps change as others move, so only half of them drives a child away.
-        let bar_us = score_us - self.gain_us - k!("MG",0) * 1000.0 / self.weight.max(1.0) - (toll_us / self.weight + handicap_us as f32) / 2.0;
+        let bar_us = score_us - self.gain_us - (toll_us / self.weight + handicap_us as f32) / 2.0;
         let is_in_doubt =
             self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
         Some(Offer {
@@ -137,7 +129,6 @@ impl Seeker<'_> {
             is_in_city,
             cost_us,
             score_us,
-            price_us,
             bar_us,
         })
     }
@@ -174,5 +165,5 @@ fn toll_us(parent: &Profile, fullness: f32) -> f32 {
 /// Near the promise, one outweighs a continent.
 pub(super) fn weight(cost_us: u32) -> f32 {
     let (cost_ms, aim_ms) = (cost_us as f32 / 1000.0, AIM.as_millis() as f32);
-    1.0 + 6.0 * (cost_ms / aim_ms).min(1.0).powi(6) + (cost_ms - aim_ms).clamp(0.0, 30.0).powi(3) / k!("WD",20)
+    1.0 + 6.0 * (cost_ms / aim_ms).min(1.0).powi(6) + (cost_ms - aim_ms).clamp(0.0, 30.0).powi(3) / 20.0
 }
