@@ -141,7 +141,11 @@ impl SendQueue {
             || is_cheap && quiet < SHORT_SUMS_FOR
             || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
         // Where frames are few, none is likely to come and give the sum a ride.
-        let least = if is_cheap && self.mean_gap > 2 * LULL { 2 * LEAST_SPACING } else { LULL };
+        let least = match () {
+            _ if is_cheap && self.mean_gap > 3 * LULL => 2 * LEAST_SPACING,
+            _ if link.is_far => 2 * LULL,
+            _ => LULL,
+        };
         let lull = match self.lone_sums {
             0 => least.max(self.spacing.duration() * 3 / 2),
             _ => (quiet + least / 2).min(2 * LULL + quiet / 4),

@@ -134,7 +134,7 @@ fn a_lone_frame_leaves_at_once_and_survives_three_losses() {
     assert_eq!(hop.packets.len(), 1);
     hop.run(40, 0, 100);
     hop.run(1000, 0, 0);
-    assert_eq!((hop.packets.len(), hop.within(60)), (4, 1.0));
+    assert_eq!((hop.packets.len(), hop.within(60)), (5, 1.0));
 }
 
 #[test]

@@ -34,7 +34,7 @@ use crate::roster::{Roster, Standing};
 use crate::seats::Seat;
 use crate::status::{IntakeState, IntakeStatus, NodeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
-use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, PATIENT_ROUND_TRIP, TICK, nearest_beat};
+use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
 use crate::wire::{Ask, Body, FleetNews, FormerTable, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
 
@@ -448,18 +448,7 @@ impl Intake {
             synced: reports.map(|it| (overlay.intake_address(it.index), it.synced.clone())).collect(),
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
-        // An acknowledgement waits for this intake's vote, and beside a short round trip a beat is long.
-        let is_near = |index| {
-            overlay
-                .source(now, overlay.intake_address(index))
-                .is_some_and(|it| it.round_trip < PATIENT_ROUND_TRIP)
-        };
-        let near = Vec::from_iter(overlay.other_intakes().filter(|&index| is_near(index)));
-        self.overlay.revise(
-            now,
-            |stream| near.contains(&stream) || node.multicast.is_urgent(stream),
-            &mut node.cx,
-        );
+        self.overlay.revise(now, |stream| node.multicast.is_urgent(stream), &mut node.cx);
         node.multicast.follow_link(now, Some(&mut self.overlay));
         self.overlay.tick(now, &mut node.cx, host);
         self.send_asks(now, host);

@@ -17,12 +17,13 @@ use super::peers::Peer;
 use super::routes::{Choice, Offer, Seeker, weight};
 use crate::backpressure::LEAST_CAPACITY;
 use crate::config::Tuning;
+use crate::contact::Source;
 use crate::context::Context;
 use crate::event::{Event, RouteCause};
 use crate::position::PerIntake;
 use crate::timing::{
     BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, OFFER_STANDS_FOR,
-    ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
+    PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
 };
 use crate::wire::{Feed, OverlayRole, Profile, Route, Spacing, Subscription, WAYS, Way};
 
@@ -86,9 +87,8 @@ impl Overlay {
         &self.city_spacings
     }
 
-    /// Weighs its parents if it is time, and works out what to ask of each. `is_urgent` says whether a city that
-    /// this node feeds wants a stream at once.
-    pub fn revise(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool, cx: &mut Context) {
+    /// Weighs its parents if it is time, and works out what to ask of each.
+    pub fn revise(&mut self, now: Time, _: impl Fn(u8) -> bool, cx: &mut Context) {
         let mut parents = self.choices.iter().flatten().filter_map(Choice::address);
         let has_silent_parent = parents.any(|it| self.peers.all.get(&it).is_none_or(|it| it.is_silent(now)));
         if now < self.next_choice && !has_silent_parent {
@@ -119,7 +119,7 @@ impl Overlay {
         self.announce(now);
         self.city_spacings = self.choices.iter().map(|[first, _]| city_spacing(first, cx.tuning())).collect();
         if cx.tuning().push {
-            self.renew_subscriptions(now, is_urgent);
+            self.renew_subscriptions(now);
         }
         self.peers.review(now, self.city, 2 * routeless >= self.peers.present.len());
     }
@@ -166,8 +166,9 @@ impl Overlay {
             fastest_us = seeker.offer(peer).map_or(fastest_us, |offer| offer.cost_us.min(fastest_us));
             if peer.wants.feed(seeker.stream).is_some() && peer.is_child(now) {
                 // Only the route that a child shows counts. Two may be each other's second parents.
-                let is_next =
-                    |route: &&Route| route.transit.iter().nth_back(1).is_none_or(|&it| it == self.city.tag());
+                let own =
+                    self.choices[usize::from(seeker.stream)][0].route().and_then(|it| it.transit.last());
+                let is_next = |route: &&Route| route.transit.iter().nth_back(1) == own;
                 let route =
                     peer.profile.as_ref().and_then(|it| it.routes[usize::from(seeker.stream)].as_ref());
                 total += route.filter(is_next).map_or(0.0, |route| route.weight.into());
@@ -294,15 +295,36 @@ impl Overlay {
         self.peers.all.values_mut().filter(|peer| peer.is_child(now)).for_each(|child| child.tell(now));
     }
 
-    fn renew_subscriptions(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool) {
+    /// How long a stream's frames may wait at this node's parent, on the site's first way and on its second.
+    fn spacings(&self, now: Time, stream: u8) -> [Duration; WAYS] {
+        let in_city = self.city_spacings[usize::from(stream)].duration();
+        let is_near = |intake: Source| intake.round_trip < PATIENT_ROUND_TRIP;
+        let own = match in_city {
+            // An intake reads them on the beat on which it commits. Beside a short round trip a beat is long.
+            _ if self.own_stream.is_some() => {
+                let is_near = self.source(now, self.intake_address(stream)).is_some_and(is_near);
+                [LEAST_SPACING * u32::from(!is_near); _]
+            }
+            _ if in_city <= BEAT => [Duration::ZERO; _],
+            _ if in_city <= URGENT_SPACING => [Duration::ZERO, BEAT],
+            _ if in_city < 2 * URGENT_SPACING => [BEAT, BEAT],
+            _ => [2 * BEAT, BACKUP_SPACING],
+        };
+        let children = self.peers.all.values().filter(|it| it.is_child(now));
+        let children = children.filter(|it| it.profile.as_ref().is_some_and(|it| !self.is_fellow_feeder(it)));
+        let wanted = children.filter_map(|it| Some(it.wants.feed(stream)?.spacing.duration()));
+        // Any spacing at all would leave them unread until the beat.
+        let wanted = wanted.map(|it| if it < BEAT { Duration::ZERO } else { it }).min();
+        own.map(|own| wanted.map_or(own, |wanted| wanted.min(own)))
+    }
+
+    fn renew_subscriptions(&mut self, now: Time) {
+        let spacings = PerIntake::from_iter((0..self.choices.len() as u8).map(|it| self.spacings(now, it)));
         let subscription = |peer: &Peer| {
             let address = Some(peer.contact.address);
-            let is_in_city = peer.profile.as_ref().is_some_and(|it| it.city == self.city);
             let feed = |(stream, ways): (u8, &[Choice; WAYS])| {
                 let slot = ways.iter().position(|it| it.address() == address);
                 let slot = slot.or_else(|| ways.iter().position(|it| it.former == address))?;
-                let is_far = self.city_spacings[usize::from(stream)].duration() <= URGENT_SPACING;
-                let is_urgent = is_far || is_urgent(stream) || is_in_city && self.own_stream.is_some();
                 let successor = ways[slot]
                     .address()
                     .filter(|&it| Some(it) != address)
@@ -311,7 +333,11 @@ impl Overlay {
                     || successor.is_some_and(|it| it.counts_us[usize::from(stream)])
                     || !self.way.leads(self.city.tag(), stream) && self.fellows_route(stream).is_some();
                 let is_spare = slot > 0 && self.way != Way::ONLY;
-                let spacing = if is_spare { BACKUP_SPACING } else { BEAT * u32::from(!is_urgent) };
+                let spacing = if is_spare {
+                    BACKUP_SPACING
+                } else {
+                    spacings[usize::from(stream)][usize::from(is_second)]
+                };
                 Some(Feed { spacing: Spacing::new(spacing), is_second })
             };
             let new =

@@ -24,6 +24,8 @@ const FULL_TOLLS_US: [f32; 2] = [4000.0, 60_000.0];
 const TOLL_POWER: i32 = 8;
 /// A feeder stays on its own way unless the other is this much faster. Otherwise both would follow the same parent.
 const OTHER_WAY_US: u32 = 10_000;
+/// Counts against another stream's intake, which would then be woken by each frame.
+const INTAKE_US: u32 = 3000;
 /// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
 const LOSSY_US: u32 = 20_000;
 
@@ -112,6 +114,7 @@ impl Seeker<'_> {
         };
         let handicap_us = OTHER_WAY_US
             * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
+            + INTAKE_US * u32::from(profile.intake().is_some_and(|own| own != self.stream))
             + SHARED_US * shared;
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
         let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
