@@ -224,10 +224,19 @@ impl Puller {
         }
         // While probes bring what the parent does not, they go on.
         let Watch { parent, round_trip, .. } = self.watches[usize::from(stream)];
+        // Another city may be late with the other streams.
+        let is_near = round_trip < BEAT;
         let soon = now + self.timeout(self.between_probes(round_trip), 0);
         for watch in self.watches.iter_mut().filter(|watch| watch.probes > 0 && watch.parent == parent) {
-            *watch = Watch { due: watch.due.min(soon), probes: 1, stand_in: Some(from), ..*watch };
+            *watch = Watch {
+                due: watch.due.min(soon),
+                probes: 1,
+                stand_in: watch.stand_in.or(Some(from).filter(|_| is_near)),
+                ..*watch
+            };
         }
+        let own = &mut self.watches[usize::from(stream)];
+        own.stand_in = Some(from).filter(|_| own.probes > 0);
     }
 
     /// A backlog is pulled only as far back as its frames can still be on time. A chunk crosses a link once for a whole
@@ -400,16 +409,11 @@ impl Puller {
         {
             return None;
         }
-        let (Source { address, round_trip }, wait) = match watch
-            .stand_in
-            .filter(|_| watch.probes < MAX_TRIES / 2)
-        {
-            Some(address) => {
-                (Source { address, round_trip: watch.round_trip }, self.between_probes(watch.round_trip))
-            }
-            None => source(Need::News { stream }, watch.probes).map(|source| (source, source.round_trip))?,
+        let Source { address, round_trip } = match watch.stand_in.filter(|_| watch.probes < MAX_TRIES / 2) {
+            Some(address) => Source { address, round_trip: watch.round_trip },
+            None => source(Need::News { stream }, watch.probes)?,
         };
-        let due = now + self.timeout(wait, watch.probes);
+        let due = now + self.timeout(self.between_probes(round_trip), watch.probes);
         self.watches[usize::from(stream)] = Watch { due, probes: watch.probes + 1, round_trip, ..watch };
         Some(address)
     }

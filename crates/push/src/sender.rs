@@ -121,16 +121,6 @@ impl Sender {
         self.groups.iter().any(|group| !group.is_far && group.addresses.contains(&address))
     }
 
-    /// The least spacing at which any subscriber wants the stream.
-    pub fn least_spacing(&self, stream: u8) -> Option<Spacing> {
-        self.groups
-            .iter()
-            .filter(|it| it.has_beat)
-            .filter_map(|group| group.wants.feed(stream))
-            .map(|feed| feed.spacing)
-            .min()
-    }
-
     /// Begins, renews or ends a subscription.
     pub fn subscribe(
         &mut self,

@@ -291,7 +291,7 @@ impl Edge {
         self.review_queueing(now, host);
         self.node.multicast.follow_link(now, self.city.overlay_mut());
         if let Some(overlay) = self.city.overlay_mut() {
-            overlay.revise(now, |stream| self.node.multicast.is_urgent(stream), &mut self.node.cx);
+            overlay.revise(now, &mut self.node.cx);
             overlay.tick(now, &mut self.node.cx, host);
         }
         self.send_asks(now, host);

@@ -448,7 +448,7 @@ impl Intake {
             synced: reports.map(|it| (overlay.intake_address(it.index), it.synced.clone())).collect(),
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
-        self.overlay.revise(now, |stream| node.multicast.is_urgent(stream), &mut node.cx);
+        self.overlay.revise(now, &mut node.cx);
         node.multicast.follow_link(now, Some(&mut self.overlay));
         self.overlay.tick(now, &mut node.cx, host);
         self.send_asks(now, host);

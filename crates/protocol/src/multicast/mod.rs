@@ -74,11 +74,6 @@ impl Multicast {
         self.push.subscribers().collect()
     }
 
-    /// Whether some city that this node feeds wants the stream's frames at once.
-    pub fn is_urgent(&self, stream: u8) -> bool {
-        self.push.least_spacing(stream) == Some(Spacing::NONE)
-    }
-
     pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
         let Some(subscription) = &ask.subscribe else { return };
         let profile = ask.profile.as_ref();

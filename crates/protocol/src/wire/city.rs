@@ -78,6 +78,8 @@ pub(crate) struct CityView {
     pub peer: SocketAddr,
     /// Where a new feeder starts to look for routes.
     pub neighbours: Neighbours,
+    /// For a member whose parents are the feeders: the other city from which to pull each stream if both fall silent.
+    pub stand_ins: PerIntake<Option<SocketAddr>>,
 }
 
 impl CityView {

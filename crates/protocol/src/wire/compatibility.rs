@@ -161,6 +161,7 @@ fn view() -> Placement {
         is_one_machine: true,
         peer: address(5),
         neighbours: [address(7)].into_iter().collect(),
+        stand_ins: [None, Some(address(9))].into_iter().collect(),
     }))
 }
 

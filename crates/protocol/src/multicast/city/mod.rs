@@ -20,7 +20,7 @@ use crate::contact::Contact;
 use crate::context::Context;
 use crate::event::Event;
 use crate::status::Role;
-use crate::wire::{CityView, MemberReport, OverlayRole, Profile, Rank, Spacing};
+use crate::wire::{CityView, MemberReport, OverlayRole, Profile, Rank, Spacing, WAYS};
 use contacts::Contacts;
 use lag::Lag;
 use roster::{HEAD, Roster};
@@ -42,6 +42,7 @@ pub(crate) struct Membership {
     parents_changed: Time,
     /// The parent that pushed last, and so is the likeliest to be awake.
     last_pusher: Option<SocketAddr>,
+    last_pushed: Time,
     /// Those that still push to this edge, though it wants nothing of them.
     strays: BTreeSet<SocketAddr>,
     contacts: Contacts,
@@ -61,6 +62,7 @@ impl Membership {
             stand_in: None,
             parents_changed: now,
             last_pusher: None,
+            last_pushed: Time::ZERO,
             strays: BTreeSet::new(),
             contacts: Contacts::default(),
             overlay: None,
@@ -176,13 +178,15 @@ impl Membership {
     }
 
     /// What the head tells the edge at `place`.
-    fn view_for(&self, place: usize) -> Option<CityView> {
+    fn view_for(&self, now: Time, place: usize) -> Option<CityView> {
         let (Standing::Head { term, roster }, Some(overlay)) = (&self.standing, &self.overlay) else {
             return None;
         };
         // A relay sends when the parent on its own way does. Its timer is only for when that one fails.
         let stretch = if roster.is_fed_by_relays(place) { 1.5 } else { 1.0 };
         let spacings = overlay.city_spacings().iter().map(|it| Spacing::new(it.duration().mul_f32(stretch)));
+        let stand_in = |stream| Some(overlay.stand_in(now, stream, place % WAYS)?.address);
+        let streams = if place < WAYS || roster.is_fed_by_relays(place) { 0 } else { spacings.len() as u8 };
         Some(CityView {
             term: *term,
             rest_ms: roster.rest(place).map(|rest| rest.as_millis() as u16),
@@ -194,6 +198,7 @@ impl Membership {
             is_one_machine: roster.has_feeders_on_one_machine(),
             peer: roster.peer(place),
             neighbours: overlay.neighbours().clone(),
+            stand_ins: (0..streams).map(stand_in).collect(),
         })
     }
 
@@ -227,7 +232,7 @@ impl Membership {
         let Standing::Head { roster, .. } = &mut self.standing else { return };
         roster.hear(self.address, report);
         roster.review();
-        if let Some(view) = self.view_for(HEAD) {
+        if let Some(view) = self.view_for(now, HEAD) {
             self.take_view(now, view, cx);
         }
     }

@@ -13,7 +13,7 @@ use crate::contact::{Need, Source};
 use crate::multicast::overlay::Turn;
 use crate::position::PerIntake;
 use crate::timing::{
-    ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BEAT, MEMBER_ROUND_TRIP, PARENT_LINGERS_FOR,
+    ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BEAT, LATE_AFTER, MEMBER_ROUND_TRIP, PARENT_LINGERS_FOR,
 };
 use crate::wire::{Feed, Spacing, Subscription};
 
@@ -80,7 +80,7 @@ impl Membership {
     /// Returns whether the push came from the parent on the way that this edge relays.
     pub fn hear_push(&mut self, now: Time, from: SocketAddr) -> bool {
         if self.near_parents().any(|parent| parent == from) {
-            self.last_pusher = Some(from);
+            (self.last_pusher, self.last_pushed) = (Some(from), now);
             if let Some(contact) = self.contacts.get_mut(from) {
                 contact.is_alive();
             }
@@ -145,7 +145,10 @@ impl Membership {
     /// Whom to ask on each try.
     pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
         let view = self.view.as_ref()?;
-        let Need::Gap { through, .. } = need else { return self.news_source(now, need, tries) };
+        let through = match need {
+            Need::Gap { through, .. } => through,
+            Need::News { stream } => return self.news_source(now, stream, tries),
+        };
         // It is the one that is awake.
         let parent = self.near_parents().max_by_key(|&parent| Some(parent) == self.last_pusher);
         let Some(overlay) = self.overlay() else {
@@ -155,9 +158,10 @@ impl Membership {
         let Some(fellow) = parent.map(|parent| self.near_source(parent)) else {
             return overlay.repair_source(now, need, tries);
         };
+        let is_fellow_awake = now - self.last_pushed < LATE_AFTER;
         match tries.checked_sub(1).and_then(|tries| overlay.repair_source(now, need, tries)) {
             // What both feeders lack need cross between cities only once, so the other is given its turn.
-            Some(far) if tries <= TRIES_LEFT_TO_FELLOW && !view.way.has_turn(through) => {
+            Some(far) if is_fellow_awake && tries <= TRIES_LEFT_TO_FELLOW && !view.way.has_turn(through) => {
                 Some(Source { address: fellow.address, ..far })
             }
             far => far.or(Some(fellow)),
@@ -180,20 +184,20 @@ impl Membership {
         receivers
     }
 
-    /// The standbys' parents are the feeders, so they turn to other cities at once. The rest try a peer and each
-    /// standby first.
-    fn news_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
+    /// Those whose parents are the feeders turn to other cities at once. The rest try a peer and each standby first.
+    fn news_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
         if let Some(overlay) = self.overlay() {
-            return overlay.repair_source(now, need, tries);
+            return overlay.repair_source(now, Need::News { stream }, tries);
         }
         let view = self.view.as_ref()?;
         let standbys = view.line[view.feeders().len()..].iter().copied();
-        let mut near = [view.peer].into_iter().chain(standbys).filter(|_| !self.is_in_line());
-        Some(match near.nth(tries.into()) {
-            Some(address) => self.near_source(address),
-            // Its round trip is unknown, and no answer is waited for.
-            None => Source { address: in_turn(&view.neighbours, tries)?, round_trip: BEAT },
-        })
+        let mut near = [view.peer].into_iter().chain(standbys).filter(|_| view.stand_ins.is_empty());
+        if let Some(address) = near.nth(tries.into()) {
+            return Some(self.near_source(address));
+        }
+        let stand_in = view.stand_ins.get(usize::from(stream)).copied().flatten().filter(|_| tries % 3 < 2);
+        // Its round trip is unknown, and no answer is waited for.
+        Some(Source { address: stand_in.or_else(|| in_turn(&view.neighbours, tries))?, round_trip: BEAT })
     }
 }
 

@@ -86,7 +86,7 @@ impl Membership {
         match &mut self.standing {
             Standing::Head { roster, .. } => {
                 let place = roster.hear(from, report)?;
-                Some(Placement::View(Box::new(self.view_for(place)?)))
+                Some(Placement::View(Box::new(self.view_for(now, place)?)))
             }
             _ => self.head().map(Placement::Redirect),
         }

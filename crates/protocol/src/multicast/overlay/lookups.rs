@@ -81,18 +81,25 @@ impl Overlay {
     /// Whom to ask on each try: for a gap a parent, then a stand-in, and so on.
     pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
         let turn = usize::from(tries);
-        let (Need::Gap { stream, .. } | Need::News { stream }) = need;
-        let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
-        parent.filter(|_| matches!(need, Need::Gap { .. }) && turn % 2 == 0).or_else(|| {
-            let stand_ins = self.stand_ins(now, stream);
-            stand_ins.get(turn / 2).or(stand_ins.first()).copied()
-        })
+        match need {
+            Need::Gap { stream, .. } => {
+                let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
+                parent.filter(|_| turn % 2 == 0).or_else(|| self.stand_in(now, stream, turn / 2))
+            }
+            Need::News { stream } => self.stand_in(now, stream, turn % 4),
+        }
     }
 
-    /// The peers from which a frame that has failed to come could be pulled, by how soon it would then be here.
+    /// The best has rank zero.
+    pub fn stand_in(&self, now: Time, stream: u8, rank: usize) -> Option<Source> {
+        let ranked = self.stand_ins(now, stream);
+        ranked.get(rank).or(ranked.first()).map(|it| it.0)
+    }
+
+    /// The peers from which to pull a frame that has failed to come, each with how soon it would then be here.
     ///
     /// One that is fed through this city lacks the same frames, and so may one that is fed through the parent's.
-    pub fn stand_ins(&self, now: Time, stream: u8) -> Vec<Source> {
+    pub(super) fn stand_ins(&self, now: Time, stream: u8) -> Vec<(Source, Duration)> {
         let own = self.choices[usize::from(stream)][0].route();
         let missed = own.map_or(Duration::ZERO, |it| Duration::from_micros(it.cost_us.into()) + 3 * BEAT);
         let parents_city = own.and_then(|it| it.transit.iter().nth_back(1));
@@ -113,6 +120,6 @@ impl Overlay {
             )
         }));
         ranked.sort_by_key(|&(rank, _)| rank);
-        ranked.into_iter().map(|(_, source)| source).collect()
+        ranked.into_iter().map(|((.., here), source)| (source, here)).collect()
     }
 }

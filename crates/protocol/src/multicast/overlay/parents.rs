@@ -88,7 +88,7 @@ impl Overlay {
     }
 
     /// Weighs its parents if it is time, and works out what to ask of each.
-    pub fn revise(&mut self, now: Time, _: impl Fn(u8) -> bool, cx: &mut Context) {
+    pub fn revise(&mut self, now: Time, cx: &mut Context) {
         let mut parents = self.choices.iter().flatten().filter_map(Choice::address);
         let has_silent_parent = parents.any(|it| self.peers.all.get(&it).is_none_or(|it| it.is_silent(now)));
         if now < self.next_choice && !has_silent_parent {
@@ -265,10 +265,12 @@ impl Overlay {
         }
     }
 
-    /// Children seldom ask, so each is told when a stream that it takes has another route, or fewer places.
+    /// Children seldom ask, so each is told when a stream that it takes has another route, fewer places or heavy loss.
     fn announce(&mut self, now: Time) {
         let new = self.routes();
         let old = std::mem::replace(&mut self.announced, new.clone());
+        let has_turned_lossy =
+            !std::mem::replace(&mut self.peers.was_told_lossy, self.link.is_lossy) && self.link.is_lossy;
         for (stream, routes) in (0..).zip(new.iter().zip(&old)) {
             let is_news = match routes {
                 (Some(new), Some(old)) => {
@@ -279,7 +281,7 @@ impl Overlay {
                 }
                 (new, old) => new.is_some() != old.is_some(),
             };
-            if is_news {
+            if is_news || has_turned_lossy {
                 self.peers
                     .all
                     .values_mut()

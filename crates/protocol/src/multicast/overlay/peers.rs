@@ -97,6 +97,8 @@ pub(super) struct Peers {
     pub present: PerIntake<u8>,
     seeds: Vec<SocketAddr>,
     pub neighbours: Neighbours,
+    /// Whether the children have been told that this site is lossy.
+    pub was_told_lossy: bool,
 }
 
 impl Peers {
@@ -109,6 +111,7 @@ impl Peers {
             present: PerIntake::new(),
             seeds: Vec::new(),
             neighbours: Neighbours::new(),
+            was_told_lossy: false,
         };
         peers.follow_roster(now, config, &[]);
         peers

@@ -26,6 +26,8 @@ const TOLL_POWER: i32 = 8;
 const OTHER_WAY_US: u32 = 10_000;
 /// Counts against another stream's intake, which would then be woken by each frame.
 const INTAKE_US: u32 = 3000;
+/// What a move costs a child of weight one, since it shifts the tolls of all who share either parent.
+const MOVE_US: f32 = 3000.0;
 /// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
 const LOSSY_US: u32 = 20_000;
 
@@ -119,8 +121,9 @@ impl Seeker<'_> {
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
         let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
         let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
+        let gain_us = self.gain_us + MOVE_US / self.weight.max(1.0);
         // Tolls and handicaps change as others move, so only half of them drives a child away.
-        let bar_us = score_us - self.gain_us - (toll_us / self.weight + handicap_us as f32) / 2.0;
+        let bar_us = score_us - gain_us - (toll_us / self.weight + handicap_us as f32) / 2.0;
         let is_in_doubt =
             self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
         Some(Offer {
