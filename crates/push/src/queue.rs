@@ -65,22 +65,20 @@ impl SendQueue {
         }
     }
 
-    /// A new link that begins with the frames that wait on this one.
-    pub fn branch(&self, first_number: u32) -> Self {
-        let Self { waiting_bytes, last_sent, spacing, .. } = *self;
-        let due = if self.waiting.is_empty() { Time::NEVER } else { self.due };
-        Self {
-            waiting: self.waiting.clone(),
-            waiting_bytes,
-            last_sent,
-            spacing,
-            due,
-            ..Self::new(first_number)
-        }
+    /// The frames that are waiting, and when they are to leave.
+    pub fn unsent(&self) -> (Vec<(Frame, Link)>, Time) {
+        (self.waiting.clone(), self.due)
     }
 
-    /// Has each stream's next frame go whole, for a new subscriber.
-    pub fn begin_afresh(&mut self) {
+    /// Has each stream's next frame go whole, for a new subscriber. That may bring frames that waited for it on another link.
+    pub fn begin_afresh(&mut self, (unsent, due): (Vec<(Frame, Link)>, Time)) {
+        for (frame, link) in unsent {
+            if self.waiting.iter().all(|&(_, known)| known != link) {
+                (self.due, self.waiting_bytes) =
+                    (self.due.min(due), self.waiting_bytes + frame.payload.len());
+                self.waiting.push((frame, link));
+            }
+        }
         self.last_whole = LastWhole::default();
     }
 

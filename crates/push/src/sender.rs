@@ -131,7 +131,7 @@ impl Sender {
         let wants = Subscription { loss_percent: 0, ..wants.clone() };
         let suits =
             |group: &Group| group.wants == wants && (group.has_beat, group.is_far) == (has_beat, is_far);
-        let mut queue = None;
+        let mut unsent = (Vec::new(), Time::NEVER);
         let place = self.groups.iter().position(|group| group.addresses.contains(&address));
         if let Some((group, index)) = Self::find(&mut self.groups, address) {
             if suits(group) {
@@ -140,7 +140,7 @@ impl Sender {
             }
             group.remove(index);
             // So that a change of terms loses no frame.
-            queue = Some(group.queue.branch(self.random.u32(..)));
+            unsent = group.queue.unsent();
         }
         self.groups.retain(|group| !group.addresses.is_empty());
         if wants.is_empty() || self.subscribers().count() >= MAX_SUBSCRIBERS {
@@ -149,7 +149,7 @@ impl Sender {
         let is_open =
             |group: &Group| suits(group) && (!is_far || group.addresses.len() < MOST_IN_A_FAR_GROUP);
         let index = self.groups.iter().position(is_open).unwrap_or_else(|| {
-            let queue = queue.unwrap_or_else(|| SendQueue::new(self.random.u32(..)));
+            let queue = SendQueue::new(self.random.u32(..));
             let ((addresses, members, is_fed), room) = (Default::default(), Room::AMPLE);
             let place = place.unwrap_or(usize::MAX).min(self.groups.len());
             self.groups
@@ -159,7 +159,7 @@ impl Sender {
         let group = &mut self.groups[index];
         group.addresses.push(address);
         group.members.push(member);
-        group.queue.begin_afresh();
+        group.queue.begin_afresh(unsent);
         self.next_review = Time::ZERO;
     }
 

@@ -17,7 +17,7 @@ const HOP_US: u32 = 1000;
 /// Added to a hop from a site where one stalled machine would stop both ways, or whose link a burst could fill.
 const FRAIL_US: u32 = 5000;
 /// Counts against a second way that shares a city with the first, and twice if that is the parent's.
-const SHARED_US: u32 = 3000;
+const SHARED_US: u32 = 4000;
 /// The toll for a child of weight one when all places are taken, on an ample link and on a thin one, where more
 /// children would soon lose frames. It goes by this power of their share.
 const FULL_TOLLS_US: [f32; 2] = [4000.0, 60_000.0];
@@ -27,7 +27,7 @@ const OTHER_WAY_US: u32 = 10_000;
 /// Counts against another stream's intake, which would then be woken by each frame.
 const INTAKE_US: u32 = 3000;
 /// What a move costs a child of weight one, since it shifts the tolls of all who share either parent.
-const MOVE_US: f32 = 3000.0;
+const MOVE_US: f32 = 2000.0;
 /// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
 const LOSSY_US: u32 = 20_000;
 
@@ -122,8 +122,8 @@ impl Seeker<'_> {
         let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
         let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
         let gain_us = self.gain_us + MOVE_US / self.weight.max(1.0);
-        // Tolls and handicaps change as others move, so only half of them drives a child away.
-        let bar_us = score_us - gain_us - (toll_us / self.weight + handicap_us as f32) / 2.0;
+        // A toll changes as others move, so only half of it drives a child away.
+        let bar_us = score_us - gain_us - toll_us / self.weight / 2.0;
         let is_in_doubt =
             self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
         Some(Offer {
