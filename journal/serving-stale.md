@@ -97,7 +97,7 @@ on 32 cores at load averages of 60 to 230. A cell has what the origin was offere
 | Traffic Server | 1.22, 10.3% | 1.23, 11.1% | 1.21, none | 1.24, 54.5% | 1.28, **1.6%** |
 
 - The other publisher had no error in any run. 99% of errors came within 1.2 s, except on a cut-off Traffic Server, where that took 3.4 and 3.8 s.
-- Traffic Server hides a copy while it is revalidated, and a reader who gives up waiting for it has none to fall back on. Its errors under the setting took 2.7 s and more, which fits that.
+- Traffic Server hides a copy while it is revalidated, and a reader who gives up waiting for it has none to fall back on. Its errors under the setting took 2.7 s and more, which fits that. A later build had 1.2%, after 2.5 s.
 - The 1.65 came at the highest load, 231, and the origin served only 143 of its 166 a second.
 - With `no-majority --origin silent` and the setting, no reader got an error. The p99 was 1.5 s on Varnish, 3.8 s on nginx and 1.0 s on Traffic Server.
 

@@ -155,6 +155,8 @@ class Choice(unittest.TestCase):
         self.warm("max-age=3600, stale-while-revalidate=3600", "/well")
         self.cut_off()
         self.choose(0, "--no-wait")
+        # Otherwise a confirmed shield would rightly give its own copy.
+        self.ask_intake("", {"urls": [f"{self.host}{self.path}/well"]})
         purge = self.purge(soft=False)
         self.assertEqual(self.get("/well").body, b"2")
         self.assert_stale_until_done(purge, "unconfirmed-stale-if-error")
@@ -191,6 +193,11 @@ class Varnish(Choice):
 
 class Nginx(Choice):
     cache = "nginx"
+
+
+class Child(Choice):
+    cache = "nginx"
+    world = f"{SMALL_WORLD} --shield eu"
 
 
 class TrafficServer(Choice):
