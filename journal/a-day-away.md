@@ -24,5 +24,20 @@
 
 After both, the unpurged page was a hit and the purged one was fetched.
 
-**What remains.** Reading goes at about 600 chunks a second, far below the caps on its rate. So a day should take some 22 minutes, and an intake on an empty disk, which copies all before it votes, as long.
-It could vote once it has the last minutes, and copy the rest afterwards, but a log cannot yet hold frames below its discard mark.
+## Where the time went
+
+An hour is 31,600 chunks of about 11 kB, so an intake's 500 Mbit/s allow it in 5.7 s. No thread was half busy, and the largest item in the profile was SHA-256, at 9%. The source was waiting for its own reads.
+
+| Change | Absence | The edge catches up, after its first second |
+|---|---|---|
+| The runs above | 1 hour | 52 s |
+| A later build, which reads ahead for all requests that wait. That change was not measured alone | 1 hour; 2 hours | 8.8 and 11.0 s; 18.5, 20.8 and 21.7 s |
+| 48 reads at once. The thread takes a turn every 4 ms, so 16 allowed only 4,000 chunks a second | 2 hours | 11.2 and 14.8 s |
+| The same on an idle machine | 1 hour | 6.3 s. A new intake copies it in 9.1 s, with at most 503 MiB |
+| No search of later segments. Its own gain was not measured | 12 hours, at a load of 190 | 104 s, with at most 92 MiB |
+
+**A whole day is still not shown.** Writing its log takes three minutes, and both runs met their time limit during the catch-up, with every node alive. The second had read 55 of 194 million frames in 66 s, which makes about four minutes in all.
+The edge's death did not come again, there or after a pause of seven minutes. The script had thrown its log away, and now prints that and the exit code.
+
+**What remains.** A real log has seven streams side by side, so a reader decodes about seven times as much as here. Links are a quarter of a chunk's bytes, and could be left out.
+An intake on an empty disk copies all before it votes. It could vote once it has the last minutes, but a log cannot yet hold frames below its discard mark.
