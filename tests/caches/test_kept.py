@@ -28,12 +28,20 @@ class Unconfirmed(Site):
 
 
 class OriginErrors(Unconfirmed):
+    def await_turn(self, path: str, reader: int) -> None:
+        """All readers of a page come at once."""
+
     def ride_out_errors(self, readers: int) -> None:
+        def read(place: int) -> Reply:
+            reader, page = divmod(place, len(self.paths))
+            self.await_turn(self.paths[page], reader)
+            return self.read([self.paths[page]])[0]
+
         release = threading.Event()
         for path in self.paths:
             PAGES[path].status, PAGES[path].hold = 503, release
         with ThreadPoolExecutor(readers * len(self.paths)) as pool:
-            replies = pool.map(lambda path: self.read([path])[0], self.paths * readers)
+            replies = pool.map(read, range(readers * len(self.paths)))
             eventually("the origin is asked", lambda: all(PAGES[path].requests[1:] for path in self.paths))
             # Nothing shows when a second reader has joined the waiting list.
             time.sleep(1)
@@ -101,3 +109,7 @@ class Nginx(UnconfirmedReboots):
 
 class TrafficServer(OriginErrors, UnconfirmedReboots):
     cache = "trafficserver"
+
+    def await_turn(self, path: str, reader: int) -> None:
+        """One that finds the copy just before another takes its lock soon gives up, and asks with no validator."""
+        eventually("the first has the lock", lambda: len(PAGES[path].requests) > reader)

@@ -16,6 +16,7 @@ from typing import ClassVar
 import sites
 import traffic_server
 from contract import LONG_AGO
+from known_issue import known_issue
 from rig import (
     PAGES,
     PATIENCE_S,
@@ -124,6 +125,21 @@ class Fallbacks(Case):
         for _ in range(3):
             self.assertEqual([site.get(path).status for path in (expired, hard, soft)], [200, 502, 502])
 
+    def await_fallback(self, site: Site, publisher: str) -> tuple[str, Page]:
+        host = f"{publisher}.example"
+        path, page = self.page(Cache_Control="max-age=3600, stale-if-error=3600")
+
+        def falls_back() -> bool:
+            page.status = 200
+            site.warm(path, host)
+            page.status = 429
+            self.cluster.purge(publisher, False, urls=[host + path], soft=True)
+            eventually("the purge applies", lambda: not site.get(path, host).is_hit)
+            return site.get(path, host).status == 200
+
+        eventually("the setting is in force", falls_back)
+        return path, page
+
     def test_a_publishers_choice_of_an_old_page_holds_for_a_crowd_while_the_origin_is_gone(self) -> None:
         self.cluster.publisher("set", "p3", "--serve-stale-s", "3600")
         self.addCleanup(self.cluster.publisher, "set", "p3", "--serve-stale-s", "0")
@@ -131,23 +147,30 @@ class Fallbacks(Case):
             site = self.start(
                 Config(f"map / http://127.0.0.1:{origin.server_port}/", {"exec_thread.limit": 4})
             )
-            path, page = self.page(Cache_Control="max-age=3600, stale-if-error=3600")
-
-            def falls_back() -> bool:
-                page.status = 200
-                site.warm(path, "p3.example")
-                page.status = 429
-                self.cluster.purge("p3", False, urls=[f"p3.example{path}"], soft=True)
-                eventually("the purge applies", lambda: not site.get(path, "p3.example").is_hit)
-                return site.get(path, "p3.example").status == 200
-
-            eventually("the setting is in force", falls_back)
+            path, _ = self.await_fallback(site, "p3")
         # Readers share a failure for a second.
         ends = time.monotonic() + 3
         with ThreadPoolExecutor(16) as pool:
             while time.monotonic() < ends:
                 for reply in pool.map(site.get, [path] * 16, ["p3.example"] * 16):
                     self.assertEqual((reply.body, reply.cache_status[-14:]), (b"1", "stale-if-error"))
+
+    @known_issue("had no copy to fall back on")
+    def test_a_publishers_choice_holds_for_a_reader_who_gives_up_waiting_for_another(self) -> None:
+        self.cluster.publisher("set", "p4", "--serve-stale-s", "3600")
+        self.addCleanup(self.cluster.publisher, "set", "p4", "--serve-stale-s", "0")
+        site = self.start(Config(PLAIN, {"cache.read_while_writer.max_retries": 1}))
+        path, page = self.await_fallback(site, "p4")
+        page.hold, asked = (release := threading.Event()), len(page.requests)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(
+                eventually, "one is held", lambda: site.get(path, "p4.example") and page.requests[asked:]
+            )
+            eventually("the origin is asked", lambda: page.requests[asked:])
+            page.hold = None
+            status = site.get(path, "p4.example").status
+            release.set()
+        self.assertEqual(status, 200, "the second reader had no copy to fall back on")
 
     def test_a_reader_who_finds_another_revalidating_gets_no_purged_copy(self) -> None:
         for action in range(6):

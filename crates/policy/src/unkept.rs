@@ -28,12 +28,12 @@ pub fn note(hash: u64, may_store: bool) {
 
 /// For a cache that hides a copy while it is revalidated. If each reader of a busy page asked a failing origin, few
 /// would ever find the copy to fall back on. So for a moment they share the failure, if the copy may stand in for it.
-pub fn note_failure(hash_of_stamp: u64) {
-    remember(hash_of_stamp, FAILURE_TERM);
+pub fn note_failure(hash: u64) {
+    remember(!hash, FAILURE_TERM);
 }
 
-pub fn has_just_failed(hash_of_stamp: u64) -> bool {
-    contains(hash_of_stamp)
+pub fn has_just_failed(hash: u64) -> bool {
+    contains(!hash)
 }
 
 fn remember(hash: u64, term: Duration) {

@@ -19,7 +19,9 @@ use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
 
-const LOCK_WAIT_MS: i64 = 2000;
+/// For the write lock, when it spares the origin a body, and when it may spare the reader an error.
+const LOCK_WAIT_MS: i64 = 200;
+const LOCK_WAIT_FOR_FALLBACK_MS: i64 = 1000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Next {
@@ -197,12 +199,13 @@ impl Exchange {
         transaction.override_setting("http.cache.max_stale_age", if falls_back { i64::MAX } else { -1 });
         transaction.override_setting("http.negative_revalidating_enabled", falls_back.into());
         transaction.override_setting("http.negative_revalidating_lifetime", 0);
-        // The other actions serve the copy or an error to a reader who loses the race for the write lock.
-        transaction.override_setting("http.cache.open_write_fail_action", 0);
+        // A reader who cannot get the write lock asks the origin. With 2, the copy is first judged again.
+        transaction.override_setting("http.cache.open_write_fail_action", if falls_back { 2 } else { 0 });
         // Without that lock, it could neither revalidate the copy nor fall back on it.
         if self.visit.is_in_doubt() {
-            let pause_ms = transaction.setting("http.cache.open_read_retry_time").clamp(1, LOCK_WAIT_MS);
-            transaction.override_setting("http.cache.max_open_write_retries", LOCK_WAIT_MS / pause_ms);
+            let wait_ms = if falls_back { LOCK_WAIT_FOR_FALLBACK_MS } else { LOCK_WAIT_MS };
+            let pause_ms = transaction.setting("http.cache.open_read_retry_time").clamp(1, wait_ms);
+            transaction.override_setting("http.cache.max_open_write_retries", wait_ms / pause_ms);
         }
     }
 
@@ -306,7 +309,7 @@ impl Exchange {
     fn deliver(&mut self, transaction: &Transaction) -> Option<Next> {
         let mut reply = transaction.reply()?;
         if let Some(fallback) = self.fallback.take() {
-            policy::unkept::note_failure(fallback.copy);
+            policy::unkept::note_failure(fallback.page);
             if !policy::is_failure(reply.status()) {
                 (self.visit, self.served) = (fallback.visit, Served::Hit);
             }

@@ -19,7 +19,7 @@ pub enum StandIn {
 pub struct Fallback {
     /// It says so in `Cache-Status`.
     pub visit: Visit,
-    pub copy: u64,
+    pub page: u64,
 }
 
 /// Call it at the lookup, since no hook runs between a failed connection and the choice of a reply.
@@ -34,10 +34,11 @@ pub fn choose(gate: &Gate, transaction: &Transaction, names: &Names, visit: &mut
             .lend(|request| visit.stands_in(gate, request, stamp, &head, ttl_left_s, occasion))
             .then_some(visit)
     };
-    let fallback = allowed(Occasion::Failed).map(|visit| Fallback { visit, copy: hash(stamp) });
+    let fallback = allowed(Occasion::Failed)
+        .and_then(|visit| Some(Fallback { visit, page: hash(transaction.cache_key()?) }));
     // A refresh is itself an internal request.
     match (fallback, allowed(Occasion::Revalidating).filter(|_| !transaction.is_internal())) {
-        (Some(fallback), _) if unkept::has_just_failed(fallback.copy) => *visit = fallback.visit,
+        (Some(fallback), _) if unkept::has_just_failed(fallback.page) => *visit = fallback.visit,
         (_, Some(revalidating)) => *visit = refresh(transaction, names).and(Some(revalidating))?,
         (fallback, None) => return fallback.map(StandIn::IfFetchFails),
     }
