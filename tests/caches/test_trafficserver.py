@@ -10,7 +10,7 @@ map http://p0.example/assembled/ ORIGIN/assembled/ @plugin=esi.so
 map http://p0.example/translated ORIGIN/translated @plugin=conf_remap.so @pparam=newest.config
 map / ORIGIN/
 """
-RECORDS = {
+RECORDS: dict[str, int | str] = {
     "exec_thread.limit": 2,
     "http.cache.open_write_fail_action": 2,
     "http.negative_caching_enabled": 1,

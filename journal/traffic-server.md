@@ -1,0 +1,67 @@
+# Guarding Traffic Server
+
+Larkspur could not purge Apache Traffic Server. The plugin in `modules/trafficserver` translates its hooks into the calls of `larkspur-policy`.
+All of this is about Debian 12's package, which is named 9.2.5 and calls itself 9.2.9. The source was read at the tag 9.2.9.
+
+## What the hooks promise
+
+"Tried" means that `tests/caches/test_trafficserver_configs.py` or a shared suite shows it on the real program. A build with nine of the guards taken out
+failed a test for each of them.
+
+| Fact | So the plugin | Tried |
+|---|---|---|
+| Global hooks run in the order of `plugin.config`, and then the transaction's. A global hook can still add one of those for the same step | Must be first in the file. It then sees each message before and after all others | Yes |
+| `CACHE_LOOKUP_COMPLETE` precedes every use of a copy, also of one that is still being written | Judges there, and needs nothing for read-while-writer | Yes |
+| It runs again for each followed redirect, and after a failure to get the write lock | Judges anew, and keeps the first fetch's date | The first |
+| `esi` and `compress` add their transform at that hook if the copy is fresh. Lua can make a stale copy fresh | Sets the status both first and last | Yes |
+| A failed connection or lookup of a name, a server marked down, failed parents, a 5xx and a lost write lock can each serve a stale copy. All of them ask `is_stale_cache_response_returnable`, and no hook runs after most | Sets `max_stale_age` to -1 for the transaction, which closes them all | All but the name and the parents |
+| A stale hit keeps a reader's validators if the request has `Authorization` or `Range` | Leaves only the copy's own | Yes |
+| A 304 that may not be stored is answered with the copy, even if the request had no validator | Answers 502 | Yes |
+| A 304's lines replace the copy's, and any reply that cannot be stored deletes the copy, unless a plugin forbade storing | Puts the new stamp on the 304, and forbids storing a failure | Yes |
+| A reader of a page that has a writer waits, even if an old copy is there. If it gives up, it has a miss | Cannot serve stale during a revalidation | Yes |
+| A reply from a plugin's intercept has no socket | Stores none of those | Yes |
+| The timeout is read as a request is sent, and again at the reply's first byte | Changes it in between, from a timer, so that a shield gets 5 s for that byte alone | Yes |
+| No parent is asked for a URL whose host is `127.0.0.1`, and a parent is reached by the URL's scheme | Changes both for each server. Only with the pristine host is the cache key safe from that | Yes |
+| The directory is saved by a timer, and not on SIGTERM | Can do nothing. The restart tests wait for a save | Yes: 384 of 1,080 copies were left |
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A purged copy | A stale hit with no validators, which the reply replaces | A miss. By the source, the reply would be a further alternate beside the old copy |
+| From a shield to the origin | Both are parents, by `TSHttpTxnResponseActionSet` | Its own "go direct". By the source, that asks again for the write lock which it holds, and so stores nothing |
+| `Surrogate-Capability` in the key | The cache generation | The key's URL, which `cachekey` and `cache_range_requests` want for themselves |
+| Bindings | 180 written lines. The build asserts the constants against the header, and only the tests check the signatures | bindgen, with which the workspace could not lint the plugin without Traffic Server's headers |
+| `stale-if-error` | Its own fallback, opened at the lookup. Readers then share a failure for a second | A redirect to the same URL, whose lookup waits for the transaction's own write lock |
+
+Two readers can find a copy before either has its lock. The loser asks the origin with no validator, unless it waits for the lock. These are single runs on a loaded machine, of
+`larkspur outage cut-off --cache trafficserver --servers 4 --reads 1000 --capacity 166 --pages 7000 --shield lima-0`.
+
+| The loser waits | p99 in the overload | p99 afterwards | Errors with `--serve-stale-s 300` |
+|---|---|---|---|
+| 2 s | 2.5 s | 1.7 s | 1.2% |
+| 0.2 s, as it now does | 1.0 s | 0.25 s | |
+| 1 s, and is then judged again, as it now is under that setting | 1.1 s | 0.9 s | 0.5% |
+
+Over 1% of readers use up any wait. Why they never get the lock was not traced.
+
+## Wrong guesses
+
+- `compress` adds its hook for the reply each time that a request is sent, so a shield's refusal seemed sure to compress twice. But a hook is added only once. The counter
+  written for that left such replies unstamped, which a test found.
+- Not storing `combo_handler`'s reply seemed enough. It still served an old part after a purge of that part's tag, so it is refused.
+- `esi` stored no template under the plugin. It also crashed without it: Debian's build never initialises its options. The tests have `malloc` return zeros.
+- A torn checkpoint kept its copies under Traffic Server and not under nginx. The test was just slower, so the file held an earlier save. nginx did the same with a pause.
+
+## What a hit costs
+
+The guess was that the gate's check would be most of the cost. It is 5,000 instructions of 56,000. Debian's build runs `mime_hdr_sanity_check` over a whole head twice
+for each line that is added, and each stored line takes part in about nine such checks.
+
+| Build | Instructions a hit, by callgrind |
+|---|---|
+| No plugin | 113,700 |
+| The stamp and tags in lines of their own, and three lines added at delivery | 169,900 |
+| Those three lines stored with the copy, the stamp and tags in one of them, and only their values changed at delivery | 145,500 |
+
+BENCH
