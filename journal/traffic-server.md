@@ -64,4 +64,16 @@ for each line that is added, and each stored line takes part in about nine such 
 | The stamp and tags in lines of their own, and three lines added at delivery | 169,900 |
 | Those three lines stored with the copy, the stamp and tags in one of them, and only their values changed at delivery | 145,500 |
 
-BENCH
+**The goal of 95% of its own hits is missed.** These are medians of nine runs of 2 s, by `benchmarks/cache-hits/run BINARY agent --pages 20000 --cores 2` at ac2346e0, which has the trials.
+All but the first row have 40,000 purges a second, and include the agent, which was a development build. The machine's load was over 100, so rates were of no use, and only CPU time is given.
+
+| Build | µs of CPU a hit | Hits for the same CPU |
+|---|---|---|
+| No plugin | 31.7 | 100% |
+| The same hooks, doing nothing | 34.9 | 91% |
+| One stored line, whose value at delivery holds the other two after line breaks | 39.9 | 79% |
+| **Three stored lines** | 42.4 | 75% |
+| Lines added at delivery | 48.2 | 66% |
+
+So no plugin with these hooks reaches 95% here. The single line was rejected: other plugins and the log could not see `Cache-Status`, and it works only while Traffic Server
+lets a value hold a line break. By `perf`, the plugin's own code, with the gate, is 5% of the process's time. The header checks are off by default in Traffic Server's own build, which was not measured.
