@@ -1,5 +1,6 @@
 # Example Prometheus alerts. Only intakes export larkspur_intakes, which tells the roles apart.
-# Add your usual alert on `up == 0`: a node that is down exports nothing.
+# A node that is down exports nothing, so add your usual alert for that. This one spares servers that were drained:
+#   up == 0 unless on (instance) last_over_time(larkspur_draining[7d]) == 1
 groups:
   - name: larkspur
     rules:
@@ -81,7 +82,7 @@ groups:
         annotations:
           summary: "{{ $labels.city }} loses over a quarter of its datagrams, so purges are late there"
       - alert: LarkspurEdgeUnconfirmed
-        expr: larkspur_ready == 0 and larkspur_cache_down + larkspur_cache_unguarded == 0
+        expr: larkspur_ready == 0 and larkspur_cache_down + larkspur_cache_unguarded + larkspur_draining == 0
         for: 30s
         labels: { severity: ticket }
         annotations:
@@ -120,7 +121,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} drops its log early; raise max_disk_mib"
       - alert: LarkspurFileNotReloaded
-        expr: larkspur_broken_files > 0
+        expr: larkspur_broken_files > 0 and larkspur_draining == 0
         for: 1m
         labels: { severity: page }
         annotations:

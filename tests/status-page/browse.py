@@ -56,6 +56,21 @@ def check_table(page: Page) -> None:
     page.get_by_role("button", name="State").click()
 
 
+def check_servers(page: Page, cluster: Cluster) -> None:
+    page.locator("#servers summary").click()
+    expect(page.locator("#servers li.good")).to_have_count(ALL_SERVERS)
+    cluster.run("node", "drain", "--city", "tokyo")
+    page.get_by_label("Part of a name").fill("Tokyo-3")
+    expect(page.locator("#servers li")).to_have_text(
+        [re.compile(r"tokyo-3serving, draining.*version \d.*lag")]
+    )
+    expect(finding(page, "note", "Draining: 5 servers in tokyo")).to_be_visible()
+    expect(page.locator("#findings li.bad")).to_have_count(0)
+    picture(page, "servers")
+    cluster.run("node", "undrain", "--city", "tokyo")
+    page.locator("#servers summary").click()
+
+
 def check_layout(page: Page) -> None:
     marker = {
         city: box(page.locator("#map circle", has_text=city)) for city in ("chicago", "tokyo", "sydney")
@@ -235,6 +250,7 @@ def browse(page: Page, larkspur: str, folder: Path) -> None:
         check_healthy(page)
         check_only_voters_count(page)
         check_table(page)
+        check_servers(page, cluster)
         check_loss_is_no_outage(page, cluster)
         check_nothing_is_forgotten(page, cluster)
         check_a_one_way_cut(page, cluster)

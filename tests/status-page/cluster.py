@@ -37,6 +37,9 @@ class Cluster:
         fault = json.dumps({"fault": kind, "for_ms": seconds * 1000, **fields})
         subprocess.run([self.larkspur, "fault", "--dir", self.folder, "--strike", strike, fault], check=True)
 
+    def run(self, *command: str) -> None:
+        subprocess.run([self.larkspur, *command, "--dir", self.folder], check=True)
+
     @property
     def publishers(self) -> Path:
         return self.folder / "nodes/publishers.jsonl"

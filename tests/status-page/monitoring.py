@@ -66,6 +66,19 @@ def check_queries(cluster: Cluster, address: str) -> None:
     await_none(cluster, "no alert", lambda: [] if query(address, alert) else [alert])
 
 
+def check_draining_raises_no_alert(cluster: Cluster, address: str) -> None:
+    edges = [node for node in cluster.manifest["nodes"] if node["role"] == "edge"]
+    for edge in edges:
+        cluster.run("node", "drain", edge["name"])
+    probes = [f"{edge['http']}/readyz" for edge in edges if edge != cluster.edge_with("nginx")]
+    await_none(cluster, "still ready", lambda: [url for url in probes if "draining" not in fetch(url)[1]])
+    cluster.fault("partition", FOR_GOOD, sides=[[edges[0]["name"]], ["rest"]])
+    unconfirmed = "larkspur_confirmation_age_seconds > 12"
+    await_none(cluster, "not cut off", lambda: [] if query(address, unconfirmed) else [unconfirmed])
+    alerts = 'ALERTS{alertname=~"Larkspur(City.*|CacheDown|EdgeUnconfirmed)"}'
+    await_none(cluster, "alerts on draining servers", lambda: query(address, alerts))
+
+
 def check_monitoring(larkspur: str, folder: Path) -> None:
     with started(larkspur, folder / "watched", "--cache=mixed", "--servers=6") as cluster:
         targets = [node["admin"].removeprefix("http://") for node in cluster.manifest["nodes"]]
@@ -82,5 +95,6 @@ def check_monitoring(larkspur: str, folder: Path) -> None:
         with subprocess.Popen(command) as prometheus:
             try:
                 check_queries(cluster, address)
+                check_draining_raises_no_alert(cluster, address)
             finally:
                 prometheus.terminate()

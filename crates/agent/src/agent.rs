@@ -1,5 +1,6 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -54,6 +55,8 @@ pub struct Guard {
     pub keys: Arc<RwLock<CacheKeys>>,
     /// For the header `Larkspur-Edge`.
     pub name: String,
+    /// Whether load balancers should be told to send no readers.
+    pub draining: Arc<AtomicBool>,
 }
 
 /// An agent whose files are read and whose ports are bound, but which has yet to join the network.
@@ -68,6 +71,7 @@ pub struct Agent {
     spool_folder: PathBuf,
     look: Option<Look>,
     ended: Option<u64>,
+    draining: Arc<AtomicBool>,
 }
 
 impl Agent {
@@ -89,6 +93,7 @@ impl Agent {
             spool_folder: config.spool.clone(),
             look: None,
             ended: None,
+            draining: Arc::default(),
         })
     }
 
@@ -127,6 +132,7 @@ impl Agent {
             holdings: Arc::clone(&self.holdings),
             keys: Arc::clone(&self.keys),
             name: self.node.name.clone(),
+            draining: Arc::clone(&self.draining),
         }
     }
 
@@ -175,7 +181,8 @@ impl Agent {
         origin_lease: Option<OriginLease>,
         admin: Admin,
     ) -> Result<Running> {
-        let (protocol, vitals) = (Protocol::new(), Vitals::default());
+        let (protocol, city) = (Protocol::new(), self.node.protocol.city.name.clone());
+        let vitals = Vitals::new(self.node.publishers.clone(), city, Arc::clone(&self.draining));
         let bounds = Arc::clone(&vitals.bounds);
         let installer =
             self.start_installer(Arc::clone(&gate), Arc::clone(&holder), bounds, protocol.clone())?;

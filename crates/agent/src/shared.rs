@@ -133,6 +133,10 @@ impl Sink for Shared {
         self.purger.occupancy()
     }
 
+    fn set_draining(&self, is_draining: bool) {
+        self.writer.lock().set_draining(is_draining);
+    }
+
     fn cache_symptom(&self) -> Option<Symptom> {
         match *self.cache.lock() {
             CacheState::Guarded => None,

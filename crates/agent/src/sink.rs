@@ -29,6 +29,9 @@ pub trait Sink: Send + Sync {
 
     fn set_bookmark(&self, _: &Bookmark) {}
 
+    /// Tells a cache in another process what to answer load balancers.
+    fn set_draining(&self, _: bool) {}
+
     /// What is wrong with a cache in another process.
     fn cache_symptom(&self) -> Option<Symptom> {
         None

@@ -2,10 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use larkspur_protocol::{Edge, Symptom};
 use larkspur_publishers::Publishers;
+use larkspur_service::LivePublishers;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use parking_lot::Mutex;
 
@@ -41,6 +43,9 @@ impl Bounds {
 #[derive(Default)]
 pub struct Vitals {
     pub bounds: Arc<Mutex<Bounds>>,
+    publishers: LivePublishers,
+    city: String,
+    draining: Arc<AtomicBool>,
     next_check: Time,
     shows_miss_until: Time,
     shortfalls: u64,
@@ -48,11 +53,21 @@ pub struct Vitals {
 }
 
 impl Vitals {
+    pub fn new(publishers: LivePublishers, city: String, draining: Arc<AtomicBool>) -> Self {
+        Self { publishers, city, draining, ..Self::default() }
+    }
+
     pub fn check(&mut self, now: Time, edge: &mut Edge, gate: &dyn Sink) {
         if now < self.next_check {
             return;
         }
         self.next_check = now + CHECK_INTERVAL;
+        // Until it has a table, a cache goes by what the last agent told it.
+        if let Some(table) = Some(self.publishers.current()).filter(|table| table.version() > 0) {
+            let is_draining = table.drains.cover(&edge.keys().name, &self.city);
+            self.draining.store(is_draining, Ordering::Relaxed);
+            gate.set_draining(is_draining);
+        }
         let tightest = self.bounds.lock().tightest;
         // Past the common lease the edge is unconfirmed, which has a name of its own.
         if let Some(bound) = tightest

@@ -10,9 +10,10 @@ pub use http::Method;
 use http::StatusCode;
 use larkspur_intake::Settings;
 use larkspur_intake::publishers::messages::{
-    Changed, FileQuery, IN_DOUBT, LOCAL_TOKEN_FILE, ListPage, ListQuery, MAX_LISTED, Operations,
+    Changed, FileQuery, IN_DOUBT, LOCAL_TOKEN_FILE, ListPage, ListQuery, Operations,
 };
 use larkspur_publishers::{Operation, PublishersFile};
+use larkspur_service::servers::MAX_LISTED;
 use larkspur_service::{files, random_u64};
 use reqwest::blocking::{Client, ClientBuilder};
 use serde::Serialize;

@@ -4,27 +4,30 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use larkspur_history::Recorder;
-use larkspur_service::Questions;
 use postcard::to_stdvec;
 use tokio::sync::Mutex;
 
 use crate::disk::DiskFailure;
-use crate::health::record::{Health, Troubles};
-use crate::peers::Question;
+use crate::peers::{Peers, Question};
 
 /// Searches take one core at most, and single purges another, so that purging keeps the rest.
 struct Answerer {
     recorder: Recorder,
     disk_failure: DiskFailure,
-    health: Arc<Health>,
+    peers: Peers,
     searching: Mutex<()>,
     finding: Mutex<()>,
 }
 
-pub fn start(questions: &Questions, recorder: Recorder, disk_failure: DiskFailure, health: Arc<Health>) {
-    let answerer =
-        Arc::new(Answerer { recorder, disk_failure, health, searching: ().into(), finding: ().into() });
-    questions.answer_with(move |question| {
+pub fn start(peers: &Peers, recorder: Recorder, disk_failure: DiskFailure) {
+    let answerer = Arc::new(Answerer {
+        recorder,
+        disk_failure,
+        peers: peers.clone(),
+        searching: ().into(),
+        finding: ().into(),
+    });
+    peers.questions.answer_with(move |question| {
         let answerer = Arc::clone(&answerer);
         async move { answerer.answer(&question).await.unwrap_or_default() }
     });
@@ -35,10 +38,10 @@ impl Answerer {
         Ok(match postcard::from_bytes(question)? {
             Question::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
             Question::Holdings => to_stdvec(&self.recorder.holdings())?,
-            Question::Troubles { uptime_ms } => to_stdvec(&Troubles {
-                has_disk_failed: self.disk_failure.get().is_some(),
-                long_silent: self.health.silent_for(uptime_ms),
-            })?,
+            Question::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
+            Question::SilentServers => {
+                to_stdvec(&self.peers.protocol.call(|it, now| it.core().silent_servers(now)).await.flatten())?
+            }
             Question::Search(query) => {
                 let _turn = self.searching.lock().await;
                 to_stdvec(&self.recorder.search(query).await?)?

@@ -145,7 +145,7 @@ impl Daemon {
         let peers =
             Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
         let (failure, health) = (DiskFailure::default(), Arc::new(Health::new(intake_config.index)));
-        answerer::start(&node.questions, recorder.clone(), Arc::clone(&failure), Arc::clone(&health));
+        answerer::start(&peers, recorder.clone(), Arc::clone(&failure));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(watch(Arc::clone(&health), peers.clone())));
         let history = History::start(recorder.clone(), &node, &peers);
         let (capacity, trouble, names) =

@@ -10,8 +10,9 @@ use larkspur_history::{Claim, Recorder};
 use larkspur_log::VoteFile;
 use larkspur_protocol::{
     Batch, CityStatus, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId,
-    Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, SignedRoster, Standing,
-    TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, VoteRecord,
+    Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, ServerStatus,
+    SignedRoster, SilentServer, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
+    VoteRecord,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
@@ -204,10 +205,14 @@ impl IntakeMachine {
     pub fn edges(&self, now: Time) -> Vec<(String, Vec<SocketAddr>, u32)> {
         let with_heard = |city: CityStatus| {
             let heard = self.intake.edges_in(now, &city.name);
-            let silent = city.servers - heard.len() as u32;
+            let silent = city.servers + city.draining - heard.len() as u32;
             (city.name, heard, silent)
         };
         self.cities(now).into_iter().map(with_heard).collect()
+    }
+
+    pub fn recall_servers(&mut self, now: Time, servers: Vec<SilentServer>) {
+        self.intake.recall_servers(now, servers);
     }
 
     pub fn claim(&self) -> Claim {
@@ -335,6 +340,7 @@ impl Machine for IntakeMachine {
             Command::OriginLeasesWritten => self.intake.handle_origin_write(now),
             Command::TableInstalled { snapshot } => {
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
+                self.intake.set_drains(Arc::clone(&self.table.publishers.current().drains));
                 self.intake.handle_table_installed(now, snapshot);
                 self.intake.notice_graces(self.table.publishers.current().with_graces().next().is_some());
                 self.intake.notice_table(now, self.table.publishers.current().is_restored());
@@ -394,6 +400,10 @@ impl Machine for IntakeMachine {
             LastSave::TimedOut(at) => now - at < TIMEOUT_SHOWN_FOR,
         };
         Report::Intake(status)
+    }
+
+    fn servers_after(&self, now: Time, city: Option<&str>) -> Vec<ServerStatus> {
+        self.intake.servers_after(now, city)
     }
 
     fn hear_of_roster(&mut self, now: Time, network: NetworkId, signed: SignedRoster, outbox: &mut Outbox) {

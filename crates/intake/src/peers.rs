@@ -31,10 +31,8 @@ pub enum Question {
         publisher: String,
         id: Spot,
     },
-    /// Its disk, and the servers that have been silent for longer than the asker has run.
-    Troubles {
-        uptime_ms: u64,
-    },
+    HasDiskFailed,
+    SilentServers,
     Holdings,
 }
 

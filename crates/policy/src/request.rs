@@ -33,6 +33,7 @@ pub fn own_answer(gate: &Gate, method: &[u8], request: &Request<'_>, has_demand:
     Some(match gate.readiness(request)? {
         Readiness::Ready => OwnAnswer { status: 200, body: "larkspur ready\n" },
         Readiness::Unconfirmed => OwnAnswer { status: 503, body: "unconfirmed\n" },
+        Readiness::Draining => OwnAnswer { status: 503, body: "draining\n" },
         Readiness::Unguarded => OwnAnswer { status: 503, body: "unguarded\n" },
     })
 }

@@ -6,17 +6,20 @@ mod lag;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_credentials::EdgeId;
-use larkspur_types::{STALENESS_BOUND, Time};
+use larkspur_types::{Drains, STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use self::hearing::Hearing;
 use self::lag::Lag;
 use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
-use crate::status::{CityStatus, Receipt};
+use crate::status::{CityStatus, Receipt, ServerState, ServerStatus};
 use crate::symptom::Symptom;
 use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
 use crate::wire::{About, Nonce, Sighting};
@@ -53,6 +56,30 @@ impl Server {
     fn is_unguarded(&self, now: Time) -> bool {
         self.claims_unguarded && self.is_live(now)
     }
+
+    fn is_draining(&self, drains: &Drains) -> bool {
+        drains.cover(self.name.as_deref().unwrap_or_default(), &self.about.city.name)
+    }
+
+    fn state(&self, now: Time) -> ServerState {
+        match self.about.health {
+            _ if !self.is_live(now) => ServerState::Down,
+            health if Symptom::CacheUnguarded.is_in(health) => ServerState::CacheUnguarded,
+            health if Symptom::CacheDown.is_in(health) => ServerState::CacheDown,
+            _ if self.about.is_confirmed => ServerState::Serving,
+            _ => ServerState::Unconfirmed,
+        }
+    }
+}
+
+/// A server's last word, for an intake that has started since.
+#[derive(Serialize, Deserialize)]
+pub struct SilentServer {
+    edge: EdgeId,
+    nonce: Nonce,
+    silence: Duration,
+    progress: Progress,
+    about: About,
 }
 
 /// What the servers that are in touch have applied. No promise of safety rests on it.
@@ -86,6 +113,9 @@ pub(crate) struct Fleet {
     pub sound_servers: u32,
     /// The most that another intake has lately had, and when it said so.
     others_count: (u32, Time),
+    /// How many servers it first knew of as another intake's silent ones.
+    recalled: u32,
+    pub drains: Arc<Drains>,
 }
 
 impl Fleet {
@@ -129,6 +159,29 @@ impl Fleet {
         Some(&server.about)
     }
 
+    pub fn silent(&self, now: Time) -> Vec<SilentServer> {
+        let silent = self.cities.values().flat_map(|city| &city.servers).filter(|(_, it)| !it.is_live(now));
+        let last_word = |(&edge, it): (_, &Server)| {
+            let (progress, about) = (it.progress.clone(), it.about.clone());
+            SilentServer { edge, nonce: it.nonce, silence: now - it.heard, progress, about }
+        };
+        silent.map(last_word).collect()
+    }
+
+    /// The silence keeps its length, so that every intake forgets the server at the same time.
+    pub fn recall(&mut self, now: Time, servers: Vec<SilentServer>, is_revoked: impl Fn(&EdgeId) -> bool) {
+        for SilentServer { edge, nonce, silence, progress, about } in servers {
+            if !self.homes.contains_key(&edge) && !is_revoked(&edge) {
+                let (name, heard, described) =
+                    (about.true_name(edge).map(String::from), now - silence, nonce.sent);
+                let (lag, claims_unguarded) = (None, false);
+                let server = Server { nonce, described, heard, lag, progress, about, name, claims_unguarded };
+                self.insert(now, edge, server);
+                self.recalled += 1;
+            }
+        }
+    }
+
     fn insert(&mut self, now: Time, edge: EdgeId, server: Server) {
         let home = &server.about.city.name;
         if self.homes.get(&edge) != Some(home) {
@@ -159,7 +212,7 @@ impl Fleet {
     /// How many sound servers a new process has yet to hear of, by the other intakes' counts.
     fn unheard(&self, now: Time) -> u32 {
         let is_new = self.in_touch_since.is_none_or(|since| now - since < SERVER_SILENT_AFTER);
-        if is_new { self.others_count.0.saturating_sub(self.count() as u32) } else { 0 }
+        if is_new { (self.others_count.0 + self.recalled).saturating_sub(self.count() as u32) } else { 0 }
     }
 
     pub fn tick(&mut self, now: Time, has_majority: bool) {
@@ -273,15 +326,37 @@ impl Fleet {
     }
 
     pub fn cities(&self, now: Time, receipts: &Receipts) -> Vec<CityStatus> {
-        self.cities.iter().map(|(name, city)| city.status(now, name, receipts)).collect()
+        self.cities.iter().map(|(name, city)| city.status(now, name, receipts, &self.drains)).collect()
+    }
+
+    /// Those of the first city whose name comes after this one.
+    pub fn servers_after(&self, now: Time, city: Option<&str>, receipts: &Receipts) -> Vec<ServerStatus> {
+        let status = |server: &Server| ServerStatus {
+            name: server.name(),
+            city: server.about.city.name.clone(),
+            address: server.about.address,
+            state: server.state(now),
+            version: server.about.release.map(|number| number.to_string()).join("."),
+            draining: server.is_draining(&self.drains),
+            lag_ms: server
+                .is_live(now)
+                .then(|| receipts.lag(server.heard, &server.progress.positions).as_millis() as u64),
+            silent_ms: (now - server.heard).as_millis() as u64,
+        };
+        let next = self.cities.iter().find(|(name, _)| Some(name.as_str()) > city);
+        next.into_iter().flat_map(|(_, city)| city.servers.values()).map(status).collect()
     }
 }
 
 impl City {
     /// A city that has fallen silent is shown as it was when last heard.
-    fn status(&self, now: Time, name: &str, receipts: &Receipts) -> CityStatus {
-        let live = || self.servers.values().filter(|server| server.is_live(self.heard));
-        let may_serve = self.servers.values().filter(|server| {
+    fn status(&self, now: Time, name: &str, receipts: &Receipts, drains: &Drains) -> CityStatus {
+        // An unguarded cache holds every receipt, so draining must not hide it.
+        let in_service = Vec::from_iter(
+            self.servers.values().filter(|it| !it.is_draining(drains) || it.is_unguarded(now)),
+        );
+        let live = || in_service.iter().copied().filter(|server| server.is_live(self.heard));
+        let may_serve = in_service.iter().filter(|server| {
             now - server.heard <= STALENESS_BOUND
                 && (server.about.is_confirmed || !server.is_live(self.heard))
         });
@@ -304,19 +379,19 @@ impl City {
         CityStatus {
             symptoms,
             unguarded: self.servers.values().filter(|it| it.is_unguarded(now)).map(Server::name).collect(),
-            silent: self
-                .servers
-                .values()
+            silent: in_service
+                .iter()
                 .filter(|it| !it.is_live(now))
                 .map(|it| (it.name(), (now - it.heard).as_millis() as u64))
                 .collect(),
             has_heavy_loss: false,
             name: name.into(),
-            location: live().find_map(|server| server.about.city.location),
-            servers: self.servers.len() as u32,
+            location: self.servers.values().find_map(|server| server.about.city.location),
+            servers: in_service.len() as u32,
+            draining: (self.servers.len() - in_service.len()) as u32,
             live: live().count() as u32,
             confirmed: confirmed().filter(|server| now - server.heard <= STALENESS_BOUND).count() as u32,
-            barred: (self.servers.len() - may_serve.count()) as u32,
+            barred: (in_service.len() - may_serve.count()) as u32,
             table_version: live().map(version).min().unwrap_or(0),
             lag_ms: live().map(lag).max().unwrap_or_default().as_millis() as u64,
             loss_percent: losses.iter().sum::<f32>() / losses.len().max(1) as f32,

@@ -52,6 +52,7 @@ pub use disk::{Batch, ClockReading, Marks, NetworkMarks, Read, Stored};
 pub use edge::Edge;
 pub use event::{Event, EventCursor, Events, HeadCause, RouteCause};
 pub use fence::{Branch, Fence};
+pub use fleet::SilentServer;
 pub use frame::{
     CHUNK_FRAMES, Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PayloadPool, PurgeId,
 };
@@ -72,7 +73,8 @@ pub use roster::{Member, Roster, RosterChange, RosterRefusal, SignedRoster, Stan
 pub use span::{Span, SpanSet};
 pub use start::Bookmark;
 pub use status::{
-    CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,
+    CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt,
+    Role, ServerState, ServerStatus,
 };
 pub use streams::{Dates, Holding, LinkedRun, MAX_LINKED_RUNS};
 pub use symptom::Symptom;

@@ -218,7 +218,10 @@ impl PeerStatus {
 pub struct CityStatus {
     pub name: String,
     pub location: Option<(f32, f32)>,
+    /// It and the figures after `draining` leave out the servers that are draining.
     pub servers: u32,
+    #[serde(default)]
+    pub draining: u32,
     /// Servers that were in touch when the city was last heard.
     #[serde(default)]
     pub live: u32,
@@ -245,6 +248,32 @@ pub struct CityStatus {
     #[serde(default)]
     pub silent: BTreeMap<String, u64>,
     pub repaired_frames_per_s: u32,
+    pub silent_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerState {
+    Serving,
+    Unconfirmed,
+    CacheDown,
+    CacheUnguarded,
+    /// Silent, which may also mean cut off.
+    Down,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// As it was enrolled, or its address if it gave a false one.
+    pub name: String,
+    pub city: String,
+    pub address: SocketAddr,
+    pub state: ServerState,
+    pub draining: bool,
+    /// The release that it runs.
+    pub version: String,
+    /// The age of the oldest saved purge that it has not reported applied, unless it is down.
+    pub lag_ms: Option<u64>,
     pub silent_ms: u64,
 }
 

@@ -170,7 +170,9 @@ impl Proxy {
     }
 
     fn readiness(&self) -> Response {
-        if self.gate.is_confirmed(self.clock.now()) && self.publishers.current().version() > 0 {
+        if self.draining.load(std::sync::atomic::Ordering::Relaxed) {
+            Refusal(StatusCode::SERVICE_UNAVAILABLE, "draining").response()
+        } else if self.gate.is_confirmed(self.clock.now()) && self.publishers.current().version() > 0 {
             reply::assemble(StatusCode::OK, Default::default(), Body::Whole("larkspur ready\n".into()))
         } else {
             Refusal(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed").response()

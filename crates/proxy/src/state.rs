@@ -51,12 +51,14 @@ pub struct Proxy {
     pub(crate) purge_intakes: Vec<url::Url>,
     pub(crate) publishers: LivePublishers,
     pub(crate) origin_lease: OriginLease,
+    pub(crate) draining: Arc<std::sync::atomic::AtomicBool>,
     pub(crate) fingerprinter: Fingerprinter,
 }
 
 impl Proxy {
     pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
-        let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name } = guard;
+        let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name, draining } =
+            guard;
         let shares = Shares::of(settings.memory_mib);
         let origins = Arc::new(Origins::new(settings, shares, clock.clone())?);
         let metrics = Metrics::default();
@@ -89,6 +91,7 @@ impl Proxy {
             clock,
             publishers,
             origin_lease,
+            draining,
             fingerprinter,
         }))
     }

@@ -58,6 +58,8 @@ pub enum AuditAction {
     ChangeIntakes,
     /// The request did more than is recorded.
     Omitted,
+    Drain,
+    Undrain,
 }
 
 /// Pages of entries in Postcard, oldest first. A copy shares them.

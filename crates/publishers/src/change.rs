@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use larkspur_types::Drain;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -51,6 +52,7 @@ pub enum Operation {
     RevokeEdges {
         names: Vec<String>,
     },
+    Drain(Drain),
     /// An operator's word that the table lacks no revocation. See [`crate::Publishers::awaits_approval`].
     Approve {},
     /// Puts on record what was done outside the table.
@@ -135,6 +137,8 @@ pub struct Change {
     /// Tokens that can never be added again.
     pub(crate) revoked: Vec<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
+    /// No file has them, so they outdate none.
+    pub(crate) drains: Vec<Drain>,
     pub(crate) operators: Vec<OperatorToken>,
     pub(crate) audit: Vec<AuditEntry>,
     /// What a file or a clock adds to the table's own record of former publishers.

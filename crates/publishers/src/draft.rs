@@ -42,6 +42,7 @@ impl<'a> Draft<'a> {
         self.revoked.extend(&later.revoked);
         change.revoked.extend(later.revoked);
         change.revoked_edges.extend(later.revoked_edges.names());
+        change.drains.extend(later.drains);
         change.operators.extend(later.operators);
         change.former_publishers.extend(later.former_publishers);
         change.requests.extend(later.requests);

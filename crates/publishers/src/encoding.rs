@@ -77,7 +77,11 @@ impl Change {
             .chain(self.operators.iter().map(operator_of))
             .chain(self.audit.iter().map(Cow::Borrowed).map(Secret::AuditEntry));
         let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
-        Encoded { public: compressed(part(updates.chain(edges))), secret: compressed(part(secrets)) }
+        let drains = self.drains.iter().cloned().map(Public::Drain);
+        Encoded {
+            public: compressed(part(updates.chain(edges).chain(drains))),
+            secret: compressed(part(secrets)),
+        }
     }
 }
 
@@ -116,7 +120,7 @@ impl Publishers {
         let (entries, provenance) = (self.entries(), &self.provenance);
         let publishers = entries.iter().map(|entry| public_of(&entry.publisher, Some(self.dates(entry))));
         let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
-        let public = compressed(part(publishers.chain(edges)));
+        let public = compressed(part(publishers.chain(edges).chain(self.drains.iter().map(Public::Drain))));
         if self.is_public {
             return Encoded { public, secret: Vec::new() };
         }
@@ -166,6 +170,7 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             }
             Public::Removed(id) => content.updates.push((id.into(), None)),
             Public::RevokedEdge(name) => content.revoked_edges.extend([name]),
+            Public::Drain(drain) => content.drains.push(drain),
         }
     }
     let mut publishers = content.updates.iter_mut().flat_map(|(_, publisher)| publisher).map(Arc::make_mut);

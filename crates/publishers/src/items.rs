@@ -45,6 +45,7 @@ pub enum Public<'a> {
     Publisher { id: &'a str, hosts: Cow<'a, [String]>, origin: &'a str, fields: Vec<PublicField> },
     Removed(&'a str),
     RevokedEdge(&'a str),
+    Drain(larkspur_types::Drain),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use larkspur_credentials::EdgeId;
 
-const MAX_NAME_BYTES: usize = 160;
+pub(crate) const MAX_NAME_BYTES: usize = 160;
 
 /// Their names, in lower case. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq)]

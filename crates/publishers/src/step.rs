@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use larkspur_types::{Drain, DrainKind};
 use rustc_hash::FxHashMap;
 
 use crate::Objection::{Conflict, Forbidden, Limit, NotFound, Unexpected};
@@ -13,6 +14,7 @@ use crate::deeds::{Deed, deeds};
 use crate::draft::Draft;
 use crate::items::measure;
 use crate::operators::MAX_OPERATORS;
+use crate::revoked_edges::MAX_NAME_BYTES;
 use crate::table::{revoked_for_good, taken, unknown};
 use crate::{
     AuditAction, Author, Change, ChangeRequest, Credential, Operation, OperatorRole, OperatorToken,
@@ -22,6 +24,7 @@ use crate::{
 /// What a publisher can make of its own record. An operator is held only to the table's limits.
 const MAX_OWN_TOKENS: usize = 100;
 const MAX_OWN_BYTES: usize = 128 << 10;
+const MAX_DRAINS: usize = 20_000;
 
 enum Rights<'a> {
     Operator(OperatorRole),
@@ -130,9 +133,27 @@ impl Planner<'_> {
                 names.iter().try_for_each(|name| crate::check_edge_name(name))?;
                 self.change.revoked_edges.extend(names);
             }
+            Operation::Drain(drain) => self.drain(drain)?,
             Operation::Approve {} => self.change.is_approval = true,
             Operation::Note(action, detail) => self.notes.push((*action, None, detail.clone())),
         }
+        Ok(())
+    }
+
+    fn drain(&mut self, drain @ Drain { kind, name, draining }: &Drain) -> Result<()> {
+        ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "a name has 1 to {MAX_NAME_BYTES} bytes");
+        let saved = &self.draft.table.drains;
+        let count = saved.servers.len()
+            + saved.cities.len()
+            + self.draft.change.drains.len()
+            + self.change.drains.len();
+        Limit.unless(!draining || count < MAX_DRAINS, || {
+            format!("{MAX_DRAINS} servers and cities can be draining: undrain some")
+        })?;
+        let action = if *draining { AuditAction::Drain } else { AuditAction::Undrain };
+        let kind = if *kind == DrainKind::Server { "server" } else { "city" };
+        self.notes.push((action, None, format!("{kind} {name}")));
+        self.change.drains.push(drain.clone());
         Ok(())
     }
 

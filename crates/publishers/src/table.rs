@@ -34,6 +34,7 @@ pub struct Publishers {
     pub(crate) record_bytes: usize,
     pub(crate) revoked: Shards<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
+    pub drains: Arc<larkspur_types::Drains>,
     pub(crate) operators: Arc<BTreeMap<TokenHash, OperatorToken>>,
     pub(crate) audit: Arc<AuditLog>,
     pub(crate) former_publishers: Shards<FormerPublisher>,
@@ -260,6 +261,7 @@ impl Publishers {
             change.updates.iter().filter_map(|(id, _)| self.by_id(id)).flat_map(|old| &old.hosts);
         former_hosts.for_each(|host| next.hand_to_wildcard(host));
         next.revoked_edges.extend(change.revoked_edges.names());
+        change.drains.iter().for_each(|drain| Arc::make_mut(&mut next.drains).set(drain));
         change.revoked.iter().for_each(|&token| next.revoke(token));
         change.operators.iter().try_for_each(|operator| next.put_operator(operator.clone()))?;
         change.former_publishers.iter().for_each(|former| next.note_former_publisher(former.clone()));

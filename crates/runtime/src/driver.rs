@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use larkspur_protocol::{EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, SignedRoster, is_patient};
+use larkspur_protocol::{
+    EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerStatus, SignedRoster, is_patient,
+};
 use larkspur_types::Time;
 
 use crate::batch::Inbox;
@@ -38,6 +40,11 @@ pub trait Machine: Send + Sized + 'static {
     }
 
     fn report(&self, now: Time) -> Report;
+
+    /// As [`larkspur_protocol::Intake::servers_after`]. An edge knows of none.
+    fn servers_after(&self, _now: Time, _city: Option<&str>) -> Vec<ServerStatus> {
+        Vec::new()
+    }
 
     /// An edge has been enrolled anew.
     fn set_edge_keys(&mut self, _keys: EdgeKeys) {}

@@ -20,6 +20,7 @@ mod redact;
 mod rekeying;
 mod reload;
 mod secrets;
+pub mod servers;
 pub mod tls;
 pub mod workers;
 

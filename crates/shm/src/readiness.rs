@@ -1,5 +1,7 @@
 //! What a cache tells a load balancer.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use larkspur_clock::boot_time;
 
 use crate::gate::Gate;
@@ -12,6 +14,7 @@ pub enum Readiness {
     Unconfirmed,
     /// A cache of this agent says that some of its readers skip the gate.
     Unguarded,
+    Draining,
 }
 
 impl Gate {
@@ -24,6 +27,8 @@ impl Gate {
             Readiness::Unguarded
         } else if region.confirmed_for(now).is_zero() {
             Readiness::Unconfirmed
+        } else if region.header().draining.load(Relaxed) != 0 {
+            Readiness::Draining
         } else {
             Readiness::Ready
         };

@@ -78,6 +78,8 @@ pub struct Header {
     pub cache_sockets: Sockets,
     pub heartbeat: Heartbeat,
     pub socket_beats: SocketBeats,
+    /// 1 while an operator has the server out of service.
+    pub draining: AtomicU64,
 }
 
 impl Header {

@@ -238,6 +238,10 @@ impl Writer {
         self.region.header().sender_key.set(key);
     }
 
+    pub fn set_draining(&self, is_draining: bool) {
+        self.region.header().draining.store(is_draining.into(), Relaxed);
+    }
+
     /// For the cache's replies.
     pub fn set_name(&self, name: &str) {
         self.region.header().name.set(name.as_bytes());

@@ -1,5 +1,6 @@
 //! What every other crate shares: a purge, its fingerprint, its position, and the time that orders it against fetches.
 
+mod drain;
 mod fair_share;
 pub mod position;
 mod purge;
@@ -8,6 +9,7 @@ mod time;
 mod token_bucket;
 mod version;
 
+pub use drain::{Drain, DrainKind, Drains};
 pub use fair_share::water_level;
 pub use purge::{Fingerprint, Purge};
 pub use time::{

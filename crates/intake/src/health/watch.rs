@@ -4,29 +4,72 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkspur_protocol::{PeerStatus, Standing};
-use tokio::time::{Instant, sleep};
+use larkspur_protocol::{MAX_INTAKES, PeerStatus, SilentServer, Standing};
+use tokio::time::sleep;
 
-use super::record::{Health, Troubles};
+use super::record::Health;
 use crate::peers::{Peers, Question, SHORT_PATIENCE};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn watch(health: Arc<Health>, peers: Peers) {
-    let started = Instant::now();
-    loop {
-        let intakes = peers.statuses().await.unwrap_or_default();
-        let question = Question::Troubles { uptime_ms: started.elapsed().as_millis() as u64 };
-        health.hear(join_all(intakes.iter().map(|intake| troubles(&peers, intake, &question))).await);
-        sleep(INTERVAL).await;
-    }
+    let watch_disks = async {
+        loop {
+            let intakes = peers.statuses().await.unwrap_or_default();
+            let answers = join_all(intakes.iter().map(|intake| has_disk_failed(&peers, intake))).await;
+            // With no answer, the last word stands.
+            for (index, answer) in answers.into_iter().enumerate() {
+                answer.inspect(|&has_failed| health.hear_of_disk(index, has_failed));
+            }
+            sleep(INTERVAL).await;
+        }
+    };
+    tokio::join!(watch_disks, recall_silent_servers(&peers));
 }
 
-async fn troubles(peers: &Peers, intake: &PeerStatus, question: &Question) -> Option<Troubles> {
+async fn has_disk_failed(peers: &Peers, intake: &PeerStatus) -> Option<bool> {
     if intake.standing == Standing::Removed {
-        return Some(Troubles::default());
+        return Some(false);
     }
-    let answer = peers.ask(intake.address, question, SHORT_PATIENCE).await;
+    let answer = peers.ask(intake.address, &Question::HasDiskFailed, SHORT_PATIENCE).await;
     // Calls take no detour, as reports do.
-    answer.or(intake.is_up().then(Troubles::default))
+    answer.or(intake.is_up().then_some(false))
+}
+
+/// Each intake is asked until it has answered at a time when this one hears all servers. Any that this one has not heard
+/// is silent there by then. An earlier answer is taken too, so that the list is soon of use.
+async fn recall_silent_servers(peers: &Peers) {
+    let mut answered = [None; MAX_INTAKES];
+    loop {
+        if let Some(status) = peers.protocol.call(|machine, now| machine.core().status(now)).await {
+            let stage = Some(!status.may_miss_servers);
+            let others = (0..).zip(&status.intakes).zip(&mut answered);
+            let due = others.filter(|((index, it), at)| *index != peers.own && it.is_heard() && **at < stage);
+            for ((_, intake), at) in Vec::from_iter(due) {
+                let answer = peers.ask::<Option<Vec<SilentServer>>>(
+                    intake.address,
+                    &Question::SilentServers,
+                    SHORT_PATIENCE,
+                );
+                if let Some(servers) = answer.await.flatten() {
+                    *at = peers
+                        .protocol
+                        .call(|machine, now| machine.recall_servers(now, servers))
+                        .await
+                        .and(stage);
+                }
+            }
+            let has_answered =
+                |index: usize| index == usize::from(peers.own) || answered[index] == Some(true);
+            if status
+                .intakes
+                .iter()
+                .enumerate()
+                .all(|(index, it)| has_answered(index) || it.standing == Standing::Removed)
+            {
+                return;
+            }
+        }
+        sleep(INTERVAL).await;
+    }
 }

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 pub const LOCAL_TOKEN_FILE: &str = "local-token";
 /// The `code` of a 503 after which the change may still take effect.
 pub const IN_DOUBT: &str = "in_doubt";
-pub const MAX_LISTED: usize = 10_000;
 pub const MAX_TIMEOUT_S: u32 = 7200;
 const MAX_EXPIRES_IN_S: u32 = 10 * 366 * 86_400;
 

@@ -90,6 +90,29 @@ fn column(list: &Value, field: &str) -> Vec<String> {
 }
 
 #[test]
+fn servers_and_drains_need_their_roles_and_have_limits() {
+    let api = Api::start();
+    let (reader, manager) = (api.operator("read_only"), api.operator("manager"));
+    assert_eq!(api.expect(200, &reader, "GET servers?state=down&draining=false", NONE)["total"], 0);
+    for query in ["limit=0", "limit=10001", "state=asleep", "town=oslo"] {
+        api.expect(400, &reader, &format!("GET servers?{query}"), NONE);
+    }
+    api.expect(403, &api.intake.tokens[0], "GET servers", NONE);
+    api.expect(403, &api.intake.tokens[0], "GET drains", NONE);
+    api.expect(403, &manager, "PUT drains/cities/oslo", NONE);
+    api.expect(404, &api.admin, "PUT drains/cities/oslo", NONE);
+    let batch = |batch: u32| {
+        let drain = |number| json!({"drain": {"kind": "server", "name": format!("s{batch}-{number}"), "draining": true}});
+        json!({"operations": Value::from_iter((0..2000).map(drain))})
+    };
+    api.expect(403, &manager, "POST changes", batch(0));
+    (0..10).for_each(|number| _ = api.expect(200, &api.admin, "POST changes", batch(number)));
+    assert_eq!(api.expect(409, &api.admin, "POST changes", batch(10))["code"], "over_limit");
+    api.expect(200, &api.admin, "DELETE drains/servers/S3-7", NONE);
+    assert_eq!(api.expect(200, &reader, "GET drains", NONE)["servers"].as_array().unwrap().len(), 19_999);
+}
+
+#[test]
 fn a_put_can_be_repeated_and_neither_drops_tokens_nor_revives_them() {
     let api = Api::start();
     let (admin, first) = (&api.admin, &api.intake.tokens[0]);

@@ -8,6 +8,7 @@ mod intakes;
 mod network;
 mod node;
 mod publisher;
+mod servers;
 mod status;
 mod table;
 mod token;
@@ -41,7 +42,7 @@ pub enum Command {
     /// List, add, remove and move the intakes of a running network
     #[command(subcommand)]
     Intakes(intakes::Action),
-    /// Enrol an edge, or revoke one
+    /// Enrol, drain and revoke edges
     #[command(subcommand)]
     Node(node::Action),
     /// Write the intakes' secrets with a new intake key, for the same logs and history. Every edge must be enrolled again

@@ -16,6 +16,7 @@ mod recovery;
 mod reroutes;
 mod restore;
 mod revocation;
+mod servers;
 mod site;
 mod stolen_edge;
 mod thief;

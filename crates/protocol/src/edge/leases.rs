@@ -21,6 +21,9 @@ use crate::wire::{
     LeaseAsk, PackedAsks, RollCall, ShortAsk, SignedAsk, Trail, Wants,
 };
 
+const RELEASE: [&str; 3] =
+    [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+
 impl Edge {
     /// Every intake is told them.
     pub fn set_symptoms(&mut self, symptoms: impl IntoIterator<Item = Symptom>) {
@@ -195,6 +198,7 @@ impl Edge {
             repaired_frames_per_s: ((repaired - before) as f64 / (now - since).as_secs_f64()) as u32,
             health: self.remarks.health,
             name: self.keys().name.clone(),
+            release: RELEASE.map(|number| number.parse().unwrap_or(u16::MAX)),
             wants_origin_lease: self.origin_lease.is_due(now),
             ended: self.past.ended,
             predecessor: self.origin_lease.predecessor,

@@ -10,10 +10,12 @@ use super::Intake;
 use crate::courier;
 use crate::datagram::Network;
 use crate::fence::Fence;
+use crate::fleet::SilentServer;
 use crate::lease::{Asker, Recognition};
 use crate::multicast::send_to_intake;
 use crate::origins::OriginAsk;
 use crate::position::{Position, Positions, Progress};
+use crate::status::ServerStatus;
 use crate::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
 use crate::wire::{
     Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, FleetNews, Glimpse, Grant, GrantBatch,
@@ -226,6 +228,24 @@ impl Intake {
         let key = self.node.cx.key_of(signed.ask.edge).filter(|key| signed.is_authentic(key));
         self.node.cx.counters.forged_lease_messages += u64::from(key.is_none());
         key.filter(|_| signed.ask.network == self.node.network())
+    }
+
+    /// What an intake that has just started cannot hear for itself. `None` if this one may miss servers that are well.
+    pub fn silent_servers(&self, now: Time) -> Option<Vec<SilentServer>> {
+        self.fleet.hears_all(now).then(|| self.fleet.silent(now))
+    }
+
+    pub fn recall_servers(&mut self, now: Time, servers: Vec<SilentServer>) {
+        self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge));
+    }
+
+    /// Those of the next city by name, so that listing a large fleet never holds up the push for long.
+    pub fn servers_after(&self, now: Time, city: Option<&str>) -> Vec<ServerStatus> {
+        self.fleet.servers_after(now, city, &self.receipts)
+    }
+
+    pub fn set_drains(&mut self, drains: std::sync::Arc<larkspur_types::Drains>) {
+        self.fleet.drains = drains;
     }
 
     pub(super) fn handle_sightings(&mut self, now: Time, sightings: Sightings) {

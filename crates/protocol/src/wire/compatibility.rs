@@ -232,6 +232,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         ended: Some(9),
         health: 3,
         name: "oslo-1".into(),
+        release: [0, 5, 1],
     };
     let ask = LeaseAsk {
         edge: EdgeId(5),

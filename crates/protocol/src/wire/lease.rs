@@ -68,6 +68,8 @@ pub(crate) struct About {
     pub health: u16,
     /// The name that it was enrolled under.
     pub name: String,
+    /// Its major, minor and patch numbers.
+    pub release: [u16; 3],
     pub wants_origin_lease: bool,
     /// Whether its cache asks the origins in the table, and stops when it does.
     pub asks_origins: bool,

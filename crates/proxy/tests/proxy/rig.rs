@@ -78,6 +78,7 @@ impl Rig {
         let table = publishers(&format!("http://{}", origin.local_addr().unwrap()), ["p0", "p1"]);
         let publishers = LivePublishers::new(table);
         let guard = Guard {
+            draining: Default::default(),
             name: "lima-1".into(),
             gate: gate.clone(),
             clock: Clock::default(),

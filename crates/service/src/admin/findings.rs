@@ -46,5 +46,6 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     let missing = intake.present().filter(|peer| awaits_table && !peer.is_heard());
     add("publishers_frozen", advice, missing.map(|peer| &peer.city).collect());
     add("heavy_loss", "so many packets are lost that purges are late", cities(&|city| city.has_heavy_loss));
+    add("draining", "an operator has taken servers out of service", cities(&|city| city.draining > 0));
     lines
 }

@@ -16,6 +16,7 @@ impl Collector for Status {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (mut out, node) = (Metrics(encoder), self.report.node());
         out.gauge("ready", "1 if /readyz gives 200", flag(self.ready))?;
+        out.gauge("draining", "1 on an edge that an operator has taken out of service", flag(self.draining))?;
         out.gauge("uptime_seconds", "Time since the process started", self.uptime_s as f64)?;
         let age = node.confirmation_age_ms.map(seconds).unwrap_or(self.uptime_s as f64);
         out.gauge("confirmation_age_seconds", "Age of the newest confirmation, or the uptime if none", age)?;
@@ -122,7 +123,8 @@ impl Metrics<'_> {
         let mut cities = |name, help, value: fn(&CityStatus) -> f64| {
             self.by_city(name, help, intake.cities.iter().map(|city| (&*city.name, value(city))))
         };
-        cities("city_servers", "Edges known", |city| city.servers.into())?;
+        cities("city_servers", "Edges known, but for those that are draining", |city| city.servers.into())?;
+        cities("city_draining_servers", "Edges that are draining", |city| city.draining.into())?;
         cities("city_confirmed_servers", "Edges that hold a lease", |city| city.confirmed.into())?;
         cities("city_barred_servers", "Edges that can no longer serve unchecked", |city| city.barred.into())?;
         cities("city_publishers_version", "The lowest version on its live edges", |city| {

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
@@ -31,6 +31,7 @@ use crate::http;
 use crate::publishers::LivePublishers;
 use crate::redact::redact;
 use crate::rekeying::{KeysInForce, REVOKED_ADVICE};
+use crate::servers::{ServerPage, ServerQuery, page_size};
 
 pub(crate) const METRIC_PREFIX: &str = "larkspur";
 const PROTOCOL_PATIENCE: Duration = Duration::from_secs(5);
@@ -73,6 +74,7 @@ impl<M: Machine> Port<M> {
             .route("/healthz", get(Self::healthz))
             .route("/readyz", get(Self::readyz))
             .route("/status", get(Self::json))
+            .route("/servers", get(Self::servers))
             .route("/metrics", get(Self::metrics))
             .with_state(Arc::new(self))
             .merge(page::routes());
@@ -98,6 +100,18 @@ impl<M: Machine> Port<M> {
 
     async fn json(State(port): State<Arc<Self>>) -> Result<Json<Status>, Failure> {
         port.status().await.map(Json)
+    }
+
+    async fn servers(
+        State(port): State<Arc<Self>>,
+        query: Query<ServerQuery>,
+    ) -> Result<Json<ServerPage>, Failure> {
+        let size = page_size(query.limit).map_err(|text| (StatusCode::BAD_REQUEST, text))?;
+        query
+            .run(&port.protocol, size)
+            .await
+            .map(Json)
+            .ok_or_else(|| unavailable("the protocol thread is busy"))
     }
 
     async fn metrics(
@@ -131,8 +145,15 @@ impl<M: Machine> Port<M> {
         else {
             return Err(unavailable("the protocol thread does not answer"));
         };
-        let trouble = if self.shutdown.is_cancelled() { Some("shutting down") } else { report.trouble() };
         let (keys, publishers) = (self.keys.borrow().clone(), self.publishers.current());
+        let draining =
+            keys.node.enrolled_as.as_ref().is_some_and(|name| publishers.drains.cover(name, &self.city));
+        let trouble = self
+            .shutdown
+            .is_cancelled()
+            .then_some("shutting down")
+            .or(report.trouble())
+            .or(draining.then_some("draining"));
         let revoked = keys.is_revoked.then(|| REVOKED_ADVICE.to_owned());
         let secrets_error = self.secrets_error.borrow().clone().or(revoked);
         let is_intake = matches!(report, larkspur_runtime::Report::Intake(_));
@@ -144,6 +165,7 @@ impl<M: Machine> Port<M> {
             address: self.address,
             uptime_s: (boot_time() - self.started).as_secs(),
             ready: trouble.is_none(),
+            draining,
             trouble: trouble.map(String::from),
             report,
             intake_cities,

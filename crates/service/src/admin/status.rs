@@ -15,6 +15,9 @@ pub struct Status {
     pub uptime_s: u64,
     /// An edge is confirmed and its cache obeys the gate, or an intake is accepting purges.
     pub ready: bool,
+    /// An operator has taken this edge out of service, so it is not ready.
+    #[serde(default)]
+    pub draining: bool,
     /// Why it is not ready.
     pub trouble: Option<String>,
     /// Under the key `edge` or `intake`.

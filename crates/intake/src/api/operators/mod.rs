@@ -2,11 +2,13 @@
 
 mod intakes;
 mod publishers;
+mod servers;
 mod table;
 mod tokens;
 mod visit;
 
 use larkspur_publishers::Operation;
+use larkspur_types::DrainKind;
 use percent_encoding::percent_decode;
 
 use self::visit::Visit;
@@ -16,8 +18,17 @@ use crate::failure::Failure;
 use crate::head::Head;
 use crate::service::Service;
 
-const ROOTS: [&[u8]; 7] =
-    [b"publishers", b"tokens", b"operators", b"changes", b"table", b"audit", b"intakes"];
+const ROOTS: [&[u8]; 9] = [
+    b"publishers",
+    b"tokens",
+    b"operators",
+    b"changes",
+    b"table",
+    b"audit",
+    b"intakes",
+    b"servers",
+    b"drains",
+];
 
 pub fn has_path(path: &[u8]) -> bool {
     let root = path.strip_prefix(b"/v1/").and_then(|rest| rest.split(|byte| b"/?".contains(byte)).next());
@@ -60,6 +71,13 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         ("POST", ["intakes", "give-up"]) => intakes::give_up(visit).await,
         ("PUT" | "DELETE", ["intakes", city]) => intakes::change(visit, body, city).await,
         (_, ["intakes", _]) => only("PUT, DELETE"),
+        ("GET", ["servers"]) => servers::list(visit).await,
+        ("GET", ["drains"]) => servers::list_drains(visit).await,
+        ("PUT" | "DELETE", ["drains", "servers", name]) => {
+            servers::drain(visit, DrainKind::Server, name).await
+        }
+        ("PUT" | "DELETE", ["drains", "cities", name]) => servers::drain(visit, DrainKind::City, name).await,
+        (_, ["drains", "servers" | "cities", _]) => only("PUT, DELETE"),
         (_, [_]) => only("GET"),
         _ => Err(Failure::NotFound("no such path; see /v1/openapi.json")),
     }

@@ -11,6 +11,7 @@ use larkspur_publishers::{
     Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers, TokenHash,
 };
 use larkspur_runtime::{Machine, Report};
+use larkspur_service::servers::page_size;
 use larkspur_service::{random_u64, redact};
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use serde::de::DeserializeOwned;
@@ -25,12 +26,11 @@ use crate::caller::Caller;
 use crate::desk::MAX_OWN_WAITING;
 use crate::failure::Failure;
 use crate::head::Head;
-use crate::publishers::messages::{Changed, IN_DOUBT, ListQuery, MAX_LISTED, MAX_TIMEOUT_S};
+use crate::publishers::messages::{Changed, IN_DOUBT, ListQuery, MAX_TIMEOUT_S};
 use crate::publishers::{EditError, on};
 use crate::service::Service;
 
 const MAX_OPERATIONS: usize = 2000;
-const USUALLY_LISTED: usize = 1000;
 const USUAL_TIMEOUT_S: u32 = 30;
 /// An intake that has not heard from a majority for this long leaves changes to the others.
 const SILENCE: Duration = Duration::from_millis(1500);
@@ -122,9 +122,7 @@ impl<'a> Visit<'a> {
     ) -> Result<Reply, Failure> {
         self.require(OperatorRole::ReadOnly)?;
         let query: ListQuery = self.query()?;
-        let limit @ 1..=MAX_LISTED = query.limit.unwrap_or(USUALLY_LISTED) else {
-            return Err(Failure::BadRequest(format!("`limit` must be from 1 to {MAX_LISTED}")));
-        };
+        let limit = page_size(query.limit).map_err(Failure::BadRequest)?;
         let (table, _turn) = (self.table().await?, self.service.desk.listing.lock().await);
         let reply = move |table: &Publishers| {
             page(table, &query, limit)

@@ -5,11 +5,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
+use larkspur_client::publishers::Method;
 use larkspur_protocol::EdgeId;
 use larkspur_publishers::{Operation, check_edge_name};
 use larkspur_service::{Secrets, city_in_name, files, publishers_file};
 
 use super::network::Network;
+use super::servers::DrainArgs;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -27,6 +29,10 @@ pub enum Action {
     },
     /// Bar edges for good, and replace the packet key. It waits until they can serve nothing from cache and are not heard
     Revoke(Revoke),
+    /// Take a server or a city out of service: its /readyz gives 503, and it raises no alert. It is still purged
+    Drain(DrainArgs),
+    /// Put it back in service
+    Undrain(DrainArgs),
 }
 
 #[derive(clap::Args)]
@@ -46,6 +52,8 @@ impl Action {
         match self {
             Self::Enrol { name, secrets, out } => enrol(&name, &secrets, out).map(|()| ExitCode::SUCCESS),
             Self::Revoke(revoke) => revoke.run(),
+            Self::Drain(args) => args.send(Method::PUT),
+            Self::Undrain(args) => args.send(Method::DELETE),
         }
     }
 }
@@ -88,7 +96,7 @@ impl Revoke {
         code
     }
 
-    /// No node has a list of edges, so revoking a misspelt name would succeed and leave the thief in place.
+    /// No node knows every name that was enrolled, so revoking a misspelt name would succeed and leave the thief in place.
     fn check(&self, name: &str) -> Result<()> {
         check_edge_name(name)?;
         let file = self.network.operator.file();

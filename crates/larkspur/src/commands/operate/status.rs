@@ -11,7 +11,9 @@ use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
 use larkspur_runtime::Report;
 use larkspur_service::{Config, Status};
 
-use super::table;
+use super::asker::Operator;
+use super::servers::{self, ServerFilter};
+use super::table::{self, ago};
 
 const SETTLING: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -25,21 +27,21 @@ const CONFIG_FOLDERS: [&str; 2] = ["/etc/larkspur", "."];
 pub struct Args {
     /// Admin ports to try in turn [default: 127.0.0.1:7401, and then 127.0.0.1:7411 unless /etc/larkspur or this
     /// folder has the config of an intake on this machine]
-    #[arg(value_name = "ADMIN")]
+    #[arg(value_name = "ADMIN", conflicts_with_all = ["dir", "servers"])]
     admins: Vec<String>,
-    /// Ask the intakes of the cluster that `larkspur up` runs in this folder
-    #[cfg(feature = "lab")]
-    #[arg(long, value_name = "FOLDER", conflicts_with = "admins")]
-    dir: Option<std::path::PathBuf>,
-    /// Print the node's whole /status
+    /// List the servers instead, through the operators' API. --intake and --admin imply it
     #[arg(long)]
-    json: bool,
+    servers: bool,
+    #[command(flatten)]
+    filter: ServerFilter,
+    #[command(flatten)]
+    operator: Operator,
 }
 
 impl Args {
     fn admins(&self) -> Result<Vec<String>> {
         #[cfg(feature = "lab")]
-        if let Some(dir) = &self.dir {
+        if let Some(dir) = &self.operator.dir {
             let manifest = larkspur_harness::Manifest::read(dir)?;
             return Ok(manifest.intakes().map(|intake| intake.admin.clone()).collect());
         }
@@ -62,6 +64,9 @@ fn default_admins(config_folders: &[&Path]) -> Vec<String> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    if args.servers || args.operator.names_intakes() {
+        return servers::list(args.filter, &args.operator).map(|()| ExitCode::SUCCESS);
+    }
     let (mut admin, mut status) = ask_first(&args.admins()?)?;
     // An intake that has just started needs a moment to learn what the others hold.
     let deadline = Instant::now() + SETTLING;
@@ -69,7 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         std::thread::sleep(SETTLING / 30);
         (admin, status) = ask_first(&[admin])?;
     }
-    if args.json {
+    if args.operator.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
         print_node(&status);
@@ -236,14 +241,6 @@ fn print_silent(cities: &[CityStatus]) {
     for city in cities.iter().filter(|city| !city.silent.is_empty()) {
         let servers = city.silent.iter().map(|(name, &ms)| format!("{} ({})", name.escape_debug(), ago(ms)));
         println!("last heard in {}: {}", city.name.escape_debug(), Vec::from_iter(servers).join(", "));
-    }
-}
-
-fn ago(ms: u64) -> String {
-    match ms {
-        0..2_000 => format!("{ms} ms ago"),
-        2_000..120_000 => format!("{} s ago", ms / 1_000),
-        _ => format!("{} min ago", ms / 60_000),
     }
 }
 

@@ -25,6 +25,14 @@ pub fn word(variant: impl serde::Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().into()
 }
 
+pub fn ago(ms: u64) -> String {
+    match ms {
+        0..2_000 => format!("{ms} ms ago"),
+        2_000..120_000 => format!("{} s ago", ms / 1_000),
+        _ => format!("{} min ago", ms / 60_000),
+    }
+}
+
 pub fn time(ms: u64) -> String {
     jiff::Timestamp::from_second((ms / 1000) as i64).unwrap_or(jiff::Timestamp::MAX).to_string()
 }

@@ -66,7 +66,7 @@ pub struct TokenArgs {
     expires_in_s: Option<u32>,
 }
 
-fn parse<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+pub fn parse<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
     serde_json::from_value(text.into())
 }
 

@@ -51,6 +51,7 @@ const withoutCache = (city) => sum(Object.entries(city.symptoms), ([name, server
 /** Only an intake that has been accepting purges for a while knows that a server which it cannot hear has no lease. */
 function judgeCity(city, { state, may_miss_servers, table_done }) {
   const { servers, live, confirmed } = city;
+  if (servers === 0) return ["note", "draining"];
   const symptom = Object.keys(SYMPTOMS).map((name) => city.symptoms[name] && SYMPTOMS[name]).find(Boolean);
   const isSilent = city.silent_ms >= SILENT_MS;
   if ((state !== "accepting" || may_miss_servers) && (isSilent || live < servers)) return ["unknown", "not heard here"];
@@ -96,7 +97,7 @@ export function judgeIntake(peer, isRefusing) {
   return peer.recovered ? { tone: "good", state: "up" } : { tone: "warn", state: "recovering" };
 }
 
-function* readerFindings(cities) {
+function* readerFindings(cities, draining) {
   const group = (cities, tone, describe) =>
     cities.length ? [{ who: "Readers", tone, text: describe(cities, names(cities.map((city) => city.name))) }] : [];
   const inState = (state) => cities.filter((city) => city.state === state);
@@ -144,8 +145,10 @@ function* readerFindings(cities) {
   yield* group(inState("heavy loss, or cut off"), "warn", (_, where) =>
     `Heavy packet loss in ${where}, and now silence. If that lasts 10 s, every read there goes to the origin.`);
   yield* group(inState("lossy"), "note", (_, where) => `Packet loss in ${where}. Purges still arrive in time.`);
-  if (cities.length === 0) yield { who: "Readers", tone: "unknown", text: "No edge has reported to this intake yet." };
-  else if (cities.every((city) => city.out === 0 && !city.has_heavy_loss && Object.keys(city.symptoms).length === 0)) {
+  yield* group(draining, "note", (cities, where) =>
+    `Draining: ${servers(cities, (city) => city.draining)} in ${where}. They are still purged, and the figures here leave them out.`);
+  if (cities.length + draining.length === 0) yield { who: "Readers", tone: "unknown", text: "No edge has reported to this intake yet." };
+  if (cities.length > 0 && cities.every((city) => city.out === 0 && !city.has_heavy_loss && Object.keys(city.symptoms).length === 0)) {
     yield { who: "Readers", tone: "good", text: "Every server is serving from cache." };
   }
 }
@@ -189,7 +192,8 @@ export function networkFindings(status, intakes, cities) {
   const [tone, text] = publisherFinding(status, voters(intakes), cities);
   const disks = intakes.filter((intake) => intake.disk_failed).map((intake) => intake.city);
   const ofDisks = disks.length ? [{ who: "Intakes", tone: "bad", text: `Disk failed or full: ${names(disks)}. Free some room, or mend the disk and restart.` }] : [];
-  const all = [{ who: "Publishers", tone, text }, ...ofDisks, ...readerFindings(cities), ...nodeFindings(status, status.intake.node)];
+  const draining = status.intake.cities.filter((city) => city.draining > 0);
+  const all = [{ who: "Publishers", tone, text }, ...ofDisks, ...readerFindings(cities, draining), ...nodeFindings(status, status.intake.node)];
   // What has happened comes before what might.
   return (status.trouble ? all : [...all.slice(1), all[0]]).sort(worstFirst);
 }
@@ -201,7 +205,8 @@ export function edgeFindings(status) {
   if (status.edge.symptoms.includes("cache_unguarded")) {
     readers.push({ tone: "bad", text: `${capital(status.details.cache_fault ?? "it has just been mended")}.` });
   }
-  if (status.trouble && !symptoms.some((symptom) => symptom.isOut)) {
+  if (status.draining) readers.push({ tone: "note", text: "This edge is draining. It asks the load balancer for no readers, and is still purged." });
+  if (status.trouble && status.trouble !== "draining" && !symptoms.some((symptom) => symptom.isOut)) {
     readers.push({ tone: "bad", text: `This edge is not serving from cache: ${status.trouble}. ${FROM_ORIGIN}.${catchingUp}` });
   }
   if (readers.length === 0) {

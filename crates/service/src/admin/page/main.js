@@ -3,10 +3,11 @@ import { element, find, setText, showRows } from "./dom.js";
 import { LAGGING_MS, edgeFindings, judgeCities, judgeIntake, networkFindings, voters } from "./judge.js";
 import { createMap } from "./map.js";
 import { createTable, lag, summary } from "./table.js";
-import { count, duration } from "./text.js";
+import { count, counted, duration } from "./text.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 4000;
+const SERVERS_SHOWN = 200;
 const NOT_KNOWN = ["not known", "unknown"];
 
 const drawMap = createMap(find("#map"));
@@ -80,10 +81,23 @@ function show(status) {
   (status.intake ? showNetwork : showEdge)(status);
 }
 
+const ask = (path) => fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) }).then((reply) => reply.json()).catch(() => null);
+
+async function showServers() {
+  const query = new URLSearchParams({ limit: SERVERS_SHOWN, name: find("#servers input").value.trim() });
+  const page = find("#servers").open && (await ask(`servers?${query}`));
+  if (!page) return;
+  const row = ({ name, city, address, state, version, draining, lag_ms, silent_ms }) => {
+    const tone = draining ? "note" : state === "serving" ? "good" : "bad";
+    const progress = lag_ms === null ? `silent ${duration(silent_ms)}` : `lag ${lag(lag_ms)}`;
+    return [name, tone, name, state.replace("_", " ") + (draining ? ", draining" : ""), `${city}, ${address}, version ${version}, ${progress}`];
+  };
+  showRows(find("#servers ul"), page.servers.map(row), withChildren("li", "b", "span", "small"));
+  setText(find("#servers > small"), `${page.next ? `The first ${SERVERS_SHOWN} of ` : ""}${counted(page.total, "server")}`);
+}
+
 async function poll() {
-  const status = await fetch("status", { signal: AbortSignal.timeout(PATIENCE_MS) })
-    .then((reply) => reply.json())
-    .catch(() => null);
+  const [status] = await Promise.all([ask("status"), showServers()]);
   setTimeout(poll, POLL_MS);
   document.body.classList.toggle("stale", !status);
   find("#silence").hidden = Boolean(status);
@@ -96,4 +110,5 @@ async function poll() {
   }
 }
 
+find("#servers").ontoggle = showServers;
 poll();

@@ -1,0 +1,80 @@
+//! `status --servers`, `node drain` and `node undrain`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use larkspur_client::publishers::Method;
+use larkspur_intake::publishers::messages::Changed;
+use larkspur_protocol::{ServerState, ServerStatus};
+use larkspur_service::city_in_name;
+use larkspur_service::servers::{MAX_LISTED, ServerPage, ServerQuery};
+use serde_json::json;
+
+use super::asker::Operator;
+use super::table::{self, ago, joined, word};
+use super::token::parse;
+
+#[derive(clap::Args)]
+#[group(requires = "servers")]
+pub struct ServerFilter {
+    /// Only servers whose names have this in them
+    #[arg(long)]
+    name: Option<String>,
+    /// Only the servers of this city
+    #[arg(long)]
+    city: Option<String>,
+    /// Only those that are serving, unconfirmed, cache_down, cache_unguarded or down
+    #[arg(long, value_parser = parse::<ServerState>)]
+    state: Option<ServerState>,
+}
+
+pub fn list(ServerFilter { name, city, state }: ServerFilter, operator: &Operator) -> Result<()> {
+    let (intakes, mut servers) = (operator.intakes()?, Vec::new());
+    let mut query = ServerQuery { limit: Some(MAX_LISTED), name, city, state, ..ServerQuery::default() };
+    loop {
+        let page: ServerPage = intakes.get("/v1/servers", &query)?.with_context(|| operator.no_intake())?;
+        servers.extend(page.servers);
+        let Some(next) = page.next else { break };
+        query.cursor = Some(next);
+    }
+    if operator.print_json(&json!({"servers": servers}))? {
+        return Ok(());
+    }
+    let row = |it: ServerStatus| {
+        let state = word(it.state) + if it.draining { ", draining" } else { "" };
+        let lag = joined(it.lag_ms.map(|ms| format!("{ms} ms")));
+        [it.name, it.city, it.address.to_string(), state, it.version, lag, ago(it.silent_ms)]
+    };
+    table::print(
+        ["SERVER", "CITY", "ADDRESS", "STATE", "VERSION", "LAG", "HEARD"],
+        servers.into_iter().map(row),
+    )
+}
+
+#[derive(clap::Args)]
+pub struct DrainArgs {
+    /// The name under which the server was enrolled
+    #[arg(required_unless_present = "city", conflicts_with = "city")]
+    name: Option<String>,
+    /// Every server of this city, also those that start later
+    #[arg(long)]
+    city: Option<String>,
+    /// How long to wait until the change is in force everywhere. After that, exit 1
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    timeout_s: u32,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+impl DrainArgs {
+    pub fn send(self, method: Method) -> Result<ExitCode> {
+        let Self { name, city, timeout_s, operator } = self;
+        let kind = if name.is_some() { "servers" } else { "cities" };
+        let target = format!("/v1/drains/{kind}/{}?", city_in_name(&name.or(city).unwrap_or_default()));
+        let changed = operator.intakes()?.ask(method, &target, Vec::new(), timeout_s)?;
+        let changed: Changed = changed.with_context(|| operator.no_intake())?;
+        operator.print_json(&changed)?;
+        eprintln!("{}", changed.error.as_deref().unwrap_or("That is in force everywhere."));
+        Ok(u8::from(changed.error.is_some()).into())
+    }
+}

@@ -1,0 +1,71 @@
+//! Listing and draining servers.
+
+use serde_json::{Value, json};
+
+use crate::common::{client, eventually};
+use crate::machines::{EDGE, Machines};
+
+fn listed(machines: &Machines, intake: usize, filter: &str) -> Value {
+    let text = machines.run(intake, format!("status --servers --json {filter}").trim());
+    serde_json::from_str::<Value>(&text).unwrap()["servers"].take()
+}
+
+fn await_state(machines: &Machines, intake: usize, state: &str) {
+    eventually(state, || listed(machines, intake, &format!("--state {state}"))[0]["name"] == "lima-1");
+}
+
+fn get(address: String, path: &str) -> String {
+    client().get(format!("http://{address}{path}")).send().unwrap().text().unwrap()
+}
+
+#[test]
+fn a_dead_server_is_down_even_after_each_intake_has_restarted() {
+    let mut machines = Machines::start();
+    (0..EDGE).for_each(|intake| await_state(&machines, intake, "serving"));
+    machines.daemons[EDGE] = None;
+    (0..EDGE).for_each(|intake| await_state(&machines, intake, "down"));
+    for intake in 0..EDGE {
+        machines.restart(&[intake]);
+        await_state(&machines, intake, "down");
+    }
+    assert_eq!(listed(&machines, 0, "")[0]["version"], env!("CARGO_PKG_VERSION"));
+    assert_eq!(listed(&machines, 0, "--city oslo"), json!([]));
+    assert!(machines.run(0, "status --servers --city Lima --name MA-1").contains("down"));
+    machines.restart(&[EDGE]);
+    (0..EDGE).for_each(|intake| await_state(&machines, intake, "serving"));
+    assert_eq!(listed(&machines, 0, "--state down"), json!([]));
+}
+
+#[test]
+fn a_draining_server_is_purged_and_counted_but_is_in_no_figure_that_alerts() {
+    let mut machines = Machines::start();
+    let probe = |machines: &Machines| get(format!("{}:8080", machines.site.ip(EDGE)), "/readyz");
+    await_state(&machines, 0, "serving");
+    assert!(machines.site.refused(&machines.on(0, "node drain lima-2")).contains("no such server"));
+    for what in ["LIMA-1", "--city lima"] {
+        machines.run(0, &format!("node drain {what}"));
+        eventually("it asks for no readers", || probe(&machines).contains("draining"));
+        machines.read("a.example").unwrap();
+        let new = machines.change_pages();
+        eventually("it is counted", || {
+            machines.purge(0, &machines.tokens[0], "a.example")["servers"]["applied"] == 1
+        });
+        assert_eq!(machines.read("a.example"), Ok(new));
+
+        machines.daemons[EDGE] = None;
+        await_state(&machines, 0, "down");
+        assert_eq!(listed(&machines, 0, "")[0]["draining"], true);
+        let metrics = get(machines.site.admin(0), "/metrics");
+        for (name, count) in [("servers", 0), ("barred_servers", 0), ("draining_servers", 1)] {
+            assert!(metrics.contains(&format!("larkspur_city_{name}{{city=\"lima\"}} {count}")), "{metrics}");
+        }
+
+        machines.restart(&[0, 1, 2]);
+        machines.daemons[EDGE] = Some(machines.site.start("edge-lima-1/edge-lima-1"));
+        machines.site.await_status(EDGE, |status| status["trouble"] == "draining");
+        machines.run(0, &format!("node undrain {what}"));
+        eventually("it is back in service", || probe(&machines) == "larkspur ready\n");
+        await_state(&machines, 0, "serving");
+    }
+    assert!(machines.run(1, "audit").contains("city lima"));
+}
