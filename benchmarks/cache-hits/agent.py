@@ -163,6 +163,9 @@ class Rig:
                 lambda: self.varnish(8082, f"vcl 4.1;\n{SHIPPED_VCL}{use_gate}{BACKEND}{HIDE_TAGS}"),
             ),
             "varnish+xkey": (8083, lambda: self.varnish(8083, (HERE / "xkey.vcl").read_text())),
+            # A second one with no module shows how far two like caches differ.
+            "varnish+twin": (8091, lambda: self.varnish(8091, f"vcl 4.1;\n{BACKEND}{HIDE_TAGS}")),
+            "nginx+twin": (8092, lambda: self.nginx("twin", self.cores, proxy(8092))),
             "nginx": (8084, lambda: self.nginx("alone", self.cores, proxy(8084))),
             "nginx+agent": (8085, lambda: self.nginx("guarded", self.cores, guarded, module=True)),
             "trafficserver": (8086, lambda: self.traffic_server(8086)),
@@ -273,7 +276,13 @@ def main() -> None:
     parser.add_argument("--bytes", type=int, default=1024, help="in each page")
     names = ["varnish", "varnish+agent", "varnish+xkey", "nginx", "nginx+agent"]
     names += ["trafficserver", "trafficserver+agent"]
-    parser.add_argument("--caches", nargs="+", choices=names, default=names, help="to compare")
+    parser.add_argument(
+        "--caches",
+        nargs="+",
+        choices=[*names, "varnish+twin", "nginx+twin"],
+        default=names,
+        help="to compare",
+    )
     parser.add_argument(
         "--parts",
         action="store_true",
