@@ -27,7 +27,6 @@ const SITES_FOR_A_SEEDER: usize = 6;
 /// So many of the remaining sites are asked for a chunk that no log has.
 const MOST_FAR_SITES: usize = 24;
 /// A reader fetches from so many at once on its host, in its city, in its region, and beyond.
-const MOST_SOURCES: u32 = 5;
 /// Unanswered asks are counted as well as timed, so that a reader that was paused blames nobody.
 const SILENT_AFTER_ASKS: u32 = 2;
 
@@ -361,7 +360,7 @@ impl Peers {
 
     /// The peers from which another download may begin. A few sources with wide windows cost less than many with
     /// narrow ones, and each chunk is whole sooner.
-    pub fn within_limit(&self, in_use: Mask) -> Mask {
+    pub fn within_limit(&self, in_use: Mask, most_sources: u32) -> Mask {
         let classes = [
             Tier::Host..=Tier::FeederOnHost,
             Tier::City..=Tier::Feeder,
@@ -370,7 +369,7 @@ impl Peers {
         ];
         let classes = classes.into_iter().map(|tiers| self.mask(|peer| tiers.contains(&peer.tier)));
         classes
-            .filter(|class| (class & in_use).count_ones() < MOST_SOURCES)
+            .filter(|class| (class & in_use).count_ones() < most_sources)
             .fold(in_use, |all, class| all | class)
     }
 

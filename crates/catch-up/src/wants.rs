@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::Time;
-use larkspur_types::position::Positions;
+use larkspur_types::position::{MAX_INTAKES, Positions};
 use larkspur_types::span::Span;
 use serde::Serialize;
 
@@ -24,6 +24,11 @@ use crate::timing::FAILURE_COUNTS_FOR;
 /// So many chunks are wanted at once. They must cover the time that one takes from the logs to the last reader.
 pub(crate) const MOST_WANTS: usize = 2048;
 
+const MOST_SOURCES: u32 = 5;
+/// Of each stream, a reader that goes in order brings only the oldest so many into its city.
+const IN_ORDER_CHUNKS: u16 = 6;
+/// It fetches no second copy of a chunk that a nearer reader has been fetching for less.
+const CROSSES_A_THIN_LINK_WITHIN: Duration = Duration::from_secs(4);
 /// So many chunks take a reader a tenth of a second at full speed.
 const PLENTY: usize = 48;
 
@@ -128,6 +133,8 @@ pub(crate) struct Wants {
     pub asked: StreamSets,
     pub own: StreamSets,
     fetching: Vec<(ChunkName, Download)>,
+    /// In each class of tiers. Chunks that are fetched in order should not be many at once.
+    most_sources: u32,
     /// The best last.
     choices: Vec<Choice>,
     /// At least the sources that some choice names.
@@ -184,6 +191,7 @@ impl Wants {
             asked: StreamSets::default(),
             own: StreamSets::default(),
             fetching: Vec::new(),
+            most_sources: MOST_SOURCES,
             choices: Vec::new(),
             offering: 0,
             has_moves: false,
@@ -342,7 +350,11 @@ impl Wants {
         let is_in_order = outlook.is_in_order && self.peak_count <= 4 * PLENTY;
         let unseen = UNSEEN * self.peak_count.min(PLENTY) as u32 / PLENTY as u32;
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
+        let mut older = [0_u16; MAX_INTAKES];
+        self.most_sources = if is_in_order { 2 } else { MOST_SOURCES };
         for (index, want) in each_mut(&mut self.all).enumerate() {
+            let older = &mut older[usize::from(want.name.stream)];
+            *older += u16::from(is_in_order);
             if want.failed != 0 && now - want.failed_at > FAILURE_COUNTS_FOR {
                 want.failed = 0;
             }
@@ -356,6 +368,9 @@ impl Wants {
             }
             let mut groups = outlook.groups.iter().filter(|group| group.members & usable != 0).peekable();
             let Some(&nearest) = groups.peek() else { continue };
+            if *older > IN_ORDER_CHUNKS && nearest.tier > Tier::Feeder {
+                continue;
+            }
             if nearest.tier < want.nearest {
                 (want.nearest, want.since, want.is_claimed) = (nearest.tier, None, false);
             }
@@ -371,10 +386,12 @@ impl Wants {
                 let group =
                     outlook.groups.iter().find(|group| group.members & it.mask != 0).unwrap_or(nearest);
                 waited
-                    < if is_long { 2 * group.head_start } else { group.least_head_start }
+                    < if is_long || is_in_order { 2 * group.head_start } else { group.least_head_start }
                         * (1 << it.moves.min(8))
             };
-            if download.is_some_and(is_patient) {
+            let is_coming =
+                is_in_order && want.coming & nearest.nearer & outlook.live != 0 && !want.is_fetching;
+            if download.is_some_and(is_patient) || is_coming && waited < CROSSES_A_THIN_LINK_WITHIN {
                 continue;
             }
             let (mut sources, mut least_place) = (0, u32::MAX);
@@ -389,7 +406,7 @@ impl Wants {
                 let [high, low] = (mix(rank(want.name, self.own_hash)) as u16).to_be_bytes();
                 let (holders, stretch) = (usable.count_ones() as u8, (index / SHUFFLED_CHUNKS) as u8);
                 let stretch = if outlook.is_newest_first { !stretch } else { stretch };
-                let [later, late] = if is_in_order { index as u16 } else { 0 }.to_be_bytes();
+                let [later, late] = older.to_be_bytes();
                 let order = u64::from_be_bytes([
                     later,
                     late,
@@ -432,14 +449,14 @@ impl Wants {
         if self.has_moves || self.offering == 0 {
             self.offering
         } else {
-            self.offering & peers.within_limit(self.in_use())
+            self.offering & peers.within_limit(self.in_use(), self.most_sources)
         }
     }
 
     /// Begins the best choice that one of the `idle` peers can supply, and returns it with that peer's slot. Only a
     /// download that moves may add a source beyond the limit.
     pub fn begin(&mut self, now: Time, idle: Mask, peers: &Peers) -> Option<(ChunkName, usize)> {
-        let open = idle & peers.within_limit(self.in_use());
+        let open = idle & peers.within_limit(self.in_use(), self.most_sources);
         let sources = |choice: &Choice| choice.sources & if choice.is_move { idle } else { open };
         while let Some(place) = self.choices.iter().rposition(|choice| sources(choice) != 0) {
             let choice = self.choices.remove(place);

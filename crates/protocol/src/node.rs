@@ -9,7 +9,7 @@ mod roster;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{STALENESS_BOUND, Time};
 
 use crate::backpressure::Meter;
 use crate::catch_up::{CatchUp, Delivery, Note};
@@ -319,8 +319,11 @@ impl Node {
     ) -> Time {
         self.multicast.leave_backlog(self.catch_up.is_reading());
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
-        // Without a lease, to be done soon matters more than a short queue.
-        let spare_bytes_per_s = self.multicast.spare_bytes_per_s.filter(|_| self.lease.is_valid(now));
+        // Long after the last lease, to be done soon matters more than a short queue.
+        let spare_bytes_per_s = self
+            .multicast
+            .spare_bytes_per_s
+            .filter(|_| self.lease.age(now).is_some_and(|age| age < STALENESS_BOUND * 3 / 2));
         self.catch_up.notice_push(pushed_bytes, spare_bytes_per_s);
         self.multicast.due()
     }

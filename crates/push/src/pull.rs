@@ -124,7 +124,7 @@ pub struct Puller {
     newest_stale: [Position; MAX_INTAKES],
     /// Of the link to other cities, if this node pulls across it and it is thin.
     link_bytes_per_s: Option<u32>,
-    /// What the push leaves of such a link. Long gaps get only what the losses of the moment do not use.
+    /// What the push leaves of such a link. A backlog gets only what the losses of the moment do not use.
     budget: TokenBucket,
     /// How long answers wait on the way in. A pull that is repeated sooner only lengthens that.
     queue: Duration,
@@ -150,7 +150,7 @@ impl Puller {
     /// So many bytes of repairs have come from another city.
     pub fn hear_far_bytes(&mut self, now: Time, bytes: usize) {
         // What was ordered before the link was known must not stop all repair for seconds.
-        if self.budget.is_ready(now) {
+        if self.budget.is_ready(now + LONGEST_QUEUE) {
             self.budget.spend(now, bytes);
         }
     }
@@ -167,7 +167,7 @@ impl Puller {
     fn window(&self) -> usize {
         let most =
             self.link_bytes_per_s.map_or(f32::INFINITY, |link| link as f32 * WINDOW_TIME.as_secs_f32());
-        (most as usize).clamp(WINDOW_BYTES >> MAX_BACKOFF, WINDOW_BYTES >> self.backoff)
+        (most as usize).clamp(WINDOW_BYTES / 32, WINDOW_BYTES >> self.backoff)
     }
 
     /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
@@ -188,7 +188,10 @@ impl Puller {
         let watch = &mut self.watches[usize::from(stream)];
         (watch.parent, watch.last_pushed) = (Some(from), now);
         self.pushed_frames += 1;
-        if overtook.len() <= SHORT_GAP_FRAMES {
+        // A thin link has one way, so any spell of loss in a burst leaves a longer gap.
+        if overtook.len()
+            <= if self.link_bytes_per_s.is_some() { LONG_GAP_FRAMES / 2 } else { SHORT_GAP_FRAMES }
+        {
             self.notice(now, stream, overtook, None, stock);
         }
     }
@@ -358,8 +361,13 @@ impl Puller {
             let frames = (room.saturating_sub(reserved) / frame_bytes) as u64;
             (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
             let is_affordable =
-                if reserved > 0 { self.budget.is_unused(now) } else { self.budget.is_ready(now) };
-            if frames == 0 || !is_affordable {
+                if want.is_backlog { self.budget.is_unused(now) } else { self.budget.is_ready(now) };
+            let is_in_city = || {
+                want.holder
+                    .or_else(|| source(want.need(), want.tries))
+                    .is_some_and(|it| it.round_trip <= LEAST_SPACING)
+            };
+            if frames == 0 || !is_affordable && !is_in_city() {
                 continue;
             }
             if want.span.len() > frames {

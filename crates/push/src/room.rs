@@ -7,7 +7,8 @@ use larkspur_frame::{FRAME_HEADER_BYTES, FrameRef};
 use larkspur_types::position::MAX_INTAKES;
 use larkspur_types::{Time, water_level};
 
-use crate::timing::{RATE_AVERAGED_OVER, RATE_KEPT_FOR};
+use crate::subscription::Spacing;
+use crate::timing::{BEAT, RATE_AVERAGED_OVER, RATE_KEPT_FOR};
 
 /// A link that has shown no loss may begin to at any moment.
 const LEAST_LOSS: f32 = 0.02;
@@ -19,6 +20,8 @@ const SMALL_DATAGRAMS_BYTES_PER_S: f32 = 8000.0;
 /// pulls and catch-up, and keeps the queue short.
 const ONE_WAY_SHARE: f32 = 0.82;
 const TWO_WAYS_SHARE: f32 = 0.66;
+/// A stream of this rate sends several full frames at a time.
+const FULL_FRAMES_BYTES_PER_S: f32 = 1.5e6;
 /// The share of a link that frames alone may fill.
 const FRAMES_SHARE: f32 = 0.9;
 
@@ -73,14 +76,20 @@ impl Inflow {
             as f32
     }
 
-    /// With the repairs that it then needs.
-    pub fn carries(&self, stream: usize) -> bool {
-        self.rates[stream] <= self.level(ONE_WAY_SHARE, 1.0) / 1.1 + 1.0
+    /// With the repairs that it then needs. One that came and went would leave holes in every chunk.
+    pub fn carries(&self, stream: usize, was_carried: bool) -> bool {
+        self.rates[stream] <= self.level(if was_carried { ONE_WAY_SHARE } else { TWO_WAYS_SHARE }, 1.0) + 1.0
     }
 
-    /// A stream that has no time for a pull gives up its sums for a second way, which also covers spells of loss.
+    /// A stream that has no time for a pull gives up sums for a second way, which also covers spells of loss. Only
+    /// full frames can do with none at all, since small ones wait for a lost one before them.
     pub fn has_second_way(&self, is_urgent: bool, loss: Loss) -> bool {
-        is_urgent && self.both_ways() <= FRAMES_SHARE * self.bytes_per_s
+        let share = if self.rates.iter().any(|&rate| rate > FULL_FRAMES_BYTES_PER_S) {
+            FRAMES_SHARE
+        } else {
+            TWO_WAYS_SHARE / 1.15
+        };
+        is_urgent && self.both_ways() <= share * self.bytes_per_s
             || self.sums_on_two_ways() >= loss.sums_beside_another_way()
     }
 
@@ -94,8 +103,16 @@ impl Inflow {
 
     /// For a stream of this `rate`.
     pub fn sums_on_one_way(&self, rate: f32, loss: Loss) -> f32 {
-        self.level(ONE_WAY_SHARE, 1.0 + loss.sums_on_the_only_way()) / rate - 1.0
+        // Full frames come so close together that fewer sums mend a loss in time.
+        let most = if rate > FULL_FRAMES_BYTES_PER_S { 0.36 } else { 1.0 };
+        (self.level(ONE_WAY_SHARE, 1.0 + loss.sums_on_the_only_way()) / rate - 1.0).min(most)
     }
+}
+
+/// What a feed takes with the headers of its datagrams.
+pub(crate) fn on_the_wire(rate: f32, spacing: Spacing) -> f32 {
+    let beats = spacing.duration().div_duration_f32(BEAT).max(0.5);
+    rate + rate.min(SMALL_DATAGRAMS_BYTES_PER_S * 2.0 / beats)
 }
 
 /// A link out of a server or a site, whose room is handed to one feed after another.

@@ -9,7 +9,7 @@ use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 
 use crate::queue::{Conditions, SendQueue};
-use crate::room::{Inflow, Loss, Outflow, Rates, Room};
+use crate::room::{Inflow, Loss, Outflow, Rates, Room, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
 use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS};
 
@@ -212,7 +212,7 @@ impl Sender {
             |group: &Group| Some(Inflow::new(group.wants.link_bytes_per_s.filter(|_| group.is_far)?, rates));
         let mut feeds = Vec::new();
         for (index, group) in self.groups.iter_mut().enumerate() {
-            (group.is_fed, group.room) = (Default::default(), Room::AMPLE);
+            group.room = Room::AMPLE;
             let wanted =
                 group.wants.feeds.iter().enumerate().filter_map(|(stream, &feed)| Some((stream, feed?)));
             feeds.extend(wanted.map(|(stream, feed)| {
@@ -226,25 +226,26 @@ impl Sender {
         let mut has_outlet = [[false; MAX_INTAKES]; 2];
         for (is_second, is_far, _, index, stream, spacing) in feeds {
             let (group, links) = (&mut self.groups[index], &mut links[..=usize::from(is_far)]);
-            let (loss, rate) =
-                (Loss::from_percent(group.loss_percent()), rates[stream] * group.addresses.len() as f32);
+            let (loss, rate) = (
+                Loss::from_percent(group.loss_percent()),
+                on_the_wire(rates[stream], spacing) * group.addresses.len() as f32,
+            );
             let has_second_way =
-                inflow(group).is_none_or(|it| it.has_second_way(spacing == Spacing::NONE, loss));
+                inflow(group).is_none_or(|it| it.has_second_way(spacing.duration() <= BEAT, loss));
             let has_room = |sums| links.iter().all(|link| link.has_room(rate, sums));
             let has_outlet = &mut has_outlet[usize::from(is_far)][stream];
             let is_fed = match is_second {
                 true => has_second_way && has_room(loss.sums_beside_another_way()),
                 false => {
-                    group
-                        .wants
-                        .limit_bytes_per_s
-                        .is_none_or(|link| !is_far || Inflow::new(link, rates).carries(stream))
-                        && (has_room(loss.sums_beside_another_way() / 2.0) || !*has_outlet)
+                    group.wants.limit_bytes_per_s.is_none_or(|link| {
+                        !is_far || Inflow::new(link, rates).carries(stream, group.is_fed[stream])
+                    }) && (has_room(loss.sums_beside_another_way() / 2.0) || !*has_outlet)
                 }
             };
             group.room.has_second_ways &= has_second_way;
+            group.is_fed[stream] = is_fed;
             if is_fed {
-                (group.is_fed[stream], *has_outlet) = (true, true);
+                *has_outlet = true;
                 links.iter_mut().for_each(|link| link.take(rate));
             }
         }

@@ -160,6 +160,34 @@ fn a_link_with_no_room_gets_every_frame_and_no_sum() {
 }
 
 #[test]
+fn a_stream_that_a_link_surely_cannot_carry_is_left_out_until_it_fits() {
+    let mut hop = Hop::new(FIRST, Some(400_000));
+    hop.wants.limit_bytes_per_s = Some(400_000);
+    hop.run(1000, 100, 0);
+    let before = hop.child.frames.len();
+    hop.run(1000, 20, 0);
+    assert!(before < 30 && hop.child.frames.len() > 900, "{before}, and then {}", hop.child.frames.len());
+}
+
+#[test]
+fn a_crowd_of_new_subscribers_gets_only_the_room_that_is_left() {
+    let mut hop = Hop::new(FIRST, None);
+    hop.sender.site_bytes_per_s = Some(10_000_000);
+    hop.run(500, 100, 0);
+    let (mut frame, now) = (hop.sealed[499].clone(), Time::ZERO + Duration::from_millis(501));
+    for port in 2..50 {
+        let address = SocketAddr::new(PARENT.ip(), port);
+        hop.sender
+            .subscribe(Subscriber { address, until: Time::NEVER, has_beat: true, is_far: true }, &hop.wants);
+    }
+    (frame.position, frame.stamp_us) = (frame.position.next(), 501_000);
+    hop.sender.enqueue(now, &frame, Link::default(), None);
+    let mut fed = std::collections::BTreeSet::<SocketAddr>::new();
+    hop.sender.send(now, PACKET_BYTES, |sent| fed.extend(sent.to));
+    assert!(fed.contains(&PARENT) && (4..=10).contains(&fed.len()), "{fed:?}");
+}
+
+#[test]
 fn after_an_outage_of_any_length_frames_are_soon_read_again() {
     for outage_ms in [40, 1000, 4095, 4096, 4097, 8192] {
         let mut hop = Hop::new(FIRST, None);

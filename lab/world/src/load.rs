@@ -20,6 +20,8 @@ const EARTH_RADIUS_KM: f64 = 6371.0;
 struct Row {
     city: String,
     name: Option<String>,
+    mbit_s: Option<f64>,
+    burst_ms: Option<f64>,
     continent: String,
     lat: f64,
     lon: f64,
@@ -156,7 +158,11 @@ fn parse_city(header: &csv::StringRecord, cells: &csv::StringRecord) -> Result<C
     };
     let name = row.name.unwrap_or(row.city);
     let (lat, lon, servers) = (row.lat, row.lon, row.servers as usize);
-    Ok(City { id, name, continent, lat, lon, servers, intake, mbit_s: LINK_MBIT_S, burst_ms: None })
+    let (mbit_s, burst_ms) = (row.mbit_s.unwrap_or(LINK_MBIT_S), row.burst_ms);
+    if ![mbit_s, burst_ms.unwrap_or(1.0)].iter().all(|it| (0.1..=1000.0).contains(it)) {
+        return Err(Error("`mbit_s` and `burst_ms` must be from 0.1 to 1000".into()));
+    }
+    Ok(City { id, name, continent, lat, lon, servers, intake, mbit_s, burst_ms })
 }
 
 fn parse_round_trips(text: &str, cities: &[City]) -> Result<Vec<Vec<f64>>> {

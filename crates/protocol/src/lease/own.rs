@@ -7,7 +7,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use crate::position::Progress;
 use crate::streams::Streams;
 
-const MAX_PENDING: usize = 8;
+const MAX_PENDING: usize = 16;
 
 /// Whoever has come as far as `demand` has every purge and every version that was acknowledged before `as_of`.
 pub(crate) struct Offer {
@@ -53,8 +53,11 @@ impl Lease {
         debug_assert!(as_of <= now, "a lease is dated in the future");
         if as_of > self.dated {
             self.pending.retain(|pending| now - pending.as_of < lease_term(STALENESS_BOUND));
-            // The oldest stay, or a node that is always a little behind would never adopt any.
-            self.pending.truncate(MAX_PENDING - 1);
+            // They stay spread from the oldest on, so that a node that is behind adopts one after another.
+            if self.pending.len() == MAX_PENDING {
+                let gap = |&index: &usize| self.pending[index + 1].as_of - self.pending[index - 1].as_of;
+                self.pending.remove((1..MAX_PENDING - 1).min_by_key(gap).unwrap_or(1));
+            }
             self.pending.push(Offer { demand, as_of, branches });
         }
     }

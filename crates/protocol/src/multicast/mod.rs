@@ -45,6 +45,8 @@ pub(crate) struct Multicast {
     overflow: Overflow,
     /// What the push leaves of this node's share of a thin link.
     pub spare_bytes_per_s: Option<u32>,
+    /// What the push keeps of it during a catch-up. With less it would lose frames faster than that brings them.
+    least_room: u32,
     puller: Puller,
     responder: Responder,
 }
@@ -61,6 +63,7 @@ impl Multicast {
             new_frames: Default::default(),
             overflow: Overflow::default(),
             spare_bytes_per_s: None,
+            least_room: 0,
             puller: Puller::default(),
             responder: Responder::new(&config.tuning),
         }
@@ -98,7 +101,8 @@ impl Multicast {
     pub fn complete(&self, parent: SocketAddr, subscription: &mut Subscription) {
         subscription.loss_percent = self.receiver.loss_percent(parent);
         if self.puller.leaves_backlog {
-            subscription.link_bytes_per_s = subscription.link_bytes_per_s.map(|link| link / 5 * 3);
+            subscription.link_bytes_per_s =
+                subscription.link_bytes_per_s.map(|link| self.least_room.clamp(link / 5 * 3, link));
         }
     }
 
@@ -126,10 +130,14 @@ impl Multicast {
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
         self.puller.is_in_overlay = overlay.is_some();
         let spare = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
-        let for_pulls = spare.map(|spare| spare / if self.puller.leaves_backlog { 4 } else { 1 });
+        let link = overlay.and_then(Overlay::push_bytes_per_s);
+        let for_pulls = link.zip(spare).map(|(link, spare)| {
+            if self.puller.leaves_backlog { spare.min(link / 12) } else { spare.max(link / 6) }
+        });
+        self.least_room = overlay.map_or(0, |overlay| (1.5 * overlay.one_way_bytes_per_s) as u32);
         // On an ample link a delay is more likely a path that has grown.
         let queue = spare.map_or(Duration::ZERO, |_| self.overflow.queue);
-        self.puller.set_link(overlay.and_then(Overlay::push_bytes_per_s), for_pulls, queue);
+        self.puller.set_link(link, for_pulls, queue);
         self.responder.limit_far(self.push.site_bytes_per_s.map(|share| share / 8));
         self.spare_bytes_per_s = spare;
     }
@@ -169,6 +177,8 @@ impl Multicast {
             new.iter().for_each(|it| self.overflow.hear_frame(now, it.frame.stream, it.frame.stamp_us));
             self.overflow.hear_packet(from, self.receiver.last_packet.0, self.receiver.last_packet.1);
         }
+        // The other feeder probes for itself, and a thin link has no room for both answers.
+        let next_ms = if self.spare_bytes_per_s.is_some() && self.push.is_near(from) { 0 } else { next_ms };
         self.puller.hear_packet(now, from, next_ms, streams);
     }
 

@@ -332,3 +332,27 @@ fn a_city_that_is_cut_from_a_whole_region_does_not_try_its_cities_one_by_one() {
     assert!([hub, bypass].iter().any(|&parent| net.status(head).parents == [address(parent)]));
     net.run_until(ms(900), is_mended);
 }
+
+#[test]
+fn a_busy_stream_is_found_again_in_a_fifth_of_a_second_after_a_cut_further_up() {
+    let mut world = World::new(1);
+    let World { hub, bypass, .. } = world;
+    world.burst(secs(1));
+    [0, bypass].into_iter().for_each(|node| world.net.cut(hub, node));
+    world.net.drop_if(|packet| packet.kind() == kind::PULL);
+    let took = world.burst_until(|world| world.fed_by(bypass) == 5);
+    assert!(took < ms(200), "{took:?}");
+}
+
+#[test]
+fn a_stream_that_pauses_changes_no_route() {
+    let mut world = World::new(2);
+    world.burst(secs(2));
+    let changes = |net: &Net| net.ids().map(|node| net.status(node).counters.route_changes).sum::<u64>();
+    let before = changes(&world.net);
+    for pause in [70, 300, 2000] {
+        world.net.run_with_purges(ms(pause), 0, ms(70));
+        world.burst(secs(1));
+    }
+    assert_eq!(changes(&world.net), before);
+}

@@ -25,10 +25,8 @@ fn a_city_in_several_shards_replays_exactly_and_fares_as_a_whole_one_does() {
     assert!((0.85..1.15).contains(&bytes), "{cut}{whole}");
 }
 
-/// Sites on thin links miss during and after the burst, and those behind the cable cut while it is new.
 #[test]
-#[should_panic(expected = "servers of the large world miss")]
-fn known_issue_some_servers_of_the_large_world_miss_the_speed_promise() {
+fn every_server_of_the_large_world_keeps_the_speed_promise() {
     for seed in 1..=3 {
         let (servers, seconds, settle) = (Some(100), Some(8.0), Some(0.0));
         let report = Run::of(
@@ -39,4 +37,25 @@ fn known_issue_some_servers_of_the_large_world_miss_the_speed_promise() {
         assert!(report.is_safe(), "{report}");
         assert_eq!(report.servers_missing_promise, 0, "servers of the large world miss:\n{report}");
     }
+}
+
+fn thin_sites() -> Run {
+    let (world, settle) = (Some("tests/simulated/thin-sites".into()), Some(0.0));
+    let args = Args { seed: 1, world, settle, ..Args::scenario("tests/simulated/thin-sites/burst.toml") };
+    Run::of(Plan::new(&args).unwrap(), 2)
+}
+
+/// Seattle and Jakarta cannot carry the burst, and Oslo can just carry it twice.
+#[test]
+fn thin_sites_stay_fast_and_confirmed_through_a_burst() {
+    let (run, sites) = (thin_sites(), ["seattle", "jakarta", "oslo", "helsinki"]);
+    run.is_safe().hits(0.0..12.0, &sites);
+    assert!(sites.iter().all(|&site| !run.report.missing_by_city.contains_key(site)), "{}", run.report);
+}
+
+/// Under about 30 Mbit/s the backlog outlasts a lease. Taipei has room for one way only, and no time to pull a spell's loss.
+#[test]
+#[should_panic(expected = "did not pass")]
+fn known_issue_the_poorest_sites_lose_their_lease_or_are_slow_in_a_burst_of_half_a_million() {
+    thin_sites().passes(&["not-hiding", "fast"]);
 }

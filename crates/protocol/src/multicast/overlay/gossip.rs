@@ -25,8 +25,8 @@ use crate::wire::{Answer, Ask, Body, OverlayMessage, OverlayRole, Profile, Way};
 const PEERS_IN_A_LIST: usize = 32;
 /// So many of the peers that come nearest to being parents share one ask of each round with the neighbours.
 const RUNNERS_UP: usize = 12;
-/// A node asks once a second for each so many bytes a second of its link. Two feeders' gossip then fills a tenth.
-const LINK_BYTES_FOR_AN_ASK: u32 = 8000;
+/// A node asks once a second for each so many bytes a second of its link. Two feeders' gossip then fills a twentieth.
+const LINK_BYTES_FOR_AN_ASK: u32 = 16_000;
 
 impl Overlay {
     pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
@@ -209,7 +209,7 @@ impl Overlay {
             let is_being_left = peer.news_since.is_some() && peer.subscription.is_some();
             let cadence = if is_watched && self.asks_sent.is_ready(now) {
                 Cadence { interval: round, retry: WIDE_RETRY }
-            } else if is_watched || is_parent || is_being_left || unreached.contains(&address) {
+            } else if is_watched && is_intake || is_parent || is_being_left || unreached.contains(&address) {
                 ASK_CALMLY
             } else if self.asks_sent.is_ready(now) {
                 Cadence { interval: if is_intake { HEAD_KNOWN_FOR / 3 } else { Duration::MAX }, ..ASK_CALMLY }

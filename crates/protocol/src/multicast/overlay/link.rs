@@ -88,6 +88,8 @@ pub(super) struct Link {
     hurries_until: Time,
     /// It keeps a busy host, whose answers are often late, from asking for many.
     train_budget: TokenBucket,
+    /// The last train. A longer one would only add to a full queue.
+    was_cut_short: bool,
     /// The last answer.
     was_late: bool,
     lost_share: f32,
@@ -106,6 +108,7 @@ impl Link {
             next_train: now,
             hurries_until: now,
             train_budget: TokenBucket::new(1, 8 * TRAIN_INTERVAL),
+            was_cut_short: false,
             was_late: false,
             lost_share: 0.0,
             is_lossy: false,
@@ -142,8 +145,9 @@ impl Link {
             self.bytes_per_s =
                 if self.is_certain && self.rates[0].is_finite() { self.rates[0] } else { bytes_per_s };
             (self.rates, self.has_changed) = ([self.bytes_per_s; _], true);
+            self.hurry(now);
         }
-        self.hurry(now);
+        self.next_train = self.next_train.min(now + LONGEST_QUEUE);
     }
 
     fn hurry(&mut self, now: Time) {
@@ -161,7 +165,17 @@ impl Link {
 
     fn judge(&mut self, now: Time, train: usize) {
         let train = self.arriving.swap_remove(train);
-        let Some(rate) = train.rate(self.bytes_per_s) else { return };
+        self.was_cut_short = (1..usize::from(LEAST_CARS) - 1).contains(&train.cars.len());
+        let Some(rate) = train.rate(self.bytes_per_s) else {
+            // A link can be so full that the push shows nothing either. Jitter cuts trains short too, but loses none.
+            let has_lost_one =
+                self.arriving.iter().any(|it| it.cars.is_empty() && it.asked + LONGEST_QUEUE < train.asked);
+            if self.was_cut_short && self.was_late && has_lost_one {
+                let gap = train.gaps().first().map_or(TRAIN_TIME / 2, |&gap| gap.max(LEAST_TRAIN_SPREAD));
+                self.hear_overflow(now, CAR_BYTES / gap.as_secs_f32());
+            }
+            return;
+        };
         for _ in 0..=usize::from(train.is_exact()) {
             self.rates.rotate_right(1);
             self.rates[0] = rate;
@@ -198,8 +212,8 @@ impl Link {
 
     /// Returns how many cars to ask for.
     pub fn expect_train(&mut self, now: Time, sender: SocketAddr) -> u8 {
-        let cars =
-            ((self.bytes_per_s * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8).clamp(LEAST_CARS, MOST_CARS);
+        let cars = ((self.bytes_per_s * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8)
+            .clamp(LEAST_CARS, if self.was_cut_short { LEAST_CARS } else { MOST_CARS });
         let takes = Duration::from_secs_f32(f32::from(cars) * CAR_BYTES / self.rates[0].max(CAR_BYTES));
         // It may be lost.
         let wait = if now < self.hurries_until { TICK / 2 + 3 * takes } else { TRAIN_INTERVAL };

@@ -69,7 +69,7 @@ pub(crate) struct Overlay {
     peak_purges_per_s: PerIntake<f32>,
     flows: [Flow; MAX_INTAKES],
     /// What all streams take at present.
-    one_way_bytes_per_s: f32,
+    pub one_way_bytes_per_s: f32,
     fan_out: u8,
     is_leaving: bool,
     choices: PerIntake<[Choice; WAYS]>,
@@ -225,7 +225,8 @@ impl Overlay {
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.
     pub fn link_share_bytes_per_s(&self) -> Option<u32> {
-        self.push_bytes_per_s().map(|link| link / u32::from(self.way.of) / (1 + u32::from(self.has_intake())))
+        self.push_bytes_per_s()
+            .map(|link| link / u32::from(self.way.of) / 3 * if self.has_intake() { 2 } else { 3 })
     }
 
     /// What is left of that share for pulls and catch-up, after gossip, leases and the push. A queue shows that something
@@ -234,7 +235,7 @@ impl Overlay {
         let (link, share) = (self.push_bytes_per_s()? as f32, self.link_share_bytes_per_s()? as f32);
         // The other feeder may be the one that takes a burst.
         let pushed = push.bytes_per_s.max(self.one_way_bytes_per_s * share / link);
-        let spare = (0.9 * share - pushed).max(share / 6.0);
+        let spare = (0.9 * share - pushed).max(0.0);
         Some((spare / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2))).max(share / 10.0) as u32)
     }
 

@@ -1,0 +1,46 @@
+# One estimate of a link
+
+It replaces the rules for a full link in [one code for the push](one-code-for-the-push.md#a-full-link-looks-like-loss).
+
+**Problem.** With 1,400 servers at all 330 sites of [`large`](the-large-world.md), 11 of the 13 sites that missed had thin links. Physics excuses most of them during the burst, but they were 40 to 90 ms late for seconds after it.
+A link was judged by trains, by the delay of answers and by loss, and catch-up judged it again. Nothing added up what the push, pulls and catch-up took together.
+
+All figures are simulated, one run each. Two tools found the causes: the report's list of when each site was late, and the bytes by kind that `--watch` now shows for a city's link.
+
+## The design
+
+`overlay/link.rs` has the one capacity. It is handed out in this order:
+
+| | Gets | Where |
+|---|---|---|
+| Gossip and leases | A tenth, and more where there is an intake | `overlay/mod.rs` |
+| First ways and their sums | Max-min fair shares by stream, so a burst in one leaves the others their sums. A stream that does not fit is not pushed at all | `push/room.rs` |
+| Second ways | What is then left of two thirds | The same |
+| Pulls | What the push leaves, with 8 ms of the link on order at most | `push/pull.rs` |
+| Catch-up | The same, with the oldest chunks first | `transport/downloads.rs` |
+
+The bulk transport keeps its controller under that limit. It must also find bottlenecks that are no site's own link, such as a region's cable or a machine that many servers share.
+
+| For a stream that does not fit | Verdict |
+|---|---|
+| Send it all, and let the queue drop | That was the old way. The light streams and the leases lose as much as the burst does |
+| Send the share that fits | Not built. A chunk with holes is fetched whole, so all of it would be wasted |
+| Keep a backlog for each child at its parent | Not built. It is a second catch-up |
+| **Leave it to catch-up** | No queue overflows, and the link works on the backlog from the burst's first second |
+
+## The causes, in the order found
+
+| What was seen | Cause | Change |
+|---|---|---|
+| A link of 79 Mbit/s counted as ample in the burst | One train that was cut short, or read in a bunch, outweighed the rest. A lost one was asked for again after 5 s | A few cars are only a lower bound, an outlier is dropped, and requests are repeated |
+| The heavy stream stopped only after 0.5 s | It waited for a queue to prove the capacity, and then for a round trip to a far parent | A train whose gaps are even is proof enough, since jitter cannot make one. Parents then stop it by arithmetic |
+| No pull for 12 s | Repairs that came before the link was known were charged at the lowest rate | The debt is bounded |
+| On 16 Mbit/s, up to 12 were fragments and probes | Each new source of a pull probed its path with up to five full datagrams | A path on fragments is probed once in 16 large messages |
+| Sites of 36 and 41 Mbit/s lost their lease | Chunks came newest first, then by stream, and both feeders fetched the same ones | Each stream's oldest six, from two sources. Offers of leases are kept spread over the backlog |
+| The feeder that takes no burst lacked frames of light streams | Pulls inside the city waited for the budget of the link | Only pulls from other cities do |
+
+**Wrong guesses.**
+
+- That what gets through a full link can lower a known capacity. While a stream is left out, the push is a third of the traffic, and a link of 30 Mbit/s stayed at 17.
+- That catch-up should always keep to the limit. On 0.8 Mbit/s it then broke its 30 s. The limit now ends 15 s after the last lease.
+- That a late answer is a reason for a train. Every peer of a full city then asks for some. This site's own queue delays two answers in a row.
