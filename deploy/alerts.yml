@@ -93,6 +93,29 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Over a quarter of the servers in {{ $labels.city }} cannot serve from cache"
+      # These two wait for longer than their window, so the backlog that a region applies after a split raises neither.
+      - alert: LarkspurPurgesSlow
+        expr: |
+          sum(rate(larkspur_purge_applied_seconds_bucket{le="0.15"}[5m]) and on (instance) larkspur_draining == 0)
+            / sum(rate(larkspur_purge_applied_seconds_count[5m]) and on (instance) larkspur_draining == 0) < 0.95
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Fewer than 95% of purges are applied within 150 ms"
+      - alert: LarkspurPurgesVerySlow
+        expr: |
+          sum(rate(larkspur_purge_applied_seconds_bucket{le="1.0"}[5m]) and on (instance) larkspur_draining == 0)
+            / sum(rate(larkspur_purge_applied_seconds_count[5m]) and on (instance) larkspur_draining == 0) < 0.999
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Fewer than 99.9% of purges are applied within 1 s"
+      - alert: LarkspurReceiptsSlow
+        expr: sum(rate(larkspur_intake_receipt_seconds_bucket{le="2.0"}[5m])) / sum(rate(larkspur_intake_receipt_seconds_count[5m])) < 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Most receipts take over 2 s; `larkspur status --servers` shows who lags"
       - alert: LarkspurCityLagging
         expr: min by (city) (larkspur_city_lag_seconds) > 3
         for: 2m

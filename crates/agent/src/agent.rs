@@ -189,14 +189,18 @@ impl Agent {
         let (bulk, observer) = (self.node.bulk.clone(), self.node.observer.clone());
         let spool =
             Spool::start(self.spool_folder.clone(), move |offset, bytes| bulk.end_spool_read(offset, bytes))?;
+        let (stopwatch, clock) = (Arc::clone(&self.node.stopwatch), self.node.clock.clone());
+        self.node.registry.register_collector(Box::new(Arc::clone(&stopwatch)));
         let late = LateEffects {
+            stopwatch: Arc::clone(&stopwatch),
+            clock: clock.clone(),
             gate: Arc::clone(&gate),
             holder: Arc::clone(&holder),
             spool,
             observer: observer.clone(),
         };
         self.node.chunk_host = Some(Box::new(late));
-        let effects = Effects { gate, holder, installer, observer, origin_lease };
+        let effects = Effects { gate, holder, installer, stopwatch, clock, observer, origin_lease };
         let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
         if effects.origin_lease.is_some() {
             core.use_origins();

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use larkspur_protocol::{Dates, FrameRef, SpoolJob};
-use larkspur_runtime::Observer;
-use larkspur_service::ChunkHost;
+use larkspur_runtime::{Clock, Observer};
+use larkspur_service::{ChunkHost, Stopwatch};
 
 use crate::holdings::Holder;
 use crate::sink::Sink;
@@ -14,12 +14,15 @@ pub struct LateEffects {
     pub gate: Arc<dyn Sink>,
     pub holder: Arc<dyn Holder>,
     pub spool: Spool,
+    pub stopwatch: Arc<Stopwatch>,
+    pub clock: Clock,
     pub observer: Option<Arc<dyn Observer>>,
 }
 
 impl ChunkHost for LateEffects {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         self.gate.apply(&frame, self.holder.admit(&frame, dates));
+        self.stopwatch.count(self.clock.now(), &frame);
         if let Some(observer) = &self.observer {
             observer.applied(frame.stream, frame.position);
         }

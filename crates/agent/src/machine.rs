@@ -7,8 +7,8 @@ use larkspur_protocol::{
     Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, NetworkId, Skip, TableContent,
     TableHost, TableUpdate,
 };
-use larkspur_runtime::{FreezeWatch, Machine, Observer, Outbox, Report};
-use larkspur_service::{Bulk, Installer};
+use larkspur_runtime::{Clock, FreezeWatch, Machine, Observer, Outbox, Report};
+use larkspur_service::{Bulk, Installer, Stopwatch};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
@@ -37,6 +37,8 @@ pub struct Effects {
     pub gate: Arc<dyn Sink>,
     pub holder: Arc<dyn Holder>,
     pub installer: Installer,
+    pub stopwatch: Arc<Stopwatch>,
+    pub clock: Clock,
     pub observer: Option<Arc<dyn Observer>>,
     /// `None` for a cache that has origins of its own.
     pub origin_lease: Option<OriginLease>,
@@ -134,6 +136,7 @@ impl EdgeHost for Host<'_> {
 
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         self.0.gate.apply(&frame, self.0.holder.admit(&frame, dates));
+        self.0.stopwatch.count(self.0.clock.now(), &frame);
         if let Some(observer) = &self.0.observer {
             observer.applied(frame.stream, frame.position);
         }

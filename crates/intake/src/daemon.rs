@@ -34,6 +34,7 @@ use crate::origin_file::OriginFile;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
 use crate::publishers::{Confirmation, Editor};
+use crate::receipt_times::ReceiptTimes;
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
@@ -233,6 +234,8 @@ impl Daemon {
                     origin_file,
                     roster,
                     succession,
+                    stopwatch: Arc::clone(&node.stopwatch),
+                    receipt_times: ReceiptTimes::new(metrics.receipt_seconds.clone()),
                 },
                 waiters,
                 Arc::clone(&admission.allowance),

@@ -31,6 +31,7 @@ mod outcomes;
 mod owner;
 mod peers;
 pub mod publishers;
+mod receipt_times;
 mod roster;
 mod service;
 mod settings;

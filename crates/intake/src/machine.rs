@@ -15,7 +15,7 @@ use larkspur_protocol::{
     VoteRecord,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
-use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
+use larkspur_service::{Bulk, Installer, LivePublishers, Stopwatch, table_content};
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -27,6 +27,7 @@ use crate::health::record::Health;
 use crate::origin_file::OriginFile;
 use crate::outcomes::Ticket;
 use crate::publishers::{APPROVAL_ADVICE, Confirmation};
+use crate::receipt_times::ReceiptTimes;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
 
@@ -101,6 +102,8 @@ pub struct Services {
     /// As in [`crate::Settings`].
     pub one_disk_trial: bool,
     pub succession: SuccessionFile,
+    pub stopwatch: Arc<Stopwatch>,
+    pub receipt_times: ReceiptTimes,
 }
 
 pub struct IntakeMachine {
@@ -109,7 +112,9 @@ pub struct IntakeMachine {
     table: Table,
     recorder: Recorder,
     bulk: Bulk,
-    unsettled: FxHashMap<u64, Ticket>,
+    unsettled: FxHashMap<u64, (Ticket, Time)>,
+    stopwatch: Arc<Stopwatch>,
+    receipt_times: ReceiptTimes,
     proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
     last_save: LastSave,
@@ -144,7 +149,8 @@ struct Host<'a> {
     outbox: &'a mut Outbox,
     disk: &'a Disk,
     table: &'a Table,
-    unsettled: &'a mut FxHashMap<u64, Ticket>,
+    unsettled: &'a mut FxHashMap<u64, (Ticket, Time)>,
+    receipt_times: &'a mut ReceiptTimes,
     proposals: &'a mut FxHashMap<u64, TableOutcome>,
 }
 
@@ -153,7 +159,17 @@ impl IntakeMachine {
         mut intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, bulk, health, origin_file, roster, succession, one_disk_trial }: Services,
+        Services {
+            recorder,
+            bulk,
+            health,
+            origin_file,
+            roster,
+            succession,
+            one_disk_trial,
+            stopwatch,
+            receipt_times,
+        }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -169,6 +185,8 @@ impl IntakeMachine {
             recorder,
             bulk,
             unsettled: FxHashMap::default(),
+            stopwatch,
+            receipt_times,
             proposals: FxHashMap::default(),
             last_ticket: 0,
             last_save: LastSave::Fine,
@@ -189,8 +207,8 @@ impl IntakeMachine {
     }
 
     fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, Host<'a>) {
-        let Self { intake, disk, table, unsettled, proposals, last_save, .. } = self;
-        (intake, Host { last_save, outbox, disk, table, unsettled, proposals })
+        let Self { intake, disk, table, unsettled, proposals, last_save, receipt_times, .. } = self;
+        (intake, Host { last_save, outbox, disk, table, unsettled, receipt_times, proposals })
     }
 
     pub fn core(&self) -> &Intake {
@@ -264,6 +282,7 @@ impl IntakeMachine {
         if has_risen || now >= self.next_own_bounds_check {
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
             let done = self.intake.done_for_readers(now, None, 0);
+            self.receipt_times.end(now, &done);
             if !self.marked_done.covers(&done) {
                 self.recorder.note_done(&done, self.done.exceptions(&self.intake, now));
                 self.marked_done = done;
@@ -317,7 +336,7 @@ impl Machine for IntakeMachine {
             Command::Submit { purges, again_after_s, ticket } => {
                 self.last_ticket += 1;
                 let number = self.last_ticket;
-                self.unsettled.insert(number, ticket);
+                self.unsettled.insert(number, (ticket, now));
                 let (intake, mut host) = self.with_host(outbox);
                 match again_after_s {
                     None => intake.submit(now, number, &purges, &mut host),
@@ -365,6 +384,8 @@ impl Machine for IntakeMachine {
             let is_news = shown != self.intake.roster();
             is_news.then(|| shown.clone_from(self.intake.roster())).is_some()
         });
+        let (stream, clock) = self.intake.stream_clock(now);
+        self.stopwatch.set(now, stream, clock.epoch, clock.micros);
         self.recorder.note_claim(self.claim());
         self.bulk.brief(|| self.intake.take_brief());
         self.origin_file.follow(now, &mut self.intake);
@@ -450,7 +471,8 @@ impl IntakeHost for Host<'_> {
             Err(Refusal::NoMajority) => *self.last_save = LastSave::JustRefused,
             Err(_) => {}
         }
-        if let Some(ticket) = self.unsettled.remove(&ticket) {
+        if let Some((ticket, submitted)) = self.unsettled.remove(&ticket) {
+            outcome.iter().for_each(|&id| self.receipt_times.begin(id, submitted));
             ticket.settle(outcome);
         }
     }

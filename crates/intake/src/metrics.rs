@@ -19,6 +19,7 @@ pub struct Metrics {
     purges_saved: Counter,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     save_seconds: Histogram,
+    pub receipt_seconds: Histogram,
     waiters: Gauge,
     fair_share: Gauge,
     allowance: Gauge,
@@ -86,6 +87,11 @@ impl Metrics {
                 "save_seconds",
                 "For each acknowledged request, the time to save it on a majority",
                 Histogram::new(exponential_buckets(0.001, 2.0, 12))
+            ),
+            receipt_seconds: add!(
+                "receipt_seconds",
+                "For each acknowledged request, the time until it was done",
+                Histogram::new([0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0])
             ),
             waiters: add!("waiters", "Requests waiting for a receipt", Gauge::default()),
             fair_share: add!(

@@ -10,6 +10,7 @@ use larkspur_types::Time;
 use parking_lot::Mutex;
 
 use crate::calls::Calls;
+use crate::stopwatch::ClockReader;
 
 /// An edge's part in the chunk worker's work. An intake has none.
 pub trait ChunkHost: Send {
@@ -61,6 +62,7 @@ impl Bulk {
 pub(crate) struct Work {
     worker: ChunkWorker,
     calls: Calls,
+    reader: ClockReader,
     clock: Clock,
     inputs: mpsc::Receiver<Input>,
     notes: mpsc::Sender<Note>,
@@ -69,10 +71,19 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    pub fn new(worker: ChunkWorker, calls: Calls, clock: Clock, thread: BulkThread) -> (Self, Bulk) {
+    pub fn new(
+        worker: ChunkWorker,
+        calls: Calls,
+        reader: ClockReader,
+        clock: Clock,
+        thread: BulkThread,
+    ) -> (Self, Bulk) {
         let ((input_sender, inputs), (notes, note_receiver)) = (mpsc::channel(), mpsc::channel());
         let bulk = Bulk { thread, inputs: input_sender, notes: Arc::new(Mutex::new(note_receiver)) };
-        (Self { worker, calls, clock, inputs, notes, host: None, wake_protocol: Box::new(|| ()) }, bulk)
+        (
+            Self { worker, calls, reader, clock, inputs, notes, host: None, wake_protocol: Box::new(|| ()) },
+            bulk,
+        )
     }
 }
 
@@ -80,12 +91,16 @@ impl BulkMachine for Work {
     fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut Outbox) {
         if Calls::is_call(message) {
             self.calls.take(self.clock.now() - came, message);
+        } else if ClockReader::takes(message) {
+            self.reader.take(came, self.clock.now(), message, outbox);
+            outbox.flush();
         } else {
             self.worker.handle_message(came, message, outbox);
         }
     }
 
     fn poll(&mut self, outbox: &mut Outbox) -> Time {
+        self.reader.poll(self.clock.now(), outbox);
         let Self { worker, host, clock, .. } = self;
         for input in self.inputs.try_iter() {
             match input {

@@ -21,6 +21,7 @@ mod rekeying;
 mod reload;
 mod secrets;
 pub mod servers;
+mod stopwatch;
 pub mod tls;
 pub mod workers;
 
@@ -38,5 +39,6 @@ pub use questions::Questions;
 pub use redact::redact;
 pub use rekeying::KeysInForce;
 pub use secrets::{EdgeSecrets, Key, NodeKeys, Secrets, new_token, random_u64};
+pub use stopwatch::Stopwatch;
 pub use tls::TlsFiles;
 pub use tokio_util::sync::CancellationToken;

@@ -1,6 +1,7 @@
 //! Starts everything that a daemon has apart from its role.
 
 use std::hash::BuildHasher;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use aws_lc_rs::hmac;
 use larkspur_path::Paths;
 use larkspur_protocol::{ChunkWorker, City, FormerTable, NetworkId, Roster, SignedRoster, TableEntry};
 use larkspur_runtime::{
-    BulkThread, Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
+    BulkThread, Clock, Machine, Observer, Protocol, Report, Seams, Socket, WANTED_BUFFER_BYTES, Wiring,
+    boot_time,
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use prometheus_client::registry::Registry;
@@ -27,6 +29,7 @@ use crate::files::Watch;
 use crate::memory::Memory;
 use crate::rekeying::{self, Rekeyer};
 use crate::reload::Reloader;
+use crate::stopwatch::{ClockReader, Stopwatch};
 use crate::{Admin, Config, KeysInForce, LivePublishers, NodeKeys, Questions, RoleSettings, http};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,6 +46,7 @@ pub struct Node {
     /// The role's [`Machine`] must pass briefs to it, and take its notes.
     pub bulk: Bulk,
     pub calls: Calls,
+    pub stopwatch: Arc<Stopwatch>,
     /// An edge sets it before it runs.
     pub chunk_host: Option<Box<dyn ChunkHost>>,
     pub questions: Questions,
@@ -72,6 +76,7 @@ struct Idle {
     reloader: Reloader,
     rekeying: rekeying::Parts,
     admin: TcpListener,
+    intakes: watch::Sender<Vec<(u8, SocketAddr)>>,
 }
 
 impl Node {
@@ -125,8 +130,10 @@ impl Node {
         }
         let thread = BulkThread::new()?;
         let calls = Calls::new(config.address, thread.clone());
+        let (stopwatch, intakes) = (Arc::default(), watch::Sender::default());
+        let reader = ClockReader::new(Arc::clone(&stopwatch), config.address, intakes.subscribe());
         let (work, bulk) =
-            Work::new(ChunkWorker::new(&protocol), calls.clone(), wiring.seams.clock.clone(), thread);
+            Work::new(ChunkWorker::new(&protocol), calls.clone(), reader, wiring.seams.clock.clone(), thread);
         Ok(Self {
             name: config.name.clone().unwrap_or_else(|| default_name(config, &secrets)),
             questions: Questions {
@@ -135,6 +142,7 @@ impl Node {
                 publishers: publishers.clone(),
             },
             calls,
+            stopwatch,
             bulk,
             chunk_host: None,
             keys: keys.subscribe(),
@@ -148,7 +156,7 @@ impl Node {
             shutdown,
             observer: wiring.seams.observer.clone(),
             registry: Registry::with_prefix(METRIC_PREFIX),
-            idle: Some(Idle { wiring, work, reloader, rekeying, admin }),
+            idle: Some(Idle { wiring, work, reloader, rekeying, admin, intakes }),
         })
     }
 
@@ -165,7 +173,7 @@ impl Node {
         machine: M,
         admin: Admin,
     ) -> Result<Protocol<M>> {
-        let Idle { mut wiring, mut work, reloader, rekeying, admin: listener } =
+        let Idle { mut wiring, mut work, reloader, rekeying, admin: listener, intakes } =
             self.idle.take().context("this node is already running")?;
         let woken = protocol.clone();
         (work.host, work.wake_protocol) = (self.chunk_host.take(), Box::new(move || woken.wake()));
@@ -189,7 +197,7 @@ impl Node {
         let stored_table = std::mem::take(&mut self.stored_table);
         let rekeyer = Rekeyer::new(rekeying, protocol.clone());
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(rekeyer.run(stored_table)));
-        tokio::spawn(protocol.stopped().run_until_cancelled_owned(log_readiness(protocol.clone())));
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(follow_status(protocol.clone(), intakes)));
         if let Some(observer) = self.observer.clone() {
             tokio::spawn(protocol.stopped().run_until_cancelled_owned(keep_flushing(observer)));
         }
@@ -265,14 +273,21 @@ fn on_signals() -> Result<CancellationToken> {
     Ok(shutdown)
 }
 
-async fn log_readiness<M: Machine>(protocol: Protocol<M>) {
+/// Logs each change of readiness, and tells an edge's [`ClockReader`] where the intakes are.
+async fn follow_status<M: Machine>(protocol: Protocol<M>, intakes: watch::Sender<Vec<(u8, SocketAddr)>>) {
     let mut logged = None;
-    loop {
-        tokio::time::sleep(READINESS_INTERVAL).await;
-        let Some(trouble) = protocol.call(|machine, now| machine.report(now).trouble()).await else {
+    for pause in [Duration::ZERO].into_iter().chain(std::iter::repeat(READINESS_INTERVAL)) {
+        tokio::time::sleep(pause).await;
+        let Some(report) = protocol.call(|machine, now| machine.report(now)).await else {
             continue;
         };
-        if logged.replace(trouble) != Some(trouble) {
+        if let Report::Edge(edge) = &report {
+            intakes.send_replace(
+                (0..).zip(edge.roster.addresses()).filter(|it| edge.roster.has(it.0)).collect(),
+            );
+        }
+        let trouble = report.trouble();
+        if !pause.is_zero() && logged.replace(trouble) != Some(trouble) {
             match trouble {
                 None => tracing::info!("ready"),
                 Some(reason) => tracing::warn!(reason, "not ready"),

@@ -1,4 +1,4 @@
-//! Listing and draining servers.
+//! Listing and draining servers, and timing their purges.
 
 use serde_json::{Value, json};
 
@@ -16,6 +16,27 @@ fn await_state(machines: &Machines, intake: usize, state: &str) {
 
 fn get(address: String, path: &str) -> String {
     client().get(format!("http://{address}{path}")).send().unwrap().text().unwrap()
+}
+
+#[test]
+fn purges_are_timed_until_they_are_applied_and_done_also_after_their_intake_restarts() {
+    let mut machines = Machines::start();
+    let count = |machines: &Machines, node, name: &str| -> u64 {
+        let (metrics, name) = (
+            get(machines.site.admin(node), "/metrics"),
+            format!("larkspur_{name}_seconds_bucket{{le=\"30.0\"}} "),
+        );
+        metrics.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+    };
+    for _ in 0..2 {
+        let before = count(&machines, EDGE, "purge_applied");
+        eventually("a purge is timed", || {
+            machines.purge(0, &machines.tokens[0], "a.example");
+            count(&machines, EDGE, "purge_applied") > before && count(&machines, 0, "intake_receipt") > 0
+        });
+        machines.restart(&[0]);
+    }
+    assert_eq!(count(&machines, 1, "intake_receipt"), 0);
 }
 
 #[test]

@@ -35,6 +35,12 @@ impl Intake {
         self.receipts.done().table
     }
 
+    /// Its own stream, and the clock that stamps its frames.
+    pub fn stream_clock(&self, now: Time) -> (u8, crate::disk::ClockReading) {
+        let own = self.replication.index();
+        (own, self.node.streams.get(own).clock.estimate(now))
+    }
+
     /// Call it before the first poll.
     pub fn succeed(&mut self, succession: Succession) {
         self.succession = Some(succession);
