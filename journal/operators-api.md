@@ -30,12 +30,13 @@ A manager could so have revoked an administrator. A removal now revokes only wha
 | Option | Against |
 |---|---|
 | They stay | A thief makes a second token at once, and revoking the first does nothing |
-| They all go | A publisher cannot replace its main token without an operator |
-| **They all go, but for the one that asks** | A thief with an unlimited token can replace it. The owner notices, since its own stops. That thief could always have revoked the others |
+| **They all go, and none can revoke its maker** | A publisher cannot replace its main token without an operator. It can keep that in a safe, and replace the ones that it makes from it |
+| They all go, but for the one that asks | Built first, so that a main token could be replaced. But a thief can replace a stolen token in the same way. On real processes the owner and an operator then both revoked the stolen one, were told that it was in force, and the thief still purged everything |
 
-The spared token takes the nearest maker that is left as its parent. Otherwise a thief could make two generations, revoke the middle one, and be cut loose while the stolen token still worked.
+A token manages only its own line, unless it is a main one. "Any token within my scope" was the other choice, but then one site's deploy job could revoke another's.
 
-A narrow token manages only its own line. "Any token within my scope" was the other choice, but then one site's deploy job could revoke another's.
+At first all of a publisher's tokens shared one rate, one queue and one hourly count of new tokens. A narrow token that purged past the rate made ten of ten requests to revoke it get 429,
+and a few refused batches left the main token unable to make another for an hour. So a main token's requests about tokens have an account of their own, as an operator's purges do.
 
 ## Which clock an expiry trusts
 
@@ -56,6 +57,7 @@ and the ETag leaves tokens out, so that a customer's new token does not fail an 
 | **Entries in the secret part of the change** | The size must be small, since each intake holds it in memory |
 
 It needed no new copying, recovery or file. Publishers' entries have room of their own, or one of them could push the operators' out by making tokens.
+A request at first left 2,000 entries at most, as a file does. A manager could then hide a new token for one publisher behind 2,000 for another, so its limit is now more than a body can name.
 Roster changes are not made by the host, so a note is saved just before each. A note outdates no pulled file.
 
 ## What a success means

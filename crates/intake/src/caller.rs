@@ -24,6 +24,8 @@ pub struct Caller {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Authority {
     Own,
+    /// A main token that looks after the others. None of them may hold up its own revocation.
+    Main,
     /// Only an edge has seen the address, and the edge may be stolen.
     Edge,
     /// An intake's local token is in no table.
@@ -53,6 +55,7 @@ impl Caller {
     pub fn account(&self) -> Cow<'_, str> {
         match self.authority {
             Authority::Own => self.id.as_str().into(),
+            Authority::Main => format!("{}\nmain", self.id).into(),
             Authority::Edge => format!("{}\nvouched for", self.id).into(),
             Authority::Operator { .. } => format!("{}\noperator", self.id).into(),
         }

@@ -74,7 +74,8 @@ impl Desk {
         *token == self.local_token && (peer.to_canonical().is_loopback() || peer == self.own_address)
     }
 
-    /// Room in the queue for so many operations, of which so many make tokens. `publisher` is absent for an operator.
+    /// Room in the queue for so many operations, of which so many make tokens. `publisher` is its account, and absent
+    /// for an operator.
     pub fn admit(
         &self,
         publisher: Option<&str>,

@@ -7,8 +7,10 @@ use serde_json::{Value, json};
 
 use crate::{AuditAction, AuditEntry, Author, AuthorKind, Change, Credential, Publisher, Publishers, Token};
 
-/// Of one request. It is enough for any batch that gives each of its publishers a token.
-const MAX_ENTRIES: usize = 2000;
+/// A file can change every publisher, and would push all else out of the record.
+pub(crate) const MAX_FILE_ENTRIES: usize = 2000;
+/// More than a request's body can name. Only the tokens of publishers that it removes can pass it, so revocations come last.
+pub(crate) const MAX_REQUEST_ENTRIES: usize = 70_000;
 const MAX_DETAIL_BYTES: usize = 1000;
 
 /// An entry's action, publisher and detail.
@@ -18,6 +20,7 @@ impl Publishers {
     pub(crate) fn entries_by<'a>(
         &self,
         author: &Author,
+        most: usize,
         deeds: impl Iterator<Item = Deed<'a>>,
     ) -> Vec<AuditEntry> {
         let (by, token, city) = match &author.credential {
@@ -28,9 +31,9 @@ impl Publishers {
             Credential::Local(city) => (AuthorKind::Local, None, Some(city)),
             Credential::File(city) => (AuthorKind::File, None, Some(city)),
         };
-        let omitted = || (AuditAction::Omitted, None, format!("all after the first {MAX_ENTRIES} entries"));
+        let omitted = || (AuditAction::Omitted, None, format!("all after the first {most} entries"));
         let entry = |(index, deed): (usize, Deed)| {
-            let (action, publisher, mut detail) = if index < MAX_ENTRIES { deed } else { omitted() };
+            let (action, publisher, mut detail) = if index < most { deed } else { omitted() };
             if detail.len() > MAX_DETAIL_BYTES {
                 detail.replace_range(detail.floor_char_boundary(MAX_DETAIL_BYTES).., "...");
             }
@@ -47,7 +50,7 @@ impl Publishers {
                 detail,
             }
         };
-        deeds.take(MAX_ENTRIES + 1).enumerate().map(entry).collect()
+        deeds.take(most + 1).enumerate().map(entry).collect()
     }
 }
 
@@ -79,7 +82,7 @@ pub(crate) fn deeds<'a>(
         all.map(move |(action, detail)| (action, Some(id), detail))
     });
     let approval = change.is_approval.then(|| (AuditAction::Approve, None, String::new()));
-    operators.chain(edges).chain(approval).chain(revoked).chain(updates)
+    operators.chain(edges).chain(approval).chain(updates).chain(revoked)
 }
 
 /// Its ID and its terms.

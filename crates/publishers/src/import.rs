@@ -54,7 +54,7 @@ impl Publishers {
         let mut updates = wanted.updates_since(self);
         for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
             if publisher.tokens.iter().any(|token| self.is_revoked(&token.hash)) {
-                Arc::make_mut(publisher).take_tokens(|token| self.is_revoked(&token.hash), None);
+                Arc::make_mut(publisher).take_tokens(|token| self.is_revoked(&token.hash));
             }
         }
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());

@@ -6,11 +6,12 @@ use anyhow::{Result, anyhow, ensure};
 use ipnet::IpNet;
 use larkspur_keys::{Host, KeyError};
 use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
 use crate::checksum::checksum_of;
-use crate::{Token, TokenHash, TokenTerms};
+use crate::{Token, TokenHash};
 
 const MAX_ID_BYTES: usize = 64;
 pub const MAX_SERVE_STALE_S: u32 = 86_400;
@@ -70,39 +71,28 @@ impl Publisher {
         self.tokens.iter().find(|token| token.hash == *hash)
     }
 
-    /// Those that one of its tokens may list and revoke: all, unless that has a scope or an expiry. Then they are itself
-    /// and those that were made from it.
+    /// Those that one of its tokens may list and revoke: itself and those that were made from it, or all if it is a main one.
+    /// So no token revokes its maker, and none outlives it.
     pub fn tokens_under(&self, own: &Token) -> impl Iterator<Item = &Token> {
-        let (is_whole, mut line) = (TokenTerms::default().is_within(own), Vec::new());
-        self.tokens.iter().filter(move |token| {
-            let is_under = token.hash == own.hash || line.contains(&token.parent);
-            line.extend(is_under.then(|| Some(token.hash.id())));
-            is_whole || is_under
-        })
+        self.families(|token| own.is_main() || token.hash == own.hash)
     }
 
-    /// Takes out some tokens, and all that were made from them. `spared` outlives its makers, so that a token can replace
-    /// the one that made it. It then counts as made by the nearest that is left.
-    pub(crate) fn take_tokens(
-        &mut self,
-        is_named: impl Fn(&Token) -> bool,
-        spared: Option<TokenHash>,
-    ) -> Vec<TokenHash> {
-        // Each with its nearest maker that is left.
-        let mut taken: Vec<(TokenHash, Option<String>)> = Vec::new();
-        self.tokens.retain_mut(|token| {
-            let maker = token.parent.as_deref().and_then(TokenHash::parse_id);
-            let above =
-                maker.and_then(|id| taken.iter().find(|it| it.0.id_bytes() == id)).map(|it| it.1.clone());
-            let is_kept = !is_named(token) && (above.is_none() || spared == Some(token.hash));
-            match above {
-                _ if !is_kept => taken.push((token.hash, above.unwrap_or(token.parent.clone()))),
-                Some(parent) => *token = Token::new(token.hash, TokenTerms { parent, ..(**token).clone() }),
-                None => {}
-            }
-            is_kept
-        });
-        taken.into_iter().map(|(hash, _)| hash).collect()
+    /// Takes out some tokens, and all that were made from them.
+    pub(crate) fn take_tokens(&mut self, is_named: impl Fn(&Token) -> bool) -> Vec<TokenHash> {
+        let taken = Vec::from_iter(self.families(is_named).map(|token| token.hash));
+        let mut next = taken.iter().peekable();
+        self.tokens.retain(|token| next.next_if_eq(&&token.hash).is_none());
+        taken
+    }
+
+    /// Some tokens, and all that were made from them. A token comes after its maker.
+    fn families(&self, is_named: impl Fn(&Token) -> bool) -> impl Iterator<Item = &Token> {
+        let mut makers = FxHashSet::default();
+        self.tokens.iter().filter(move |token| {
+            let belongs = is_named(token) || token.parent.as_ref().is_some_and(|id| makers.contains(id));
+            makers.extend(belongs.then(|| token.hash.id()));
+            belongs
+        })
     }
 
     pub fn without_tokens(&self) -> Self {

@@ -10,7 +10,7 @@ use larkspur_types::{Drain, DrainKind};
 use rustc_hash::FxHashMap;
 
 use crate::Objection::{Conflict, Forbidden, Limit, NotFound, Unexpected};
-use crate::deeds::{Deed, deeds};
+use crate::deeds::{Deed, MAX_FILE_ENTRIES, MAX_REQUEST_ENTRIES, deeds};
 use crate::draft::Draft;
 use crate::items::measure;
 use crate::operators::MAX_OPERATORS;
@@ -60,8 +60,11 @@ impl Draft<'_> {
         let notes = std::mem::take(&mut planner.notes);
         let mut change = planner.finish()?;
         if let Some(author) = author {
-            change.audit =
-                self.table.entries_by(author, deeds(self.table, &change, |id| self.by_id(id)).chain(notes));
+            change.audit = self.table.entries_by(
+                author,
+                MAX_REQUEST_ENTRIES,
+                deeds(self.table, &change, |id| self.by_id(id)).chain(notes),
+            );
         }
         Ok(change)
     }
@@ -83,8 +86,11 @@ impl Publishers {
         Draft::new(self).rights(Some(author))?;
         if !change.is_empty() {
             let first = (AuditAction::TakeFile, None, format!("{} publishers differ", change.updates.len()));
-            change.audit =
-                self.entries_by(author, [first].into_iter().chain(deeds(self, &change, |id| self.by_id(id))));
+            change.audit = self.entries_by(
+                author,
+                MAX_FILE_ENTRIES,
+                [first].into_iter().chain(deeds(self, &change, |id| self.by_id(id))),
+            );
         }
         Ok(change)
     }
@@ -187,7 +193,7 @@ impl Planner<'_> {
         let (now_ms, record) = (self.now_ms, self.existing(id)?);
         // A clock that is wrong must revoke nothing, so expired tokens stay until their room is needed.
         let is_full = record.tokens.len() >= MAX_OWN_TOKENS;
-        let expired = record.take_tokens(|token| is_full && token.is_expired(now_ms), None);
+        let expired = record.take_tokens(|token| is_full && token.is_expired(now_ms));
         record.tokens.push(token);
         Limit.unless(record.tokens.len() <= MAX_OWN_TOKENS && measure(record).1 <= MAX_OWN_BYTES, || {
             let kib = MAX_OWN_BYTES >> 10;
@@ -222,11 +228,12 @@ impl Planner<'_> {
         for hash in named {
             self.change.revoked.push(hash);
             let Some(owner) = draft.holder(&hash) else { continue };
-            Forbidden.unless(own.is_none_or(|own| owner.tokens_under(own).any(|it| it.hash == hash)), || {
-                "a token with a scope or an expiry can revoke only itself and those that were made from it"
-            })?;
+            Forbidden.unless(
+                own.is_none_or(|own| owner.tokens_under(own).any(|it| it.hash == hash)),
+                || "this token can revoke only itself and those that were made from it",
+            )?;
             if let Some(record) = self.record(&owner.id) {
-                let taken = record.take_tokens(|token| token.hash == hash, own.map(|own| own.hash));
+                let taken = record.take_tokens(|token| token.hash == hash);
                 self.revoke_taken(&owner.id, taken);
             }
         }

@@ -67,6 +67,11 @@ impl TokenTerms {
         self.expires_at_ms.is_some_and(|at| at <= now_ms)
     }
 
+    /// Whether an operator made it, with no scope and no expiry.
+    pub fn is_main(&self) -> bool {
+        self.parent.is_none() && Self::default().is_within(self)
+    }
+
     /// Whether it is neither wider nor longer-lived than `wider`.
     pub fn is_within(&self, wider: &Self) -> bool {
         self.scope.is_within(&wider.scope) && wider.expires_at_ms.is_none_or(|at| self.is_expired(at))

@@ -279,7 +279,7 @@ fn a_token_makes_none_that_is_wider_or_lives_longer() {
 }
 
 #[test]
-fn revoking_a_token_revokes_those_made_from_it_but_for_the_one_that_asks() {
+fn revoking_a_token_revokes_those_made_from_it_and_none_can_revoke_its_maker() {
     let api = Api::start();
     let root = &api.intake.tokens[0];
     let [narrow, sibling] = [(); 2].map(|()| api.token(root, json!({"kinds": ["urls"]})));
@@ -294,12 +294,36 @@ fn revoking_a_token_revokes_those_made_from_it_but_for_the_one_that_asks() {
     // A thief cannot cut the line by revoking a token in between.
     let between = api.token(root, NONE);
     let hidden = api.token(&between, NONE);
-    api.revoke(200, &hidden, &between);
-    let successor = api.token(root, NONE);
-    assert_eq!(api.works([&between, &hidden]), [false, true]);
+    for other in [&between, root, &sibling] {
+        api.revoke(403, &hidden, other);
+    }
+    api.revoke(200, root, &between);
+    api.revoke(200, root, &between);
+    assert_eq!(api.works([root, &sibling, &between, &hidden]), [true, true, false, false]);
+    let successor = api.token(&api.admin, NONE);
     api.revoke(200, &successor, root);
-    api.revoke(200, &successor, root);
-    assert_eq!(api.works([root, &sibling, &hidden, &successor]), [false, false, false, true]);
+    assert_eq!(api.works([root, &sibling, &successor]), [false, false, true]);
+}
+
+#[test]
+fn a_narrow_token_cannot_use_up_what_a_main_one_needs_to_replace_it() {
+    let api = Api::start();
+    let main = &api.intake.tokens[0];
+    let narrow = api.token(main, json!({"kinds": ["tags"]}));
+    let foreign = json!({"add_token": {"id": "p1", "token": TokenHash::of(b"new")}});
+    let batch = json!({"operations": vec![foreign; 99]});
+    while api.send(&narrow, "POST changes", "Accept: */*", batch.clone()).status == 403 {}
+    while api.send(&narrow, "POST publishers/p0/tokens", "Accept: */*", NONE).status == 200 {}
+    api.send(&narrow, "POST publishers/p0/tokens", "Accept: */*", NONE).expect(429, "tokens an hour");
+    api.expect(200, &api.admin, "PATCH publishers/p0", json!({"purges_per_s": 1}));
+    let purge = json!({"tags": vec!["a"; 1000]}).to_string();
+    let bearer = format!("Authorization: Bearer {narrow}");
+    eventually("it is over the rate", || {
+        api.intake.call("POST /v1/purges", &[&bearer], &purge).status == 429
+    });
+
+    api.revoke(200, main, &narrow);
+    api.token(main, NONE);
 }
 
 #[test]

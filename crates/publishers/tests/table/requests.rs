@@ -114,6 +114,23 @@ fn the_record_keeps_to_its_size_and_no_publisher_can_push_out_what_operators_did
 }
 
 #[test]
+fn a_long_batch_hides_nothing_from_the_record() {
+    let mut network = Network::with(&["a"]);
+    network.run(&[add_manager("portal")]).unwrap();
+    let mut padding = publisher("b");
+    padding.tokens = (0..3000_u16).map(|number| Token::of(&number.to_le_bytes())).collect();
+    network.run_together(vec![by(
+        "portal",
+        vec![Operation::Put(padding), add_token("a", "hidden"), revoke("a")],
+    )]);
+    let entries = network.intake.audit().filter(|it| it.publisher.as_deref() == Some("a"));
+    assert_eq!(
+        Vec::from_iter(entries.map(|it| it.detail)),
+        [TokenHash::of(b"hidden").id(), TokenHash::of(b"a").id()]
+    );
+}
+
+#[test]
 fn operators_are_restored_and_revoked_by_a_pulled_file_and_left_alone_by_a_generators() {
     let (mut network, hash) = (Network::with(&["a"]), TokenHash::of(b"portal"));
     network.run(&[add_manager("portal")]).unwrap();

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use crate::api::common::{BEARER_HEADER, Reply, bearer_token, json_reply, to_json};
 use crate::api::json::parse_object;
 use crate::body::Body;
-use crate::caller::Caller;
+use crate::caller::{Authority, Caller};
 use crate::desk::MAX_OWN_WAITING;
 use crate::failure::Failure;
 use crate::head::Head;
@@ -62,9 +62,12 @@ impl<'a> Visit<'a> {
         let text = bearer_token(head).ok_or(Failure::NoToken { header: BEARER_HEADER })?;
         let (token, came) = (TokenHash::of(text), service.clock.now());
         let role = service.operator(head, &token, OperatorRole::ReadOnly)?.map(|operator| operator.role);
-        let publisher =
+        let mut publisher =
             role.is_none().then(|| service.authenticate(head, Some(text), BEARER_HEADER)).transpose()?;
-        if let Some(publisher) = &publisher {
+        if let Some(publisher) = &mut publisher {
+            if publisher.token.as_ref().is_some_and(|token| token.is_main()) {
+                publisher.authority = Authority::Main;
+            }
             service.admit_question(publisher).await?;
         }
         Ok(Self { service, head, query, came, token, role, publisher })
@@ -167,7 +170,8 @@ impl<'a> Visit<'a> {
         }
         self.require_majority()?;
         let tokens = operations.iter().filter(|it| matches!(it, Operation::AddToken { .. })).count();
-        let _room = desk.admit(self.publisher.as_ref().map(|own| &*own.id), operations.len(), tokens)?;
+        let _room =
+            desk.admit(self.publisher.as_ref().map(Caller::account).as_deref(), operations.len(), tokens)?;
         if self.is_local() {
             desk.watcher.catch_up().await?;
         }
