@@ -1,7 +1,7 @@
 //! Chooses each stream's parents, subscribes to them, and shows other cities the routes that result.
 //!
 //! A site takes each stream by two ways. Each of two feeders has one parent, and a node that is alone has both. A
-//! feeder on which far cities wait has a spare as well.
+//! feeder that is far from the intake or from other cities, or on which many wait, has a spare as well.
 //!
 //! There is one rule for every change: a parent is taken only on an answer that has just come. Whoever looks better
 //! on older news is asked first. So a cut that takes many parents at once costs one round trip, and not one for each.
@@ -38,7 +38,7 @@ const GAINS_US: [f32; WAYS] = [700.0, 3000.0];
 /// The chance of taking a better offer at each look. All who see it would otherwise move at once.
 const MOVE_CHANCE: f32 = 0.4;
 /// One of two feeders takes a spare parent from the first of these weights until it is under the second. Lighter ones
-/// have time to pull what a stall keeps from them.
+/// mostly have time to pull what a stall keeps from them.
 const SPARE_FROM_WEIGHTS: [f32; 2] = [4.0, 3.0];
 /// A spare is so seldom needed that a delay on it costs this share.
 const SPARE_SHARE: f32 = 1.0 / 16.0;
@@ -166,15 +166,17 @@ impl Overlay {
             fastest_us = seeker.offer(peer).map_or(fastest_us, |offer| offer.cost_us.min(fastest_us));
             if peer.wants.feed(seeker.stream).is_some() && peer.is_child(now) {
                 // Only the route that a child shows counts. Two may be each other's second parents.
-                let own =
-                    self.choices[usize::from(seeker.stream)][0].route().and_then(|it| it.transit.last());
-                let is_next = |route: &&Route| route.transit.iter().nth_back(1) == own;
+                let is_next =
+                    |route: &&Route| route.transit.iter().nth_back(1).is_none_or(|&it| it == self.city.tag());
                 let route =
                     peer.profile.as_ref().and_then(|it| it.routes[usize::from(seeker.stream)].as_ref());
                 total += route.filter(is_next).map_or(0.0, |route| route.weight.into());
             }
         }
-        [weight(fastest_us) + INTAKE_WEIGHT * f32::from(seeker.is_intake), total]
+        // One that tolls keep off its fastest route is nearer to the promise, so a delay costs it more.
+        let present_us = self.choices[usize::from(seeker.stream)][0].route().map_or(0, |it| it.cost_us);
+        let cost_us = present_us.clamp(fastest_us, fastest_us.saturating_add(LARGE_GAIN_US as u32));
+        [weight(cost_us) + INTAKE_WEIGHT * f32::from(seeker.is_intake), total]
     }
 
     /// Lowers each peer's place in `shortfalls` to what it is in this stream.
@@ -206,7 +208,8 @@ impl Overlay {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
             let is_spare = slot > 0 && way != Way::ONLY;
             let least_weight = SPARE_FROM_WEIGHTS[usize::from(old.parent.is_some())];
-            let is_worthwhile = weight >= least_weight && self.link.bytes_per_s().is_none();
+            let is_needed = || weight >= least_weight || self.is_remote(now, stream, old.parent.is_some());
+            let is_worthwhile = is_spare && is_needed() && self.link.bytes_per_s().is_none();
             if slot >= cx.tuning().parents.max(1).into() || is_spare && !is_worthwhile {
                 break;
             }
@@ -253,6 +256,12 @@ impl Overlay {
             (beside, taken) = (new.route().cloned(), new.address());
             self.choices[usize::from(stream)][slot] = new;
         }
+    }
+
+    /// Whether a pull from the best stand-in would be too late if it took two tries. A spare is kept a little longer.
+    fn is_remote(&self, now: Time, stream: u8, has_spare: bool) -> bool {
+        let latest = DEADLINE + 2 * BEAT * u32::from(!has_spare);
+        self.stand_ins(now, stream).first().is_none_or(|&(source, here)| here + source.round_trip > latest)
     }
 
     /// Why `former` is no longer the parent.

@@ -18,10 +18,13 @@ const HOP_US: u32 = 1000;
 const FRAIL_US: u32 = 5000;
 /// Counts against a second way that shares a city with the first, and twice if that is the parent's.
 const SHARED_US: u32 = 4000;
-/// The toll for a child of weight one when all places are taken, on an ample link and on a thin one, where more
-/// children would soon lose frames. It goes by this power of their share.
+/// The toll for a child of weight one when all places are taken, and the same at an intake or on a thin link. A burst
+/// loads the first most of all nodes, and would soon overfill the second. It goes by this power of their share.
 const FULL_TOLLS_US: [f32; 2] = [4000.0, 60_000.0];
 const TOLL_POWER: i32 = 8;
+/// So much of its parent's toll drives a child away, on an ample link and on a thin one. Where there is room,
+/// one or two who arrive at the same time must not, or routes would never settle.
+const STAYERS_SHARES: [f32; 2] = [0.1, 0.5];
 /// A feeder stays on its own way unless the other is this much faster. Otherwise both would follow the same parent.
 const OTHER_WAY_US: u32 = 10_000;
 /// Counts against another stream's intake, which would then be woken by each frame.
@@ -122,8 +125,9 @@ impl Seeker<'_> {
         let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
         let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
         let gain_us = self.gain_us + MOVE_US / self.weight.max(1.0);
-        // A toll changes as others move, so only half of it drives a child away.
-        let bar_us = score_us - gain_us - toll_us / self.weight / 2.0;
+        let bar_us = score_us
+            - gain_us
+            - toll_us / self.weight * (1.0 - STAYERS_SHARES[usize::from(profile.link_bytes_per_s.is_some())]);
         let is_in_doubt =
             self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
         Some(Offer {
@@ -164,10 +168,11 @@ impl Offer<'_> {
 
 /// For a child of weight one, when this share of the parent's places is taken.
 fn toll_us(parent: &Profile, fullness: f32) -> f32 {
-    FULL_TOLLS_US[usize::from(parent.link_bytes_per_s.is_some())] * fullness.min(1000.0).powi(TOLL_POWER)
+    let is_scarce = parent.link_bytes_per_s.is_some() || parent.intake().is_some();
+    FULL_TOLLS_US[usize::from(is_scarce)] * fullness.min(1000.0).powi(TOLL_POWER)
 }
 
-/// A site's own weight, if its fastest route has this cost. One at the aim weighs seven times as much as a near one.
+/// A site's own weight, if its route has this cost. One at the aim weighs seven times as much as a near one.
 /// Near the promise, one outweighs a continent.
 pub(super) fn weight(cost_us: u32) -> f32 {
     let (cost_ms, aim_ms) = (cost_us as f32 / 1000.0, AIM.as_millis() as f32);
