@@ -73,7 +73,7 @@ impl Proxy {
             freezes: FreezeWatch::new(clock.clone()),
             flights: Flights::default(),
             shields: Shields::new(&settings.shields, &origins),
-            throttles: Throttles::new(clock.clone()),
+            throttles: Throttles::new(settings, clock.clone()),
             keys,
             origins,
             holdings,

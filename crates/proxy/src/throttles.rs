@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use crate::Settings;
 use crate::flight::Flight;
 use crate::origin::{Failure, Reply};
 use crate::read::Read;
@@ -39,12 +40,20 @@ pub struct Throttles {
     by_origin: Mutex<HashMap<OriginKey, (Shared, Time)>>,
     sweep_at: AtomicUsize,
     hasher: RandomState,
+    timeout: Duration,
     clock: Clock,
 }
 
 impl Throttles {
-    pub fn new(clock: Clock) -> Self {
-        Self { by_origin: Mutex::default(), sweep_at: AtomicUsize::new(0), hasher: RandomState::new(), clock }
+    pub fn new(settings: &Settings, clock: Clock) -> Self {
+        let (by_origin, sweep_at, hasher) = Default::default();
+        Self {
+            by_origin,
+            sweep_at,
+            hasher,
+            timeout: Duration::from_millis(settings.origin_timeout_ms),
+            clock,
+        }
     }
 
     /// Starts `request` when it has a turn, if it gets one. If it had to wait, `begin` dates the flight anew.
@@ -62,9 +71,7 @@ impl Throttles {
         };
         flight.leave_for_origin(begin);
         let outcome = request.await;
-        if let Some(feedback) = feedback(&outcome) {
-            throttle.lock().settle(self.clock.now(), turn, feedback);
-        }
+        throttle.lock().settle(self.clock.now(), turn, feedback(&outcome));
         outcome
     }
 
@@ -97,8 +104,9 @@ impl Throttles {
             all.retain(|_, (_, used)| now - *used < IDLE_TIME);
             self.sweep_at.store(2 * all.len(), Ordering::Relaxed);
         }
-        let (throttle, used) =
-            all.entry((read.publisher.everything(), read.origin_uri.authority().cloned())).or_default();
+        let (throttle, used) = all
+            .entry((read.publisher.everything(), read.origin_uri.authority().cloned()))
+            .or_insert_with(|| (Arc::new(Mutex::new(Throttle::new(self.timeout))), now));
         *used = now;
         Arc::clone(throttle)
     }
@@ -130,10 +138,9 @@ async fn give_turns(shared: Shared, clock: Clock) {
     }
 }
 
-/// `None` if the request never left this edge.
-fn feedback(outcome: &Result<Reply, Failure>) -> Option<Feedback> {
-    Some(match outcome {
-        Err(Failure::Overloaded | Failure::HeldBack | Failure::Silent) => return None,
+fn feedback(outcome: &Result<Reply, Failure>) -> Feedback {
+    match outcome {
+        Err(Failure::Overloaded | Failure::HeldBack | Failure::Silent) => Feedback::Unsent,
         Err(Failure::Unreachable) => Feedback::Broken,
         Err(Failure::Timeout) => Feedback::TimedOut,
         Err(Failure::BadReply) => Feedback::Failed { retry_after: Duration::ZERO },
@@ -142,7 +149,7 @@ fn feedback(outcome: &Result<Reply, Failure>) -> Option<Feedback> {
         }
         Ok(reply) if freshness::is_failure(reply.status) => Feedback::Broken,
         Ok(_) => Feedback::Served,
-    })
+    }
 }
 
 fn retry_after(Reply { headers, .. }: &Reply) -> Duration {

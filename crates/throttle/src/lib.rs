@@ -3,6 +3,7 @@
 //!
 //! `docs/origins.md` says what users see, and `journal/origin-kinds.md` what else was tried.
 
+mod backlog;
 mod kinds;
 mod pace;
 mod silence;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
+use self::backlog::Backlog;
 use self::kinds::Kinds;
 pub use self::kinds::Traits;
 pub use self::silence::LEAST_PATIENCE;
@@ -41,6 +43,8 @@ pub enum Feedback {
     TimedOut,
     /// Any other 5xx, or a refused connection. These tell of a fault and not of load.
     Broken,
+    /// The edge itself had no room for the request.
+    Unsent,
 }
 
 struct Queued<R> {
@@ -53,16 +57,24 @@ struct Queued<R> {
 pub struct Throttle<R> {
     kinds: Kinds,
     silence: Silence,
+    backlog: Backlog,
     queue: Vec<Queued<R>>,
+    timeout: Duration,
 }
 
 impl<R> Default for Throttle<R> {
     fn default() -> Self {
-        Self { kinds: Kinds::default(), silence: Silence::default(), queue: Vec::new() }
+        Self::new(Duration::MAX)
     }
 }
 
 impl<R> Throttle<R> {
+    /// `timeout` is how long the edge waits for a reply.
+    pub fn new(timeout: Duration) -> Self {
+        let (kinds, silence, backlog, queue) = Default::default();
+        Self { kinds, silence, backlog, queue, timeout }
+    }
+
     /// `None` if the request must [wait](Self::enqueue).
     pub fn try_send(&mut self, now: Time, traits: Traits) -> Option<Turn> {
         (!self.has_waiting() && self.next_turn(now, traits) <= now).then(|| self.take_turn(now, traits))
@@ -95,7 +107,8 @@ impl<R> Throttle<R> {
     }
 
     pub fn settle(&mut self, now: Time, Turn { traits, sent }: Turn, feedback: Feedback) {
-        if feedback != Feedback::TimedOut {
+        self.backlog.settle(now, sent, feedback, self.timeout);
+        if !matches!(feedback, Feedback::TimedOut | Feedback::Unsent) {
             self.silence.heard(now);
         }
         match feedback {
@@ -104,6 +117,7 @@ impl<R> Throttle<R> {
                 self.silence.timed_out(sent);
             }
             Feedback::Failed { retry_after } => self.kinds.refused(now, traits, retry_after),
+            Feedback::Unsent => {}
             Feedback::Broken => self.kinds.broken(now, traits),
             Feedback::Served => {
                 self.kinds.served(now, sent, traits);
@@ -119,12 +133,14 @@ impl<R> Throttle<R> {
     }
 
     fn next_turn(&self, now: Time, traits: Traits) -> Time {
-        self.kinds.next_turn(now, traits).max(self.silence.next_turn(now, traits))
+        let room = self.backlog.next_turn(now);
+        self.kinds.next_turn(now, traits).max(self.silence.next_turn(now, traits)).max(room)
     }
 
     fn take_turn(&mut self, now: Time, traits: Traits) -> Turn {
         self.kinds.take_turn(now, traits);
         self.silence.sent(now, traits);
+        self.backlog.sent(now);
         Turn { traits, sent: now }
     }
 }

@@ -18,6 +18,7 @@ struct Request {
     takes_s: f64,
 }
 
+const TIMEOUT: Duration = Duration::from_secs(30);
 const QUICK_S: f64 = 0.05;
 
 impl Request {
@@ -28,7 +29,8 @@ impl Request {
 
 /// The share of sound requests that a new edge refuses in so many seconds. `change` may make a sound one fail.
 fn lost(rate: f64, seconds: u32, seed: u64, change: impl Fn(&mut Request, &mut Rng)) -> f64 {
-    let (mut throttle, mut rng, mut in_flight) = (Throttle::default(), Rng::with_seed(seed), BTreeMap::new());
+    let (mut throttle, mut rng, mut in_flight) =
+        (Throttle::new(TIMEOUT), Rng::with_seed(seed), BTreeMap::new());
     let (start, mut next_s, mut sound, mut lost) = (Time::from_nanos(1 << 40), 0.0, 0.0, 0.0);
     for tick in 0..100 * seconds {
         let now = start + POLL_INTERVAL * tick;
@@ -172,6 +174,39 @@ fn an_origin_that_succeeds_gets_every_request_however_its_latency_rises() {
                 throttle.try_send(now, Traits { page, path: page, section: 0, reader: 0, user_agent: 0 });
             in_flight.insert(now + Duration::from_millis(page * rise_ms), turn.expect("it is sent at once"));
         }
+    }
+}
+
+/// Both functions are given the second in which the request comes.
+fn assert_all_are_sent(rate: impl Fn(f64) -> f64, mut takes_s: impl FnMut(f64) -> f64) {
+    let (mut throttle, mut in_flight, mut second) =
+        (Throttle::<()>::new(TIMEOUT), BTreeMap::<(Time, u64), _>::new(), 0.0);
+    while second < 120.0 {
+        let (now, page) = (Time::from_nanos(1 << 40) + Duration::from_secs_f64(second), second.to_bits());
+        while let Some(due) = in_flight.first_entry().filter(|first| *first.key() <= (now, page)) {
+            throttle.settle(due.key().0, due.remove(), Feedback::Served);
+        }
+        let turn = throttle.try_send(now, Traits { page, path: page, section: 0, reader: 0, user_agent: 0 });
+        let turn = turn.unwrap_or_else(|| panic!("a request is held back after {second} s"));
+        in_flight.insert((now + Duration::from_secs_f64(takes_s(second)), page), turn);
+        second += 1.0 / rate(second);
+    }
+}
+
+#[test]
+fn so_does_one_that_is_slow_pauses_or_queues_a_burst_well_within_the_timeout() {
+    for rate in [20.0, 100.0, 1000.0] {
+        assert_all_are_sent(|_| rate, |second| (second / 4.0).min(25.0));
+        assert_all_are_sent(|_| rate, |second| second.min(14.0));
+        assert_all_are_sent(|second| if second < 60.0 { rate / 20.0 } else { rate }, |_| 8.0);
+        assert_all_are_sent(|_| rate, |second| (8.0 - second % 20.0).max(3.0));
+        // Six times its capacity for 5 s leaves it 25 s of work.
+        let mut busy_until = 0f64;
+        let in_turn = |second| {
+            busy_until = busy_until.max(second) + 1.0 / rate;
+            busy_until - second
+        };
+        assert_all_are_sent(|second| if second < 5.0 { 6.0 * rate } else { 0.9 * rate }, in_turn);
     }
 }
 

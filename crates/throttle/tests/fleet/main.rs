@@ -68,9 +68,13 @@ fn known_issue_four_thousand_quiet_edges_do_not_spare_an_origin() {
 }
 
 #[test]
-#[should_panic(expected = "offered")]
-fn known_issue_an_origin_that_queues_without_bound_is_not_spared_before_requests_time_out() {
+fn an_origin_that_queues_without_bound_is_spared_before_requests_time_out() {
     assert_spared_and_busy(&run(5, Origin::Queues, 30), 2..30);
+    for edges in [1, 5, 100] {
+        let run = run(edges, Origin::Queues, 120);
+        assert_spared_and_busy(&run, 30..120);
+        assert_recovers(&run, 120, 3);
+    }
 }
 
 #[test]

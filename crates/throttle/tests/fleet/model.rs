@@ -20,6 +20,9 @@ const FAILED: Feedback = Feedback::Failed { retry_after: Duration::ZERO };
 /// What an edge runs. Only a controller that has a queue is ever polled.
 pub trait Controller: Default {
     type Turn;
+    fn start() -> Self {
+        Self::default()
+    }
     fn ask(&mut self, now: Time, traits: Traits) -> Option<Self::Turn>;
     fn settle(&mut self, now: Time, turn: Self::Turn, feedback: Feedback);
     fn has_waiting(&self) -> bool {
@@ -32,6 +35,9 @@ pub trait Controller: Default {
 
 impl Controller for Throttle<()> {
     type Turn = Turn;
+    fn start() -> Self {
+        Self::new(Duration::from_secs_f64(TIMEOUT_S))
+    }
     fn ask(&mut self, now: Time, traits: Traits) -> Option<Turn> {
         let turn = self.try_send(now, traits);
         if turn.is_none() {
@@ -135,7 +141,7 @@ impl Origin {
 impl Fleet {
     pub fn run<C: Controller>(self, seed: u64) -> Run {
         let mut rng = Rng::with_seed(seed);
-        let mut edges = Vec::from_iter((0..self.edges).map(|_| (C::default(), 0.01 + 0.2 * rng.f64())));
+        let mut edges = Vec::from_iter((0..self.edges).map(|_| (C::start(), 0.01 + 0.2 * rng.f64())));
         let mut seconds = vec![Rates::default(); CALM_S + self.trouble_s + RECOVERY_S];
         let start = Time::ZERO + Duration::from_secs(1000);
         let (mut events, mut count, mut busy_until) = (BTreeMap::from([((start, 0), Event::Read)]), 0, 0.0);

@@ -13,7 +13,9 @@ use clap::{ValueEnum, value_parser};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::Request;
 use http::header::HOST;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpSocket;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -194,6 +196,10 @@ impl Readers {
         };
         let weights = Vec::from_iter((1..=args.pages).scan(0.0, add));
         let (rate, mut due, mut reads) = (args.reads + BYSTANDER_READS_PER_S, tally.began, JoinSet::new());
+        // A read that waits takes two of this process's files, as reader and as origin. With none left, the bystander's
+        // reads would fail here, and the edges be blamed. So the first publisher's reads beyond a share count as errors.
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+        let room = Arc::new(Semaphore::new(files as usize * 2 / 5));
         while (due - tally.began).as_secs() < u64::from(args.seconds + RECOVERY_S) {
             if due > Instant::now() {
                 sleep_until(due.into()).await;
@@ -202,9 +208,11 @@ impl Readers {
             let draw = fastrand::f64() * weights[weights.len() - 1];
             let page = if is_bystander { reads.len() } else { weights.partition_point(|&sum| sum < draw) };
             let (readers, tally) = (self.clone(), Arc::clone(tally));
+            let place = Arc::clone(&room).try_acquire_owned();
             reads.spawn(async move {
                 let edge = fastrand::usize(..readers.edges.len());
-                let is_good = readers.read(edge, is_bystander.into(), page).await;
+                let is_good =
+                    (is_bystander || place.is_ok()) && readers.read(edge, is_bystander.into(), page).await;
                 tally.at(due, |second| {
                     let reads = match (is_bystander, is_good) {
                         (false, true) => &mut second.good,

@@ -1,0 +1,71 @@
+//! Keeps an origin's queue short, once that has grown so long that new requests would fail.
+//!
+//! Being slow is not enough. The origin must fall ever further behind, with no later request overtaking.
+
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use crate::{Feedback, LEAST_PATIENCE};
+
+/// The rate of replies is measured over rounds of at least this time and this many.
+const ROUND: (Duration, u32) = (Duration::from_secs(1), 64);
+const LIMIT_LIFE: Duration = Duration::from_secs(300);
+const PROBE_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Backlog {
+    in_flight: u32,
+    last_sent: Time,
+    /// When the newest request with a reply was sent.
+    reached: Time,
+    /// When this round began, and `reached` as it was then.
+    began: (Time, Time),
+    replies: u32,
+    was_full: bool,
+    /// Whether the last round spoke for beginning or ending the limit. It takes two, since one may span a pause.
+    wanted_change: bool,
+    /// The replies a second that the origin gave while swamped, and when. It is left [`LEAST_PATIENCE`] of such work.
+    limit: Option<(f64, Time)>,
+}
+
+impl Backlog {
+    pub fn next_turn(&self, now: Time) -> Time {
+        let is_full = |(rate, _)| f64::from(self.in_flight) >= LEAST_PATIENCE.as_secs_f64() * rate;
+        let is_held = self.limit.is_some_and(is_full) && now - self.reached > PROBE_GAP;
+        if is_held { (self.last_sent + PROBE_GAP).min(now + crate::POLL_INTERVAL) } else { now }
+    }
+
+    pub fn sent(&mut self, now: Time) {
+        (self.in_flight, self.last_sent) = (self.in_flight + 1, now);
+    }
+
+    pub fn settle(&mut self, now: Time, sent: Time, feedback: Feedback, timeout: Duration) {
+        self.in_flight -= 1;
+        match feedback {
+            Feedback::Unsent => return self.was_full = true,
+            Feedback::TimedOut => return,
+            _ => (self.reached, self.replies) = (self.reached.max(sent), self.replies + 1),
+        }
+        let time = now - self.began.0;
+        if time < ROUND.0 || self.replies < ROUND.1 {
+            return;
+        }
+        let rate = f64::from(self.replies) / time.as_secs_f64();
+        let speed = (self.reached - self.began.1).div_duration_f64(time);
+        // A rise in demand inflates the first forecast of a new request's wait, and a burst that is over the second.
+        let wait = (f64::from(self.in_flight) / rate).min((now - self.reached).as_secs_f64() / speed);
+        let wants_change = match self.limit {
+            // A full edge refuses readers anyway, so a long queue gains them nothing.
+            None => speed < 0.75 && wait > timeout.as_secs_f64() / if self.was_full { 4.0 } else { 1.0 },
+            Some((known, since)) => {
+                now - since > LIMIT_LIFE || self.began.1 > since && !(0.5..2.0).contains(&(rate / known))
+            }
+        };
+        if wants_change && self.wanted_change {
+            self.limit = self.limit.xor(Some((rate, now)));
+        }
+        self.wanted_change = wants_change && !self.wanted_change;
+        (self.began, self.replies, self.was_full) = ((now, self.reached), 0, false);
+    }
+}
