@@ -25,6 +25,7 @@ A frame whose first word is a fixed mark holds *memos*, and no purges. Edges pas
 4. Once a majority has saved the repeat, its sender writes a memo `Repeated`, with the position. An intake forgets a request when that position is done. A receipt covers both purges when the request is forgotten.
 5. An intake with requests waiting writes a memo `Waited` for each 2 s that it has timed. One that starts takes those off its waits.
 6. The marks say how far every request is finished. A start reads the log from there.
+7. An intake whose log drops a request that still waits writes a memo `Copied`.
 
 `Repeated` and `Waited` state facts, so it does not matter whether their own frames are saved, or in which order they come.
 
@@ -36,6 +37,22 @@ A frame whose first word is a fixed mark holds *memos*, and no purges. Edges pas
 - **One mark for each stream, at its first unfinished request.** A request and its `Repeated` can lie in different streams, so each start would send some again. The mark is now the whole of what was synced at one moment.
 - **Two submissions, the purges and then the memo.** It was built first. It takes two rounds, and a sender that hangs up between them has purged without a record in the history.
 - **A receipt that covers both as soon as the request is forgotten.** A publisher that serves stale is done later than leases are. So an intake keeps the highest position of a forgotten repeat, and its value every 8 s, and the publisher's own `done` must reach that.
+
+## A log that wraps during the wait
+
+Rule 7 came later. A model tester gave the logs 4 MiB and filled them during a wait. A rolling restart then lost the repeat, and its receipt said `both`. The default cap needs an hour at 500,000 keys a second for that, but a full disk needs far less.
+
+| Option | Verdict |
+|---|---|
+| State it as an assumption | It was one. But a purge that was confirmed as saved is lost, and that can be prevented |
+| Retention spares what a waiting request needs | The log then has no cap. On a full disk the intake could not write the repeat that would free it |
+| Check every copy once, an hour after a start that finds a hole | An empty intake always finds one, since the others' logs begin somewhere |
+| **Copy the request forward** | Chosen. It keeps its ID. The `Waited` memos that went with it are lost, so after a restart the repeat is later, and never earlier |
+
+The mark of rule 6 now moves only while the intake has all that the others have saved. Otherwise an empty one would pass a dropped request before it had the copy.
+The scripted test gave a false receipt without the copies. The model has no retention, so this rule is not in it.
+
+The copy is written in the tick after the log has dropped the request. An intake that crashes in between forgets it, and says `both` early, though the others still send it.
 
 ## Measured
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::frame::{Frame, MAX_FRAME_PURGES, MEMOS_MARK, PurgeId};
 use crate::position::{Position, Positions};
 
-/// So many fit a frame, beside its mark and the head of a [`Memo::Again`].
-pub(super) const MAX_MEMO_PURGES: usize = MAX_FRAME_PURGES - 2;
+/// So many fit a frame, beside its mark and the head of a [`Memo::Copied`].
+pub(super) const MAX_MEMO_PURGES: usize = MAX_FRAME_PURGES - 4;
 
 /// Each but a request states a fact, and so holds even if its frame is never saved.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +29,12 @@ pub(super) enum Memo {
     Waited {
         since: Position,
         seconds: u16,
+    },
+    /// A request that still waits, and that a log has dropped.
+    Copied {
+        request: MemoId,
+        after_s: u16,
+        purges: Vec<[u8; Purge::BYTES]>,
     },
 }
 

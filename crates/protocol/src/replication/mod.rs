@@ -376,7 +376,7 @@ impl Replication {
     ) {
         self.repeats.review(now, self.quorum.synced(), done);
         match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {
-            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, horizon),
+            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, self.writer.discarded(), horizon),
             Err(refusal) => self.repeats.refuse(refusal, host),
         }
     }

@@ -4,6 +4,7 @@
 //! request. The one that took it sends the purges, and any other does if its turn comes and no memo says that they went.
 //!
 //! Invariant: a request that this intake has read stays in `waiting` until a repeat of it is saved and done.
+//! If its log drops the request sooner, it writes a copy.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,6 +29,13 @@ const PURGES_PER_TICK: usize = 2000;
 /// At one for each step, they outlast the longest time for which a publisher may serve stale.
 const MAX_PAST: usize = 12_000;
 
+struct Request {
+    purges: Box<[[u8; Purge::BYTES]]>,
+    after_s: u16,
+    /// The request itself, or its latest copy.
+    memo: MemoId,
+}
+
 #[derive(Default)]
 pub(crate) struct Repeats {
     /// A start reads the log from `finished` on.
@@ -38,7 +46,9 @@ pub(crate) struct Repeats {
     /// reads the memo of its repeat, in whichever stream that is.
     later: VecDeque<Positions>,
     next_review: Time,
-    waiting: BTreeMap<MemoId, Box<[[u8; Purge::BYTES]]>>,
+    waiting: BTreeMap<MemoId, Request>,
+    /// Each waiting request that the log has dropped within this has a later copy.
+    copied: Positions,
     countdown: Countdown,
     /// For each stream, the requests whose waits have ended, and when.
     due: [VecDeque<(Time, MemoId)>; MAX_INTAKES],
@@ -93,18 +103,28 @@ impl Repeats {
 
     /// Takes any stream's frames, in any order.
     pub(super) fn notice(&mut self, frame: &Frame) {
-        for (id, memo) in Memo::all_in(frame).filter(|(id, _)| !id.is_within(&self.finished)) {
+        for (id, memo) in Memo::all_in(frame) {
             match memo {
+                _ if id.is_within(&self.finished) => {}
                 Memo::Padding => {}
                 Memo::Again { after_s, purges } => {
-                    self.waiting.insert(id, purges.into());
-                    self.countdown.add(id, after_s);
+                    self.add(id, Request { purges: purges.into(), after_s, memo: id })
+                }
+                Memo::Copied { request, after_s, purges } => {
+                    self.add(request, Request { purges: purges.into(), after_s, memo: id })
                 }
                 Memo::Repeated { request, at } => {
                     self.repeated.entry(request).or_insert(MemoId { position: at, ..id });
                 }
                 Memo::Waited { since, seconds } => self.countdown.credit(id.stream, since, seconds),
             }
+        }
+    }
+
+    fn add(&mut self, id: MemoId, request: Request) {
+        let after_s = request.after_s;
+        if !id.is_within(&self.finished) && self.waiting.insert(id, request).is_none() {
+            self.countdown.add(id, after_s);
         }
     }
 
@@ -123,7 +143,14 @@ impl Repeats {
         self.tickets.drain(..).for_each(|(ticket, ..)| host.settle(ticket, Err(refusal)));
     }
 
-    pub(super) fn tick(&mut self, now: Time, framer: &mut Framer, quorum: &Quorum, horizon: Horizon) {
+    pub(super) fn tick(
+        &mut self,
+        now: Time,
+        framer: &mut Framer,
+        quorum: &Quorum,
+        discarded: &Positions,
+        horizon: Horizon,
+    ) {
         let is_confirmed = quorum.confirmed_as_of(now).is_some_and(|at| now - at < INTAKE_UNHEARD_AFTER);
         self.abreast_since = self.abreast_since.or(Some(now)).filter(|_| is_confirmed && self.has_read_log());
         if let Some(abreast_since) = self.abreast_since {
@@ -133,6 +160,7 @@ impl Repeats {
             }
             self.note_saved(now, framer);
             self.send_due(now, abreast_since, framer, quorum);
+            self.copy_dropped(discarded, framer, quorum.index());
             self.note_time(now, framer, quorum.index(), horizon);
         }
         let Position(start) = framer.seal_memos(now, self.unsealed.take());
@@ -163,10 +191,10 @@ impl Repeats {
             while let Some((_, request)) =
                 due.pop_front_if(|it| purges.len() < PURGES_PER_TICK && has_turn(it.0))
             {
-                if let Some(words) =
+                if let Some(waiting) =
                     self.waiting.get(&request).filter(|_| !self.repeated.contains_key(&request))
                 {
-                    purges.extend(words.iter().copied().map(Purge::from_bytes));
+                    purges.extend(waiting.purges.iter().copied().map(Purge::from_bytes));
                     requests.push(request);
                 }
             }
@@ -174,6 +202,22 @@ impl Repeats {
         if !purges.is_empty() {
             self.sent.push((framer.append(&purges).position, requests));
         }
+    }
+
+    /// A start knows only the requests that are in the logs.
+    fn copy_dropped(&mut self, discarded: &Positions, framer: &Framer, own: u8) {
+        if self.copied.covers(discarded) {
+            return;
+        }
+        let mut room = PURGES_PER_TICK;
+        for (&request, Request { purges, after_s, memo }) in &mut self.waiting {
+            if memo.is_within(discarded) && !self.repeated.contains_key(&request) {
+                let Some(left) = room.checked_sub(purges.len()) else { return };
+                self.unsealed.push(&Memo::Copied { request, after_s: *after_s, purges: purges.to_vec() });
+                (room, *memo) = (left, MemoId { stream: own, position: framer.next_position(), index: 0 });
+            }
+        }
+        self.copied = discarded.clone();
     }
 
     /// Lets an intake that starts later go on with this one's waits, and not begin them again.
@@ -197,7 +241,8 @@ impl Repeats {
             return;
         }
         self.next_review = now + REPEAT_REVIEW_INTERVAL;
-        let read = if self.has_read_log() { synced } else { &self.finished };
+        // `synced` passes over what the logs have dropped, so it counts only once the copies of that are in.
+        let read = if self.abreast_since.is_some() { synced } else { &self.finished };
         self.repeated.retain(|request, repeat| {
             self.countdown.forget(request);
             let is_over =
@@ -225,7 +270,7 @@ impl Repeats {
     /// Once the repeat that this ID asked for is done by leases, positions within which it lies.
     pub fn bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
         let is_forgotten = id.has_repeat()
-            && id.is_within(if self.has_read_log() { synced } else { &self.finished })
+            && id.is_within(if self.abreast_since.is_some() { synced } else { &self.finished })
             && self.waiting.range(MemoId::all_of(id)).next().is_none();
         is_forgotten.then(|| {
             let first = self.past.partition_point(|(_, finished, _)| !id.is_within(finished));

@@ -101,7 +101,8 @@ fn network(intakes: usize) -> (Net, NodeId) {
 #[test]
 fn requests_of_any_size_and_wait_share_frames_and_each_comes_once() {
     let (mut net, edge) = network(3);
-    let requests = [(1, 9), (134, 1), (135, 2), (136, 3), (1, 1), (10_000, 2), (1, 20), (270, 4)];
+    let requests =
+        [(1, 9), (132, 1), (133, 2), (134, 1), (135, 2), (136, 3), (1, 1), (10_000, 2), (1, 20), (270, 4)];
     let repeats = Repeat::try_ask(&mut net, 0, &requests).unwrap();
     for _ in 0..60 {
         net.run(ms(100));
@@ -236,5 +237,32 @@ fn under_random_faults_none_is_early_or_lost_and_no_receipt_is_false() {
             net.settle();
         }
         repeats.iter().for_each(|repeat| _ = repeat.finish(&mut net, edge));
+    }
+}
+
+#[test]
+fn it_outlives_logs_that_wrap_during_its_wait() {
+    let faults: [fn(&mut Net); 3] = [
+        |net| (0..3).for_each(|intake| net.restart(intake)),
+        |net| net.restart(2),
+        |net| {
+            net[2].host.disk = Disk::empty(3);
+            net.restart(2);
+        },
+    ];
+    for fault in faults {
+        let (mut net, edge) = network(3);
+        let repeats = Repeat::try_ask(&mut net, 0, &[(1, 20), (5000, 20)]).unwrap();
+        // The second time, the copies go too.
+        for _ in 0..2 {
+            net.run(secs(1));
+            for intake in 0..3 {
+                let disk = &mut net[intake].host.disk;
+                disk.marks.discarded = disk.once_held.clone();
+            }
+            net.run_with_purges(secs(1), 1, ms(20));
+        }
+        fault(&mut net);
+        repeats.iter().for_each(|repeat| repeat.comes_once(&mut net, edge, secs(20)));
     }
 }
