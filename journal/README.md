@@ -36,13 +36,14 @@ An entry's decision still stands unless the last column says otherwise.
 | [confirmations-and-receipts](confirmations-and-receipts.md) | A confirmation is a lease, and receipts follow from that. | **Mostly**, by [leases-from-end-to-end](leases-from-end-to-end.md): the chain of grantors. What it says of confirmations between intakes still holds. |
 | [dating-without-clocks](dating-without-clocks.md) | Date frames and leases by raw readings, with no bound on drift. | **Mostly**, by [two-dates](two-dates.md): the dating of frames. Leases through grantors gave way to [leases-from-end-to-end](leases-from-end-to-end.md). |
 | [digests-and-ages](digests-and-ages.md) | A digest is a prefix with a bitmap or spans, and frames carry a fixed stamp. | **Partly**, by [two-dates](two-dates.md): the ages. |
+| [serving-stale](serving-stale.md) | Receipts that stay true for a publisher who prefers an old page to an error. | |
 
 ## The push
 
 | Entry | Decision | Replaced |
 |---|---|---|
 | [two-ways](two-ways.md) | Every frame travels two ways, through different machines. | |
-| [one-code-for-the-push](one-code-for-the-push.md) | One sliding-window code on each link, in place of copies, repeats and parity. | |
+| [one-code-for-the-push](one-code-for-the-push.md) | One sliding-window code on each link, in place of copies, repeats and parity. | **Partly**, by [one-estimate-of-a-link](one-estimate-of-a-link.md): the rules for a full link. |
 | [routes-by-tolls](routes-by-tolls.md) | Feeders choose parents by delay and a toll for load, in place of the intakes' plans. | |
 | [a-second-way-left-unread](a-second-way-left-unread.md) | A member reads its second way only when it is awake anyway, or the first is late. | |
 | [calm-gossip](calm-gossip.md) | Ask few peers while all is well, and plan in steps. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): the alert. |
@@ -63,6 +64,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [city-failover](city-failover.md) | Subscribe to a spare when the head or a relay falls silent. | **Wholly**, by [two-ways](two-ways.md). |
 | [city-health](city-health.md) | Give roles by health, and hand them over before a stop. | **Wholly**, by [two-ways](two-ways.md), and its hand-over of leases by [leases-from-end-to-end](leases-from-end-to-end.md). |
 | [going-round-a-slow-head](going-round-a-slow-head.md) | Take a spare at the first late answer. | **Wholly**, by [two-ways](two-ways.md). |
+| [one-estimate-of-a-link](one-estimate-of-a-link.md) | One capacity for each link, handed to leases, the push, pulls and catch-up in that order. | |
+| [a-stream-that-runs-dry](a-stream-that-runs-dry.md) | Find a cable cut by the frames that fail to come. | |
 
 ## Repair and catch-up
 
@@ -71,7 +74,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [loss-timer](loss-timer.md) | Every sign of a missing frame starts one timer, with one backoff. | |
 | [repair-after-a-split](repair-after-a-split.md) | Keep the repair of a long gap from starving that of fresh frames. | |
 | [catch-up-as-a-swarm](catch-up-as-a-swarm.md) | Readers ask who has what, and take turns at each link, so that none waits for one source. | |
-| [catch-up-on-full-cores](catch-up-on-full-cores.md) | Tell a wait for a core from a queue, and give catch-up a share of a full machine. | |
+| [catch-up-on-full-cores](catch-up-on-full-cores.md) | Tell a wait for a core from a queue, and give catch-up a share of a full machine. | **Partly**, by [who-gets-the-core](who-gets-the-core.md): the share. |
 | [a-day-away](a-day-away.md) | Keep a day in the logs, and empty no cache for a stall. | |
 | [shared-machines](shared-machines.md) | Show the stall of catch-up in the simulator, on machines that share a link and cores. | |
 | [congestion-control](congestion-control.md) | Keep a share of 2 ms in each queue, in place of a pace, a floor and a window. QUIC's BBR and Cubic lost. | |
@@ -83,6 +86,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [catch-up-collapse](catch-up-collapse.md) | Take chunks in any order, so that stragglers need no streams of their own. | **Partly**, by [catch-up-as-a-download](catch-up-as-a-download.md): the laps, the transport and the limit of 60 s. |
 | [sifting-a-catch-up](sifting-a-catch-up.md) | Send an edge only the purges that may match its cache. | **Wholly**, by [catch-up-as-a-download](catch-up-as-a-download.md). |
 | [one-look-for-eight](one-look-for-eight.md) | Test eight sieves in one look. | **Wholly**, by [catch-up-as-a-download](catch-up-as-a-download.md). |
+| [who-gets-the-core](who-gets-the-core.md) | Six priorities for catch-up and the push, on crowded and on starved machines. | |
 
 ## Security
 
@@ -107,6 +111,9 @@ An entry's decision still stands unless the last column says otherwise.
 | [hosts-and-plugins](hosts-and-plugins.md) | Answer plugins' look-ups, and purge both names of a site. | |
 | [history](history.md) | Keep the text of purges at two intakes, outside the frames. | |
 | [intake-threads](intake-threads.md) | Give each HTTP thread its own listener and runtime. | **Partly**, by [intake-roofline](intake-roofline.md): the section on memory. |
+| [purging-again](purging-again.md) | A second purge as memos in the stream, timed by every intake. | |
+| [scopes-and-lines](scopes-and-lines.md) | Where a scope is checked, why lines are bounded, and what the history's size holds. | |
+| [operators-api](operators-api.md) | The first credential, where rights are checked, families of tokens, and the audit record. | |
 
 ## The table of publishers
 
@@ -118,6 +125,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [a-million-publishers](a-million-publishers.md) | Compress large tables, and index them cheaply. | |
 | [restores](restores.md) | Take no purge after a restore until an operator approves it. | |
 | [changes-made-at-once](changes-made-at-once.md) | Let changes that are made at once share a version. | |
+| [a-thousand-publishers-a-second](a-thousand-publishers-a-second.md) | Shared versions, pushed in slices, with a million in the table. | |
 
 ## The gate and the built-in edge
 
@@ -135,7 +143,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [origin-capacity](origin-capacity.md) | Pace each origin by its own replies, and send the pages with the most readers first. | **Partly**, by [origin-kinds](origin-kinds.md). |
 | [origin-kinds](origin-kinds.md) | Pace each kind of request by its own failures, so that healthy pages lose nothing. | |
 
-## Varnish, nginx and shields
+## Other caches, and shields
 
 | Entry | Decision | Replaced |
 |---|---|---|
@@ -150,6 +158,9 @@ An entry's decision still stands unless the last column says otherwise.
 | [health-checks](health-checks.md) | Answer the load balancer's check in the modules. | |
 | [policy-out-of-c](policy-out-of-c.md) | Move decisions from C to Rust. | |
 | [shields](shields.md) | A child demands its own highest positions of its shield, which waits up to 100 ms. | **Partly**, by [a-config-runs-once](a-config-runs-once.md): who may be a shield, and what it shares. |
+| [traffic-server](traffic-server.md) | What Traffic Server's hooks promise, and why a header costs more there than the gate. | |
+| [a-guarded-hit](a-guarded-hit.md) | Where a guarded cache's hits go. | |
+| [seeing-a-guarded-copy](seeing-a-guarded-copy.md) | Let `explain` see a guarded cache's copy. | |
 
 ## Operating
 
@@ -158,6 +169,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [live-page](live-page.md) | Intakes remember the most servers that each city has had. | |
 | [green-means-served](green-means-served.md) | Base the status on what readers get, not on the protocol alone. | **Partly**, by [dead-or-unguarded](dead-or-unguarded.md): a cache without the module. |
 | [packages](packages.md) | Ship Debian packages, and let caches open the gate by an ACL. | |
+| [servers-by-name](servers-by-name.md) | A list of servers that is for people only, and draining. | |
 
 ## The structure of the code
 
