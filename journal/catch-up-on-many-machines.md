@@ -72,3 +72,10 @@ No safety check failed, and no cache was emptied. Release 0.4.0 had taken over 6
 - **The brief's 30 s holds with over half to spare. The goal of 10 s is missed.** Nine readers in ten are done in 7.3 s. Only one machine of edges in the first run, and three in the second, took over 10 s, and each of those took one copy.
 - The ten that missed were in Singapore, on starved machines. The three that the report names had a p95 of 153 ms.
 - **The lost leases are a fault.** Auckland was never cut off, and waited 6 to 7 s for one small chunk after its feeders had finished. Its logs show twelve lapses, and the report counts eight. [It is mended](bugs/members-waited-for-seeders-that-never-came.md), but has not been run on these machines again.
+
+## With less of the core
+
+The bulk thread's niceness has [gone from 3 to 6](who-gets-the-core.md), which ended the misses on one crowded machine. The one-core rigs say that it costs a starved host about 5 s, which would take the 4,000 past 15 s.
+But the rigs' load is a guess, and their cores differ by more than that. Catch-up now also takes [its limit from the push's estimate of the link](one-estimate-of-a-link.md), which has never met a real tunnel or a stolen core.
+
+So: does the last edge still take under 15 s, with no miss and no lease lost? 1,000 servers on 56 machines gave the same time as 4,000 before, so they are asked first.
