@@ -18,7 +18,7 @@ const TOKEN_VARIABLE: &str = "LARKSPUR_TOKEN";
 pub struct Access {
     /// An intake's base URL. Give several, nearest first, to fail over
     #[arg(long = "intake", value_name = "URL", global = true, env = INTAKES_VARIABLE, hide_env_values = true, value_delimiter = ',', value_parser = intake_url)]
-    intakes: Vec<Url>,
+    pub intakes: Vec<Url>,
     /// A file that holds the token. Without it, that is read from LARKSPUR_TOKEN
     #[arg(long, global = true, value_name = "FILE", env = "LARKSPUR_TOKEN_FILE")]
     token_file: Option<PathBuf>,

@@ -34,6 +34,7 @@ pub struct Desk {
     pub watcher: Arc<Watcher>,
     pub roster: RosterRules,
     pub city: String,
+    pub secrets: PathBuf,
     /// Lists read the whole table, and so take one core at most.
     pub listing: tokio::sync::Mutex<()>,
     local_token: TokenHash,
@@ -62,6 +63,7 @@ impl Desk {
             editor,
             roster: RosterRules::of(config),
             city: config.city.clone(),
+            secrets: config.secrets.clone(),
             listing: ().into(),
             local_token,
             own_address: config.role.listen.ip(),
@@ -98,7 +100,8 @@ impl Desk {
         if *made + tokens > OWN_TOKENS_AN_HOUR {
             let minutes = (*began + HOUR - now).as_secs().div_ceil(60);
             return Err(refusal(format!(
-                "a publisher can ask for {OWN_TOKENS_AN_HOUR} tokens an hour: try again in {minutes} minutes"
+                "a publisher can ask for {OWN_TOKENS_AN_HOUR} tokens an hour, and a join token for as many servers: \
+                 try again in {minutes} minutes"
             )));
         }
         enter(room, MAX_OWN_WAITING).inspect(|_| *made += tokens)

@@ -60,6 +60,7 @@ pub enum AuditAction {
     Omitted,
     Drain,
     Undrain,
+    JoinEdge,
 }
 
 /// Pages of entries in Postcard, oldest first. A copy shares them.

@@ -61,6 +61,11 @@ pub enum Operation {
 }
 
 impl Operation {
+    pub fn is_open_to(&self, role: OperatorRole) -> bool {
+        role >= self.role()
+            || role == OperatorRole::Join && matches!(self, Self::Note(AuditAction::JoinEdge, _))
+    }
+
     /// The least that an operator needs for it.
     pub fn role(&self) -> OperatorRole {
         use Operation::{Add, AddToken, Expect, Put, Remove, RevokeToken, Set};

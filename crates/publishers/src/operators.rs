@@ -7,10 +7,12 @@ use crate::{Scope, Token};
 
 pub(crate) const MAX_OPERATORS: usize = 1000;
 
-/// Each may do all that those before it may. It is stored, so variants keep their order.
+/// After `ReadOnly`, each may do all that the one before it may. It is stored, so variants keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OperatorRole {
+    /// Gets keys for new edges, and can read nothing.
+    Join,
     #[serde(alias = "read-only")]
     ReadOnly,
     /// Changes publishers and their tokens, and purges for any.
@@ -21,6 +23,7 @@ pub enum OperatorRole {
 impl OperatorRole {
     pub fn name(self) -> &'static str {
         match self {
+            Self::Join => "join",
             Self::ReadOnly => "read_only",
             Self::Manager => "manager",
             Self::Administrator => "administrator",
@@ -47,6 +50,10 @@ impl OperatorToken {
         ensure!(
             self.token.scope == Scope::default() && self.token.parent.is_none(),
             "an operator's token has a role, and no `kinds`, `prefixes` or `parent`"
+        );
+        ensure!(
+            self.role != OperatorRole::Join || self.token.expires_at_ms.is_some(),
+            "a join token must expire"
         );
         self.token.check()
     }

@@ -99,7 +99,7 @@ impl Publishers {
 impl Planner<'_> {
     fn authorise(&self, operation: &Operation) -> Result<()> {
         let is_allowed = match (&self.rights, operation) {
-            (Rights::Operator(role), _) => *role >= operation.role(),
+            (Rights::Operator(role), _) => operation.is_open_to(*role),
             (Rights::Own(own, _), Operation::AddToken { id, .. }) => id == own,
             (Rights::Own(own, _), Operation::RevokeToken { id, .. }) => {
                 id.as_ref().is_none_or(|id| id == own)
@@ -251,7 +251,13 @@ impl Planner<'_> {
         let count = self.draft.table.operators().len()
             + self.draft.change.operators.len()
             + self.change.operators.len();
-        Limit.unless(count < MAX_OPERATORS, || {
+        // Programs make join tokens all the time, so expired ones give up their room when it is needed.
+        let is_spent = |it: &&OperatorToken| {
+            count >= MAX_OPERATORS && it.role == OperatorRole::Join && it.token.is_expired(self.now_ms)
+        };
+        let spent = Vec::from_iter(self.draft.table.operators().filter(is_spent).map(|it| it.token.hash));
+        self.change.revoked.extend(&spent);
+        Limit.unless(count - spent.len() < MAX_OPERATORS, || {
             format!("operators can have {MAX_OPERATORS} tokens: revoke some")
         })?;
         self.change.operators.push(operator.clone());

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{IntakeEntry, files};
 
 const MAX_NAME_BYTES: usize = 160;
+pub const EDGE_UDP_PORT: u16 = 7410;
 
 /// The section that holds one role's own settings.
 pub trait RoleSettings: Serialize + DeserializeOwned {
@@ -30,7 +31,8 @@ pub trait RoleSettings: Serialize + DeserializeOwned {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, bound = "S: RoleSettings")]
 pub struct Config<S> {
-    /// The UDP address at which other nodes reach this one.
+    /// The UDP address at which other nodes reach this one. An edge's file may leave it to be found at each start.
+    #[serde(default = "no_address", skip_serializing_if = "is_no_address")]
     pub address: SocketAddr,
     /// The local UDP address, if it differs, as behind one-to-one NAT.
     pub bind: Option<SocketAddr>,
@@ -77,6 +79,14 @@ pub struct Config<S> {
 /// The roles differ, so that one machine can run both.
 fn default_admin<S: RoleSettings>() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, if S::SECTION == "intake" { 7401 } else { 7411 }).into()
+}
+
+fn no_address() -> SocketAddr {
+    (Ipv4Addr::UNSPECIFIED, 0).into()
+}
+
+fn is_no_address(address: &SocketAddr) -> bool {
+    *address == no_address()
 }
 
 fn default_secrets() -> PathBuf {
@@ -133,6 +143,15 @@ impl<S: RoleSettings> Config<S> {
             "there is no [{role}] section, so this is not an {role}'s config"
         );
         let mut config: Self = toml::from_str(text)?;
+        if is_no_address(&config.address) {
+            ensure!(role != "intake", "an intake needs an `address`");
+            let ip = config.intakes.iter().find_map(IntakeEntry::local_ip);
+            config.address = (
+                ip.context("this machine has no route to any of [[intakes]], so give its `address`")?,
+                EDGE_UDP_PORT,
+            )
+                .into();
+        }
         config.resolve_intakes()?;
         config.check()?;
         config.secrets = folder.join(&config.secrets);

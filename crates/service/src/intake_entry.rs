@@ -1,6 +1,6 @@
 //! An intake as a config lists it: by IP address, or by a DNS name that is looked up as the node starts.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,15 @@ impl IntakeEntry {
 
     pub(crate) fn is_unresolved(&self) -> bool {
         self.name.is_some() && self.address.port() == 0
+    }
+
+    /// The address from which this machine would send to it. Nothing is sent.
+    pub(crate) fn local_ip(&self) -> Option<IpAddr> {
+        let to = self.name.as_ref().map_or(Some(self.address), |name| name.to_socket_addrs().ok()?.min())?;
+        let any: IpAddr =
+            if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let socket = UdpSocket::bind((any, 0)).ok()?;
+        socket.connect(to).and_then(|()| socket.local_addr()).ok().map(|own| own.ip())
     }
 
     /// Takes the name's address of the same family as `own`. If there is none, it takes one to which nothing can

@@ -29,7 +29,7 @@ pub use admin::{Admin, Status};
 pub use bulk::{Bulk, ChunkHost};
 pub use cache_keys::{CacheKeys, sender_key};
 pub use calls::Calls;
-pub use config::{Config, RoleSettings, check_city};
+pub use config::{Config, EDGE_UDP_PORT, RoleSettings, check_city};
 pub use intake_entry::{IntakeEntry, is_dns_name};
 pub use logging::Log;
 pub use node::{Node, city_in_name};

@@ -1,13 +1,14 @@
 //! What the commands and the operators' API say to each other. `openapi.json` describes it for other clients.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use anyhow::ensure;
 use larkspur_publishers::{
     Operation, OperatorRole, OperatorToken, Publisher, PublishersFile, Scope, ScopeKind, ScopePrefix, Token,
     TokenTerms,
 };
-use larkspur_service::new_token;
+use larkspur_service::{EdgeSecrets, IntakeEntry, new_token};
 use serde::{Deserialize, Serialize};
 
 /// In an intake's data folder. It holds a token for commands on that machine.
@@ -16,6 +17,8 @@ pub const LOCAL_TOKEN_FILE: &str = "local-token";
 pub const IN_DOUBT: &str = "in_doubt";
 pub const MAX_TIMEOUT_S: u32 = 7200;
 const MAX_EXPIRES_IN_S: u32 = 10 * 366 * 86_400;
+const USUAL_JOIN_S: u32 = 3600;
+const MAX_JOIN_S: u32 = 86_400;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,10 +51,14 @@ pub struct NewToken {
 impl NewToken {
     /// The token itself, and what the table keeps of it.
     pub fn make(self, now_ms: u64) -> anyhow::Result<(String, Token)> {
-        let Self { label, expires_in_s, kinds, prefixes, .. } = self;
+        let Self { label, expires_in_s, kinds, prefixes, role } = self;
+        let (expires_in_s, most) = match role {
+            Some(OperatorRole::Join) => (expires_in_s.or(Some(USUAL_JOIN_S)), MAX_JOIN_S),
+            _ => (expires_in_s, MAX_EXPIRES_IN_S),
+        };
         ensure!(
-            expires_in_s.is_none_or(|seconds| (1..=MAX_EXPIRES_IN_S).contains(&seconds)),
-            "`expires_in_s` must be from 1 to {MAX_EXPIRES_IN_S}, or be left out"
+            expires_in_s.is_none_or(|seconds| (1..=most).contains(&seconds)),
+            "`expires_in_s` must be from 1 to {most}, or be left out"
         );
         let ((text, hash), expires_at_ms) =
             (new_token(), expires_in_s.map(|it| now_ms + 1000 * u64::from(it)));
@@ -116,6 +123,21 @@ impl From<&OperatorToken> for ShownToken {
     fn from(operator: &OperatorToken) -> Self {
         Self::new(&operator.token, None, Some(operator.role))
     }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewServer {
+    /// The start of its name.
+    pub prefix: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JoinedServer {
+    pub secrets: EdgeSecrets,
+    pub intakes: Vec<IntakeEntry>,
+    /// Where the request came from.
+    pub seen_at: IpAddr,
 }
 
 /// A page of any list. A reply names its items for what they are.

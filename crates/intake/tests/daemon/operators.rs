@@ -90,6 +90,61 @@ fn column(list: &Value, field: &str) -> Vec<String> {
 }
 
 #[test]
+fn a_join_token_gives_new_servers_their_keys_and_nothing_else() {
+    let api = Api::start();
+    let (join, oslo) = (api.operator("join"), json!({"prefix": "oslo"}));
+    let name = |prefix: &str| {
+        text(&api.expect(200, &join, "POST servers", json!({"prefix": prefix}))["secrets"]["name"])
+    };
+    let first = name("oslo");
+    assert!(first.starts_with("oslo-") && first != name("oslo") && first != name(&first));
+    let entry = &api.expect(200, &api.admin, "GET audit", NONE)["entries"][2];
+    assert_eq!(
+        json!([entry["action"], entry["detail"], entry["token_id"]]),
+        json!(["join_edge", first, id(&join)])
+    );
+
+    let bearer = format!("Authorization: Bearer {join}");
+    for (path, methods) in api.document["paths"].as_object().unwrap() {
+        for (method, operation) in methods.as_object().unwrap() {
+            if operation["operationId"] != "join_server" && operation["security"] != json!([]) {
+                let line = format!("{} {}?publisher=p0", method.to_uppercase(), path.replace(['{', '}'], ""));
+                assert_eq!(api.intake.call(&line, &[&bearer], "").status, 403, "{line}");
+            }
+        }
+    }
+    for other in [api.operator("read_only"), api.operator("manager"), api.intake.tokens[0].clone()] {
+        api.expect(403, &other, "POST servers", oslo.clone());
+    }
+    for prefix in ["", "a/b", &"a".repeat(65)] {
+        api.expect(400, &join, "POST servers", json!({"prefix": prefix}));
+    }
+    (3..300).for_each(|_| _ = name("oslo"));
+    api.expect(429, &join, "POST servers", oslo.clone());
+    api.expect(200, &api.admin, &format!("DELETE operators/{}", id(&join)), NONE);
+    api.expect(401, &join, "POST servers", oslo.clone());
+
+    api.expect(400, &api.admin, "POST operators", json!({"role": "join", "expires_in_s": 86_401}));
+    let brief = text(
+        &api.expect(200, &api.admin, "POST operators", json!({"role": "join", "expires_in_s": 1}))["token"],
+    );
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    api.expect(401, &brief, "POST servers", oslo);
+}
+
+#[test]
+fn expired_join_tokens_make_room_for_new_ones() {
+    let api = Api::start();
+    let add = |number: u32| {
+        let token = json!({"hash": TokenHash::of(&number.to_le_bytes()), "expires_at_ms": 1});
+        json!({"add_operator": {"operator_token": token, "role": "join"}})
+    };
+    api.expect(200, &api.admin, "POST changes", json!({"operations": Value::from_iter((0..999).map(add))}));
+    api.operator("join");
+    assert_eq!(api.expect(200, &api.admin, "GET operators", NONE)["tokens"].as_array().unwrap().len(), 2);
+}
+
+#[test]
 fn servers_and_drains_need_their_roles_and_have_limits() {
     let api = Api::start();
     let (reader, manager) = (api.operator("read_only"), api.operator("manager"));

@@ -5,6 +5,7 @@ mod files;
 mod history;
 mod init;
 mod intakes;
+mod join;
 mod network;
 mod node;
 mod publisher;

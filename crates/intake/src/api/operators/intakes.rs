@@ -1,12 +1,10 @@
 //! `/v1/intakes`.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use http::{Method, StatusCode};
 use larkspur_protocol::{PeerStatus, RosterChange, Standing};
-use larkspur_publishers::{AuditAction, ChangeRequest, Operation, OperatorRole};
-use larkspur_service::random_u64;
+use larkspur_publishers::{AuditAction, OperatorRole};
 use larkspur_types::Time;
 use serde::Deserialize;
 use serde_json::json;
@@ -49,7 +47,7 @@ pub async fn change(visit: &Visit<'_>, body: &mut Body, city: &str) -> Result<Re
     };
     // The note comes first, since an intake that has been removed can save none.
     if !ask(visit, roster::list).await?.iter().any(is_done) {
-        note(visit, detail).await?;
+        visit.note(AuditAction::ChangeIntakes, detail).await?;
     }
     loop {
         let (rules, change) = (rules.clone(), change.clone());
@@ -69,12 +67,12 @@ pub async fn give_up(visit: &Visit<'_>) -> Result<Reply, Failure> {
     {
         pause(visit, deadline).await?;
     }
-    note(visit, "gave up the missing intakes".into()).await?;
+    visit.note(AuditAction::ChangeIntakes, "gave up the missing intakes".into()).await?;
     list(visit).await
 }
 
 /// The question gives `None` if another intake should be asked.
-async fn ask<T: Send + 'static>(
+pub async fn ask<T: Send + 'static>(
     visit: &Visit<'_>,
     question: impl FnOnce(&mut IntakeMachine, Time) -> Option<anyhow::Result<T>> + Send + 'static,
 ) -> Result<T, Failure> {
@@ -87,14 +85,6 @@ async fn ask<T: Send + 'static>(
 
 fn conflict(error: anyhow::Error) -> Failure {
     Failure::Other(StatusCode::CONFLICT, "conflict", format!("{error:#}"))
-}
-
-async fn note(visit: &Visit<'_>, detail: String) -> Result<(), Failure> {
-    let operations = vec![Operation::Note(AuditAction::ChangeIntakes, detail)];
-    visit
-        .save(&Arc::new(ChangeRequest { number: random_u64(), author: Some(visit.author()), operations }))
-        .await
-        .map(drop)
 }
 
 async fn pause(visit: &Visit<'_>, deadline: Time) -> Result<(), Failure> {

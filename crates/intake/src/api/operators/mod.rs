@@ -7,7 +7,7 @@ mod table;
 mod tokens;
 mod visit;
 
-use larkspur_publishers::Operation;
+use larkspur_publishers::{Operation, OperatorRole};
 use larkspur_types::DrainKind;
 use percent_encoding::percent_decode;
 
@@ -39,7 +39,9 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
     let (path, query) = split_once(path, b'?');
     let parts = path.strip_suffix(b"/").unwrap_or(path).split(|&byte| byte == b'/').skip(2);
     let parts = Vec::from_iter(parts.map(|part| percent_decode(part).decode_utf8_lossy()));
-    let visit = &Visit::begin(service, head, query).await?;
+    let joins = head.method == "POST" && parts == ["servers"];
+    let least = if joins { OperatorRole::Join } else { OperatorRole::ReadOnly };
+    let visit = &Visit::begin(service, head, query, least).await?;
     let only = |allow| Err(Failure::WrongMethod { allow });
     match (head.method.as_str(), &Vec::from_iter(parts.iter().map(|part| &**part))[..]) {
         ("GET", ["publishers"]) => publishers::list(visit).await,
@@ -72,6 +74,8 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         ("PUT" | "DELETE", ["intakes", city]) => intakes::change(visit, body, city).await,
         (_, ["intakes", _]) => only("PUT, DELETE"),
         ("GET", ["servers"]) => servers::list(visit).await,
+        ("POST", ["servers"]) => servers::join(visit, body).await,
+        (_, ["servers"]) => only("GET, POST"),
         ("GET", ["drains"]) => servers::list_drains(visit).await,
         ("PUT" | "DELETE", ["drains", "servers", name]) => {
             servers::drain(visit, DrainKind::Server, name).await

@@ -1,13 +1,21 @@
 //! `/v1/servers` and `/v1/drains`.
 
 use http::{Method, StatusCode};
-use larkspur_publishers::{Operation, OperatorRole};
+use larkspur_protocol::Standing;
+use larkspur_publishers::{AuditAction, Operation, OperatorRole, check_edge_name};
 use larkspur_service::servers::{ServerPage, ServerQuery, page_size};
+use larkspur_service::{IntakeEntry, Secrets, random_u64};
 use larkspur_types::{Drain, DrainKind};
 
+use super::intakes;
 use super::visit::Visit;
 use crate::api::common::{Reply, json_reply};
+use crate::body::Body;
 use crate::failure::Failure;
+use crate::publishers::messages::{JoinedServer, NewServer};
+use crate::roster;
+
+const MAX_PREFIX_BYTES: usize = 64;
 
 pub async fn list(visit: &Visit<'_>) -> Result<Reply, Failure> {
     visit.require(OperatorRole::ReadOnly)?;
@@ -19,6 +27,40 @@ pub async fn list(visit: &Visit<'_>) -> Result<Reply, Failure> {
 async fn find(visit: &Visit<'_>, query: &ServerQuery, size: usize) -> Result<ServerPage, Failure> {
     let _turn = visit.service.desk.listing.lock().await;
     query.run(&visit.service.protocol, size).await.ok_or(Failure::BUSY)
+}
+
+/// An edge's keys follow from its name. The caller does not choose how that ends, so it gets no other edge's keys.
+pub async fn join(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> {
+    if visit.role != Some(OperatorRole::Join) {
+        visit.require(OperatorRole::Administrator)?;
+    }
+    let (NewServer { prefix }, desk) = (visit.json(body).await?, &visit.service.desk);
+    if prefix.len() > MAX_PREFIX_BYTES || check_edge_name(&prefix).is_err() {
+        return Err(Failure::BadRequest(format!(
+            "`prefix` must be 1 to {MAX_PREFIX_BYTES} bytes of letters, digits, '-', '_', '.' or '%'"
+        )));
+    }
+    // Without a limit, a stolen token could push its own uses out of the record. No publisher's ID has a space.
+    let _room = desk.admit(Some(&format!("join {}", visit.token.id())), 1, 1)?;
+    let present =
+        intakes::ask(visit, roster::list).await?.into_iter().filter(|it| it.standing != Standing::Removed);
+    let intakes = present.map(|it| IntakeEntry::new(it.city, it.address)).collect();
+    let name = format!("{prefix}-{:012x}", random_u64() >> 16);
+    // The keys are given only once a majority has the record, and has found the token not revoked.
+    let revoked = visit.note(AuditAction::JoinEdge, name.clone()).await?.revoked_edges().ids();
+    let path = desk.secrets.clone();
+    let secrets =
+        tokio::task::spawn_blocking(move || Secrets::load(&path)?.enrol_after(&name, &revoked)).await;
+    let text = "this intake cannot read its secrets; try another intake";
+    let secrets = secrets.ok().and_then(Result::ok).ok_or(Failure::Other(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        text.into(),
+    ))?;
+    Ok(json_reply(
+        StatusCode::OK,
+        &JoinedServer { secrets, intakes, seen_at: visit.head.peer.to_canonical() },
+    ))
 }
 
 pub async fn list_drains(visit: &Visit<'_>) -> Result<Reply, Failure> {

@@ -8,7 +8,8 @@ use http::StatusCode;
 use larkspur_history::wall_ms;
 use larkspur_protocol::{IntakeStatus, Refusal};
 use larkspur_publishers::{
-    Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers, TokenHash,
+    AuditAction, Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers,
+    TokenHash,
 };
 use larkspur_runtime::{Machine, Report};
 use larkspur_service::servers::page_size;
@@ -47,7 +48,7 @@ pub struct Visit<'a> {
     pub came: Time,
     pub token: TokenHash,
     /// It has one of these two.
-    role: Option<OperatorRole>,
+    pub role: Option<OperatorRole>,
     pub publisher: Option<Caller>,
 }
 
@@ -58,10 +59,15 @@ struct WaitQuery {
 }
 
 impl<'a> Visit<'a> {
-    pub async fn begin(service: &'a Service, head: &'a Head, query: &'a [u8]) -> Result<Self, Failure> {
+    pub async fn begin(
+        service: &'a Service,
+        head: &'a Head,
+        query: &'a [u8],
+        least: OperatorRole,
+    ) -> Result<Self, Failure> {
         let text = bearer_token(head).ok_or(Failure::NoToken { header: BEARER_HEADER })?;
         let (token, came) = (TokenHash::of(text), service.clock.now());
-        let role = service.operator(head, &token, OperatorRole::ReadOnly)?.map(|operator| operator.role);
+        let role = service.operator(head, &token, least)?.map(|operator| operator.role);
         let mut publisher =
             role.is_none().then(|| service.authenticate(head, Some(text), BEARER_HEADER)).transpose()?;
         if let Some(publisher) = &mut publisher {
@@ -165,7 +171,10 @@ impl<'a> Visit<'a> {
             let text = format!("the request has more than the limit of {limit} operations; split it");
             return Err(Failure::Other(StatusCode::PAYLOAD_TOO_LARGE, "too_large", text));
         }
-        if self.role.is_some() {
+        if self
+            .role
+            .is_some_and(|role| operations.is_empty() || !operations.iter().all(|it| it.is_open_to(role)))
+        {
             self.require(operations.iter().map(Operation::role).max().unwrap_or(OperatorRole::Manager))?;
         }
         self.require_majority()?;
@@ -176,6 +185,13 @@ impl<'a> Visit<'a> {
             desk.watcher.catch_up().await?;
         }
         desk.editor.make(Arc::clone(request), came).await.map_err(unsaved)
+    }
+
+    /// Puts on record what is done outside the table.
+    pub async fn note(&self, action: AuditAction, detail: String) -> Result<Arc<Publishers>, Failure> {
+        let operations = vec![Operation::Note(action, detail)];
+        self.save(&Arc::new(ChangeRequest { number: random_u64(), author: Some(self.author()), operations }))
+            .await
     }
 
     pub async fn change(&self, operations: Vec<Operation>) -> Result<(Changed, Arc<Publishers>), Failure> {

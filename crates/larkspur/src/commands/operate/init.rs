@@ -5,17 +5,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_service::{
-    Config, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, is_dns_name, publishers_file,
+    Config, EDGE_UDP_PORT, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, is_dns_name, publishers_file,
 };
 use url::Url;
 
 use super::node::secrets_file_name;
 
 const INTAKE_UDP_PORT: u16 = 7400;
-const EDGE_UDP_PORT: u16 = 7410;
 const EDGE_TLS_PORT: u16 = 8443;
 /// Where the systemd unit gives a node its disk. Each role has a folder below it, since they may share a machine.
-const STATE_FOLDER: &str = "/var/lib/larkspur";
+pub const STATE_FOLDER: &str = "/var/lib/larkspur";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -27,6 +27,8 @@ pub enum Action {
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
     },
+    /// On a new server: get its keys from an intake with a join token, and write its config. It keeps files that exist
+    Join(super::join::Args),
     /// Bar edges for good, and replace the packet key. It waits until they can serve nothing from cache and are not heard
     Revoke(Revoke),
     /// Take a server or a city out of service: its /readyz gives 503, and it raises no alert. It is still purged
@@ -51,6 +53,7 @@ impl Action {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Enrol { name, secrets, out } => enrol(&name, &secrets, out).map(|()| ExitCode::SUCCESS),
+            Self::Join(args) => args.run().map(|()| ExitCode::SUCCESS),
             Self::Revoke(revoke) => revoke.run(),
             Self::Drain(args) => args.send(Method::PUT),
             Self::Undrain(args) => args.send(Method::DELETE),

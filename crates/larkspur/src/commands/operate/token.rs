@@ -42,7 +42,7 @@ pub enum TokenAction {
 pub enum OperatorAction {
     /// Make a token and print it. Make the first on an intake's machine, or in the file before the first start
     Add {
-        /// read-only, manager or administrator
+        /// join, read-only, manager or administrator
         #[arg(long, value_parser = parse::<OperatorRole>)]
         role: OperatorRole,
         #[command(flatten)]
@@ -97,7 +97,7 @@ impl OperatorAction {
         match self {
             Self::Add { role, common } => {
                 let add = |token| Operation::AddOperator(OperatorToken { token, role });
-                common.add(network, "operator", NewToken::default(), add)
+                common.add(network, "operator", NewToken { role: Some(role), ..NewToken::default() }, add)
             }
             Self::Revoke { token } => network.change(Operation::RevokeOperator { token_id: id_of(&token) }),
             Self::List => {

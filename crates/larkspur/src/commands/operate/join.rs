@@ -1,0 +1,86 @@
+//! `node join`: a new server gets its own keys and config.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use larkspur_client::Access;
+use larkspur_client::publishers::Method;
+use larkspur_intake::publishers::messages::{JoinedServer, NewServer};
+use larkspur_service::{Config, EDGE_UDP_PORT, EdgeSecrets, RoleSettings, check_city, city_in_name, files};
+
+use super::init::STATE_FOLDER;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Spelt as its neighbours' configs spell it
+    #[arg(long, env = "LARKSPUR_CITY")]
+    city: String,
+    /// The start of its name, to which the intake adds a random ending [default: the city]
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Where to write edge.toml and edge.secrets.toml
+    #[arg(long, value_name = "FOLDER", default_value = "/etc/larkspur")]
+    dir: PathBuf,
+    /// Write agent.toml and agent.secrets.toml, for your own Varnish, nginx or Traffic Server
+    #[arg(long)]
+    agent: bool,
+    /// It is behind one-to-one NAT, so give others the address that the intake saw
+    #[arg(long)]
+    nat: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl Args {
+    pub fn run(&self) -> Result<()> {
+        if self.agent {
+            return self.join(|_| larkspur_agent::Settings::default());
+        }
+        self.join(|any| {
+            let mut role = larkspur_proxy::Settings::default();
+            role.listen.set_ip(any);
+            role.data = Some(format!("{STATE_FOLDER}/edge").into());
+            role.purge_intakes.clone_from(&self.access.intakes);
+            role
+        })
+    }
+
+    /// `role` is given the wildcard address of the network's family.
+    fn join<S: RoleSettings>(&self, role: impl FnOnce(IpAddr) -> S) -> Result<()> {
+        let secrets_name = format!("{}.secrets.toml", S::SECTION);
+        let [secrets_file, config_file] =
+            [&secrets_name, &format!("{}.toml", S::SECTION)].map(|it| self.dir.join(it));
+        if secrets_file.exists() {
+            println!("This server has already joined, as {}.", EdgeSecrets::load(&secrets_file)?.name);
+            return Ok(());
+        }
+        check_city(&self.city)?;
+        std::fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {}", self.dir.display()))?;
+        let prefix = self.prefix.clone().unwrap_or_else(|| city_in_name(&self.city));
+        let reply = self.access.intakes()?.ask(
+            Method::POST,
+            "/v1/servers?",
+            serde_json::to_vec(&NewServer { prefix })?,
+            0,
+        )?;
+        let JoinedServer { secrets, intakes, seen_at } = reply.context("no intake has answered")?;
+        if !config_file.exists() {
+            let is_v4 = intakes.iter().all(|intake| intake.address.is_ipv4());
+            let any = if is_v4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+            let mut config = Config::new((Ipv4Addr::UNSPECIFIED, 0).into(), &self.city, intakes, role(any));
+            if self.nat {
+                (config.address, config.bind) =
+                    ((seen_at, EDGE_UDP_PORT).into(), Some((any, EDGE_UDP_PORT).into()));
+            }
+            config.location =
+                larkspur_cities::location(&self.city).map(|(lat, lon)| (lat as f32, lon as f32));
+            config.secrets = secrets_name.into();
+            files::replace(&config_file, config.to_toml()?.as_bytes(), files::PUBLIC)?;
+        }
+        // The keys come last, since they say that the joining is complete.
+        secrets.write(&secrets_file)?;
+        println!("Joined as {}. Its keys are in {}.", secrets.name, secrets_file.display());
+        Ok(())
+    }
+}
