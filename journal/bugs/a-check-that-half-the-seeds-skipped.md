@@ -13,3 +13,14 @@ So when Asia was cut off, its children got every page from a confirmed shield, w
 | **With shields, cut off each side in turn** | Chosen. Each run has the split that it had, and the other one too, for 17 s more |
 
 With the same seed the check now examines 870 reads, and none breaks it.
+Every node must be ready, and every purged page is read, between the two splits, since the second might mend what the first left wrong.
+
+## The other checks
+
+Most rested on stories that start at random, and that a busy harness skips. With all of those skipped, the lane `agents` left seven checks untested, and failed `any-majority-serves` since nobody offered a purge.
+
+Telling each story once before any fault would have hidden the next gap, so **each phase begins with every story once**. Phases that need a purge at a certain intake or moment send it themselves.
+With all random stories skipped, the lane now passes, and each check examines something.
+
+`stale-is-marked` had passed on 1,452 reads of which none got an old page, because most caps ended before the bound. One publisher now has a cap of 15 s.
+Reads that waited at a paused edge past the end of their story were never judged, and now are.

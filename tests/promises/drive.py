@@ -117,6 +117,7 @@ async def drive_local(args: argparse.Namespace, origin: Origin) -> None:
             script = lanes.Script(Faults(args.binary, folder, workload.clients), workload, table)
             for name in names:
                 start = workload.now()
+                workload.tell_each_once()
                 await getattr(script, name)()
                 if not await end_phase(name, start, workload):
                     break
@@ -130,6 +131,7 @@ async def drive_upgrade(args: argparse.Namespace, origin: Origin) -> None:
     try:
         cluster = await deployment.start(origin_url)
         async with under_load(cluster, origin, args, topics=["upgrade", *args.topics]) as workload:
+            await workload.leave_unread()
             upgrades, start = upgrade.Upgrades(deployment, workload.clients), workload.now()
             await getattr(upgrades, args.upgrade)()
             if await end_phase(f"upgrade {args.upgrade}", start, workload):

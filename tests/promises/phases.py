@@ -7,7 +7,7 @@ from typing import Any
 from faults import Faults
 from record import Fault
 from table_load import TableLoad
-from workload import BULK, GREEDY, Story, Workload
+from workload import BULK, GREEDY, MAIN, Story, Workload
 
 # Longer than a confirmation lasts, so that reads meet the 10 s bound while the fault is in force.
 PAST_THE_BOUND_S = 13
@@ -32,8 +32,18 @@ class Phases:
     async def split(self, *sides: list[str], seconds: float = PAST_THE_BOUND_S, **fields: Any) -> None:
         await self.faults.apply("partition", seconds, sides=sides, **fields)
 
+    async def purge_at_every_intake(self, after_s: float) -> None:
+        """So that those which a fault strikes are sure to be asked."""
+        await asyncio.sleep(after_s)
+        for intake in self.clients.intakes:
+            self.clients.spawn(self.clients.attempt(intake, MAIN, {"tags": ["none"]}))
+
     async def lose(self, percent: int, seconds: float) -> None:
         await self.faults.apply("loss", seconds, where="all", percent=percent)
+
+    async def purge_before_a_death(self) -> None:
+        """Gives `saved` a purge to judge. A network that takes none must not hang the run."""
+        await asyncio.wait([self.clients.spawn(self.workload.leave_unread())], timeout=PAST_THE_WAIT_S)
 
     async def lossy(self) -> None:
         greedy = self.workload.flood(self.clients.any_intake(), GREEDY, 100_000, 4)
@@ -77,6 +87,7 @@ class Phases:
     async def bad_disks(self) -> None:
         steps = [("wipe", 1), ("rollback", 1), ("wipe", 3), ("rollback", 3), ("corrupt", 3), ("kill", 7)]
         for kind, count in [*steps, ("replace", 1), ("leave", 1)]:
+            await self.purge_before_a_death()
             await self.faults.on_intakes(kind, self.some_intakes(count), self.random.uniform(0.2, 1))
             await self.clients.settle()
 
@@ -111,9 +122,13 @@ class Phases:
                 self.faults.apply("clock_rate", 16, ppm=-500, **clocks),
                 self.faults.apply("clock_step", 14, ms=-3_600_000, **clocks),
                 self.take_origin_down(after_s=11, seconds=2.5),
+                self.purge_at_every_intake(after_s=8),
             )
             if side != sides[-1]:
-                await self.clients.settle()
+                # The next split might mend what this one has left wrong.
+                if unready := await self.clients.settle():
+                    raise RuntimeError(f"not ready after the split of {side}: {unready}")
+                await self.workload.sweep()
 
     async def take_origin_down(self, after_s: float, seconds: float) -> None:
         await asyncio.sleep(after_s)

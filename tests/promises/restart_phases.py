@@ -18,6 +18,7 @@ class RestartPhases(Phases):
         """Every intake stops, and only four return. The other three come back once those have been judged."""
         intakes = self.some_intakes(len(self.clients.intakes))
         four, away = intakes[:4], intakes[4:]
+        await self.purge_before_a_death()
         async with self.faults.signalled(signal.SIGKILL, away):
             earliest = self.workload.now()
             await self.faults.on_intakes("kill", four, 0.5)
@@ -28,6 +29,7 @@ class RestartPhases(Phases):
             self.clients.recorder.add(
                 Fault("power_cut", earliest, back, back, latest, four + self.clients.edges)
             )
+            await self.purge_at_every_intake(after_s=0)
             await asyncio.sleep(RESTART_S + 2)
             await self.workload.sweep()
         await self.faults.on_intakes("kill", away, 0.1)
@@ -75,7 +77,7 @@ class RestartPhases(Phases):
         intake = next(name for name in self.clients.intakes if name in self.faults.nodes_in(["na"]))
         flood = self.clients.spawn(self.workload.flood(intake, BULK, 40_000, 22))
         split = self.clients.spawn(self.split(["eu"], ["rest"], seconds=18))
-        await asyncio.sleep(15)
+        await asyncio.gather(asyncio.sleep(15), self.purge_at_every_intake(after_s=8))
         workload = self.workload
         with workload.also(workload.overtake_a_fetch, 6), workload.also(workload.leave_unread, 6):
             await asyncio.gather(split, flood)
@@ -112,6 +114,7 @@ class RestartPhases(Phases):
 
     async def history_after_wipe(self) -> None:
         since = self.workload.now()
+        await self.purge_at_every_intake(after_s=0)
         await asyncio.sleep(5)
         wiped = self.clients.any_intake()
         await self.faults.on_intakes("wipe", [wiped], 0.5)

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 
 from record import Outage
 from table_load import TableLoad
@@ -14,10 +15,14 @@ class StaleLoad:
         self.table, self.clients, self.random, self.now = table, table.clients, table.random, table.now
 
     async def start(self) -> None:
-        """The first begins before any fault, so that every run has one to judge."""
-        publisher = next(self.table.untouched)
-        await self.choose(publisher, 4)
-        self.clients.spawn(self.fail(publisher, 4, soft=True, then_s=4))
+        """The first two are cached before any fault, and wait for their receipts however long those take."""
+        # The second is served stale past everyone's bound, where it must be marked.
+        for seconds in (4, 15):
+            publisher = next(self.table.untouched)
+            if not await self.choose(publisher, seconds):
+                raise RuntimeError("no publisher serves stale, so its checks would test nothing")
+            await self.warm(publisher, timeout_s=None)
+            self.clients.spawn(self.fail(publisher, seconds, soft=True, then_s=seconds, longest_s=math.inf))
         self.table.workload.tell([(self.choose_and_fail, 0.2)])
 
     async def choose(self, publisher: str, seconds: int, wait: bool = True) -> bool:
@@ -27,11 +32,20 @@ class StaleLoad:
     async def choose_and_fail(self) -> None:
         publisher, seconds = next(self.table.untouched), self.random.randint(3, 8)
         if await self.choose(publisher, seconds):
+            await self.warm(publisher, timeout_s=1)
             await self.fail(
                 publisher, seconds, self.random.random() < 0.5, self.random.choice([seconds, 0, 10])
             )
 
-    async def fail(self, publisher: str, seconds: int, soft: bool, then_s: int) -> None:
+    async def warm(self, publisher: str, timeout_s: float | None) -> None:
+        host = f"{publisher}.example"
+        self.table.origin.failing[f"{host}/failing"] = False
+        reads = [self.clients.http[edge].ask("/failing", {"Host": host}) for edge in self.clients.edges]
+        await asyncio.wait([self.clients.spawn(read) for read in reads], timeout=timeout_s)
+
+    async def fail(
+        self, publisher: str, seconds: int, soft: bool, then_s: int, longest_s: float = LONGEST_S
+    ) -> None:
         host, failing = f"{publisher}.example", self.table.origin.failing
         outage, ask_intake = Outage(publisher, soft, max(seconds, then_s)), self.clients.ask_intake
 
@@ -40,8 +54,6 @@ class StaleLoad:
             is_old, cache_status = reply.status == 200, reply.headers.get("cache-status", "")
             outage.reads.append((edge, reply.start, is_old, cache_status))
 
-        failing[f"{host}/failing"] = False
-        await asyncio.wait([self.clients.spawn(read(edge)) for edge in self.clients.edges], timeout=1)
         failing[f"{host}/failing"] = True
         if then_s != seconds:
             self.clients.spawn(self.choose(publisher, then_s, wait=False))
@@ -57,11 +69,14 @@ class StaleLoad:
 
         try:
             past_the_cap = outage.acknowledged + STALENESS_BOUND_S + outage.cap_s
-            while self.now() < max(past_the_cap, outage.done or outage.acknowledged + LONGEST_S) + 2:
+            reads, last_read = list[asyncio.Task[None]](), 0.0
+            # A stall of the harness cannot skip the last reads, and those that wait at a paused edge count too.
+            while last_read < max(past_the_cap, outage.done or outage.acknowledged + longest_s) + 2:
                 self.clients.spawn(poll())
                 await asyncio.sleep(0.3)
-                for edge in self.clients.edges:
-                    self.clients.spawn(read(edge))
+                last_read = self.now()
+                reads += [self.clients.spawn(read(edge)) for edge in self.clients.edges]
                 await asyncio.sleep(0.7)
+            await asyncio.gather(*reads)
         finally:
             self.clients.recorder.add(outage)

@@ -24,6 +24,7 @@ class Workload:
         self.random, self.now = clients.random, clients.recorder.now
         self.whole_hosts = itertools.cycle(f"p{index}.example" for index in range(4, PUBLISHERS))
         self.unswept: list[tuple[float, str]] = []
+        self.stories: list[Story] = []
         self.storytellers: list[asyncio.Task[None]] = []
         self.hot = [
             origin.publish(Page(f"{MAIN}/hot/{index}/page", ["hot", f"hot-{index}"]), delay_s)
@@ -70,9 +71,15 @@ class Workload:
 
     def tell(self, stories: list[tuple[Story, float]]) -> None:
         """Starts each story at its rate a second, until the run finishes."""
+        self.stories += [story for story, _ in stories]
         self.storytellers += [
             self.clients.spawn(self.repeat(story, per_s * self.pace)) for story, per_s in stories
         ]
+
+    def tell_each_once(self) -> None:
+        """Neither the seed nor a busy machine can skip these."""
+        for story in self.stories:
+            self.clients.spawn(story())
 
     @contextlib.contextmanager
     def also(self, story: Story, per_s: float) -> Iterator[None]:
