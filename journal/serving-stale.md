@@ -37,7 +37,7 @@ Each was found by asking how a doubt could be dated later than the receipt assum
 | 60, 0, 30, and the edge skips the 0 | A receipt said `done` under 0 | They keep it only if no version came between |
 | A reboot replays purges from the checkpoint, dated now | A second N | A new process has had no setting, so the second rule covers it |
 | A frozen machine is confirmed again | Its old doubts look young | None from before a withdrawn confirmation counts |
-| A sweep stands in for a purge that may be hard | `stale-while-revalidate` would serve it with a healthy origin | A swept copy is treated as unconfirmed |
+| A sweep stands in for a purge that may be hard | Intakes release the purge, since every holder's progress has passed it | A swept copy has no fallback. At first it had one on errors, which [a review](review-of-tests-for-0.5.0.md#from-0f6cc485-on) showed to outlast `done` |
 | A shield falls back | The child stores it as fresh, or adds its own N | A shield gives a child the failure, and the child goes by its own copy |
 
 The table notes each version that lowers the setting for a host, by a change of value or of owner. Until that version is released,

@@ -311,12 +311,11 @@ impl Tables {
         let soft_purged = keys.iter().filter_map(soft_purged).min();
         let lease_end = lease_end - shortening;
         let silent = (lease_end <= now).then(|| lapses.date_silence(now, lease_end));
-        // A sweep stands in for purges that may have been hard.
-        let swept = (validated < self.checked_before()).then_some(earliest);
-        let since = [soft_purged, silent, swept].into_iter().flatten().min()?;
+        let since = [soft_purged, silent].into_iter().flatten().min()?;
         let soft_purged_for = soft_purged.map(|since| now - since);
-        let grace = Grace { soft_purged_for, is_unconfirmed: silent.or(swept).is_some() };
-        lapses.has_timed(since).then_some((since, grace))
+        let grace = Grace { soft_purged_for, is_unconfirmed: silent.is_some() };
+        // A sweep may stand in for a hard purge, whose receipt waits for no grace.
+        (lapses.has_timed(since) && self.checked_before() <= validated).then_some((since, grace))
     }
 
     /// Call it for each new stamp, so that its copy's doubt can count from the very next soft purge.

@@ -133,12 +133,14 @@ fn a_purge_that_was_kept_away_counts_from_the_end_of_the_last_lease_even_after_a
 }
 
 #[test]
-fn a_sweep_allows_a_fallback_only_on_errors() {
+fn a_sweep_allows_no_fallback_until_the_copy_has_been_checked() {
     let (gate, copy) = site();
     gate.confirm(at(20));
     gate.apply([Purge::CHECK_ALL], at(20));
-    assert_eq!(copy.grace(at(21)).unwrap().allows(Duration::MAX, false), None);
-    assert_eq!(last_second(&gate, &copy, 21), Some(92));
+    let later = gate.begin_fetch(at(21), [URL, PUBLISHER]).finish([], None);
+    soft_purge_while_confirmed(&gate, 22);
+    assert!(later.grace(at(23)).is_some());
+    assert_eq!(last_second(&gate, &copy, 23), None);
 }
 
 #[test]

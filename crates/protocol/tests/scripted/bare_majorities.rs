@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use larkspur_gate::Gate;
 use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId, TableRefusal};
 use larkspur_tier::{Holdings, Run, Source, Terms, TierKeys};
-use larkspur_types::{ends_leap, reports_loss};
+use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, ends_leap, reports_loss};
 
-use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
+use crate::network::{Disk, Net, NodeId, Ticket, Told, kind, ms, secs};
 
 fn all_accept(net: &Net, intakes: std::ops::Range<NodeId>) -> bool {
     intakes.into_iter().all(|intake| net.state(intake) == IntakeState::Accepting)
@@ -664,4 +665,67 @@ fn an_edge_with_a_change_that_was_given_up_has_the_loss_reported() {
             reports_loss(base, net.table(0).version) && net.all_have(net.table(0).version)
         });
     }
+}
+
+/// Only intakes 0 and 1 of three see what `act` does. Then 1 dies, and 0 comes back on an older disk.
+fn lose_with_one_disk<T>(net: &mut Net, edge: NodeId, act: impl FnOnce(&mut Net) -> T) -> T {
+    let disk = net[0].host.disk.clone();
+    net.isolate(&[2, edge]);
+    let result = act(net);
+    [0, 1].into_iter().for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.heal();
+    restore_unnoticed(net, 0, disk);
+    await_service(net, &[0, 2], edge);
+    result
+}
+
+/// The edge's progress passes the purge, so its receipt waits for no grace.
+#[test]
+fn no_copy_is_served_stale_once_a_sweep_has_stood_in_for_its_hard_purge() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let (gate, publisher, began) = (Gate::new(), Fingerprint::from_hash(2), net[edge].now());
+    gate.set_terms(publisher, STALENESS_BOUND, (3600, false), began);
+    gate.confirm(began + ms(10));
+    let copy = gate.begin_fetch(began + ms(20), [publisher]).finish([], None);
+    net.run(ms(30));
+    let purge = lose_with_one_disk(&mut net, edge, |net| net.acknowledged_purge(0));
+    let id = net.outcome(purge).unwrap().unwrap();
+    net.run(secs(10));
+    // So it misses the purge when the third intake sends that again.
+    net.isolate(&[edge]);
+    net.restart(1);
+    (0..3).for_each(|node| net.with_intake(node, |intake, _, _| intake.notice_graces(true)));
+    net.run_until(secs(20), |net| {
+        id.is_within(&net[2].intake().unwrap().grace_over(net[2].now(), 3600, None, false))
+    });
+    assert!(!net.has_applied(edge, purge), "the script has missed its aim");
+    for (_, told) in &net[edge].host.told {
+        match told {
+            Told::Apply { frame, dates } => gate.apply_late(frame.purges(), dates.drop_by, dates.heard_by),
+            Told::Confirm { as_of } => gate.confirm(*as_of),
+            _ => {}
+        }
+    }
+    gate.tables().lapses().set_origin_lease(net[edge].now(), net[edge].host.origins_until);
+    assert_eq!(copy.grace(net[edge].now()), None);
+}
+
+/// The others take a request that they have never read for one that is finished.
+#[test]
+#[should_panic(expected = "the receipt covers a second purge that is not yet due")]
+fn known_issue_a_sweep_over_a_repeat_makes_its_receipt_false() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let ticket: Ticket = 1 << 50;
+    let id = lose_with_one_disk(&mut net, edge, |net| {
+        let purges = [Purge::from_bytes(ticket.to_le_bytes())];
+        net.with_intake(0, |intake, _, host| intake.submit_twice(ticket, &purges, 60, host));
+        net.run_until(secs(1), |net| net.outcome(ticket).is_some());
+        net.outcome(ticket).unwrap().unwrap()
+    });
+    net.run(secs(20));
+    let receipt = net[2].intake().unwrap().receipt(net[2].now(), id, None, 0);
+    assert!(!receipt.is_repeated, "the receipt covers a second purge that is not yet due");
 }
