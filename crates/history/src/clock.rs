@@ -52,10 +52,10 @@ impl Clock {
         self.others.insert(reading.stream, Moment(now.0, reading.wall_ms));
     }
 
-    /// The wall clock, unless most intakes' are far to one side of it.
+    /// The wall clock, unless most intakes' are far to one side of it. In a tie, a step back does not count.
     pub fn date_ms(&self, now: Moment) -> u64 {
         let (low, high) = self.medians(now);
-        let agreed = now.1.clamp(low, high);
+        let agreed = now.1.max(self.started.advanced_to(now)).clamp(low, high);
         if agreed.abs_diff(now.1) > TOLERANCE_MS { agreed } else { now.1 }
     }
 
@@ -117,10 +117,16 @@ mod tests {
         assert_eq!(clock.passed_ms(now), TRUE_MS);
     }
 
+    #[test]
+    fn a_wall_clock_that_steps_back_from_its_only_peers_dates_no_record_early() {
+        let (clock, now) = started(TRUE_MS, &[TRUE_MS]);
+        assert_eq!(clock.date_ms(Moment(now.0, TRUE_MS - MONTH_MS)), TRUE_MS);
+    }
+
     /// Nothing tells a clock that has stepped back from a fast one that was put right.
     #[test]
-    fn a_wall_clock_that_no_majority_outvotes_is_believed_and_expires_nothing_else() {
-        let (clock, now) = started(TRUE_MS, &[TRUE_MS]);
+    fn a_lone_wall_clock_is_believed_and_expires_nothing_else() {
+        let (clock, now) = started(TRUE_MS, &[]);
         let now = Moment(now.0, TRUE_MS - MONTH_MS);
         assert_eq!([clock.date_ms(now), clock.passed_ms(now)], [now.1; 2]);
     }
