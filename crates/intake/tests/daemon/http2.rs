@@ -25,7 +25,8 @@ async fn connect(intake: &Fixture) -> SendRequest<Bytes> {
 async fn status(sender: &SendRequest<Bytes>, request: Builder, body: String) -> u16 {
     let mut sender = sender.clone().ready().await.unwrap();
     let (reply, mut stream) = sender.send_request(request.body(()).unwrap(), false).unwrap();
-    stream.send_data(body.into(), true).unwrap();
+    // The connection runs on another thread, so a refusal may have ended the stream already.
+    _ = stream.send_data(body.into(), true);
     reply.await.unwrap().status().as_u16()
 }
 

@@ -22,6 +22,10 @@ pub struct Daemon(pub Child);
 
 impl Drop for Daemon {
     fn drop(&mut self) {
+        // One that a signal has ended logs no error.
+        if let (true, Ok(Some(status))) = (std::thread::panicking(), self.0.try_wait()) {
+            eprintln!("the daemon {} had already ended, with {status}", self.0.id());
+        }
         let _ = self.0.kill();
         let _ = self.0.wait();
     }

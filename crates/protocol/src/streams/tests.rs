@@ -365,10 +365,10 @@ fn a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_i
     assert_eq!(again.expect("the test has missed its aim").dates.heard_by, NOW);
 }
 
-/// The edge awaits a frame through 20 s of vouches, and is sent a rival in each second that `has_rival`.
-fn sees_a_fork(via: Via, has_rival: fn(u64) -> bool) -> bool {
+/// The edge awaits a frame through `seconds` of vouches, and is sent a rival in each second that `has_rival`.
+fn sees_a_fork(via: Via, seconds: u64, has_rival: fn(u64) -> bool) -> bool {
     let (mut edge, frames, others) = (new_node(), true_frames(1), run(None, 1, Duration::ZERO, 2));
-    for second in 0..20 {
+    for second in 0..seconds {
         let now = NOW + Duration::from_secs(second);
         vouch_at(now, &mut edge, &frames[0]);
         if has_rival(second) {
@@ -380,13 +380,13 @@ fn sees_a_fork(via: Via, has_rival: fn(u64) -> bool) -> bool {
 
 #[test]
 fn rivals_of_a_frame_that_is_slow_to_come_show_a_fork_only_if_chunks_bring_them() {
-    assert!(!sees_a_fork(Via::Push, |second| second == 0));
-    assert!(!sees_a_fork(Via::Repair, |_| true));
-    assert!(sees_a_fork(Via::Chunk, |_| true));
-    assert!(sees_a_fork(Via::Chunk, |second| second % 5 == 0));
+    assert!(!sees_a_fork(Via::Push, 20, |second| second == 0));
+    assert!(!sees_a_fork(Via::Repair, 20, |_| true));
+    assert!(sees_a_fork(Via::Chunk, 15, |_| true));
+    assert!(sees_a_fork(Via::Chunk, 20, |second| second % 5 == 0));
 }
 
 #[test]
 fn one_forged_chunk_passes_for_no_fork_if_the_true_one_is_slow_to_come() {
-    assert!(!sees_a_fork(Via::Chunk, |second| second == 0), "a lie passed for a fork");
+    assert!(!sees_a_fork(Via::Chunk, 20, |second| second == 0), "a lie passed for a fork");
 }

@@ -136,6 +136,22 @@ fn a_fetch_that_outlasts_the_recent_purges_is_judged_by_the_ledger_and_if_it_out
 }
 
 #[test]
+fn a_retired_gate_counts_a_grace_from_then_however_long_its_lease_was() {
+    for seconds in [1, 3600] {
+        let mut site = Site::new(ROOMY);
+        site.agent.set_terms(&host(), Duration::from_secs(10), (seconds, false), boot_time());
+        site.agent.confirm(far_ahead());
+        site.agent.lapses().confirm(Time::ZERO, boot_time());
+        site.agent.lapses().set_origin_lease(far_ahead(), far_ahead());
+        sleep(Duration::from_millis(20));
+        let copy = site.cache.fill("a");
+        site.agent.retire();
+        sleep(Duration::from_secs(1));
+        assert_eq!(site.cache.0.grace(&HOME, copy.as_bytes()).is_some(), seconds > 1);
+    }
+}
+
+#[test]
 fn a_doubt_is_dated_no_later_than_it_began() {
     let (mut site, pause) = (Site::new(ROOMY), Duration::from_millis(20));
     site.agent.set_terms(&host(), Duration::from_secs(10), (3600, false), boot_time());
