@@ -54,6 +54,19 @@ The scripted test gave a false receipt without the copies. The model has no rete
 
 The copy is written in the tick after the log has dropped the request. An intake that crashes in between forgets it, and says `both` early, though the others still send it.
 
+## A sweep over a request
+
+A model's review found another way to the same false receipt. Two of three intakes save a request, one dies, and the other comes back on an old disk. Its sweep stands in for the first purge, but not for the second,
+and the intakes that went on took a request that they had never read for a finished one.
+
+| Option | Verdict |
+|---|---|
+| A second sweep, 66 minutes after each | It loses nothing even if the holder never returns. But every power cut would check every copy twice, for a feature that few use |
+| **Remember what sweeps have covered** | Chosen. The marks keep the last 64 such spans. No receipt covers the repeat of an ID in one. The holder copies the request when it returns, and the others take the copy |
+
+Such a receipt stays at `first` even after the repeat, since saying more would need a record for each request. An intake that joins after the logs have dropped the sweep knows nothing of it, and says `both`.
+That is false only if the holder has stayed away for as long. The model has no sweeps.
+
 ## Measured
 
 `cargo test -p larkspur --test purging_again`: three intakes and two edges, on a machine at a load of 45. One run each, from sending to a receipt that covers both.

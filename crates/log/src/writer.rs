@@ -377,6 +377,9 @@ impl Log {
             if !self.state.marks.repeated.is_empty() {
                 encoder.push(&Record::Repeated(self.state.marks.repeated.clone().into()));
             }
+            if !self.state.marks.swept.is_empty() {
+                encoder.push(&Record::Swept(self.state.marks.swept.clone()));
+            }
         }
         let place = |frame: Frame| {
             let extent = encoder.push(&Record::Frame(frame.borrowed())).into();

@@ -74,6 +74,9 @@ pub struct Marks {
     /// Every repeat that was asked for up to here is done. It is empty in a log from before there were repeats.
     #[serde(skip)]
     pub repeated: Positions,
+    /// But for those in these spans of these streams, which sweeps have covered.
+    #[serde(skip)]
+    pub swept: Vec<(u8, Span)>,
     /// The intake is in no working majority, so its log must not age: a frame that expired before a majority had it
     /// would cost every edge its cache. It is not stored.
     #[serde(skip)]
@@ -92,6 +95,7 @@ impl Marks {
             mileages: Mileages::default(),
             roster: None,
             repeated: Positions::default(),
+            swept: Vec::new(),
             is_cut_off: false,
         }
     }

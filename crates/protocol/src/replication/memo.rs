@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::{Frame, MAX_FRAME_PURGES, MEMOS_MARK, PurgeId};
 use crate::position::{Position, Positions};
+use crate::span::Span;
 
 /// So many fit a frame, beside its mark and the head of a [`Memo::Copied`].
 pub(super) const MAX_MEMO_PURGES: usize = MAX_FRAME_PURGES - 4;
@@ -61,6 +62,11 @@ impl MemoId {
 
     pub fn is_within(&self, positions: &Positions) -> bool {
         self.position <= positions[usize::from(self.stream)]
+    }
+
+    pub fn is_among(&self, spans: &[(u8, Span)]) -> bool {
+        let own = Span::at(self.position);
+        spans.iter().any(|&(stream, span)| stream == self.stream && span.intersection(own).is_some())
     }
 }
 

@@ -469,6 +469,7 @@ impl Replication {
             mileages: self.mileages,
             roster: self.roster.clone(),
             repeated: self.repeats.finished().clone(),
+            swept: self.repeats.swept.clone(),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
         let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);

@@ -4,7 +4,7 @@
 //! request. The one that took it sends the purges, and any other does if its turn comes and no memo says that they went.
 //!
 //! Invariant: a request that this intake has read stays in `waiting` until a repeat of it is saved and done.
-//! If its log drops the request sooner, it writes a copy.
+//! If its log drops the request sooner, or a sweep covers it, it writes a copy.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,6 +28,8 @@ use crate::timing::{
 const PURGES_PER_TICK: usize = 2000;
 /// At one for each step, they outlast the longest time for which a publisher may serve stale.
 const MAX_PAST: usize = 12_000;
+/// So many fit a record of the log.
+const MAX_SWEPT: usize = 64;
 
 struct Request {
     purges: Box<[[u8; Purge::BYTES]]>,
@@ -47,8 +49,10 @@ pub(crate) struct Repeats {
     later: VecDeque<Positions>,
     next_review: Time,
     waiting: BTreeMap<MemoId, Request>,
-    /// Each waiting request that the log has dropped within this has a later copy.
-    copied: Positions,
+    /// Each waiting request that the log has dropped within this, or that a sweep has covered, has a later copy.
+    copied: Option<Positions>,
+    /// A request in these may be known only to intakes that are away, so no receipt covers its repeat.
+    pub(super) swept: Vec<(u8, Span)>,
     countdown: Countdown,
     /// For each stream, the requests whose waits have ended, and when.
     due: [VecDeque<(Time, MemoId)>; MAX_INTAKES],
@@ -75,7 +79,7 @@ impl Repeats {
         if repeats.finished.is_empty() {
             repeats.finished = stored.held.iter().map(SpanSet::prefix).collect();
         }
-        repeats.forgotten = repeats.finished.clone();
+        (repeats.forgotten, repeats.swept) = (repeats.finished.clone(), stored.marks.swept.clone());
         for (stream, held) in (0..).zip(&stored.held) {
             let unfinished = Span { after: repeats.finished[usize::from(stream)], through: held.highest() };
             let spans = held.spans().filter_map(|span| span.intersection(unfinished));
@@ -103,6 +107,11 @@ impl Repeats {
 
     /// Takes any stream's frames, in any order.
     pub(super) fn notice(&mut self, frame: &Frame) {
+        if frame.is_sweep() && !self.swept.contains(&(frame.stream, frame.span())) {
+            self.swept.push((frame.stream, frame.span()));
+            self.swept.drain(..self.swept.len().saturating_sub(MAX_SWEPT));
+            self.copied = None;
+        }
         for (id, memo) in Memo::all_in(frame) {
             match memo {
                 _ if id.is_within(&self.finished) => {}
@@ -123,7 +132,8 @@ impl Repeats {
 
     fn add(&mut self, id: MemoId, request: Request) {
         let after_s = request.after_s;
-        if !id.is_within(&self.finished) && self.waiting.insert(id, request).is_none() {
+        let is_finished = id.is_within(&self.finished) && !id.is_among(&self.swept);
+        if !is_finished && self.waiting.insert(id, request).is_none() {
             self.countdown.add(id, after_s);
         }
     }
@@ -206,18 +216,19 @@ impl Repeats {
 
     /// A start knows only the requests that are in the logs.
     fn copy_dropped(&mut self, discarded: &Positions, framer: &Framer, own: u8) {
-        if self.copied.covers(discarded) {
+        if self.copied.as_ref().is_some_and(|copied| copied.covers(discarded)) {
             return;
         }
         let mut room = PURGES_PER_TICK;
         for (&request, Request { purges, after_s, memo }) in &mut self.waiting {
-            if memo.is_within(discarded) && !self.repeated.contains_key(&request) {
+            let is_dropped = memo.is_within(discarded) || memo.is_among(&self.swept);
+            if is_dropped && !self.repeated.contains_key(&request) {
                 let Some(left) = room.checked_sub(purges.len()) else { return };
                 self.unsealed.push(&Memo::Copied { request, after_s: *after_s, purges: purges.to_vec() });
                 (room, *memo) = (left, MemoId { stream: own, position: framer.next_position(), index: 0 });
             }
         }
-        self.copied = discarded.clone();
+        self.copied = Some(discarded.clone());
     }
 
     /// Lets an intake that starts later go on with this one's waits, and not begin them again.
@@ -270,6 +281,7 @@ impl Repeats {
     /// Once the repeat that this ID asked for is done by leases, positions within which it lies.
     pub fn bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
         let is_forgotten = id.has_repeat()
+            && !MemoId::all_of(id).end().is_among(&self.swept)
             && id.is_within(if self.abreast_since.is_some() { synced } else { &self.finished })
             && self.waiting.range(MemoId::all_of(id)).next().is_none();
         is_forgotten.then(|| {

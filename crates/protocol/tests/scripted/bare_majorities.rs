@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_gate::Gate;
 use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId, TableRefusal};
 use larkspur_tier::{Holdings, Run, Source, Terms, TierKeys};
-use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, ends_leap, reports_loss};
+use larkspur_types::{Fingerprint, STALENESS_BOUND, ends_leap, reports_loss};
 
 use crate::network::{Disk, Net, NodeId, Ticket, Told, kind, ms, secs};
 
@@ -668,7 +668,7 @@ fn an_edge_with_a_change_that_was_given_up_has_the_loss_reported() {
 }
 
 /// Only intakes 0 and 1 of three see what `act` does. Then 1 dies, and 0 comes back on an older disk.
-fn lose_with_one_disk<T>(net: &mut Net, edge: NodeId, act: impl FnOnce(&mut Net) -> T) -> T {
+pub fn lose_with_one_disk<T>(net: &mut Net, edge: NodeId, act: impl FnOnce(&mut Net) -> T) -> T {
     let disk = net[0].host.disk.clone();
     net.isolate(&[2, edge]);
     let result = act(net);
@@ -710,22 +710,4 @@ fn no_copy_is_served_stale_once_a_sweep_has_stood_in_for_its_hard_purge() {
     }
     gate.tables().lapses().set_origin_lease(net[edge].now(), net[edge].host.origins_until);
     assert_eq!(copy.grace(net[edge].now()), None);
-}
-
-/// The others take a request that they have never read for one that is finished.
-#[test]
-#[should_panic(expected = "the receipt covers a second purge that is not yet due")]
-fn known_issue_a_sweep_over_a_repeat_makes_its_receipt_false() {
-    let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    let ticket: Ticket = 1 << 50;
-    let id = lose_with_one_disk(&mut net, edge, |net| {
-        let purges = [Purge::from_bytes(ticket.to_le_bytes())];
-        net.with_intake(0, |intake, _, host| intake.submit_twice(ticket, &purges, 60, host));
-        net.run_until(secs(1), |net| net.outcome(ticket).is_some());
-        net.outcome(ticket).unwrap().unwrap()
-    });
-    net.run(secs(20));
-    let receipt = net[2].intake().unwrap().receipt(net[2].now(), id, None, 0);
-    assert!(!receipt.is_repeated, "the receipt covers a second purge that is not yet due");
 }

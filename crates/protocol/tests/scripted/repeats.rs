@@ -6,6 +6,7 @@ use std::time::Duration;
 use larkspur_protocol::{Frame, IntakeState, PurgeId};
 use larkspur_types::Purge;
 
+use crate::bare_majorities::lose_with_one_disk;
 use crate::network::{Disk, Net, NodeId, Told, ms, secs};
 
 struct Repeat {
@@ -196,6 +197,27 @@ fn a_repeat_that_died_with_its_intake_is_sent_again() {
     net.run_until(secs(5), |net| net.state(0) == IntakeState::Accepting);
     net.restart(4);
     assert_eq!(repeat.finish(&mut net, edge).len(), 1);
+}
+
+#[test]
+fn one_that_a_sweep_has_covered_has_no_false_receipt_and_comes_once_its_holder_is_back() {
+    let faults: [fn(&mut Net); 3] =
+        [|_| (), |net| net.crash(1), |net| (0..3).for_each(|intake| net.restart(intake))];
+    for fault in faults {
+        let (mut net, edge) = network(3);
+        let repeat = lose_with_one_disk(&mut net, edge, |net| Repeat::ask(net, 0, 60));
+        // The first purge is sent again too, as soon as its holder is back.
+        let has_come = |net: &Net| repeat.arrivals(net, edge).last() >= Some(&repeat.due);
+        let is_open = |net: &Net| !net.ids().any(|node| repeat.is_done_at(net, node));
+        net.run_while(secs(15), is_open);
+        [0, 2].into_iter().for_each(|intake| net.restart_process(intake));
+        net.run_while(secs(15), is_open);
+        net.restart(1);
+        net.run_while(secs(5), is_open);
+        fault(&mut net);
+        net.run_until(secs(80), |net| has_come(net) || !is_open(net));
+        assert!(has_come(&net));
+    }
 }
 
 /// Set `SEEDS` for more.
