@@ -111,7 +111,7 @@ impl Want {
 
 #[derive(Default)]
 pub struct Puller {
-    /// Oldest first.
+    /// The most urgent is last.
     wants: Vec<Want>,
     /// For each stream, how long the other way may take to bring a frame that one has lost.
     spacings: PerIntake<Spacing>,
@@ -280,15 +280,23 @@ impl Puller {
         let wants = lacking.map(|span| Want {
             stream: index,
             span,
-            holder,
+            // Both feeders hear such offers, and a thin link has room for one answer.
+            holder: holder.filter(|it| {
+                self.link_bytes_per_s.is_none()
+                    || span.len() > SHORT_GAP_FRAMES
+                    || it.round_trip <= LEAST_SPACING
+            }),
             is_backlog: left > Position(0) && span.len() > SHORT_GAP_FRAMES,
             tries: 0,
             due,
             ordered_bytes: 0,
         });
         self.wants.extend(wants.take(MAX_WANTS));
-        self.wants.sort_by_cached_key(|it| {
-            Reverse(stock.held(it.stream).highest().0.saturating_sub(it.span.through.0))
+        self.wants.sort_by_cached_key(|want| {
+            let age = stock.held(want.stream).highest().0.saturating_sub(want.span.through.0);
+            // Where repair is slow, the oldest of the frames that are late anyway must not wait for all the others.
+            let is_overdue = self.link_bytes_per_s.is_some() && !want.is_backlog && age > SHORT_GAP_FRAMES;
+            (age <= SHORT_GAP_FRAMES, is_overdue.then_some(age), Reverse(age))
         });
         self.wants.drain(..self.wants.len().saturating_sub(MAX_WANTS));
     }
@@ -360,8 +368,11 @@ impl Puller {
             let reserved = if want.span.len() > SHORT_GAP_FRAMES { window / 2 } else { 0 };
             let frames = (room.saturating_sub(reserved) / frame_bytes) as u64;
             (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
-            let is_affordable =
-                if want.is_backlog { self.budget.is_unused(now) } else { self.budget.is_ready(now) };
+            let is_affordable = if want.is_backlog {
+                self.budget.is_unused(now) && self.queue < LONGEST_QUEUE / 2
+            } else {
+                self.budget.is_ready(now)
+            };
             let is_in_city = || {
                 want.holder
                     .or_else(|| source(want.need(), want.tries))

@@ -92,6 +92,8 @@ pub struct Sender {
     /// Those who subscribed earlier are first.
     groups: Vec<Group>,
     rates: Rates,
+    /// The one that starts here.
+    pub own_stream: Option<u8>,
     /// This node's share of its site's link to other cities, unless that is ample.
     pub site_bytes_per_s: Option<u32>,
     next_review: Time,
@@ -105,6 +107,7 @@ impl Sender {
         Self {
             groups: Vec::new(),
             rates: Rates::default(),
+            own_stream: None,
             site_bytes_per_s: None,
             next_review: Time::ZERO,
             random: fastrand::Rng::with_seed(seed),
@@ -222,7 +225,7 @@ impl Sender {
         feeds.sort_unstable();
         let site_bytes_per_s = self.site_bytes_per_s.unwrap_or(USUAL_LINK_BYTES_PER_S / 2);
         let mut links = [USUAL_LINK_BYTES_PER_S, site_bytes_per_s].map(Outflow::new);
-        // A stream must get out, however thin the link.
+        // A stream must get out of its intake however thin the link, and elsewhere if it would fit alone.
         let mut has_outlet = [[false; MAX_INTAKES]; 2];
         for (is_second, is_far, _, index, stream, spacing) in feeds {
             let (group, links) = (&mut self.groups[index], &mut links[..=usize::from(is_far)]);
@@ -234,12 +237,16 @@ impl Sender {
                 inflow(group).is_none_or(|it| it.has_second_way(spacing.duration() <= BEAT, loss));
             let has_room = |sums| links.iter().all(|link| link.has_room(rate, sums));
             let has_outlet = &mut has_outlet[usize::from(is_far)][stream];
+            let may_overdraw =
+                !is_far || self.own_stream == Some(stream as u8) || rate * 1.3 < site_bytes_per_s as f32;
+            // Second ways fill only half of a thin link, since every first way waits in their queue.
+            let reserve = f32::from(is_far && self.site_bytes_per_s.is_some());
             let is_fed = match is_second {
-                true => has_second_way && has_room(loss.sums_beside_another_way()),
+                true => has_second_way && has_room(loss.sums_beside_another_way() + reserve),
                 false => {
                     group.wants.limit_bytes_per_s.is_none_or(|link| {
                         !is_far || Inflow::new(link, rates).carries(stream, group.is_fed[stream])
-                    }) && (has_room(loss.sums_beside_another_way() / 2.0) || !*has_outlet)
+                    }) && (has_room(loss.sums_beside_another_way() / 2.0) || !*has_outlet && may_overdraw)
                 }
             };
             group.room.has_second_ways &= has_second_way;

@@ -21,6 +21,8 @@ pub(crate) struct Backlog {
     goal: Option<(Positions, Time)>,
     unreached: Option<Unreached>,
     catching_up_since: Option<Time>,
+    /// A chunk would then take the room of many pulls, so those are given longer.
+    pub(super) has_thin_link: bool,
     is_long: bool,
     keeps_up: bool,
 }
@@ -123,7 +125,11 @@ impl Backlog {
         if lacking < unreached.lacking {
             (unreached.idle_ticks, unreached.lacking) = (0, lacking);
         }
-        if self.is_long || is_awaited || TICK * unreached.idle_ticks >= GAP_NEEDS_CATCH_UP_AFTER {
+        if self.is_long
+            || is_awaited
+            || TICK * unreached.idle_ticks
+                >= GAP_NEEDS_CATCH_UP_AFTER * if self.has_thin_link { 3 } else { 1 }
+        {
             self.catching_up_since.get_or_insert(now);
         }
     }

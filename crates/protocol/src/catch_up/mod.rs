@@ -153,6 +153,7 @@ impl CatchUp {
     pub fn notice_push(&mut self, bytes: usize, spare_bytes_per_s: Option<u32>) {
         self.pushed_bytes += bytes;
         self.spare_bytes_per_s = spare_bytes_per_s;
+        self.backlog.has_thin_link = spare_bytes_per_s.is_some();
     }
 
     /// Frames up to here may take effect before the stream shows them as held.

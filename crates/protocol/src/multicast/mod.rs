@@ -10,7 +10,6 @@ mod responder;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_push::{Direct, Outgoing, Overflow, Puller, Receiver, Sender, Stock, Subscriber, Subscription};
 use larkspur_types::Time;
@@ -26,7 +25,7 @@ use crate::datagram::{MAX_WHOLE_BYTES, Network};
 use crate::position::{MAX_INTAKES, PerIntake, Position};
 use crate::span::{Span, SpanSet};
 use crate::streams::{Arrival, Streams};
-use crate::timing::{LATE_AFTER, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
+use crate::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
 use crate::trailer::Link;
 use crate::wire::{Ask, Body, CityId, Digest, Pull, Site, Spacing};
 use responder::Responder;
@@ -47,6 +46,8 @@ pub(crate) struct Multicast {
     pub spare_bytes_per_s: Option<u32>,
     /// What the push keeps of it during a catch-up. With less it would lose frames faster than that brings them.
     least_room: u32,
+    /// For how much longer the queue counts as deep.
+    deep_queue_ticks: u8,
     puller: Puller,
     responder: Responder,
 }
@@ -64,6 +65,7 @@ impl Multicast {
             overflow: Overflow::default(),
             spare_bytes_per_s: None,
             least_room: 0,
+            deep_queue_ticks: 0,
             puller: Puller::default(),
             responder: Responder::new(&config.tuning),
         }
@@ -100,9 +102,12 @@ impl Multicast {
     /// Adds what this node has measured of the push to a subscription that it is sending.
     pub fn complete(&self, parent: SocketAddr, subscription: &mut Subscription) {
         subscription.loss_percent = self.receiver.loss_percent(parent);
-        if self.puller.leaves_backlog {
+        // Trains take long to cross a deep queue, and all that is lost meanwhile adds to the backlog.
+        if self.puller.leaves_backlog && self.deep_queue_ticks > 0 {
+            subscription.link_bytes_per_s = Some(0);
+        } else if self.puller.leaves_backlog {
             subscription.link_bytes_per_s =
-                subscription.link_bytes_per_s.map(|link| self.least_room.clamp(link / 5 * 3, link));
+                subscription.link_bytes_per_s.map(|link| self.least_room.clamp(link / 2, link));
         }
     }
 
@@ -127,16 +132,20 @@ impl Multicast {
         if let Some(overlay) = overlay.filter(|_| self.is_intake) {
             self.direct.receivers = overlay.direct_receivers(now);
         }
+        self.push.own_stream = overlay.and_then(|overlay| overlay.own_stream);
         self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
         self.puller.is_in_overlay = overlay.is_some();
         let spare = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
         let link = overlay.and_then(Overlay::push_bytes_per_s);
         let for_pulls = link.zip(spare).map(|(link, spare)| {
-            if self.puller.leaves_backlog { spare.min(link / 12) } else { spare.max(link / 6) }
+            if self.puller.leaves_backlog { spare.min(link / 12) } else { spare.max(link / 5) }
         });
-        self.least_room = overlay.map_or(0, |overlay| (1.5 * overlay.one_way_bytes_per_s) as u32);
-        // On an ample link a delay is more likely a path that has grown.
-        let queue = spare.map_or(Duration::ZERO, |_| self.overflow.queue);
+        self.least_room = overlay.map_or(0, |overlay| (1.35 * overlay.one_way_bytes_per_s) as u32);
+        // Elsewhere a delay is more likely a path that has grown.
+        let queue = self.overflow.queue
+            * u32::from(link.is_some() || self.puller.leaves_backlog && overlay.is_some());
+        self.deep_queue_ticks =
+            if queue >= LONGEST_QUEUE { 50 } else { self.deep_queue_ticks.saturating_sub(1) };
         self.puller.set_link(link, for_pulls, queue);
         self.responder.limit_far(self.push.site_bytes_per_s.map(|share| share / 8));
         self.spare_bytes_per_s = spare;

@@ -58,7 +58,7 @@ impl Turn {
 pub(crate) struct Overlay {
     city: CityId,
     /// The stream that starts here, at an intake.
-    own_stream: Option<u8>,
+    pub own_stream: Option<u8>,
     way: Way,
     is_one_machine: bool,
     peers: Peers,
@@ -225,8 +225,7 @@ impl Overlay {
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.
     pub fn link_share_bytes_per_s(&self) -> Option<u32> {
-        self.push_bytes_per_s()
-            .map(|link| link / u32::from(self.way.of) / 3 * if self.has_intake() { 2 } else { 3 })
+        self.push_bytes_per_s().map(|link| link / u32::from(self.way.of))
     }
 
     /// What is left of that share for pulls and catch-up, after gossip, leases and the push. A queue shows that something
