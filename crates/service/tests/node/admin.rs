@@ -1,7 +1,37 @@
 use larkspur_runtime::Report;
+use larkspur_service::servers::ServerPage;
 use serde_json::json;
 
 use crate::fixture::{Files, Running, node_status};
+
+#[tokio::test]
+async fn pages_give_each_of_twenty_thousand_servers_once() {
+    let node = Running::start(&Files::new().config());
+    let server = |number: u32| {
+        let state = if number.is_multiple_of(7) { "down" } else { "serving" };
+        let fields = json!({
+            "name": format!("s{number:05}"), "city": format!("c{:03}", number % 200), "state": state,
+            "address": "192.0.2.1:7410", "draining": false, "version": "0.5.0", "silent_ms": 0,
+        });
+        serde_json::from_value(fields).unwrap()
+    };
+    let servers = Vec::from_iter((0..200).map(|city| (city..20_000).step_by(200).map(server).collect()));
+    node.protocol.call(move |relay, _| relay.servers = servers).await.unwrap();
+    for (filter, step) in [("version=0.5.0", 1), ("state=down", 7), ("city=C000", 200)] {
+        let (mut names, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(cursor) = next {
+            let text = node.get(&format!("/servers?limit=2500&{filter}&cursor={cursor}")).await.1;
+            let page: ServerPage = serde_json::from_str(&text).unwrap();
+            assert!(page.servers.len() <= 2500 && page.total == 20_000_usize.div_ceil(step));
+            names.extend(page.servers.into_iter().map(|server| server.name));
+            next = page.next;
+        }
+        assert!(
+            names.into_iter().eq((0..20_000).step_by(step).map(|number| format!("s{number:05}"))),
+            "{filter}"
+        );
+    }
+}
 
 #[tokio::test]
 async fn an_edge_is_ready_only_while_it_is_confirmed_and_not_shutting_down() {

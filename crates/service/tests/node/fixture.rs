@@ -3,7 +3,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
-use larkspur_protocol::Network;
+use larkspur_protocol::{Network, ServerStatus};
 use larkspur_runtime::{Machine, Outbox, Protocol, Report, Seams};
 use larkspur_service::{Admin, Config, IntakeEntry, Node, RoleSettings, Secrets, Status};
 use larkspur_types::Time;
@@ -55,6 +55,8 @@ impl Files {
 pub struct Relay {
     heard: mpsc::UnboundedSender<(Time, Vec<u8>)>,
     pub report: Report,
+    /// City by city.
+    pub servers: Vec<Vec<ServerStatus>>,
     pub alarm: Time,
     pub farewell: Vec<SocketAddr>,
 }
@@ -80,6 +82,10 @@ impl Machine for Relay {
 
     fn report(&self, _: Time) -> Report {
         self.report.clone()
+    }
+
+    fn servers_after(&self, _: Time, city: Option<&str>) -> Vec<ServerStatus> {
+        self.servers.iter().find(|some| Some(&*some[0].city) > city).cloned().unwrap_or_default()
     }
 
     fn stop(self, _: Time, outbox: &mut Outbox) {
@@ -122,7 +128,8 @@ impl Running {
         let mut node = Node::start(config, seams).unwrap();
         let (sender, heard) = mpsc::unbounded_channel();
         let report = Report::Edge(node_status(confirmation_age_ms));
-        let relay = Relay { heard: sender, report, alarm: Time::NEVER, farewell: Vec::new() };
+        let relay =
+            Relay { heard: sender, report, servers: Vec::new(), alarm: Time::NEVER, farewell: Vec::new() };
         let protocol = node.run(relay, Admin::default()).unwrap();
         Self { node, protocol, address: config.address, admin: config.admin, heard }
     }

@@ -9,8 +9,6 @@ use larkspur_service::{
 };
 use url::Url;
 
-use super::node::secrets_file_name;
-
 const INTAKE_UDP_PORT: u16 = 7400;
 const EDGE_TLS_PORT: u16 = 8443;
 /// Where the systemd unit gives a node its disk. Each role has a folder below it, since they may share a machine.
@@ -79,6 +77,10 @@ impl Place {
     fn private(&self, default: SocketAddr) -> SocketAddr {
         if self.ip.is_loopback() { (self.ip, default.port()).into() } else { default }
     }
+}
+
+pub fn secrets_file_name(edge: &str) -> String {
+    format!("{edge}.secrets.toml")
 }
 
 pub fn run(args: Args) -> Result<()> {

@@ -10,6 +10,7 @@ use larkspur_protocol::EdgeId;
 use larkspur_publishers::{Operation, check_edge_name};
 use larkspur_service::{Secrets, city_in_name, files, publishers_file};
 
+use super::init::secrets_file_name;
 use super::network::Network;
 use super::servers::DrainArgs;
 
@@ -59,10 +60,6 @@ impl Action {
             Self::Undrain(args) => args.send(Method::DELETE),
         }
     }
-}
-
-pub fn secrets_file_name(edge: &str) -> String {
-    format!("{edge}.secrets.toml")
 }
 
 fn enrol(name: &str, intake_secrets: &Path, out: Option<PathBuf>) -> Result<()> {
