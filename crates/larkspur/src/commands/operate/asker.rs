@@ -10,8 +10,6 @@ use larkspur_service::{Config, files};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::status::admin_url;
-
 pub const HELP: &str = "With --intake or LARKSPUR_INTAKES it asks with a publisher's or an operator's token, from \
     --token-file or LARKSPUR_TOKEN. Otherwise it asks as an operator, beside a running intake.\n\
     Exit status: 0 with a whole answer, 1 if something may be missing from it, 2 on an error.";
@@ -87,6 +85,10 @@ impl Operator {
         }
         crate::output::ensure_written().map(|()| self.json)
     }
+}
+
+pub fn admin_url(address: &str) -> String {
+    format!("http://{}", address.trim_start_matches("http://").trim_end_matches('/'))
 }
 
 fn configs_near(file: &Path) -> impl Iterator<Item = Config<Settings>> + use<> {

@@ -11,7 +11,7 @@ use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
 use larkspur_runtime::Report;
 use larkspur_service::{Config, Status};
 
-use super::asker::Operator;
+use super::asker::{Operator, admin_url};
 use super::servers::{self, ServerFilter};
 use super::table::{self, ago};
 
@@ -105,10 +105,6 @@ fn refilling(status: &Status) -> Option<String> {
         None => "it is asking what history the others hold".into(),
     };
     Some(format!("history_refilling: {left}; replace no other intake until it has them"))
-}
-
-pub fn admin_url(address: &str) -> String {
-    format!("http://{}", address.trim_start_matches("http://").trim_end_matches('/'))
 }
 
 fn ask_first(admins: &[String]) -> Result<(String, Status)> {
