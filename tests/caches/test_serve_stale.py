@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
 
 import sites
+import traffic_server
 from rig import HANGS_UP, PAGES, SMALL_WORLD, Cluster, Page, Reply, eventually, port_of, send
 
 ON_ERROR = "max-age=3600, stale-if-error=3600"
@@ -142,6 +143,20 @@ class Choice(unittest.TestCase):
         page.status = 200
         eventually("the new page is served", lambda: self.get().body == b"2")
 
+    def test_a_hard_purge_holds_for_a_reader_who_is_already_waiting_for_the_origin(self) -> None:
+        self.begin(LONG_S)
+        for status in 500, HANGS_UP:
+            with self.subTest(status), ThreadPoolExecutor() as pool:
+                page, urls = self.warm(ON_ERROR, f"/{status}"), [f"{self.host}{self.path}/{status}"]
+                page.status, page.hold = status, threading.Event()
+                page.requests.clear()
+                self.ask_intake("?wait=connected", {"urls": urls, "soft": True})
+                reply = pool.submit(self.get, f"/{status}")
+                eventually("the origin is asked", len, page.requests)
+                self.assertTrue(self.ask_intake("?wait=applied", {"urls": urls})["done"])
+                page.hold.set()
+                self.assertGreaterEqual(reply.result().status, 500)
+
     def test_a_soft_purge_is_done_once_the_cap_has_run_out_even_if_that_is_raised(self) -> None:
         self.begin(SHORT_S)
         self.warm(ON_ERROR).status = 500
@@ -214,3 +229,15 @@ class TrafficServer(Choice):
         eventually("the origin is asked", lambda: page.requests)
         threading.Timer(0.3, page.hold.set).start()
         self.assertEqual((self.get().body, len(page.requests)), (b"2", 1))
+
+    def test_a_copy_that_the_refresh_cannot_find_is_replaced_by_the_next_reader(self) -> None:
+        self.begin(LONG_S)
+        site = sites.beside(self.cluster).new_site()
+        rule = f"map / http://127.0.0.1:{self.cluster.origin_port}/ @plugin=cache_range_requests.so"
+        traffic_server.Config(rule).write(site.folder, self.cluster.gate, site.port)
+        self.enterContext(site.running(*traffic_server.command(site.folder)))
+        page = PAGES[self.path] = Page(headers={"Cache-Control": "max-age=3600, stale-while-revalidate=3600"})
+        site.warm(self.path, self.host, Range="bytes=0-0")
+        page.version += 1
+        self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
+        self.assertEqual([site.get(self.path, self.host, Range="bytes=0-0").body for _ in range(2)], [b"1", b"2"])

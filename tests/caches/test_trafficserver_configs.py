@@ -45,6 +45,13 @@ LUA_HITS = """function do_remap()
         end
     end)
 end"""
+LUA_MISSES = """function do_remap()
+    ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
+        if ts.client_request.header.Refresh then
+            ts.http.set_cache_lookup_status(TS_LUA_CACHE_LOOKUP_MISS)
+        end
+    end)
+end"""
 LUA_ORIGIN = r"""function do_remap()
     ts.http.server_intercept(function()
         local part = ts.fetch("http://p0.example/part").body
@@ -298,6 +305,35 @@ class OtherPlugins(Case):
                     self.cluster.purge("p0", True, **purge)
                     self.assertEqual(int(site.get(path).body), page.version)
 
+    def test_a_redirect_within_the_origin_is_purged_by_its_target_under_the_readers_host(self) -> None:
+        records: dict[str, int | str] = {
+            "url_remap.pristine_host_hdr": 0,
+            "http.number_of_redirections": 2,
+            "http.redirect.actions": "default:follow,self:follow,loopback:follow",
+        }
+        site, (target, _) = self.start(Config(PLAIN, records)), self.page()
+        path, redirect = self.page("from", Location=target)
+        redirect.status = 301
+        site.warm(path)
+        self.change(target)
+        self.assertEqual(site.get(path).body, b"2")
+
+    def test_a_purge_uncovers_no_copy_that_a_miss_has_passed(self) -> None:
+        rule = f"{PLAIN} @plugin=tslua.so @pparam=miss.lua"
+        site = self.start(Config(rule, files={"miss.lua": LUA_MISSES}))
+        for name in "Authorization", "Refresh":
+            with self.subTest(name):
+                path, page = self.page(name, Vary="Accept-Encoding", Age="9")
+                site.warm(path)
+                page.version = 2
+                page.headers |= {"Cache-Control": "public, max-age=3600", "Cache-Tag": name, "Age": "0"}
+                site.get(path, "p0.example", **{name: "yes"})
+                eventually("the new copy is in front", lambda it: site.get(it).body == b"2", path)
+                site.warm(path)
+                page.status, page.headers["Cache-Control"] = 404, "no-store"
+                self.cluster.purge(tags=[name])
+                self.assertEqual([site.get(path).status for _ in range(3)], [404] * 3)
+
     def test_a_compressed_copy_is_checked_and_purged_like_its_original(self) -> None:
         site, (path, page) = (
             self.start(Config(PLAIN, {}, "compress.so compress.config", COMPRESSING)),
@@ -324,6 +360,19 @@ class OtherPlugins(Case):
         self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
         self.assertEqual(site.get(path, If_None_Match='"1"').body, b"3")
 
+    def test_an_assembled_page_that_is_compressed_shows_its_fragments_purges(self) -> None:
+        plugins = "esi.so --disable-gzip-output\ncompress.so compress.config"
+        site, (fragment, part) = self.start(Config(PLAIN, {}, plugins, COMPRESSING)), self.page("fragment")
+        path, page = self.page(X_Esi="1")
+        page.text = f'<esi:include src="http://p0.example{fragment}"/>'
+        for step in "miss", "hit", "hit", "renewal", "hit":
+            if step == "renewal":
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+            body = site.get(path, Accept_Encoding="gzip").body
+            self.assertEqual(int(gzip.decompress(body)), part.version, step)
+            self.change(fragment)
+        self.assertEqual([asked["If-None-Match"] for asked in page.requests].count(None), 1)
+
     def test_a_page_that_a_plugin_makes_of_another_shows_its_purges(self) -> None:
         rules = f"map http://p0.example/made ORIGIN/made @plugin=tslua.so @pparam=made.lua\n{PLAIN}"
         site = self.start(Config(rules, files={"made.lua": LUA_ORIGIN}))
@@ -339,6 +388,17 @@ class OtherPlugins(Case):
             self.assertEqual(site.get(path, Range="bytes=5-6").body.decode(), page.text[5:7])
             self.assertEqual(site.get(path).body.decode(), page.text)
             site.warm(path)
+
+    def test_slices_under_another_host_are_purged_by_the_readers(self) -> None:
+        rules = """map http://p0.example/files/ ORIGIN/ @plugin=slice.so @pparam=--remap-host=slices
+            map http://slices/ ORIGIN/ @plugin=cache_range_requests.so"""
+        site, (path, page) = self.start(Config(rules)), self.page(Cache_Tag="sliced")
+        for purge in {"urls": [f"p0.example/files{path}"]}, {"tags": ["sliced"]}:
+            site.warm(f"/files{path}")
+            page.version += 1
+            self.cluster.purge("p0", True, **purge)
+            self.assertEqual(int(site.get(f"/files{path}").body), page.version)
+        self.assertEqual({asked["Larkspur-Readers-Url"] for asked in page.requests}, {None})
 
 
 class Shields(Case):

@@ -198,6 +198,11 @@ impl Refill {
         }
     }
 
+    /// For a reply that is stored in front of a copy, which would come back once a purge had removed the reply.
+    pub fn drop_older_copies(&self) {
+        self.fetch.drop_older_copies();
+    }
+
     /// The stamp to store with the reply, in hexadecimal. It already shows any purge that overtook the fetch. To make
     /// another, as after a retry, give all the headers again.
     pub fn stamp(&mut self) -> &str {

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
@@ -162,6 +162,14 @@ impl Fetch {
         let old = self.replaced.as_ref().filter(|old| old.epoch == self.epoch);
         if let (Some(region), Some(key), Some(old)) = (&self.region, self.variant_key, old) {
             region.inbox().post(Errand::Purge(Purge::new(key, false), old.body_began));
+        }
+    }
+
+    /// Purges the reader's URL on this server alone, as of just before this fetch.
+    pub fn drop_older_copies(&self) {
+        if let (Some(region), Some(&url)) = (&self.region, self.asked.keys.first()) {
+            let before = region.lineage().time(self.began) - Duration::from_millis(1);
+            region.inbox().post(Errand::Purge(Purge::new(url, false), before));
         }
     }
 

@@ -18,7 +18,7 @@ const IS_PURGE: u64 = 1 << 63;
 pub enum Errand {
     /// A copy has this key.
     Index(Fingerprint),
-    /// Of a key that only this server knows.
+    /// One that only this server applies.
     Purge(Purge, Time),
 }
 

@@ -7,7 +7,7 @@
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use larkspur_policy::{self as policy, Served, Visit};
+use larkspur_policy::{self as policy, Served, Spelling, Visit};
 
 use crate::fetch::{DEMAND, Fetch};
 use crate::head::Head;
@@ -86,7 +86,8 @@ impl Exchange {
             TS_HTTP_READ_REQUEST_HDR_HOOK => self.arrive(transaction),
             TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.judge_copy(transaction),
             TS_HTTP_OS_DNS_HOOK => self.follow_route(transaction),
-            TS_HTTP_SEND_REQUEST_HDR_HOOK => self.was_looked_up.then_some(Next::ComeLast(hook)),
+            TS_HTTP_SEND_REQUEST_HDR_HOOK if self.was_looked_up => Some(Next::ComeLast(hook)),
+            TS_HTTP_SEND_REQUEST_HDR_HOOK => self.hand_to_plugin(transaction),
             TS_HTTP_READ_RESPONSE_HDR_HOOK => self.hear_reply(transaction),
             TS_HTTP_SEND_RESPONSE_HDR_HOOK => self.deliver(transaction),
             _ => None,
@@ -117,7 +118,7 @@ impl Exchange {
 
     fn arrive(&mut self, transaction: &Transaction) -> Option<Next> {
         let (Settings { gate, intakes }, mut request) = (self.settings, transaction.request()?);
-        self.names.note(&request);
+        self.names.begin(&mut request, transaction.is_internal());
         let (method, has_demand) = (request.method(), request.get(DEMAND).is_some());
         if let Some(answer) = self.names.lend(|asked| policy::own_answer(gate, method, asked, has_demand)) {
             return self.answer(transaction, answer.status, answer.body);
@@ -140,12 +141,15 @@ impl Exchange {
         self.names.note(&transaction.request()?);
         self.visit.begin_lookup();
         if let Some(fetch) = &mut self.fetch {
-            fetch.refill.add_url(self.names.latest());
+            let url = self.names.latest();
+            fetch.refill.add_url(url);
+            fetch.refill.add_url(Spelling { host: self.names.as_sent().host, ..url });
             self.route.iter_mut().for_each(|route| route.leave(transaction));
         }
-        let gate = &self.settings.gate;
+        let (gate, mut is_template) = (&self.settings.gate, false);
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
+            is_template = copy.is_assembled();
             limit_conditions(transaction, &copy);
             self.names.lend(|request| {
                 let is_allowed = self.visit.judge(gate, request, stamp);
@@ -170,10 +174,11 @@ impl Exchange {
             });
         }
         (self.was_looked_up, self.served) = (true, if is_hit { Served::Hit } else { Served::Fetched });
-        (!is_hit).then_some(Next::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
+        (!is_hit || is_template).then_some(Next::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
     }
 
     fn plan_fetch(&mut self, transaction: &Transaction) -> Option<Next> {
+        store_only_template(transaction, transaction.copy());
         let is_withheld = self.visit.is_refused() && self.served != Served::Hit;
         if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {
             self.withhold_copy(transaction);
@@ -226,9 +231,16 @@ impl Exchange {
             && !transaction.is_intercepted()
     }
 
+    fn hand_to_plugin(&self, transaction: &Transaction) -> Option<Next> {
+        self.names.hand_on(&mut transaction.upstream_request().filter(|_| transaction.is_intercepted())?);
+        None
+    }
+
     fn ask(&mut self, transaction: &Transaction) -> Option<Next> {
         let (gate, is_at_shield) = (&self.settings.gate, self.is_at_shield(transaction));
         let fetch = self.fetch.get_or_insert_with(|| Box::new(Fetch::begin(gate, transaction, &self.names)));
+        fetch.passes_copy |=
+            self.served == Served::Hit && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE);
         fetch.limit_validators(gate, transaction, &self.names);
         let mut request = transaction.upstream_request()?;
         request.remove(DEMAND);
@@ -269,6 +281,10 @@ impl Exchange {
     /// Takes the reply as the config has left it.
     fn settle_reply(&mut self, transaction: &Transaction) -> Option<Next> {
         transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
+        store_only_template(
+            transaction,
+            [transaction.upstream_reply(), transaction.copy()].into_iter().flatten(),
+        );
         let is_at_shield = self.is_at_shield(transaction);
         if let Some(fetch) = &mut self.fetch {
             fetch.refill.hear(transaction.upstream_reply()?.lines());
@@ -311,6 +327,9 @@ impl Exchange {
         if let Some(fallback) = self.fallback.take() {
             policy::unkept::note_failure(fallback.page);
             if !policy::is_failure(reply.status()) {
+                if !fallback.still_holds(&self.settings.gate, &self.names) {
+                    return self.answer(transaction, 502, "the origin has failed\n");
+                }
                 (self.visit, self.served) = (fallback.visit, Served::Hit);
             }
         }
@@ -344,6 +363,13 @@ fn keep_templates_apart(transaction: &Transaction) -> Option<Next> {
     let key = route::hash((transaction.setting(name), Vec::from_iter(lines.map(|line| line.value))));
     transaction.override_setting(name, (key >> 1) as i64);
     None
+}
+
+/// A plugin such as compress would store the page that esi has assembled, which no purge of a fragment reaches.
+fn store_only_template<'a>(transaction: &Transaction, heads: impl IntoIterator<Item = Head<'a>>) {
+    if heads.into_iter().any(|head| head.is_assembled()) {
+        transaction.store_untransformed();
+    }
 }
 
 /// Only with the pristine host is the cache key apart from the URL that the route changes.

@@ -14,6 +14,8 @@ pub struct Fetch {
     pub refill: Refill,
     /// The latest reply is a shield's refusal.
     pub is_dropped: bool,
+    /// The lookup found a fresh copy. After a forced miss, or for `Authorization`, the reply is stored in front of that.
+    pub passes_copy: bool,
     sent: Sent,
 }
 
@@ -32,7 +34,7 @@ impl Fetch {
         }
         let generation = transaction.setting("http.cache.generation").to_le_bytes();
         refill.ask_shield([&cache_key[..], &generation], Wishes::default());
-        Self { refill, is_dropped: false, sent: Sent::Nothing }
+        Self { refill, is_dropped: false, passes_copy: false, sent: Sent::Nothing }
     }
 
     /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
@@ -92,6 +94,9 @@ impl Fetch {
         // A plugin's own reply may be made of copies, whose purges would not reach it.
         if fate == Fate::Spared || !self.refill.may_store() || transaction.is_intercepted() {
             transaction.set_control(NO_STORE, true);
+        }
+        if self.passes_copy && fate == Fate::Replaced && transaction.would_store() {
+            self.refill.drop_older_copies();
         }
         Some(match (fate == Fate::Renewed, transaction.would_store()) {
             (false, false) => Served::Fetched,

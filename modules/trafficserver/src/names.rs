@@ -5,6 +5,8 @@ use smallvec::SmallVec;
 
 use crate::head::Head;
 
+const READERS_URL: &str = "Larkspur-Readers-Url";
+
 /// The config changes the request in place, so they are copied. Most need no allocation.
 #[derive(Default)]
 pub struct Names {
@@ -14,12 +16,34 @@ pub struct Names {
 }
 
 impl Names {
+    /// Call it first. A plugin's own request may stand for a reader's, whose URL then counts as the one that was sent.
+    pub fn begin(&mut self, request: &mut Head<'_>, is_internal: bool) {
+        self.push(request.get("X-Forwarded-Host").unwrap_or_default());
+        if is_internal
+            && let Some(url) = request.get(READERS_URL)
+            && let Some(slash) = memchr::memchr(b'/', url)
+        {
+            self.push(&url[..slash]);
+            self.push(&url[slash..]);
+            request.remove(READERS_URL);
+        }
+        self.note(request);
+    }
+
+    /// For a request that a plugin takes. One such as slice makes its own requests of it, perhaps under another host.
+    pub fn hand_on(&self, request: &mut Head<'_>) {
+        let Spelling { host, target } = self.as_sent();
+        request.set(READERS_URL, [host, target].concat());
+    }
+
+    fn push(&mut self, text: &[u8]) {
+        self.text.extend_from_slice(text);
+        self.ends.push(self.text.len());
+    }
+
     /// Adds the URL that the request has now.
     pub fn note(&mut self, request: &Head<'_>) {
-        for name in &["X-Forwarded-Host", "Host"][self.ends.len().min(1)..] {
-            self.text.extend_from_slice(request.get(name).unwrap_or_default());
-            self.ends.push(self.text.len());
-        }
+        self.push(request.get("Host").unwrap_or_default());
         request.write_target(|piece| self.text.extend_from_slice(piece));
         self.ends.push(self.text.len());
     }

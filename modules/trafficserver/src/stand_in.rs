@@ -20,6 +20,17 @@ pub struct Fallback {
     /// It says so in `Cache-Status`.
     pub visit: Visit,
     pub page: u64,
+    stamp: Vec<u8>,
+}
+
+impl Fallback {
+    /// While the origin was asked, a hard purge may have come, or the cap run out.
+    pub fn still_holds(&self, gate: &Gate, names: &Names) -> bool {
+        let mut visit = self.visit;
+        names.lend(|request| {
+            gate.grace(request, &self.stamp).is_some() || visit.judge(gate, request, &self.stamp)
+        })
+    }
 }
 
 /// Call it at the lookup, since no hook runs between a failed connection and the choice of a reply.
@@ -34,12 +45,18 @@ pub fn choose(gate: &Gate, transaction: &Transaction, names: &Names, visit: &mut
             .lend(|request| visit.stands_in(gate, request, stamp, &head, ttl_left_s, occasion))
             .then_some(visit)
     };
-    let fallback = allowed(Occasion::Failed)
-        .and_then(|visit| Some(Fallback { visit, page: hash(transaction.cache_key()?) }));
-    // A refresh is itself an internal request.
-    match (fallback, allowed(Occasion::Revalidating).filter(|_| !transaction.is_internal())) {
+    let fallback = allowed(Occasion::Failed).and_then(|visit| {
+        Some(Fallback { visit, page: hash(transaction.cache_key()?), stamp: stamp.into() })
+    });
+    // A refresh is itself an internal request. It misses the copy if the config has removed a header that is in the cache
+    // key, so each copy gets only one, and later readers revalidate it themselves.
+    let may_refresh = !transaction.is_internal() && !unkept::contains(hash(stamp));
+    match (fallback, allowed(Occasion::Revalidating).filter(|_| may_refresh)) {
         (Some(fallback), _) if unkept::has_just_failed(fallback.page) => *visit = fallback.visit,
-        (_, Some(revalidating)) => *visit = refresh(transaction, names).and(Some(revalidating))?,
+        (_, Some(revalidating)) => {
+            unkept::note(hash(stamp), false);
+            *visit = refresh(transaction, names).and(Some(revalidating))?;
+        }
         (fallback, None) => return fallback.map(StandIn::IfFetchFails),
     }
     Some(StandIn::Now)

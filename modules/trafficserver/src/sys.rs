@@ -118,6 +118,8 @@ unsafe extern "C" {
     pub fn TSHttpTxnCntlGet(txn: Handle, control: c_int) -> bool;
     pub fn TSHttpTxnCntlSet(txn: Handle, control: c_int, value: bool) -> c_int;
     pub fn TSHttpTxnIsCacheable(txn: Handle, request: Handle, reply: Handle) -> c_int;
+    pub fn TSHttpTxnTransformedRespCache(txn: Handle, is_on: c_int);
+    pub fn TSHttpTxnUntransformedRespCache(txn: Handle, is_on: c_int);
     pub fn TSHttpTxnIsInternal(txn: Handle) -> c_int;
     pub fn TSHttpTxnClientAddrGet(txn: Handle) -> *const sockaddr;
     pub fn TSHttpTxnServerFdGet(txn: Handle, socket: &mut c_int) -> c_int;

@@ -94,6 +94,14 @@ impl Transaction {
         unsafe { TSHttpTxnIsCacheable(self.0, null_mut(), null_mut()) != 0 }
     }
 
+    /// Has the reply stored as it came, and not as other plugins' transforms leave it.
+    pub fn store_untransformed(&self) {
+        unsafe {
+            TSHttpTxnTransformedRespCache(self.0, 0);
+            TSHttpTxnUntransformedRespCache(self.0, 1);
+        }
+    }
+
     /// The lifetime that the upstream reply's `Cache-Control` states.
     pub fn max_age_s(&self) -> Option<f64> {
         u32::try_from(unsafe { TSHttpTxnGetMaxAge(self.0, null_mut()) }).ok().map(f64::from)
