@@ -240,4 +240,6 @@ class TrafficServer(Choice):
         site.warm(self.path, self.host, Range="bytes=0-0")
         page.version += 1
         self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
-        self.assertEqual([site.get(self.path, self.host, Range="bytes=0-0").body for _ in range(2)], [b"1", b"2"])
+        self.assertEqual(
+            [site.get(self.path, self.host, Range="bytes=0-0").body for _ in range(2)], [b"1", b"2"]
+        )

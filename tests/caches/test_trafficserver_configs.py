@@ -373,6 +373,19 @@ class OtherPlugins(Case):
             self.change(fragment)
         self.assertEqual([asked["If-None-Match"] for asked in page.requests].count(None), 1)
 
+    def test_a_fragment_under_the_origins_host_is_purged_by_the_readers(self) -> None:
+        site = self.start(
+            Config(f"map ORIGIN/ ORIGIN/\n{PLAIN}", {"url_remap.pristine_host_hdr": 0}, "esi.so")
+        )
+        for lifetime in "max-age=3600", "no-store":
+            fragment, part = self.page(f"{lifetime}/fragment")
+            path, page = self.page(lifetime, X_Esi="1", Cache_Control=lifetime)
+            page.text = f'<esi:include src="{fragment}"/>'
+            for _ in range(3):
+                self.assertEqual({int(site.get(path).body) for _ in range(2)}, {part.version}, lifetime)
+                self.change(fragment)
+            self.assertEqual([asked["Larkspur-Readers-Hosts"] for asked in part.requests], [None] * 3)
+
     def test_a_page_that_a_plugin_makes_of_another_shows_its_purges(self) -> None:
         rules = f"map http://p0.example/made ORIGIN/made @plugin=tslua.so @pparam=made.lua\n{PLAIN}"
         site = self.start(Config(rules, files={"made.lua": LUA_ORIGIN}))

@@ -11,7 +11,7 @@ use larkspur_policy::{self as policy, Served, Spelling, Visit};
 
 use crate::fetch::{DEMAND, Fetch};
 use crate::head::Head;
-use crate::names::Names;
+use crate::names::{Names, READERS_HOSTS};
 use crate::route::{self, Route, Shields};
 use crate::settings::Settings;
 use crate::stand_in::{self, Fallback, StandIn};
@@ -86,8 +86,7 @@ impl Exchange {
             TS_HTTP_READ_REQUEST_HDR_HOOK => self.arrive(transaction),
             TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.judge_copy(transaction),
             TS_HTTP_OS_DNS_HOOK => self.follow_route(transaction),
-            TS_HTTP_SEND_REQUEST_HDR_HOOK if self.was_looked_up => Some(Next::ComeLast(hook)),
-            TS_HTTP_SEND_REQUEST_HDR_HOOK => self.hand_to_plugin(transaction),
+            TS_HTTP_SEND_REQUEST_HDR_HOOK => self.forward(transaction),
             TS_HTTP_READ_RESPONSE_HDR_HOOK => self.hear_reply(transaction),
             TS_HTTP_SEND_RESPONSE_HDR_HOOK => self.deliver(transaction),
             _ => None,
@@ -159,6 +158,9 @@ impl Exchange {
                 is_allowed
             })
         });
+        if is_template {
+            self.names.hand_on_hosts(&mut transaction.request()?);
+        }
         let mut is_hit = is_allowed && status == TS_CACHE_LOOKUP_HIT_FRESH;
         self.fallback = None;
         if self.visit.is_refused() {
@@ -231,9 +233,13 @@ impl Exchange {
             && !transaction.is_intercepted()
     }
 
-    fn hand_to_plugin(&self, transaction: &Transaction) -> Option<Next> {
-        self.names.hand_on(&mut transaction.upstream_request().filter(|_| transaction.is_intercepted())?);
-        None
+    fn forward(&self, transaction: &Transaction) -> Option<Next> {
+        let mut request = transaction.upstream_request()?;
+        request.remove(READERS_HOSTS);
+        if !self.was_looked_up && transaction.is_intercepted() {
+            self.names.hand_on(&mut request);
+        }
+        self.was_looked_up.then_some(Next::ComeLast(TS_HTTP_SEND_REQUEST_HDR_HOOK))
     }
 
     fn ask(&mut self, transaction: &Transaction) -> Option<Next> {
@@ -266,6 +272,8 @@ impl Exchange {
         let is_at_shield = self.is_at_shield(transaction);
         self.silent_shield = None;
         self.was_forwarded = true;
+        // Another plugin may yet make a template of it.
+        self.names.hand_on_hosts(&mut transaction.request()?);
         if let Some(fetch) = &mut self.fetch {
             let is_unlabelled = is_at_shield && !fetch.refill.hear_shield(reply.lines());
             fetch.refill.hear(reply.lines());

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use crate::head::Head;
 
+pub const READERS_HOSTS: &str = "Larkspur-Readers-Hosts";
 const READERS_URL: &str = "Larkspur-Readers-Url";
 
 /// The config changes the request in place, so they are copied. Most need no allocation.
@@ -18,7 +19,8 @@ pub struct Names {
 impl Names {
     /// Call it first. A plugin's own request may stand for a reader's, whose URL then counts as the one that was sent.
     pub fn begin(&mut self, request: &mut Head<'_>, is_internal: bool) {
-        self.push(request.get("X-Forwarded-Host").unwrap_or_default());
+        let lent = is_internal.then(|| request.get(READERS_HOSTS)).flatten();
+        self.push(lent.or_else(|| request.get("X-Forwarded-Host")).unwrap_or_default());
         if is_internal
             && let Some(url) = request.get(READERS_URL)
             && let Some(slash) = memchr::memchr(b'/', url)
@@ -34,6 +36,11 @@ impl Names {
     pub fn hand_on(&self, request: &mut Head<'_>) {
         let Spelling { host, target } = self.as_sent();
         request.set(READERS_URL, [host, target].concat());
+    }
+
+    /// The plugin esi copies the reader's request for each fragment. If a fragment's own host has no publisher, these count.
+    pub fn hand_on_hosts(&self, request: &mut Head<'_>) {
+        request.set(READERS_HOSTS, [self.as_sent().host, b",", &self.text[..self.ends[0]]].concat());
     }
 
     fn push(&mut self, text: &[u8]) {
