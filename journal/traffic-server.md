@@ -53,6 +53,20 @@ Over 1% of readers use up any wait. Why they never get the lock was not traced.
 - `esi` stored no template under the plugin. It also crashed without it: Debian's build never initialises its options. The tests have `malloc` return zeros.
 - A torn checkpoint kept its copies under Traffic Server and not under nginx. The test was just slower, so the file held an earlier save. nginx did the same with a pause.
 
+## Old pages that ordinary configs showed
+
+Random readers and purges on 36 configs found one of these, and cases aimed from the source found the rest. Each has a test that fails without its change.
+
+| With | What was served | Now |
+|---|---|---|
+| `esi` and `compress` | The assembled page, which `compress` had asked to store | Only the template is stored |
+| `slice --remap-host` | Slices under a host with no publisher | The reader's URL goes with the request that the plugin takes. Only internal requests may name one |
+| A relative `src` without the pristine host; a parent proxy | The same, for fragments and the parent's copies | The reader's host goes along. Storing nothing without a publisher would have cost other sites their hits |
+| A followed `Location: /new` without the pristine host | The target, whose URL had only the origin's host | It counts under the reader's too |
+| `Authorization`, or a forced miss | A copy that a newer one had hidden, once that was purged and deleted | The URL is purged on that server as the newer is stored. A variant key on every copy would have cost each an index entry |
+| A hard purge while a reader waits for a failing origin | The fallback that was chosen at the lookup | It is judged again at delivery |
+| `stale-while-revalidate` and `cache_range_requests` | The old range until the cap, since the refresh lacked `Range` | A copy gets one refresh, and then a reader revalidates it |
+
 ## What a hit costs
 
 The guess was that the gate's check would be most of the cost. It is 5,000 instructions of 56,000. Debian's build runs `mime_hdr_sanity_check` over a whole head twice

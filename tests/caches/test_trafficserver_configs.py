@@ -284,6 +284,17 @@ class OtherPlugins(Case):
             self.cluster.purge(publisher, urls=[f"{publisher}.example{path}"])
             self.assertEqual(int(site.get(path, f"{publisher}.example").body), page.version)
 
+    def test_a_parent_that_is_asked_for_the_origins_host_is_purged_by_the_readers(self) -> None:
+        parent = self.start(Config("map http://app.internal/ ORIGIN/"))
+        records = {"http.no_dns_just_forward_to_parent": 1, "http.parent_proxy.self_detect": 0}
+        files = {"parent.config": f'dest_domain=. parent="127.0.0.1:{parent.port}" go_direct=false'}
+        site = self.start(Config("map http://p0.example/ http://app.internal/", records, files=files))
+        path, page = self.page()
+        eventually("the parent has it", lambda: "hit" in site.get(path).cache_status)
+        self.change(path)
+        self.assertEqual(site.get(path).body, b"2")
+        self.assertEqual({asked["Larkspur-Readers-Hosts"] for asked in page.requests}, {None})
+
     def test_a_redirect_that_is_followed_is_purged_by_either_end(self) -> None:
         for keeps_key in 0, 1:
             records: dict[str, int | str] = {

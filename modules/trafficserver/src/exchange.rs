@@ -235,7 +235,12 @@ impl Exchange {
 
     fn forward(&self, transaction: &Transaction) -> Option<Next> {
         let mut request = transaction.upstream_request()?;
-        request.remove(READERS_HOSTS);
+        // Only a parent that is a proxy gets a URL with a host.
+        if self.route.is_none() && !request.server().1.is_empty() {
+            self.names.hand_on_hosts(&mut request);
+        } else {
+            request.remove(READERS_HOSTS);
+        }
         if !self.was_looked_up && transaction.is_intercepted() {
             self.names.hand_on(&mut request);
         }

@@ -19,8 +19,7 @@ pub struct Names {
 impl Names {
     /// Call it first. A plugin's own request may stand for a reader's, whose URL then counts as the one that was sent.
     pub fn begin(&mut self, request: &mut Head<'_>, is_internal: bool) {
-        let lent = is_internal.then(|| request.get(READERS_HOSTS)).flatten();
-        self.push(lent.or_else(|| request.get("X-Forwarded-Host")).unwrap_or_default());
+        self.push(request.get(READERS_HOSTS).or_else(|| request.get("X-Forwarded-Host")).unwrap_or_default());
         if is_internal
             && let Some(url) = request.get(READERS_URL)
             && let Some(slash) = memchr::memchr(b'/', url)
@@ -38,7 +37,8 @@ impl Names {
         request.set(READERS_URL, [host, target].concat());
     }
 
-    /// The plugin esi copies the reader's request for each fragment. If a fragment's own host has no publisher, these count.
+    /// For a parent, and for esi, which copies the reader's request for each fragment. Those may have only the origin's
+    /// host to go by. These count as `X-Forwarded-Host` does, and so need no trust either.
     pub fn hand_on_hosts(&self, request: &mut Head<'_>) {
         request.set(READERS_HOSTS, [self.as_sent().host, b",", &self.text[..self.ends[0]]].concat());
     }
