@@ -146,3 +146,53 @@ Two doubts come from reading alone:
   It does, as `a_restart_in_a_clone_…` shows. No better proof helps: the clone also has the running process, whose own asks and goodbye speak for the original. So it is an assumption, and the staleness bound holds without it.
 
 The simulator's own changes to links and processors were not reviewed.
+
+## From 0f6cc485 on
+
+This is a model's review too, by one that wrote none of the changes. It read the diff of every test, model, checker and scenario that was changed or deleted, and ran single tests.
+No safety limit was widened, no pinned seed or built-in scenario was edited, and no passing test became an expected failure.
+
+### Weakened, and restored
+
+| Test | What it let through | Now |
+|---|---|---|
+| `a_wall_clock_that_no_majority_outvotes_…` | An expected failure was declared an assumption. But in its case the clock steps back from a peer that agreed with it, which a system can see | The clock's own earlier reading breaks the tie, and the old assertion passes. The assumption stands for a lone clock, or most clocks |
+| `sees_a_fork` (42a59da0) | Every case got 20 s for 15, though only a new one needed that | The old case has 15 s again, and passes |
+| `a_doubt_is_dated_no_later_…` | It no longer showed when a retired gate's lapse begins | `a_retired_gate_counts_a_grace_…` does |
+
+### Weaker, and left so
+
+A star marks a change that its author had not listed.
+
+| Test | Change | Why it stands |
+|---|---|---|
+| A checkpoint cut by 9 bytes | It may keep every copy, where it kept none | The file can hold an earlier save. No copy may be stale, and a deeper cut must keep none |
+| `a_lone_frame_leaves_at_once_…`* | Five packets for four | A cost that was chosen for the tail. The losses and the deadline are the same |
+| `a_copy_that_was_fetched_in_a_split_…` | It asserts the check that it called a bug | Only a clock could spare that check, and the guarantees let none decide it. It now also asserts that the body stays |
+| The tests of signed commands | Gone with the signatures | Their successors try a stolen edge's keys as tokens. Nothing stops a replay but TLS |
+| A list on standard input, and an empty list | No longer all or nothing, and no longer refused | Both are meant. The old cases run on a file |
+| Traffic Server's forms of two shared tests | Its second reader comes after the first has the lock, and only its first is served stale during a revalidation | The other caches' forms are unchanged, and its page states both limits |
+
+The model of origin leases now puts an old disk back only to the moment of the ask, and has no search with both an old disk and two changes of voters. The scripted seeds have both.
+
+### Read for safety
+
+Two wrong answers were found, and each was shown by a script before it was mended. Both have one story: two of three intakes save a purge, one dies, the other comes back on an old disk, and a sweep covers the purge.
+Each new feature had taken progress past a position to mean that its frame was had. Neither model has sweeps.
+
+| Wrong answer | Fix | Test |
+|---|---|---|
+| A hard purge was done for a publisher that serves stale, while a cut-off edge could still fall back on the swept copy | A swept copy has no fallback. `a_sweep_allows_a_fallback_only_on_errors` had pinned the bug, and is replaced | `no_copy_is_served_stale_once_a_sweep_…` |
+| A receipt covered a second purge that was not yet due | [The marks keep what sweeps have covered](purging-again.md#a-sweep-over-a-request) | `one_that_a_sweep_has_covered_…` |
+
+Nothing was found in the knowledge of origin leases, the names of branches, or proposals that carry other intakes' requests. Two limits come from reading alone:
+
+- The table remembers 65,536 requests. An intake that stalls for most of its 50 s of patience, while others make over 1,300 a second, could make a carried request twice.
+- A restore forgets a `serve_stale_s` that was set after the backup, so receipts do not wait for an edge that has been cut off with it.
+
+### Two tests that had each failed once
+
+| Test | Cause |
+|---|---|
+| `purge_takes_its_host_…` | Its client's connection runs on another thread, so the intake's refusal could end the stream before the empty body was sent. A pause of 200 ms there gave the same error. The client now allows for it |
+| `a_confirmed_revocation_holds_…` | **Not found.** An intake's port had refused a connection, with nothing logged. It passed 200 runs at loads of 100 to 330. The port is bound before the intake can be ready, and in that test only a signal closes it without an error. So a signal from outside is likely, but not shown. A failing test now says how each daemon had ended |
