@@ -1,5 +1,7 @@
 # A pace for each kind of request
 
+[A later entry](origin-limits.md) wins back most of what was given up here.
+
 **The problem.** The [first throttle](origin-capacity.md) had one pace for the whole site, and [rules](bugs/healthy-origins-were-throttled.md) for which failures to keep from it. Each case that they missed was an outage.
 Two dead sections cost the others 96% of their misses, crawlers 19 to 81%, and slow images 5%. On a busy machine, an origin that never failed had requests refused. Release 0.4.0 lost none.
 

@@ -38,11 +38,33 @@ pub struct Traits {
 }
 
 impl Traits {
-    pub(crate) const COUNT: usize = 5;
+    const COUNT: usize = 5;
 
     /// Each with its place, so that equal values of two traits differ.
-    pub(crate) fn all(self) -> [(usize, u64); Self::COUNT] {
+    fn all(self) -> [(usize, u64); Self::COUNT] {
         [(0, self.reader), (1, self.user_agent), (2, self.section), (3, self.path), (4, self.page)]
+    }
+}
+
+/// The values of each trait among some requests. A trait that has shown `N` values is not why they failed.
+#[derive(Default)]
+pub struct Tried<const N: usize>([Vec<u64>; Traits::COUNT]);
+
+impl<const N: usize> Tried<N> {
+    pub fn add(&mut self, traits: Traits) {
+        for key in traits.all() {
+            if !self.has(key) {
+                self.0[key.0].push(key.1);
+            }
+        }
+    }
+
+    pub fn covers(&self, traits: Traits) -> bool {
+        traits.all().into_iter().all(|key| self.has(key))
+    }
+
+    fn has(&self, (place, value): (usize, u64)) -> bool {
+        self.0[place].len() == N || self.0[place].contains(&value)
     }
 }
 

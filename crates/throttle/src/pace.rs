@@ -34,6 +34,8 @@ const SPARE_TURNS: u32 = 8;
 const LEAST_KNOWN_RATE: f64 = 8.0;
 /// Refusals take the rate no lower than this share of that.
 const LEAST_SHARE: f64 = 0.75;
+/// Below this rate nothing was served for many seconds. The origin was down, so its first success ends pacing.
+const DOWN_RATE: f64 = 1e-4;
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -87,10 +89,11 @@ impl Pace {
 
     /// A success never lengthens the gap, however late it is.
     pub fn served(&mut self, now: Time, sent: Time) {
+        let was_down = self.gap == LONGEST_GAP && self.served < DOWN_RATE;
         let spacing = self.note_reply(now, true);
         self.latency = now - sent;
         let gap = self.gap.mul_f64((-self.step(spacing)).exp());
-        self.gap = if gap < spacing / SPARE_TURNS { Duration::ZERO } else { gap };
+        self.gap = if was_down || gap < spacing / SPARE_TURNS { Duration::ZERO } else { gap };
     }
 
     pub fn refused(&mut self, now: Time) {
@@ -99,7 +102,7 @@ impl Pace {
         if self.debt >= DEBT_LIMIT && self.gap <= spacing / SPARE_TURNS {
             self.gap = spacing.clamp(SHORTEST_GAP, LONGEST_GAP);
         }
-        let gap = self.gap.mul_f64((self.refusal_weight(now) * self.step(spacing)).exp());
+        let gap = self.gap.mul_f64((self.refusal_weight() * self.step(spacing)).exp());
         // Refusals may come in runs, as from a limit for each second. To send less than is served would lose replies.
         if self.served < LEAST_KNOWN_RATE || gap.as_secs_f64() * self.served * LEAST_SHARE < 1.0 {
             self.gap = gap.min(LONGEST_GAP);
@@ -109,10 +112,12 @@ impl Pace {
         }
     }
 
-    /// Ends the test if it has shown enough. A kind that is hardly ever served stays paced, which loses nothing.
+    /// Ends the test if it has shown no gain. A kind that is hardly ever served stays paced, which loses nothing.
     fn is_in_vain(&mut self, now: Time) -> bool {
-        let Some(test) = self.test.take_if(|test| test.replies >= TEST_REPLIES) else { return false };
-        let is_in_vain = test.successes > 1 && test.share() < self.unpaced.share() + TEST_GAIN;
+        let needed = self.unpaced.share() + TEST_GAIN;
+        let has_failed = |test: &mut Tally| test.replies >= TEST_REPLIES && test.share() < needed;
+        let Some(test) = self.test.take_if(has_failed) else { return false };
+        let is_in_vain = test.successes > 1;
         if is_in_vain {
             self.usual = (test.share().midpoint(self.unpaced.share()), now + TEST_LIFE);
         }
@@ -125,8 +130,8 @@ impl Pace {
 
     /// How many successes a refusal undoes. The gap settles where the origin gives that many for each refusal. It is
     /// more for an edge that sends more, which evens out their shares.
-    fn refusal_weight(&self, now: Time) -> f64 {
-        let goal = self.usual_share(now) * (0.77 - 0.01 * self.gap.as_secs_f64().ln().max(-6.0));
+    fn refusal_weight(&self) -> f64 {
+        let goal = 0.77 - 0.01 * self.gap.as_secs_f64().ln().max(-6.0);
         goal / (1.0 - goal)
     }
 
@@ -145,10 +150,12 @@ impl Pace {
         self.debt += TOLERATED_SHARE * self.usual_share(now) - f64::from(is_served);
         self.debt = self.debt.clamp(0.0, DEBT_LIMIT);
         let test = self.test.or((is_served && self.gap == LONGEST_GAP).then(Tally::default));
-        self.test = test.filter(|_| self.gap > LONGEST_GAP / 8).map(|test| test.with(is_served));
+        // One that has shown a gain goes on counting. To begin anew would give it ever more chances to err.
+        let goes_on = |test: &Tally| test.replies >= TEST_REPLIES || self.gap > LONGEST_GAP / 8;
+        self.test = test.filter(goes_on).map(|test| test.with(is_served));
         if self.gap.is_zero() {
             self.unpaced = if self.debt > 0.0 { self.unpaced.with(is_served) } else { Tally::default() };
-            self.paced_since = now;
+            (self.paced_since, self.test) = (now, None);
         }
         if self.replies.len() == REPLIES_KEPT {
             self.replies.pop_front();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::Traits;
+use crate::kinds::Tried;
 
 /// No origin counts as silent sooner.
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
@@ -20,25 +21,18 @@ const HALF_LIFE: Duration = Duration::from_secs(60);
 pub struct Silence {
     /// The first few pages asked for since the origin last said anything, and when.
     unanswered: Vec<(u64, Time)>,
-    /// The first few values of each trait since then.
-    tried: [Vec<u64>; Traits::COUNT],
+    tried: Tried<PAGES>,
     has_timed_out: bool,
     /// When the last silence ended. What was sent before may be lost for good.
     ended: Time,
     /// The longest that it has lately taken to serve a request, as of that time.
     slowest: Option<(Duration, Time)>,
-    last_sent: Time,
 }
 
 impl Silence {
     pub fn sent(&mut self, now: Time, traits: Traits) {
-        for (place, value) in traits.all() {
-            if self.is_untried((place, value)) {
-                self.tried[place].push(value);
-            }
-        }
+        self.tried.add(traits);
         let page = traits.page;
-        self.last_sent = now;
         if self.unanswered.len() < PAGES && self.unanswered.iter().all(|&(other, _)| other != page) {
             self.unanswered.push((page, now));
         }
@@ -49,7 +43,7 @@ impl Silence {
             self.ended = now;
         }
         self.unanswered.clear();
-        self.tried.iter_mut().for_each(Vec::clear);
+        self.tried = Tried::default();
         self.has_timed_out = false;
     }
 
@@ -79,17 +73,11 @@ impl Silence {
         self.has_timed_out || self.unanswered.get(PAGES - 1).is_some_and(|&(_, sent)| now - sent >= patience)
     }
 
-    fn is_untried(&self, (place, value): (usize, u64)) -> bool {
-        self.tried[place].len() < PAGES && !self.tried[place].contains(&value)
-    }
-
     /// A silent origin gets only probes, and is found again in a quarter of the time that it was away. A few sections
     /// or readers whose requests hang say nothing of the others, which go at once.
-    pub fn next_turn(&self, now: Time, traits: Traits) -> Time {
-        let is_held = self.is_silent(now) && !traits.all().into_iter().any(|key| self.is_untried(key));
-        match self.unanswered.get(PAGES - 1).filter(|_| is_held) {
-            Some(&(_, since)) => self.last_sent + LONGEST_PROBE_GAP.min((self.last_sent - since) / 4),
-            None => Time::ZERO,
-        }
+    pub fn probe_gap(&self, now: Time, last_sent: Time, traits: Traits) -> Duration {
+        let last =
+            self.unanswered.get(PAGES - 1).filter(|_| self.is_silent(now) && self.tried.covers(traits));
+        last.map_or(Duration::ZERO, |&(_, since)| LONGEST_PROBE_GAP.min((last_sent - since) / 4))
     }
 }

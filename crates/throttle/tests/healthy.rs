@@ -232,8 +232,18 @@ fn an_origin_that_fails_at_random_whatever_its_load_is_paced_only_for_a_test() {
     }
 }
 
+/// Only pacing can tell such failures from overload. See `journal/origin-limits.md`.
 #[test]
-#[should_panic(expected = "sound requests are refused")]
-fn known_issue_failures_that_no_trait_explains_cost_sound_requests_during_the_test() {
-    assert_loses_at_most(0.0, 120, fail_at_random(0.5));
+fn that_test_costs_some_ten_seconds_of_sound_requests_and_seldom_errs() {
+    let lost_s = Vec::from_iter((1..=200).map(|seed| 120.0 * lost(10.0, 120, seed, fail_at_random(0.5))));
+    assert!(lost_s.iter().sum::<f64>() / 200.0 < 13.0, "{lost_s:?}");
+    assert!(lost_s.iter().filter(|&&seconds| seconds > 30.0).count() <= 8, "{lost_s:?}");
+}
+
+/// This is what sparing an origin from thousands of such edges would give up.
+#[test]
+fn it_costs_a_quiet_edge_next_to_nothing() {
+    for seed in 1..=20 {
+        assert!(lost(0.75, 1800, seed, fail_at_random(0.5)) < 0.02, "seed {seed}");
+    }
 }

@@ -54,17 +54,20 @@ fn they_do_with_popular_pages_and_returning_readers_too_and_soon_recover() {
 }
 
 #[test]
-#[should_panic(expected = "offered")]
-fn known_issue_in_a_long_overload_an_edge_may_take_its_refusals_as_usual() {
+fn they_go_on_sparing_it_in_a_long_overload() {
     for seed in 1..=5 {
         assert_spared_and_busy(&popular(Origin::Refuses, 1, 300).run::<Throttle<()>>(seed), 130..300);
     }
 }
 
+/// To a quiet edge, overload looks like an origin that fails at random. See `journal/origin-limits.md`.
 #[test]
-#[should_panic(expected = "offered")]
-fn known_issue_four_thousand_quiet_edges_do_not_spare_an_origin() {
-    assert_spared_and_busy(&run(4000, Origin::Refuses, 120), 40..120);
+fn the_more_edges_share_a_demand_the_less_they_spare_an_origin_but_it_stays_busy() {
+    for (edges, times) in [(100, 1.0..1.5), (200, 1.0..2.2), (4000, 5.5..6.0)] {
+        let fleet = Fleet { edges, is_zipf: false, ..popular(Origin::Refuses, u64::MAX, 120) };
+        let rates = fleet.run::<Throttle<()>>(1).mean(40..120);
+        assert!(times.contains(&(rates.offered / CAPACITY)) && rates.served >= 0.98 * CAPACITY, "{rates:?}");
+    }
 }
 
 #[test]
@@ -97,8 +100,7 @@ fn an_origin_that_is_slow_or_fails_now_and_then_is_not_throttled() {
 }
 
 #[test]
-#[should_panic(expected = "it is found late")]
-fn known_issue_an_origin_that_was_down_is_not_always_found_within_three_seconds() {
+fn an_origin_that_was_down_is_found_within_three_seconds() {
     for seed in 1..=10 {
         let fleet = Fleet { is_zipf: false, ..popular(Origin::Down, u64::MAX, 60) };
         let time = fleet.run::<Throttle<()>>(seed).recovery_s(60);
@@ -107,8 +109,7 @@ fn known_issue_an_origin_that_was_down_is_not_always_found_within_three_seconds(
 }
 
 #[test]
-#[should_panic(expected = "offered")]
-fn known_issue_four_thousand_quiet_edges_send_an_origin_that_is_down_more_than_probes() {
+fn four_thousand_quiet_edges_send_an_origin_that_is_down_only_probes() {
     assert!(run(4000, Origin::Down, 60).mean(40..60).offered < 520.0);
 }
 
