@@ -16,7 +16,6 @@ const PROBE_GAP: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Backlog {
     in_flight: u32,
-    last_sent: Time,
     /// When the newest request with a reply was sent.
     reached: Time,
     /// When this round began, and `reached` as it was then.
@@ -30,14 +29,14 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn next_turn(&self, now: Time) -> Time {
+    pub fn has_room(&self, now: Time, last_sent: Time) -> bool {
         let is_full = |(rate, _)| f64::from(self.in_flight) >= LEAST_PATIENCE.as_secs_f64() * rate;
-        let is_held = self.limit.is_some_and(is_full) && now - self.reached > PROBE_GAP;
-        if is_held { (self.last_sent + PROBE_GAP).min(now + crate::POLL_INTERVAL) } else { now }
+        // A quick reply shows that the queue is gone, whatever is still in flight.
+        !self.limit.is_some_and(is_full) || now - self.reached <= PROBE_GAP || now - last_sent >= PROBE_GAP
     }
 
-    pub fn sent(&mut self, now: Time) {
-        (self.in_flight, self.last_sent) = (self.in_flight + 1, now);
+    pub fn sent(&mut self) {
+        self.in_flight += 1;
     }
 
     pub fn settle(&mut self, now: Time, sent: Time, feedback: Feedback, timeout: Duration) {

@@ -38,11 +38,33 @@ pub struct Traits {
 }
 
 impl Traits {
-    pub(crate) const COUNT: usize = 5;
+    const COUNT: usize = 5;
 
     /// Each with its place, so that equal values of two traits differ.
-    pub(crate) fn all(self) -> [(usize, u64); Self::COUNT] {
+    fn all(self) -> [(usize, u64); Self::COUNT] {
         [(0, self.reader), (1, self.user_agent), (2, self.section), (3, self.path), (4, self.page)]
+    }
+}
+
+/// The values of each trait among some requests. A trait that has shown `N` values is not why they failed.
+#[derive(Default)]
+pub struct Tried<const N: usize>([Vec<u64>; Traits::COUNT]);
+
+impl<const N: usize> Tried<N> {
+    pub fn add(&mut self, traits: Traits) {
+        for key in traits.all() {
+            if !self.has(key) {
+                self.0[key.0].push(key.1);
+            }
+        }
+    }
+
+    pub fn covers(&self, traits: Traits) -> bool {
+        traits.all().into_iter().all(|key| self.has(key))
+    }
+
+    fn has(&self, (place, value): (usize, u64)) -> bool {
+        self.0[place].len() == N || self.0[place].contains(&value)
     }
 }
 
@@ -51,10 +73,6 @@ struct Outcomes {
     last_success: Option<Time>,
     last_failure: Time,
     streak: u8,
-    /// The count of all successes at which its streak makes it dead.
-    dead_at: u64,
-    /// The count of all replies until which it is in doubt.
-    doubt_ends: u64,
 }
 
 #[derive(Hash)]
@@ -75,8 +93,6 @@ pub struct Kinds {
     /// When each broken page may next be asked for.
     broken: Recent<u64, Time>,
     last_success: Time,
-    replies: u64,
-    successes: u64,
 }
 
 impl Kinds {
@@ -95,7 +111,7 @@ impl Kinds {
 
     pub fn served(&mut self, now: Time, sent: Time, traits: Traits) {
         self.pace(now, traits).served(now, sent);
-        (self.last_success, self.replies, self.successes) = (now, self.replies + 1, self.successes + 1);
+        self.last_success = now;
         self.broken.remove(traits.page);
         for key in traits.all() {
             let outcomes = self.outcomes.entry(key);
@@ -106,13 +122,8 @@ impl Kinds {
     /// The request's kind is taken as it is now, so a burst from a new crawler counts only once against others.
     pub fn refused(&mut self, now: Time, traits: Traits, retry_after: Duration) {
         self.pace(now, traits).refused(now);
-        self.replies += 1;
         for key in traits.all() {
             let outcomes = self.outcomes.entry(key);
-            outcomes.doubt_ends = self.replies + 128;
-            if outcomes.streak == 0 {
-                outcomes.dead_at = self.successes + 6;
-            }
             (outcomes.last_failure, outcomes.streak) = (now, outcomes.streak.saturating_add(1));
         }
         // `Retry-After` may be meant for this reader alone, so it never holds for another.
@@ -131,27 +142,26 @@ impl Kinds {
         }
     }
 
-    fn health(&self, now: Time, traits: Traits, successes: u64) -> [Health; Traits::COUNT] {
+    fn health(&self, now: Time, traits: Traits) -> [Health; Traits::COUNT] {
         traits.all().map(|key| match self.outcomes.get(key) {
             Some(it)
                 if it.streak >= DEAD_STREAK
-                    && successes >= it.dead_at
                     && it.last_success.is_none_or(|time| self.last_success - time > DEAD_TIME) =>
             {
                 Health::Dead(key.1)
             }
-            Some(it) if now - it.last_failure < DOUBT_TIME || self.replies < it.doubt_ends => Health::InDoubt,
+            Some(it) if now - it.last_failure < DOUBT_TIME => Health::InDoubt,
             _ => Health::Sound,
         })
     }
 
     fn dead(&self, now: Time, traits: Traits) -> [Option<u64>; Traits::COUNT] {
-        self.health(now, traits, u64::MAX)
+        self.health(now, traits)
             .map(|health| if let Health::Dead(value) = health { Some(value) } else { None })
     }
 
     fn kind(&self, now: Time, traits: Traits) -> u64 {
-        FxBuildHasher.hash_one(self.health(now, traits, self.successes))
+        FxBuildHasher.hash_one(self.health(now, traits))
     }
 
     fn pace(&mut self, now: Time, traits: Traits) -> &mut Pace {

@@ -4,7 +4,9 @@
 //! `docs/origins.md` says what users see, and `journal/origin-kinds.md` what else was tried.
 
 mod backlog;
+mod feedback;
 mod kinds;
+mod outage;
 mod pace;
 mod silence;
 
@@ -14,8 +16,10 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use self::backlog::Backlog;
+pub use self::feedback::Feedback;
 use self::kinds::Kinds;
 pub use self::kinds::Traits;
+use self::outage::Outage;
 pub use self::silence::LEAST_PATIENCE;
 use self::silence::Silence;
 
@@ -33,20 +37,6 @@ pub struct Turn {
     sent: Time,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Feedback {
-    Served,
-    /// A 408, 429, 502, 503 or 504, or a connection that broke. `retry_after` is zero if the origin gave none.
-    Failed {
-        retry_after: Duration,
-    },
-    TimedOut,
-    /// Any other 5xx, or a refused connection. These tell of a fault and not of load.
-    Broken,
-    /// The edge itself had no room for the request.
-    Unsent,
-}
-
 struct Queued<R> {
     request: R,
     traits: Traits,
@@ -57,7 +47,9 @@ struct Queued<R> {
 pub struct Throttle<R> {
     kinds: Kinds,
     silence: Silence,
+    outage: Outage,
     backlog: Backlog,
+    last_sent: Time,
     queue: Vec<Queued<R>>,
     timeout: Duration,
 }
@@ -71,8 +63,8 @@ impl<R> Default for Throttle<R> {
 impl<R> Throttle<R> {
     /// `timeout` is how long the edge waits for a reply.
     pub fn new(timeout: Duration) -> Self {
-        let (kinds, silence, backlog, queue) = Default::default();
-        Self { kinds, silence, backlog, queue, timeout }
+        let (kinds, silence, outage, backlog, last_sent, queue) = Default::default();
+        Self { kinds, silence, outage, backlog, last_sent, queue, timeout }
     }
 
     /// `None` if the request must [wait](Self::enqueue).
@@ -118,12 +110,13 @@ impl<R> Throttle<R> {
             }
             Feedback::Failed { retry_after } => {
                 self.kinds.refused(now, traits, retry_after);
-                self.silence.refused(now);
+                self.outage.refused(now, traits);
             }
             Feedback::Unsent => {}
             Feedback::Broken => self.kinds.broken(now, traits),
             Feedback::Served => {
                 self.kinds.served(now, sent, traits);
+                self.outage.served();
                 self.silence.served(now, now - sent);
             }
         }
@@ -136,14 +129,16 @@ impl<R> Throttle<R> {
     }
 
     fn next_turn(&self, now: Time, traits: Traits) -> Time {
-        let room = self.backlog.next_turn(now);
-        self.kinds.next_turn(now, traits).max(self.silence.next_turn(now, traits)).max(room)
+        let gap = self.silence.probe_gap(now, self.last_sent, traits).max(self.outage.probe_gap(traits));
+        let room = if self.backlog.has_room(now, self.last_sent) { now } else { now + POLL_INTERVAL };
+        self.kinds.next_turn(now, traits).max(self.last_sent + gap).max(room)
     }
 
     fn take_turn(&mut self, now: Time, traits: Traits) -> Turn {
         self.kinds.take_turn(now, traits);
         self.silence.sent(now, traits);
-        self.backlog.sent(now);
+        self.backlog.sent();
+        self.last_sent = now;
         Turn { traits, sent: now }
     }
 }

@@ -32,10 +32,10 @@ const BURST: Duration = Duration::from_millis(20);
 const SPARE_TURNS: u32 = 8;
 /// Fewer successes a second are too few to tell a rate by.
 const LEAST_KNOWN_RATE: f64 = 8.0;
-/// With fewer, nothing was served for many seconds. The origin was down, so its first success ends pacing.
-const DOWN_RATE: f64 = 1e-4;
-/// Refusals take the rate no lower than this share of what is served.
+/// Refusals take the rate no lower than this share of that.
 const LEAST_SHARE: f64 = 0.75;
+/// Below this rate nothing was served for many seconds. The origin was down, so its first success ends pacing.
+const DOWN_RATE: f64 = 1e-4;
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -62,8 +62,6 @@ pub struct Pace {
     gap: Duration,
     last_turn: Time,
     debt: f64,
-    /// The time between replies before pacing began.
-    quiet: Duration,
     paced_since: Time,
     /// When the latest came, the newest last.
     replies: VecDeque<Time>,
@@ -73,8 +71,6 @@ pub struct Pace {
     unpaced: Tally,
     /// Those near the longest gap. They begin with a success, so that an outage is not taken as usual.
     test: Option<Tally>,
-    /// A test has shown that pacing helps. To repeat it would only give it more chances to err.
-    has_helped: bool,
     /// The share of successes that a test found, and until when that is believed.
     usual: (f64, Time),
     /// That of the latest success.
@@ -87,7 +83,7 @@ impl Pace {
     }
 
     pub fn take_turn(&mut self, now: Time) {
-        debug_assert!(self.gap <= self.longest_gap());
+        debug_assert!(self.gap <= LONGEST_GAP);
         self.last_turn = self.next_turn().clamp(now - BURST, now);
     }
 
@@ -103,35 +99,29 @@ impl Pace {
     pub fn refused(&mut self, now: Time) {
         let spacing = self.note_reply(now, false);
         // After a burst of refusals, the first gap may be far too short to limit anything.
-        if self.debt >= DEBT_LIMIT - 4.0 * spacing.as_secs_f64().min(1.0).powi(2)
-            && self.gap <= spacing / SPARE_TURNS
-        {
-            self.gap =
-                spacing.max((self.longest_gap() - LONGEST_GAP) / 2).clamp(SHORTEST_GAP, self.longest_gap());
+        if self.debt >= DEBT_LIMIT && self.gap <= spacing / SPARE_TURNS {
+            self.gap = spacing.clamp(SHORTEST_GAP, LONGEST_GAP);
         }
         let gap = self.gap.mul_f64((self.refusal_weight() * self.step(spacing)).exp());
         // Refusals may come in runs, as from a limit for each second. To send less than is served would lose replies.
         if self.served < LEAST_KNOWN_RATE || gap.as_secs_f64() * self.served * LEAST_SHARE < 1.0 {
-            self.gap = gap.min(self.longest_gap());
+            self.gap = gap.min(LONGEST_GAP);
         }
         if now - self.paced_since > LONGEST_PACING || self.is_in_vain(now) {
             (self.gap, self.debt) = (Duration::ZERO, 0.0);
         }
     }
 
-    /// Ends the test if it has shown enough. A kind that is hardly ever served stays paced, which loses nothing.
+    /// Ends the test if it has shown no gain. A kind that is hardly ever served stays paced, which loses nothing.
     fn is_in_vain(&mut self, now: Time) -> bool {
-        let Some(test) = self.test.take_if(|test| test.replies >= TEST_REPLIES) else { return false };
-        let is_in_vain = test.successes > 1 && test.share() < self.unpaced.share() + TEST_GAIN;
+        let needed = self.unpaced.share() + TEST_GAIN;
+        let has_failed = |test: &mut Tally| test.replies >= TEST_REPLIES && test.share() < needed;
+        let Some(test) = self.test.take_if(has_failed) else { return false };
+        let is_in_vain = test.successes > 1;
         if is_in_vain {
             self.usual = (test.share().midpoint(self.unpaced.share()), now + TEST_LIFE);
         }
-        self.has_helped = test.share() > TOLERATED_SHARE;
         is_in_vain
-    }
-
-    fn longest_gap(&self) -> Duration {
-        Duration::from_secs_f64((8.0 * self.quiet.as_secs_f64().powi(2)).min(16.0)).max(LONGEST_GAP)
     }
 
     fn usual_share(&self, now: Time) -> f64 {
@@ -148,7 +138,7 @@ impl Pace {
     /// A busy edge takes many small steps, and one that seldom asks takes a few large ones.
     fn step(&self, spacing: Duration) -> f64 {
         // One reply is weak evidence, and larger steps would let chance starve some edges.
-        let largest = LARGEST_STEP * spacing.as_secs_f64().min(2.0).sqrt();
+        let largest = LARGEST_STEP * spacing.as_secs_f64().min(1.0).sqrt();
         spacing.div_duration_f64(GROWTH_TIME.max(self.latency * 2)).min(largest)
     }
 
@@ -159,14 +149,13 @@ impl Pace {
         self.served = self.served * (-since_last.as_secs_f64()).exp() + f64::from(is_served);
         self.debt += TOLERATED_SHARE * self.usual_share(now) - f64::from(is_served);
         self.debt = self.debt.clamp(0.0, DEBT_LIMIT);
-        let test = self
-            .test
-            .or((is_served && !self.has_helped && self.gap == self.longest_gap()).then(Tally::default));
-        self.test = test.filter(|_| self.gap > self.longest_gap() / 8).map(|test| test.with(is_served));
+        let test = self.test.or((is_served && self.gap == LONGEST_GAP).then(Tally::default));
+        // One that has shown a gain goes on counting. To begin anew would give it ever more chances to err.
+        let goes_on = |test: &Tally| test.replies >= TEST_REPLIES || self.gap > LONGEST_GAP / 8;
+        self.test = test.filter(goes_on).map(|test| test.with(is_served));
         if self.gap.is_zero() {
             self.unpaced = if self.debt > 0.0 { self.unpaced.with(is_served) } else { Tally::default() };
-            (self.paced_since, self.has_helped) = (now, false);
-            self.quiet = spacing.unwrap_or_default();
+            (self.paced_since, self.test) = (now, None);
         }
         if self.replies.len() == REPLIES_KEPT {
             self.replies.pop_front();
