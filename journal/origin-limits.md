@@ -63,3 +63,16 @@ The rule for outages adds to that where most requests fail. At two misses a seco
 
 **A few pages of a silent origin.** Four pages that will be answered after 6 s and four that never will are the same for 6 s. Telling their readers at any time before `origin_timeout_ms` refuses a slow origin that succeeds.
 The first throttle did so at four pages, and [refused slow images](bugs/healthy-origins-were-throttled.md). A probe for another page would hang too behind one busy worker.
+
+## On real processes
+
+These are single runs of `larkspur outage cut-off --pages 5000`, with a development build on a very busy machine. The other publisher had no error in any. The 21 scenes of healthy sites again lost no sound miss.
+
+| Options | Offered to served | What readers saw |
+|---|---|---|
+| None | 1.26 | Recovery in 4 s |
+| `--origin queue --seconds 40 --servers 1 --capacity 300 --reads 1800` | 0.86 | Good replies took 12 s at first, and 1.5 s by second 19 |
+| `--origin queue --seconds 60 --capacity 150 --reads 900` | 0.86 | Slower edges act later. The origin had about 50 s of work by then, part of it for readers who timed out, and nearly all got errors until second 58 |
+| `--origin queue --seconds 40` | 1.19 | 16 s throughout. With 20,000 files the command's own limit comes first, so this row says nothing of the throttle |
+
+A queue that the publisher's share holds to under a quarter of the timeout stays that long. The crate's source grew from 558 lines to 731.
