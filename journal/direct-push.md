@@ -56,3 +56,9 @@ In `peak-failure` cities replaced a dead parent after 0.53 to 0.95 s, which is t
 
 At first a receiver could not tell the two apart. So each direct batch put off the tail-loss probe of a dead parent, and a lull between batches made an intake suspect once an ask was lost.
 The receiver's subscriptions cannot tell them apart either, since an intake is often a parent too. The direct push now has a value of `next_ms` to itself, which costs no byte.
+
+## Its return
+
+It was deleted with the planner, and [`sparse` then missed](bugs/far-servers-lost-their-margin.md). It is back as one rule for every node, in `crates/push/src/direct.rs`: under 100 small frames a second, each also goes whole to a few who have not subscribed.
+An intake sends its own to every head, a feeder all to its nearest cities, and every edge to one peer. They travel as repairs, so the wire has nothing new.
+Unlike the first, it is off for a stream at the usual load, where it cost 25 bytes a purge. So a busy stream still pays a sudden delay on each hop until its routes adapt.

@@ -1,6 +1,7 @@
 # Routes by tolls
 
 It replaces the plans of [fan-out.md](fan-out.md), the states of [link-health.md](link-health.md), and [the direct push](direct-push.md).
+[A later entry](winning-back-the-tail.md) changed its tolls, weights and spares, and the direct push came back for lone frames.
 
 **Problem.** Each intake planned its tree from every site's round trips. The plan knew no capacities, lagged a cable cut by seconds, and had every feeder talk to every intake each second.
 The "thin" state rested on late frames and gaps, which a busy host has too.

@@ -1,5 +1,7 @@
 # What the new push costs
 
+[A second comparison](#a-second-comparison) has the figures after [the tail was won back](winning-back-the-tail.md). The rest is the first.
+
 The push's coding, its routes, the couriers and the gate were all replaced after 0.4.0. The world of 4,000 servers was not to get worse, and in these ways it has:
 
 - **A purge reaches its last server later**, in the simulator, except in a burst. At p95 that is 7 ms in `lossy`, 9 to 16 in `stalls` and 48 to 69 in `sparse`.
@@ -125,3 +127,49 @@ CPU is what the simulator charges the protocol's thread. The simulator of 0.4.0 
 | A leaf's | | 553, 547, 552 | | 105, 102, 102 |
 
 `sparse` ran for 8 of its 120 s, so a server's own p95 rests on its slowest eight purges or so. Whether a whole run misses `fast` was not measured. The later last server shows on all three seeds.
+
+## A second comparison
+
+8a9fe682 and 29c6c900 ran in turn on the same kind of machine, with seeds 91701 to 91703. They were built without link-time optimisation, so CPU is higher than above for both.
+The real runs had `--seconds 8` for `lossy` and 5 for `burst`, with `--settle 1`. The simulated ones had `--settle 0`, and 2 s of `burst`. No server missed `fast`, and no check failed.
+The newer build also has other features in its intakes.
+
+| Real, 120 servers | `lossy`, 0.4.0 | `lossy`, new | `burst`, 0.4.0 | `burst`, new |
+|---|---|---|---|---|
+| Latency p95 | 121.6, 121.5, 121.6 | **122.4, 122.9, 122.4** | 118.6, 118.6, 118.6 | **119.4, 119.5, 119.2** |
+| Last server p95 | 141.3, 141.2, 141.3 | 141.5, 141.5, 141.6 | 131.7, 131.8, 131.7 | 132.4, 131.9, 131.6 |
+| Last server p99.9 | 151, 157, 160 | 148, 147, 148 | 146, 206, 187 | 161, 151, 150 |
+| Acknowledgement p50 | 110, 109, 109 | 98, 96, 96 | 98, 100, 96 | 85, 85, 86 |
+| Acknowledgement p95 | 181, 183, 181 | 172, 172, 172 | 120, 120, 117 | 94, 96, 96 |
+| An intake's CPU | 34.1, 33.1, 31.9 | **43.6, 44.7, 43.9** | 40.2, 40.5, 39.6 | **52.8, 51.7, 51.9** |
+| Its protocol thread's | 19.8, 19.7, 19.2 | **24.3, 25.2, 24.6** | 20.9, 21.1, 21.1 | **26.7, 25.8, 26.3** |
+| A feeder's CPU | 13.2, 13.1, 12.7 | **16.3, 16.2, 16.2** | 14.6, 14.9, 14.8 | **18.3, 18.0, 18.2** |
+| A leaf's CPU | 4.5, 4.3, 4.2 | 4.6, 4.6, 4.5 | 5.2, 5.3, 5.2 | 5.5, 5.5, 5.4 |
+| An intake's wake-ups a second | 1,710, 1,716, 1,713 | 1,562, 1,623, 1,596 | 1,855, 1,823, 1,869 | 1,774, 1,721, 1,791 |
+| A feeder's | 1,158, 1,169, 1,174 | **1,490, 1,466, 1,503** | 1,189, 1,183, 1,226 | **1,469, 1,460, 1,520** |
+| Busiest sender, Mbit/s | 19, 19, 19 | 14, 13, 13 | 51, 51, 51 | **70, 78, 82** |
+
+| Simulated, 4,000 servers | 0.4.0 | New |
+|---|---|---|
+| Last server p95, `lossy` | 143.9, 143.8, 143.8 | 142.9, 144.1, 142.9 |
+| `stalls` | 161.9, 159.2, 163.9 | **168.0**, 159.0, **166.3** |
+| `sparse` | 181, 189, 189 | 177, 166, 164 |
+| `burst` | 144.2, 143.8, 144.4 | 139.2, 139.2, 139.8 |
+| Worst server's p95, `sparse` | 145.3, 142.9, 146.3 | 140.6, 140.6, 140.7 |
+| Latency p50, `lossy` | 66.3, 66.3, 65.9 | **69.1, 68.6, 69.0** |
+| Latency p95, `lossy` | 119.9, 120.1, 120.1 | **120.7, 120.8, 120.9** |
+| Acknowledgement p50 / p95, `lossy`, median run | 111 / 170 | 94 / 153 |
+| CPU of an intake, a feeder, a relay and a leaf, `lossy`, median run | 28.4, 12.5, 4.6, 2.2 | 29.9, 12.6, 4.5, 1.6 |
+| The same in `sparse` | 14.0, 5.2, 1.5, 0.7 | **17.5, 6.4**, 1.6, 0.8 |
+| Wide-area bytes for each purge and city, `lossy`; `burst` | | 264, 265, 264; 61, 61, 60 |
+| Busiest sender in `burst`, Mbit/s | 66, 65, 64 | **90, 106, 103** |
+
+**The simulator's charges flatter the new build.** Put the real counts of wake-ups, datagrams and bytes from the first `lossy` into its formula, and they give less than the protocol's threads took:
+
+| Measured over charged | Intake | Feeder | Leaf |
+|---|---|---|---|
+| 0.4.0 | 1.31 | 1.49 | 1.80 |
+| New | 1.63 | 1.56 | 2.04 |
+
+The emulator and the build's settings are in both rows, so the charges were not fitted again from these runs. The code's arithmetic is about 1% of a profile, and does not explain the difference between the rows.
+That profile was flat, with no function of ours over 2%.

@@ -42,7 +42,7 @@ The events of the feeders in Buenos Aires showed the fifth.
 | What the trace showed | Cause | Fix |
 |---|---|---|
 | `lossy`: `dallas-0(6.1+3.2) dallas-7(0.1+77.5,pulled)` | A member waited a whole spacing before it pulled, and half of one between tries. In a near city that is 24 and 12 ms, for a round trip of 0.3 | It waits 8 ms at most, and 2 between tries |
-| `lossy`: Osaka to Buenos Aires through California, 145.5 ms on a floor of 134.5 | The toll at Osaka's intake drove away the city that needed it most | The farthest cities weigh more |
+| `lossy`: Osaka to Buenos Aires through California, 145.5 ms on a floor of 134.5 | The toll at Osaka's intake drove away the city that needed it most | The farthest cities weigh more, and [routes are stickier](../winning-back-the-tail.md#routes-that-settle) |
 | `sparse`: `manchester-1(6.0+0.3) shanghai-1(91.2+205.1,pulled)`, and 60 to 180 ms inside cities | A spell took both ways and all three sums, and no later frame showed the gap. Inside a near city the sums came after 36, 108 and 252 ms | Lone frames go directly by one more path. Sums follow from 2 ms on, for 64 |
 | `stalls`: `lima-4(31.4+176.0) santiago-1(18.8+0.3)` | Both of Lima's feeders had stalled. Santiago probed its nearest peers, which were those two, twice each | It probes whoever could supply the frame soonest and is not fed through the silent city |
 | Parents were "gone" every few seconds once the load had ended | A parent was given up after 250 ms of silence. If it seldom pushes, two lost asks are enough for that, which is one time in 28 | The quick verdict is only for a stream that was flowing |

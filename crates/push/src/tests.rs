@@ -247,3 +247,16 @@ fn in_a_city_a_train_has_packets_of_one_size_and_a_shorter_last() {
     let [first, second, third, last] = sizes[..] else { panic!("{sizes:?}") };
     assert!(first == second && second == third && last < first, "{sizes:?}");
 }
+
+#[test]
+fn a_subscriber_that_joins_another_group_gets_the_frames_that_waited_for_it() {
+    let mut hop = Hop::new(Feed { spacing: Spacing::new(Duration::from_millis(24)), ..FIRST }, None);
+    hop.run(10, 1, 0);
+    assert!(hop.within(10) < 0.5, "frames are waiting");
+    hop.wants.feeds[0] = Some(Feed { spacing: Spacing::NONE, ..FIRST });
+    let address = ([192, 0, 2, 9], 1).into();
+    hop.sender
+        .subscribe(Subscriber { address, until: Time::NEVER, has_beat: true, is_far: true }, &hop.wants);
+    hop.run(1, 1, 0);
+    assert_eq!(hop.within(12), 1.0);
+}
