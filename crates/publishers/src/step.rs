@@ -70,13 +70,17 @@ impl Draft<'_> {
     }
 
     fn rights(&self, author: Option<&Author>) -> Result<Rights<'_>> {
-        let Some(Author { credential: Credential::Token(hash), .. }) = author else {
+        let Some(Author { credential: Credential::Token(hash), at_ms, .. }) = author else {
             return Ok(Rights::Operator(OperatorRole::Administrator));
         };
-        let own = || self.holder(hash).and_then(|owner| Some(Rights::Own(&owner.id, owner.token(hash)?)));
-        let operator = self.table.operator(hash).filter(|_| !self.is_revoked(hash));
+        let own = || {
+            let owner = self.holder(hash)?;
+            Some(Rights::Own(&owner.id, owner.token(hash).filter(|it| !it.is_expired(*at_ms))?))
+        };
+        let operator =
+            self.table.operator(hash).filter(|it| !self.is_revoked(hash) && !it.token.is_expired(*at_ms));
         let rights = operator.map(|it| Rights::Operator(it.role)).or_else(own);
-        Ok(rights.ok_or_else(|| Forbidden.because("the token has been revoked"))?)
+        Ok(rights.ok_or_else(|| Forbidden.because("the token has expired or been revoked"))?)
     }
 }
 

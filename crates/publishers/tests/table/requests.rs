@@ -80,6 +80,21 @@ fn nothing_is_done_in_a_tokens_name_after_its_revocation_even_in_the_same_versio
 }
 
 #[test]
+fn a_request_whose_body_comes_after_its_token_has_expired_does_nothing() {
+    for (expires_at_ms, works) in [(Some(1), false), (Some(2), true)] {
+        let token =
+            |text| Token::new(TokenHash::of(text), TokenTerms { expires_at_ms, ..TokenTerms::default() });
+        let mut network = Network::with(&["a"]);
+        let operator =
+            Operation::AddOperator(OperatorToken { token: token(b"portal"), role: OperatorRole::Manager });
+        network.run(&[operator, Operation::AddToken { id: "a".into(), token: token(b"own") }]).unwrap();
+        let requests =
+            vec![by("portal", vec![add_token("a", "one")]), by("own", vec![add_token("a", "two")])];
+        assert_eq!(network.run_together(requests), [works; 2]);
+    }
+}
+
+#[test]
 fn expired_tokens_give_way_only_when_their_room_is_needed() {
     let expired = |number: u8| {
         let terms = TokenTerms { expires_at_ms: Some(1), ..TokenTerms::default() };
