@@ -16,6 +16,7 @@ use larkspur_publishers::{Operation, PublishersFile};
 use larkspur_service::servers::MAX_LISTED;
 use larkspur_service::{files, random_u64};
 use reqwest::blocking::{Client, ClientBuilder};
+use reqwest::redirect::Policy;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -37,8 +38,7 @@ enum Bearer {
 
 pub struct Intakes {
     /// Each with its base URL.
-    endpoints: Vec<(String, Bearer)>,
-    http: Client,
+    endpoints: Vec<(String, Bearer, Client)>,
 }
 
 /// Intakes run, but none could do what was asked. A later try may succeed.
@@ -48,9 +48,10 @@ pub struct Unanswered(String);
 
 impl Intakes {
     pub fn at(client: ClientBuilder, urls: impl IntoIterator<Item = String>, token: &str) -> Result<Self> {
-        let endpoint = |url: String| (url.trim_end_matches('/').to_owned(), Bearer::Given(token.into()));
-        let http = client.redirect(reqwest::redirect::Policy::none()).build()?;
-        Ok(Self { endpoints: urls.into_iter().map(endpoint).collect(), http })
+        let http = client.redirect(Policy::none()).build()?;
+        let endpoint =
+            |url: String| (url.trim_end_matches('/').to_owned(), Bearer::Given(token.into()), http.clone());
+        Ok(Self { endpoints: urls.into_iter().map(endpoint).collect() })
     }
 
     /// Those with these settings that have run on this machine.
@@ -59,10 +60,11 @@ impl Intakes {
             // The unspecified address, which a config may give, leads to this machine too.
             let url = format!("http{}://{listen}", if tls.is_some() { "s" } else { "" });
             let token = data.join(LOCAL_TOKEN_FILE);
-            token.try_exists().unwrap_or(true).then_some((url, Bearer::Local(token)))
+            // The intake knows its machine by that address, and the kernel might send from another.
+            let client = Self::local_client().local_address(listen.ip()).redirect(Policy::none());
+            token.try_exists().unwrap_or(true).then(|| Ok((url, Bearer::Local(token), client.build()?)))
         };
-        let endpoints = settings.into_iter().filter_map(endpoint).collect();
-        Ok(Self { endpoints, ..Self::at(Self::local_client(), [], "")? })
+        Ok(Self { endpoints: settings.into_iter().filter_map(endpoint).collect::<Result<_>>()? })
     }
 
     /// It checks no certificate. A local token is good only for the process that holds the port, so any other that
@@ -145,9 +147,8 @@ impl Intakes {
     /// holds up nothing.
     fn probe_all(&self) -> mpsc::Receiver<(usize, reqwest::Result<()>)> {
         let (sender, probes) = mpsc::channel();
-        for (index, (url, _)) in self.endpoints.iter().enumerate() {
-            let (sender, probe) =
-                (sender.clone(), self.http.get(format!("{url}/readyz")).timeout(PROBE_PATIENCE));
+        for (index, (url, _, http)) in self.endpoints.iter().enumerate() {
+            let (sender, probe) = (sender.clone(), http.get(format!("{url}/readyz")).timeout(PROBE_PATIENCE));
             thread::spawn(move || _ = sender.send((index, probe.send().map(drop))));
         }
         probes
@@ -160,7 +161,7 @@ impl Intakes {
         loop {
             let mut causes = String::new();
             for (index, probe) in self.probe_all() {
-                let (url, bearer) = &self.endpoints[index];
+                let (url, bearer, http) = &self.endpoints[index];
                 let token = match (probe, bearer) {
                     (Err(error), Bearer::Local(_)) if error.is_connect() && !error.is_timeout() => continue,
                     (Err(error), _) => {
@@ -172,7 +173,7 @@ impl Intakes {
                         files::read_text(path).context("run this as root or as the intake's user")?
                     }
                 };
-                let request = self.http.request(method.clone(), format!("{url}{target}")).timeout(patience);
+                let request = http.request(method.clone(), format!("{url}{target}")).timeout(patience);
                 let reply =
                     request.bearer_auth(token).header("idempotency-key", key).body(body.clone()).send();
                 let (cause, may_be_made) = match reply.and_then(|reply| Ok((reply.status(), reply.bytes()?)))
