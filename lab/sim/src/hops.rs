@@ -79,6 +79,7 @@ fn way_to(plan: &Plan, last: &Hop, hops: &[Hop], (intake, mut since_us): (usize,
     text
 }
 
+/// The floor is endless where no path is left.
 fn ms(us: Micros) -> f64 {
-    us as f64 / 1e3
+    if us == Micros::MAX { f64::INFINITY } else { us as f64 / 1e3 }
 }
