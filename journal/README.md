@@ -53,7 +53,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [udp-loop](udp-loop.md) | Run the protocol on one thread, with batched system calls and no Tokio. | |
 | [routing](routing.md) | Route through other cities by path vectors, with two parents. | **Partly**, by [fan-out](fan-out.md): how parents are chosen. The third parent gave way to [two-ways](two-ways.md). |
 | [fan-out](fan-out.md) | Each intake plans a bounded tree, and large frames get parity. | **Wholly**, by [routes-by-tolls](routes-by-tolls.md) and [one-code-for-the-push](one-code-for-the-push.md). |
-| [direct-push](direct-push.md) | An intake also sends a small stream straight to every city. | **Wholly**, by [routes-by-tolls](routes-by-tolls.md). |
+| [direct-push](direct-push.md) | An intake also sends a small stream straight to every city. | **Partly**, by [winning-back-the-tail](winning-back-the-tail.md): only lone frames go that way. |
 | [batching](batching.md) | Send at once on an idle link, and otherwise keep a spacing. | **Partly**, by [wake-ups](wake-ups.md) and then [two-ways](two-ways.md): the spacings. |
 | [wake-ups](wake-ups.md) | Read patient datagrams on a beat, space the syncs, and send in trains. | **Partly**, by [two-ways](two-ways.md): the spacings and twins of step 3. |
 | [redundancy](redundancy.md) | Repeat frames in later datagrams, and send no datagram twice. | **Wholly**, by [one-code-for-the-push](one-code-for-the-push.md). |
@@ -66,6 +66,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [going-round-a-slow-head](going-round-a-slow-head.md) | Take a spare at the first late answer. | **Wholly**, by [two-ways](two-ways.md). |
 | [one-estimate-of-a-link](one-estimate-of-a-link.md) | One capacity for each link, handed to leases, the push, pulls and catch-up in that order. | |
 | [a-stream-that-runs-dry](a-stream-that-runs-dry.md) | Find a cable cut by the frames that fail to come. | |
+| [winning-back-the-tail](winning-back-the-tail.md) | Routes that settle, spares for remote cities, an auction that lost, and what each saving costs the last server. | |
 
 ## Repair and catch-up
 
@@ -142,6 +143,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [origins](origins.md) | Readers who wait on a failing origin share one more try. | **Partly**, by [origin-capacity](origin-capacity.md): gathering after a failure. |
 | [origin-capacity](origin-capacity.md) | Pace each origin by its own replies, and send the pages with the most readers first. | **Partly**, by [origin-kinds](origin-kinds.md). |
 | [origin-kinds](origin-kinds.md) | Pace each kind of request by its own failures, so that healthy pages lose nothing. | |
+| [origin-limits](origin-limits.md) | Queues, outages and long overloads, and what one edge cannot tell apart. | |
 
 ## Other caches, and shields
 
@@ -170,6 +172,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [green-means-served](green-means-served.md) | Base the status on what readers get, not on the protocol alone. | **Partly**, by [dead-or-unguarded](dead-or-unguarded.md): a cache without the module. |
 | [packages](packages.md) | Ship Debian packages, and let caches open the gate by an ACL. | |
 | [servers-by-name](servers-by-name.md) | A list of servers that is for people only, and draining. | |
+| [join-tokens](join-tokens.md) | Why the intake chooses a new server's name, and how an edge finds its address. | |
+| [timing-purges-in-production](timing-purges-in-production.md) | The histogram's clock, and how it compares with the lab. | |
 
 ## The structure of the code
 

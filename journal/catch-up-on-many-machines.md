@@ -79,3 +79,21 @@ The bulk thread's niceness has [gone from 3 to 6](who-gets-the-core.md), which e
 But the rigs' load is a guess, and their cores differ by more than that. Catch-up now also takes [its limit from the push's estimate of the link](one-estimate-of-a-link.md), which has never met a real tunnel or a stolen core.
 
 So: does the last edge still take under 15 s, with no miss and no lease lost? 1,000 servers on 56 machines gave the same time as 4,000 before, so they are asked first.
+
+**It does not.** One run of f5a7f3e9, with seed 307, and no other:
+
+| | 7d01a60d, above | Now |
+|---|---|---|
+| The last edge | 12.7 s | **16.7 s** |
+| Miss `fast` (on starved machines) | 1 (1) | **18** (0) |
+| Europe's p95 / p99.9 in the first 10 s, ms | 108 / 341 | 121 / 912 |
+| The median reader in Zurich, Vienna and Copenhagen | 6.9 to 7.1 s | 7.0 to 7.2 s |
+| The same in London, Frankfurt and Amsterdam | 7.9 to 10.5 s | 11.2 to 11.6 s |
+| Readers outside Europe that took over 2 s | Over 90 | None |
+
+No safety check failed, no cache was emptied, and the logs have six lines on links. The median machine was 50% busy, and 95% in its busiest second. The hypervisor took 7% of its time, and 16 of the 56 were starved.
+
+Cities on machines with room took as long as before, and those on full ones 1 to 6 s longer. That is what the rigs said of the niceness. But the machines and the push differ too, so one run does not show it.
+The worst miss was in London, on a machine with 32 edges that was 100% busy. That edge gained and lost the role of feeder about ten times in 7 s. Seven misses were in Asia, and I did not trace them.
+
+So no priority suits both kinds of machine, and 4,000 were not tried. The work itself must shrink: the push takes a quarter more of a feeder than in 0.4.0, and catch-up four times its roofline.

@@ -43,4 +43,6 @@ On the others, 6 costs about 5 s against 3.
 Niceness 6. `fast` is a promise, and so is catch-up in 30 s, and 6 keeps both on the crowded machine. Ten seconds is only a goal.
 Raising the protocol's thread did about as well there, but it needs a privilege, so the same binary would behave in two ways.
 
+On [1,000 real servers](catch-up-on-many-machines.md#with-less-of-the-core) the last edge then took 16.7 s, from 12.7, and 18 missed `fast`. So the choice is not settled.
+
 No priority makes cores. What would win the seconds back is less work for each chunk, and for the push.
