@@ -94,6 +94,7 @@ So: does the last edge still take under 15 s, with no miss and no lease lost? 1,
 No safety check failed, no cache was emptied, and the logs have six lines on links. The median machine was 50% busy, and 95% in its busiest second. The hypervisor took 7% of its time, and 16 of the 56 were starved.
 
 Cities on machines with room took as long as before, and those on full ones 1 to 6 s longer. That is what the rigs said of the niceness. But the machines and the push differ too, so one run does not show it.
-The worst miss was in London, on a machine with 32 edges that was 100% busy. That edge gained and lost the role of feeder about ten times in 7 s. Seven misses were in Asia, and I did not trace them.
+The worst miss was in London, on a machine with 32 edges that was 100% busy. That edge logged about ten changes of its city's roles in 7 s, and was a feeder for part of them.
+Seven misses were in Asia, and I did not trace them. Two were in Bangkok, where a feeder on a full machine took its link for 11 Mbit/s for half a second. So a busy host can still pass for a thin link.
 
 So no priority suits both kinds of machine, and 4,000 were not tried. The work itself must shrink: the push takes a quarter more of a feeder than in 0.4.0, and catch-up four times its roofline.
