@@ -1,6 +1,6 @@
 # What one edge can know of an origin
 
-**The problem.** [A pace for each kind](origin-kinds.md) was safe for healthy sites, and left seven expected failures. Four are mended here, and three become stated limits.
+**The problem.** [A pace for each kind](origin-kinds.md) was safe for healthy sites, and left seven expected failures. Four are mended here, two become stated limits, and the one of 4,000 quiet edges stays.
 Figures are from the crate's simulated edges unless said: the origin serves 500 a second, and demand is 3,000.
 
 ## The other publisher's errors were the lab's

@@ -157,18 +157,20 @@ No safety limit was widened, no pinned seed or built-in scenario was edited, and
 | Test | What it let through | Now |
 |---|---|---|
 | `a_wall_clock_that_no_majority_outvotes_…` | An expected failure was declared an assumption. But in its case the clock steps back from a peer that agreed with it, which a system can see | The clock's own earlier reading breaks the tie, and the old assertion passes. The assumption stands for a lone clock, or most clocks |
+| `four_thousand_quiet_edges_do_not_spare_…` | An expected failure became a test that demands the miss | It is an expected failure again. Its entry measures a price, and proves no limit |
 | `sees_a_fork` (42a59da0) | Every case got 20 s for 15, though only a new one needed that | The old case has 15 s again, and passes |
 | `a_doubt_is_dated_no_later_…` | It no longer showed when a retired gate's lapse begins | `a_retired_gate_counts_a_grace_…` does |
 
 ### Weaker, and left so
 
-A star marks a change that its author had not listed.
-
 | Test | Change | Why it stands |
 |---|---|---|
 | A checkpoint cut by 9 bytes | It may keep every copy, where it kept none | The file can hold an earlier save. No copy may be stale, and a deeper cut must keep none |
-| `a_lone_frame_leaves_at_once_…`* | Five packets for four | A cost that was chosen for the tail. The losses and the deadline are the same |
+| `a_lone_frame_leaves_at_once_…` | Five packets for four | A cost that was chosen for the tail. The losses and the deadline are the same |
 | `a_copy_that_was_fetched_in_a_split_…` | It asserts the check that it called a bug | Only a clock could spare that check, and the guarantees let none decide it. It now also asserts that the body stays |
+| `readers_of_a_few_pages_…` | It asserts the wait that it called a bug | A slow origin that succeeds may not be refused, and until it answers it is the same as a silent one |
+| `failures_that_no_trait_explains_…` | It allows 13 s of lost requests on average, and over 30 s on 8 seeds of 200, where it allowed none | None is impossible, since only a lower load tells such failures from overload. The new limits are what the code does today, and not the least price |
+| `…however_its_latency_rises` | Unchanged, but its throttle has no timeout, and an edge's now has one | `so_does_one_that_is_slow_…` has the timeout, with replies of up to 25 s |
 | The tests of signed commands | Gone with the signatures | Their successors try a stolen edge's keys as tokens. Nothing stops a replay but TLS |
 | A list on standard input, and an empty list | No longer all or nothing, and no longer refused | Both are meant. The old cases run on a file |
 | Traffic Server's forms of two shared tests | Its second reader comes after the first has the lock, and only its first is served stale during a revalidation | The other caches' forms are unchanged, and its page states both limits |
