@@ -25,3 +25,38 @@ fn an_edge_that_wakes_with_no_sign_serves_old_copies_for_the_rest_of_its_lease_o
         net.run_while(secs(10), |net| !serves_old_copy(net));
     }
 }
+
+/// Here the clock runs on. The socket keeps the first datagrams, and loses the rest.
+#[test]
+fn a_paused_edge_with_a_full_socket_gets_the_changes_that_it_missed_and_both_leases() {
+    for seed in 0..8 {
+        let (mut net, mut rng) = (Net::new(3), fastrand::Rng::with_seed(seed));
+        net.acknowledged_change(0, b"a");
+        let edge = net.add_edge("south");
+        let is_ready = |net: &Net| net.is_serving(edge) && net.has_origin_lease(edge);
+        net.run_until(secs(10), is_ready);
+        net.run(ms(rng.u64(..400)));
+        net[edge].is_paused = true;
+        let mut room = 0..rng.choice([0, 5, 50, 300, 100_000]).unwrap();
+        net.drop_if(move |packet| packet.to == edge && room.next().is_none());
+        let mut version = 0;
+        for _ in 0..4 {
+            let text = vec![rng.u8(b'a'..=b'z'); rng.choice([10, 10, 5000, 200_000]).unwrap()];
+            version = net.acknowledged_change(0, &text);
+            let stalled = rng.usize(1..3);
+            net[stalled].is_paused = rng.bool();
+            net.run(ms(rng.choice([10, 500, 9000, 33_000]).unwrap()));
+            net[stalled].is_paused = false;
+        }
+        net.heal();
+        let (mut losses, loss) = (rng.fork(), rng.choice([0.0, 0.1]).unwrap());
+        net.drop_if(move |_| losses.f32() < loss);
+        for _ in 0..rng.u8(..10) {
+            net.ids().for_each(|node| net[node].is_paused = rng.bool());
+            net.run(ms(rng.u64(..700)));
+        }
+        net.ids().for_each(|node| net[node].is_paused = false);
+        let took = net.time_until(secs(2), |net| net.all_have(version) && is_ready(net));
+        assert!(took.is_some(), "seed {seed}");
+    }
+}
