@@ -57,3 +57,14 @@ A purge's ID has 16 bits of its branch's name, in place of 16 of its 40 bits of 
 So one fork in 65,536 can still repeat IDs.
 
 If the third intake returns with more of the very same epoch, edges on the new branch empty their caches too.
+
+## Receipts
+
+Intakes still counted edges' progress by position alone. After a fork on real processes, `wait=connected` gave 200 with every edge `applied`, while all hit the old page for a second or two.
+`done` was right, since an intake that has skipped first waits out every earlier lease.
+
+Asks, roll calls and sightings now carry the name too, at a byte each, or five after a skip. An intake counts positions only under its own name, and forgets those that it has noted when that changes.
+So after any skip a server is `pending` until its next lease, and one that is down is no longer counted as `applied` for earlier purges.
+
+Two cheaper ways were rejected on paper. An edge in doubt could report nothing, but it asks before it has heard the vouch that raises the doubt, and noted progress only rises.
+Only marks with a true link could count, but a member takes its courier's mark by position, and an edge that has skipped to its position has no link.

@@ -18,7 +18,7 @@ use self::hearing::Hearing;
 use self::lag::Lag;
 use crate::frame::PurgeId;
 use crate::lease::Receipts;
-use crate::position::Progress;
+use crate::position::{Position, Progress};
 use crate::status::{CityStatus, Receipt, ServerState, ServerStatus};
 use crate::symptom::Symptom;
 use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
@@ -201,6 +201,11 @@ impl Fleet {
         if let Some(server) = server.filter(|server| server.nonce.incarnation == incarnation) {
             server.claims_unguarded = false;
         }
+    }
+
+    pub fn forget_positions(&mut self) {
+        let servers = self.cities.values_mut().flat_map(|city| city.servers.values_mut());
+        servers.for_each(|server| server.progress.positions.fill(Position(0)));
     }
 
     pub fn hear_count(&mut self, now: Time, sound_servers: u32) {

@@ -57,6 +57,7 @@ struct Parcel {
 /// How far the courier's own edge has come.
 pub(crate) struct OwnProgress {
     pub mark: Mark,
+    pub branches: u32,
     pub table: u64,
     pub is_far_behind: bool,
 }
@@ -174,7 +175,7 @@ impl Courier {
     pub fn step(
         &mut self,
         now: Time,
-        OwnProgress { mark, table, is_far_behind }: OwnProgress,
+        OwnProgress { mark, branches, table, is_far_behind }: OwnProgress,
         city: &Membership,
         cx: &mut Context,
         network: &mut impl Network,
@@ -196,21 +197,27 @@ impl Courier {
             // Members answer once the next push has brought them as far as this edge.
             self.next_repeat = nearest_beat(now + EXCHANGE_WAIT + city.push_spacing().min(interval / 4));
             self.repeats_left = MAX_POLL_REPEATS;
-            return self.begin_round(now, mark, table);
+            return self.begin_round(now, mark, branches, table);
         }
         let Some(call) = self.calls.last().filter(|_| self.next_repeat <= now) else { return Vec::new() };
         (self.next_repeat, self.repeats_left) = (nearest_beat(now + EXCHANGE_WAIT), self.repeats_left - 1);
         self.members.poll_again(now, call, self.moves)
     }
 
-    fn begin_round(&mut self, now: Time, mark: Mark, table: u64) -> Vec<(SocketAddr, Handout)> {
+    fn begin_round(
+        &mut self,
+        now: Time,
+        mark: Mark,
+        branches: u32,
+        table: u64,
+    ) -> Vec<(SocketAddr, Handout)> {
         // Early rounds are for receipts alone.
         let wants_grants = now - self.renewed + 2 * TICK > LEASE_RENEWAL_INTERVAL;
         if wants_grants {
             self.renewed = now;
         }
         let round = self.calls.last().map_or(0, |last| last.round.wrapping_add(1));
-        let call = RollCall { round, mark, table, wants_grants };
+        let call = RollCall { round, mark, branches, table, wants_grants };
         let polls = self.members.begin_round(now, &call, self.moves);
         self.calls.drain(..self.calls.len().saturating_sub(ROUNDS_KEPT - 1));
         self.calls.push(call);

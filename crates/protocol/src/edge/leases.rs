@@ -104,6 +104,7 @@ impl Edge {
         if self.courier.due() <= now {
             let progress = OwnProgress {
                 mark: self.node.streams.mark(),
+                branches: self.node.lease.branches(),
                 table: self.node.table.installed(),
                 is_far_behind: self.wants(now) == Wants::Goal,
             };
@@ -128,8 +129,11 @@ impl Edge {
         self.consign(now, courier, Consignment { ask, is_polled: true }, copies, network);
     }
 
-    /// `None` if its table is too far from the courier's.
+    /// `None` if its table is too far from the courier's, or if it would claim the mark on other branches.
     fn short_ask(&self, now: Time, call: &RollCall, has_reached: bool) -> Option<CarriedAsk> {
+        if has_reached && call.branches != self.node.lease.branches() {
+            return None;
+        }
         let table_lead = self.node.table.installed().checked_signed_diff(call.table)?.try_into().ok()?;
         let (subject, key) = (call.subject(self.network(), has_reached), ShortKey::of(&self.keys().key));
         let ask = ShortAsk::new(&subject, self.node.cx.nonce(now), table_lead, &key);
@@ -213,6 +217,7 @@ impl Edge {
             network: self.node.network(),
             progress: self.node.progress(),
             mark: self.node.lease.is_valid(now).then(|| self.node.streams.mark()),
+            branches: self.node.lease.branches(),
             dated: self.node.lease.dated(),
             wants: self.wants(now),
             echo: self.remarks.echo,

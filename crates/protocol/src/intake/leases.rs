@@ -109,15 +109,17 @@ impl Intake {
         }
         let Some(key) = self.authenticate(signed) else { return };
         let is_unguarded = ask.about.as_ref().is_some_and(|about| about.is_unguarded(ask.edge));
-        let mut progress = if is_unguarded { without_purges(&ask.progress) } else { ask.progress.clone() };
-        if let Some(mark) = ask.mark.as_ref().filter(|_| !is_unguarded)
+        let counts = !is_unguarded && ask.branches == self.branches;
+        let mut progress = if counts { ask.progress.clone() } else { without_purges(&ask.progress) };
+        if let Some(mark) = ask.mark.as_ref().filter(|_| counts)
             && self.node.streams.credit(&mut progress.positions, mark)
         {
             self.early_claims.keep(now, mark, vec![asker(ask)]);
         }
         let is_newest =
             self.hear_asker(now, asker(ask), (ask.nonce.sent, ask.dated), &progress, is_unguarded);
-        if let Some(sighting) = Sighting::of(ask) {
+        if let Some(mut sighting) = Sighting::of(ask) {
+            self.discount(&mut sighting.progress, ask.branches);
             // Only the first copy of a goodbye gets this far.
             if signed.is_goodbye() || reply.period.is_some() {
                 self.unshared.push(FleetNews::Sighting(Box::new(sighting.clone())));
@@ -153,7 +155,9 @@ impl Intake {
     fn take_tally(&mut self, now: Time, tally: &AskTally, reply: &mut BatchReply) {
         let AskTally { call, has_reached, asks } = tally;
         let (subject, mut progress) = (tally.subject(self.network()), Progress::zero(call.mark.len()));
-        let is_early = *has_reached && self.node.streams.credit(&mut progress.positions, &call.mark);
+        let is_early = *has_reached
+            && call.branches == self.branches
+            && self.node.streams.credit(&mut progress.positions, &call.mark);
         // Counts and status pages go by the edges' word for the frames that the intake has yet to get.
         let mut shown = progress.clone();
         if is_early {
@@ -223,6 +227,24 @@ impl Intake {
         Some((own.as_of, confirmation))
     }
 
+    /// On other branches the same positions may stand for other frames, so they count for nothing.
+    fn discount(&self, progress: &mut Progress, branches: u32) {
+        if branches != self.branches {
+            progress.positions.fill(Position(0));
+        }
+    }
+
+    /// The same goes for what it has noted so far, once it hears of another branch itself.
+    pub(super) fn follow_branches(&mut self, now: Time, network: &mut impl Network) {
+        let branches = Fence::branches(self.replication.quorum().fences());
+        if branches != self.branches {
+            self.share_sightings(now, network);
+            self.granter.forget_positions();
+            self.fleet.forget_positions();
+            self.branches = branches;
+        }
+    }
+
     /// The edge's key, if the ask is that edge's and of this network. A revoked edge has none.
     fn authenticate(&mut self, signed: &SignedAsk) -> Option<MacKey> {
         let key = self.node.cx.key_of(signed.ask.edge).filter(|key| signed.is_authentic(key));
@@ -252,8 +274,12 @@ impl Intake {
         self.fleet.hear_count(now, sightings.sound_servers);
         for news in sightings.news {
             match news {
-                FleetNews::Sighting(sighting) => self.hear_sighting(now, *sighting),
-                FleetNews::Glimpses(progress, unchecked, glimpses) => {
+                FleetNews::Sighting(mut sighting) => {
+                    self.discount(&mut sighting.progress, sightings.branches);
+                    self.hear_sighting(now, *sighting);
+                }
+                FleetNews::Glimpses(mut progress, unchecked, glimpses) => {
+                    self.discount(&mut progress, sightings.branches);
                     let mut checked = Progress::clone(&progress);
                     for stream in (0..progress.positions.len()).filter(|stream| unchecked >> stream & 1 == 1)
                     {
@@ -373,7 +399,9 @@ impl Intake {
 
     /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
     pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
-        for sightings in Sightings::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers) {
+        for sightings in
+            Sightings::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers, self.branches)
+        {
             self.tell_intakes(now, &Body::Sightings(sightings), network);
         }
     }

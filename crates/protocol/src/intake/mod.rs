@@ -47,6 +47,8 @@ pub struct Intake {
     /// From the last process that stopped cleanly here, until this one has recovered.
     succession: Option<Succession>,
     in_touch: InTouch,
+    /// Names the branches on which it counts servers' positions.
+    branches: u32,
     granter: Granter,
     aliases: Aliases,
     early_claims: EarlyClaims,
@@ -100,6 +102,7 @@ impl Intake {
             receipts,
             succession: None,
             in_touch: Default::default(),
+            branches: 0,
             granter: Granter::new(intakes),
             aliases: Aliases::default(),
             early_claims: EarlyClaims::default(),
@@ -398,6 +401,7 @@ impl Intake {
         }
         self.vouch_for_roster(now, host);
         self.use_disk(now, host);
+        self.follow_branches(now, host);
         self.count_progress(now);
         self.send_origin_messages(now, host);
         let settled = self.settled_or_done();

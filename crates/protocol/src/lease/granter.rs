@@ -127,6 +127,10 @@ impl Granter {
         Some(arrival.sent)
     }
 
+    pub fn forget_positions(&mut self) {
+        self.holders.forget_positions();
+    }
+
     pub fn holders(&self) -> usize {
         self.holders.count()
     }

@@ -5,7 +5,7 @@ use std::hash::Hash;
 use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 
-use crate::position::Progress;
+use crate::position::{Position, Progress};
 
 struct Holder {
     progress: Progress,
@@ -71,6 +71,10 @@ impl<Name: Hash + Eq> LeaseTable<Name> {
         let holders = self.holders.values().filter(|holder| holder.heard >= since);
         let count = holders.inspect(|holder| own.lower_to(&holder.progress)).count();
         (count > 0).then_some(own)
+    }
+
+    pub fn forget_positions(&mut self) {
+        self.holders.values_mut().for_each(|holder| holder.progress.positions.fill(Position(0)));
     }
 
     /// Drops the leaseholders whose leases began before `horizon`.

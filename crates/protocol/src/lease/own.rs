@@ -45,6 +45,11 @@ impl Lease {
         self.adopted.as_ref()
     }
 
+    /// The name that the last lease gave to the streams' branches.
+    pub fn branches(&self) -> u32 {
+        self.last().map_or(0, |offer| offer.branches)
+    }
+
     pub fn dated(&self) -> Time {
         self.dated
     }

@@ -240,6 +240,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         network: Default::default(),
         progress: progress(30),
         mark: Some(mark()),
+        branches: 6,
         dated: Time::from_nanos(999),
         wants,
         echo: Some(ECHO),
@@ -251,8 +252,10 @@ fn lease_ask(wants: Wants) -> SignedAsk {
 fn lease_messages() -> [(&'static str, Body); 6] {
     let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
-    let (call, key) =
-        (RollCall { round: 9, mark: mark(), table: 21, wants_grants: true }, ShortKey::of(&edge_key()));
+    let (call, key) = (
+        RollCall { round: 9, mark: mark(), branches: 6, table: 21, wants_grants: true },
+        ShortKey::of(&edge_key()),
+    );
     let full = |wants| CarriedAsk::Full(Box::new(lease_ask(wants)));
     let ask = ShortAsk::new(&call.subject(Default::default(), true), NONCE, -1, &key);
     let asks =
@@ -290,7 +293,7 @@ fn lease_messages() -> [(&'static str, Body); 6] {
     ];
     [
         ("origins", Body::Origins(Box::new(crate::origins::OriginMessage::example(address(3))))),
-        ("sightings", Body::Sightings(Sightings { sound_servers: 40, news })),
+        ("sightings", Body::Sightings(Sightings { sound_servers: 40, branches: 6, news })),
         ("lease_ask", Body::LeaseAsk(Box::new(Consignment { ask: full(Wants::Lease), is_polled: true }))),
         (
             "lease_asks",

@@ -36,6 +36,8 @@ pub(crate) struct LeaseAsk {
     pub progress: Progress,
     /// How far it has come beyond those. An edge with no lease leaves it out, since no receipt waits for that.
     pub mark: Option<Mark>,
+    /// From its last lease. Its positions count only at an intake that has the same.
+    pub branches: u32,
     /// The date of the edge's lease. It will never take one that is dated earlier.
     pub dated: Time,
     pub wants: Wants,
@@ -235,6 +237,8 @@ impl CarriedGrant {
 pub(crate) struct RollCall {
     pub round: u8,
     pub mark: Mark,
+    /// From the last lease of the courier, and of each member that gives the mark as its own.
+    pub branches: u32,
     pub table: u64,
     /// Otherwise the round only reports progress.
     pub wants_grants: bool,
@@ -243,7 +247,7 @@ pub(crate) struct RollCall {
 impl RollCall {
     /// What the short asks of this round say.
     pub fn subject(&self, network: NetworkId, has_reached: bool) -> Subject {
-        Subject::new("short ask", &(network, has_reached.then_some(&self.mark), self.table))
+        Subject::new("short ask", &(network, has_reached.then_some((&self.mark, self.branches)), self.table))
     }
 }
 

@@ -81,14 +81,16 @@ pub(crate) enum FleetNews {
 pub(crate) struct Sightings {
     /// How many servers the sender knows to be live and obeying purges.
     pub sound_servers: u32,
+    /// Names the branches on which the servers' positions lie.
+    pub branches: u32,
     pub news: Vec<FleetNews>,
 }
 
 impl Sightings {
     /// Each fits a datagram.
-    pub fn pack(news: Vec<FleetNews>, sound_servers: u32) -> impl Iterator<Item = Self> {
-        let runs = in_datagrams(news, &sound_servers).into_iter().filter(|news| !news.is_empty());
-        runs.map(move |news| Self { sound_servers, news })
+    pub fn pack(news: Vec<FleetNews>, sound_servers: u32, branches: u32) -> impl Iterator<Item = Self> {
+        let runs = in_datagrams(news, &(sound_servers, branches)).into_iter().filter(|news| !news.is_empty());
+        runs.map(move |news| Self { sound_servers, branches, news })
     }
 
     pub(super) fn fits(&self, intakes: usize) -> bool {

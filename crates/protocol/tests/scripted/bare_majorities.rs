@@ -166,6 +166,30 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
 }
 
 #[test]
+fn an_edge_that_holds_forgotten_frames_is_not_counted_as_having_applied_their_successors() {
+    for times in [1, 3] {
+        let (mut net, [first, _], _) = fork(times);
+        net.heal();
+        net.run_until(secs(3), |net| {
+            net[0].intake().unwrap().servers_after(net[0].now(), None)[0].city == "north"
+        });
+        net.run(ms(700));
+        let purge = net.acknowledged_purge(0);
+        let id = net.outcome(purge).unwrap().unwrap();
+        let receipts =
+            |net: &Net| [0, 2].map(|it| net[it].intake().unwrap().receipt(net[it].now(), id, None, 0));
+        let is_stale = |net: &Net| net.is_serving(first) && net.lacks(first, purge);
+        assert!(is_stale(&net), "the script has missed its aim");
+        net.run_until(secs(12), |net| {
+            for receipt in receipts(net).iter().filter(|_| is_stale(net)) {
+                assert!(!receipt.connected && receipt.applied < 2, "{times} times: {receipt:?}");
+            }
+            receipts(net).iter().all(|receipt| receipt.done && receipt.applied == 2)
+        });
+    }
+}
+
+#[test]
 fn a_snapshot_whose_clock_goes_back_with_it_gives_no_id_out_twice() {
     let (net, _, purge) = fork(3);
     let id = net.outcome(purge).unwrap().unwrap();
