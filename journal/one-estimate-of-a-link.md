@@ -38,9 +38,34 @@ The bulk transport keeps its controller under that limit. It must also find bott
 | On 16 Mbit/s, up to 12 were fragments and probes | Each new source of a pull probed its path with up to five full datagrams | A path on fragments is probed once in 16 large messages |
 | Sites of 36 and 41 Mbit/s lost their lease | Chunks came newest first, then by stream, and both feeders fetched the same ones | Each stream's oldest six, from two sources. Offers of leases are kept spread over the backlog |
 | The feeder that takes no burst lacked frames of light streams | Pulls inside the city waited for the budget of the link | Only pulls from other cities do |
+| A link that shrank to 6 Mbit/s was seconds late | Each feeder still sent the burst to one child, both pulled the same offered frames, and the oldest came last | Only an intake overdraws its link, feeders take turns, and late frames go oldest first. The city's p99.9 went from 4.8 s to 0.92 with the first and last, and to 0.64 with all three |
 
 **Wrong guesses.**
 
 - That what gets through a full link can lower a known capacity. While a stream is left out, the push is a third of the traffic, and a link of 30 Mbit/s stayed at 17.
 - That catch-up should always keep to the limit. On 0.8 Mbit/s it then broke its 30 s. The limit now ends 15 s after the last lease.
 - That a late answer is a reason for a train. Every peer of a full city then asks for some. This site's own queue delays two answers in a row.
+- That pulls need no backoff once they have a budget. Every thin case got worse, in one run each beside another change.
+- That trains alone would do behind a queue of a second. A city's catch-up took 26.4 to 29.8 s. With the old rule back, that such a child claims no room, it takes 25.7 to 26.4.
+
+## Results
+
+`larkspur sim large --servers 1400 --cities 330 --settle 0 --seed N --json | benchmarks/large/misses.py`, which is the whole 20 s. Each cell has 6d33f38f and then 2e4381ed.
+The second also has [the faster failover](a-stream-that-runs-dry.md), and other changes to routes and spacings. Seeds 61 and 62 were fresh. Seed 2 was chosen because it cuts the Atlantic cables in the burst.
+
+| | Seed 61 | Seed 62 | Seed 2 |
+|---|---|---|---|
+| Servers that miss `fast` | 28, **0** | 16, **6** | 370, **39** |
+| Servers that lose their lease | 27, 12 | 22, 10 | 32, 14 |
+| Violations of `not-hiding`, where 59 are allowed | 595, 64 | 480, 116 | 603, 141 |
+| Datagrams dropped by full queues, in thousands | 235, 9 | 105, 24 | 342, 35 |
+| The intakes' busiest thread, % | 85, 69 | 86, 70 | 98, 93 |
+
+## What is left
+
+- **Under about 30 Mbit/s the backlog outlasts a lease.** The burst leaves 115 Mbit, and 26 Mbit/s has about 10 to spare.
+- **A site with room for one way, whose loss comes in spells,** pulls a tenth of the burst. It misses if its parent is far. Two ways with no sums need about 85 Mbit/s.
+- **A cut in the burst** still costs thin sites a second, and left Oceania on routes 25 ms over its floor while it lasted. Neither was traced. Montevideo's backlog took 2 s, since pulls bring 96 KiB in a round trip.
+- **A new or idle path sends fragments for a round trip,** which is half as much again, and no budget knows of it.
+- **An intake on 2 Mbit/s.** Its reports alone take 1.3 to 2.5.
+- A link that shrinks to twice the purges still misses in one seed of three, with a p99.9 of 1.3 s.

@@ -17,8 +17,7 @@ fn known_issue_a_city_with_an_intake_is_slow_on_two_megabits_however_few_the_pur
 }
 
 #[test]
-#[should_panic(expected = "some servers miss the promise of speed")]
-fn known_issue_a_burst_is_slow_over_city_links_that_could_carry_it_several_times() {
+fn a_burst_is_fast_over_city_links_that_could_carry_it_several_times() {
     let trial = Trial::lasting(3).args(|args| (args.servers, args.settle) = (Some(120), Some(0.0)));
     let trial = trial.and_load("purges_per_s = 40000, from = 'chicago', batch = 20").lossy(0.0..3.0);
     assert_fast(trial.fault("bandwidth", 1.0..3.0, "where = 'eu', mbit_s = 16").run());
