@@ -342,6 +342,7 @@ impl Node {
             table_claim: None,
             symptoms: Vec::new(),
             confirmation_age_ms: self.lease.age(now).map(|age| age.as_millis() as u64),
+            awaits_origin_lease: false,
             catching_up: self.catch_up.backlog().target().is_some(),
             table_version: self.table.installed(),
             head,

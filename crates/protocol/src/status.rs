@@ -66,6 +66,9 @@ pub struct NodeStatus {
     pub network: NetworkId,
     /// The age of the newest confirmation, if there has been one.
     pub confirmation_age_ms: Option<u64>,
+    /// A built-in edge has yet to get an origin lease. If it were cut off now, it would soon answer 503.
+    #[serde(default)]
+    pub awaits_origin_lease: bool,
     pub catching_up: bool,
     /// The version of the table of publishers that is in force here.
     #[serde(default)]

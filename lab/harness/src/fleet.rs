@@ -1,6 +1,7 @@
 //! The nodes that run on this machine: starting them, striking them and stopping them.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -101,6 +102,7 @@ impl Fleet {
     }
 
     /// Starts the chosen nodes, and waits until each edge is confirmed and each intake accepts purges.
+    /// A built-in edge must have its origin lease too, or a split that began at once would find it still starting.
     pub async fn start(&self, is_chosen: impl Fn(usize) -> bool) -> Result<()> {
         let client = Client::default();
         let chosen =
@@ -111,21 +113,14 @@ impl Fleet {
         for (&node, _) in chosen() {
             let deadline = Instant::now() + STALL_TIME;
             loop {
-                let request = client::get(self.blueprint.addresses[node].admin, "/readyz");
-                let answer = match client.send(request, Bytes::new(), Duration::from_secs(5)).await {
-                    Ok(reply) if reply.status().is_success() => break,
-                    Ok(reply) => String::from_utf8_lossy(reply.body()).into_owned(),
-                    Err(error) => format!("{error:#}"),
+                let Err(error) = check_started(&client, self.blueprint.addresses[node].admin).await else {
+                    break;
                 };
                 if let Some(failure) = self.failures().first() {
                     bail!("{failure}");
                 }
                 let name = &self.blueprint.world.nodes()[node].name;
-                ensure!(
-                    Instant::now() < deadline,
-                    "{name} was not ready after {STALL_TIME:?}: {}",
-                    answer.trim()
-                );
+                ensure!(Instant::now() < deadline, "{name} was not ready after {STALL_TIME:?}: {error:#}");
                 sleep(Duration::from_millis(50)).await;
             }
         }
@@ -232,4 +227,13 @@ impl Victim {
             }
         }
     }
+}
+
+async fn check_started(client: &Client, admin: SocketAddr) -> Result<()> {
+    let patience = Duration::from_secs(5);
+    let reply = client.send(client::get(admin, "/readyz"), Bytes::new(), patience).await?;
+    ensure!(reply.status().is_success(), "{}", String::from_utf8_lossy(reply.body()).trim());
+    let status: serde_json::Value = client.json(client::get(admin, "/status"), patience).await?;
+    ensure!(status["edge"]["awaits_origin_lease"] != true, "it has no origin lease");
+    Ok(())
 }

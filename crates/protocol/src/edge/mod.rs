@@ -40,7 +40,6 @@ pub struct Edge {
     schedule: Schedule,
     remarks: Remarks,
     courier: Courier,
-    /// `None` unless its cache asks the origins that the table names.
     origin_lease: OriginLease,
     /// When it learned where the streams stand. Before that it pulls nothing.
     started: Option<Time>,
@@ -335,6 +334,7 @@ impl Edge {
     pub fn status(&self, now: Time) -> NodeStatus {
         NodeStatus {
             symptoms: self.symptoms(),
+            awaits_origin_lease: self.origin_lease.is_awaited(),
             table_claim: self.table_claim(),
             upstreams: self.city.upstreams(now),
             acquaintances: self.city.acquaintances(),

@@ -47,6 +47,11 @@ impl OriginLease {
         self.renewal <= now
     }
 
+    /// Whether it needs one, and has had none since it started or gave one up.
+    pub fn is_awaited(&self) -> bool {
+        self.asks_origins && self.renewal == Time::ZERO
+    }
+
     /// Returns when the lease is overdue and ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
     /// that an intake released before it noted the lease.
     pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<(Time, Time)> {
