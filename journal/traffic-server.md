@@ -67,6 +67,22 @@ Random readers and purges on 36 configs found one of these, and cases aimed from
 | A hard purge while a reader waits for a failing origin | The fallback that was chosen at the lookup | It is judged again at delivery |
 | `stale-while-revalidate` and `cache_range_requests` | The old range until the cap, since the refresh lacked `Range` | A copy gets one refresh, and then a reader revalidates it |
 
+A review of those changes showed that each held for its own case, and not for the next one. The class `Names` has the tests.
+
+| With | What was served | Now |
+|---|---|---|
+| A parent behind a rewritten path, or with `parent_is_proxy=false`, or with `slice` | The parent's copy | The child sends its paths too, to any server but its URL's own. Sending them to every origin would show those the queries that a config strips |
+| An origin's host that is the publisher's too | The parent's copy, and a relative fragment, since the reader's host only stood in for one with no publisher | A forwarded host counts unless it would bring in a second publisher. Counting all would let a reader give one publisher's copy to another |
+| `X-Forwarded-Host` with `cachekey` or a redirect; two hosts with one key | A copy that had those names only under its filler's `Host` | The key's query is one of each reader's names, so a hit with a query now reads its key. That cost was not measured |
+| A path that Lua rewrites after the lookup, as at Wikimedia | The copy, after a purge of the new path | The URL that is sent upstream counts too |
+| A forced miss by another URL with the same key | The hidden copy, which lacked that URL | The key's URL and the variants are purged too. If the copy carries none of them, the reply is not stored |
+| A reader's own `Larkspur-Readers-Url` | A fragment, since `esi` copied the header into an internal request | It is removed on arrival |
+| A Lua transform that joins pages | The joined page | The script is refused by its text |
+
+That last check is weak, but `tslua.so` does not export the handler that `TSHttpTxnHookRegisteredFor` needs, and nothing ties a `ts.fetch` to its transaction.
+Storing every reply untransformed would serve it so wherever a transform is added only on a miss. A `ts.fetch` inside the transform itself aborted Traffic Server in two
+starts of three with the plugin, and in one of three without it, so the tests fetch earlier.
+
 ## What a hit costs
 
 The guess was that the gate's check would be most of the cost. It is 5,000 instructions of 56,000. Debian's build runs `mime_hdr_sanity_check` over a whole head twice

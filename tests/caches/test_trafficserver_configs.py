@@ -58,6 +58,18 @@ LUA_ORIGIN = r"""function do_remap()
         ts.say("HTTP/1.1 200 OK\r\nCache-Control: max-age=3600\r\nContent-Length: 3\r\n\r\n<" .. part .. ">")
     end)
 end"""
+LUA_JOINING = """function do_remap()
+    ts.hook(TS_LUA_HOOK_POST_REMAP, function() ts.ctx.part = ts.fetch("http://p0.example/joined").body end)
+    ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data:gsub("@", ts.ctx.part), is_last end)
+end"""
+JOINED = f"map http://p0.example/whole ORIGIN/whole @plugin=tslua.so @pparam=join.lua\n{PLAIN}"
+KEYED = f"{PLAIN} @plugin=cachekey.so @pparam=--exclude-params=utm"
+SLICED = "@plugin=slice.so @plugin=cache_range_requests.so"
+FOLLOWING: dict[str, int | str] = {
+    "http.number_of_redirections": 2,
+    "http.redirect.actions": "default:follow,self:follow,loopback:follow",
+}
+RENAMING: dict[str, int | str] = {"url_remap.pristine_host_hdr": 0}
 
 
 def rewriting(rule: str, *lines: str) -> Config:
@@ -425,6 +437,161 @@ class OtherPlugins(Case):
         self.assertEqual({asked["Larkspur-Readers-Url"] for asked in page.requests}, {None})
 
 
+class Names(Case):
+    """A reader's URL purges its page, though the cache that keeps it was asked for another."""
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster.publisher("set", "p6", "--host", "www.shop.test,app.shop.test")
+
+    def child(self, rule: str, parent: Config, is_proxy: bool = True) -> Site:
+        records = {"http.no_dns_just_forward_to_parent": 1, "http.parent_proxy.self_detect": 0}
+        line = f'dest_domain=. parent="127.0.0.1:{self.start(parent).port}" go_direct=false'
+        files = {"parent.config": f"{line} parent_is_proxy={str(is_proxy).lower()}"}
+        return self.start(Config(rule, RENAMING | records, files=files))
+
+    def assert_purged(
+        self, site: Site, read: str, page: Page, purged: str = "", host: str = "www.shop.test", **headers: str
+    ) -> None:
+        # A cache that is unconfirmed for a moment revalidates, and so could pass one round by chance.
+        for _ in range(3):
+            eventually("it is stored", lambda: "hit" in site.get(read, host, **headers).cache_status)
+            page.version += 1
+            self.cluster.purge("p6", urls=[f"www.shop.test{purged or read}"])
+            self.assertEqual(int(site.get(read, host, **headers).body), page.version, "the page is old")
+        self.assertEqual([name for asked in page.requests for name in asked if "Readers" in name], [])
+
+    def test_a_parent_is_purged_by_the_path_before_and_after_remapping(self) -> None:
+        rule = "map http://www.shop.test/old/ http://app.internal/"
+        for is_proxy in True, False:
+            site, (path, page) = self.child(rule, Config(PLAIN), is_proxy), self.page(is_proxy)
+            for purged in f"/old{path}", path:
+                with self.subTest(purged, is_proxy=is_proxy):
+                    self.assert_purged(site, f"/old{path}", page, purged)
+
+    def test_a_parent_is_purged_though_the_origins_host_is_the_publishers_too(self) -> None:
+        site, (path, page) = self.child("map / http://app.shop.test/", Config(PLAIN)), self.page()
+        self.assert_purged(site, path, page)
+
+    def test_a_parents_slices_are_purged(self) -> None:
+        parent = Config(f"map http://app.internal/ ORIGIN/ {SLICED}")
+        site = self.child("map http://www.shop.test/old/ http://app.internal/", parent)
+        path, page = self.page()
+        self.assert_purged(site, f"/old{path}", page)
+
+    @known_issue("the page is old")
+    def test_a_tier_that_only_a_remap_rule_names_is_purged(self) -> None:
+        rule, (path, page) = f"map / http://127.0.0.1:{self.start(Config(PLAIN)).port}/", self.page()
+        self.assert_purged(self.start(Config(rule, RENAMING)), path, page)
+
+    @known_issue("the page is old")
+    def test_a_parent_that_is_asked_for_another_publishers_host_is_purged(self) -> None:
+        site, (path, page) = self.child("map / http://p0.example/", Config(PLAIN)), self.page()
+        self.assert_purged(site, path, page)
+
+    def test_a_reader_cannot_give_a_copy_to_another_publisher(self) -> None:
+        site, (path, page) = self.start(Config(PLAIN)), self.page()
+        site.warm(path, Larkspur_Readers_Hosts="p1.example", Larkspur_Readers_Url=f"p1.example{path}")
+        asked = len(page.requests)
+        self.cluster.purge("p1", urls=[f"p1.example{path}"])
+        site.warm(path)
+        self.assertNotIn(None, [it["If-None-Match"] for it in page.requests[asked:]])
+
+    def test_the_cache_keys_query_and_a_redirect_count_under_a_forwarded_host(self) -> None:
+        site, (path, page) = self.start(Config(KEYED, FOLLOWING)), self.page()
+        moved, redirect = self.page("from", Location=path)
+        redirect.status = 301
+        for read, purged in (f"{path}?id=7&utm=mail", f"{path}?id=7"), (moved, path):
+            with self.subTest(read):
+                self.assert_purged(site, read, page, purged, "app.internal", X_Forwarded_Host="www.shop.test")
+
+    def test_the_cache_keys_query_counts_under_each_host_that_shares_the_key(self) -> None:
+        site, (path, page) = self.start(Config(KEYED, RENAMING)), self.page()
+        site.warm(f"{path}?id=7", "app.shop.test")
+        self.assert_purged(site, f"{path}?id=7&utm=mail", page, f"{path}?id=7")
+
+    @known_issue("the page is old")
+    def test_a_redirect_counts_under_each_host_that_shares_the_key(self) -> None:
+        site, (path, page) = self.start(Config(PLAIN, RENAMING | FOLLOWING)), self.page()
+        moved, redirect = self.page("from", Location=path)
+        redirect.status = 301
+        site.warm(moved, "app.shop.test")
+        self.assert_purged(site, moved, page, path)
+
+    def test_a_path_that_is_rewritten_after_the_lookup_counts(self) -> None:
+        path, page = self.page()
+        script = f"""function do_remap()
+            ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function() ts.client_request.set_uri("{path}") end)
+        end"""
+        site = self.start(Config(f"{PLAIN} @plugin=tslua.so @pparam=late.lua", files={"late.lua": script}))
+        self.assert_purged(site, "/short", page, path)
+
+    def test_a_relative_fragment_is_purged_by_the_readers_host(self) -> None:
+        records = {"http.no_dns_just_forward_to_parent": 1, "http.parent_proxy.self_detect": 0}
+        line = f'dest_domain=. parent="127.0.0.1:{self.cluster.origin_port}" parent_is_proxy=false'
+        files = {"parent.config": f"{line} go_direct=false"}
+        for origin, headers in (
+            ("app.shop.test", {}),
+            ("app.internal", {"Larkspur_Readers_Url": "p1.example/"}),
+        ):
+            site = self.start(Config(f"map / http://{origin}/", RENAMING | records, "esi.so", files))
+            (fragment, part), (path, page) = self.page(f"{origin}/part"), self.page(origin, X_Esi="1")
+            page.text = f'<esi:include src="{fragment}"/>'
+            with self.subTest(origin):
+                for part.version in 1, 2, 3:
+                    bodies = {int(site.get(path, "www.shop.test", **headers).body) for _ in range(2)}
+                    self.assertEqual(bodies, {part.version})
+                    self.cluster.purge("p6", urls=[f"www.shop.test{fragment}"])
+
+    def test_a_purge_uncovers_no_copy_that_a_miss_by_another_url_has_passed(self) -> None:
+        rule = f"{KEYED} @plugin=tslua.so @pparam=miss.lua"
+        site = self.start(Config(rule, files={"miss.lua": LUA_MISSES}))
+        for tag, headers in ("varied", {"Vary": "Accept-Encoding"}), ("plain", {}):
+            with self.subTest(tag):
+                path, page = self.page(tag, Age="9", **headers)
+                site.warm(path)
+                page.version = 2
+                page.headers |= {"Cache-Tag": tag, "Age": "0"}
+                site.get(f"{path}?utm=mail", Refresh="yes")
+                eventually("the new copy is in front", lambda it: site.get(it).body == b"2", path)
+                site.warm(path)
+                page.status, page.headers["Cache-Control"] = 404, "no-store"
+                self.cluster.purge(tags=[tag])
+                self.assertEqual([site.get(path).status for _ in range(3)], [404] * 3)
+
+    def test_a_miss_hides_no_copy_that_its_own_urls_do_not_reach(self) -> None:
+        rule = f"{PLAIN} @plugin=tslua.so @pparam=miss.lua"
+        site, (path, page) = (
+            self.start(Config(rule, RENAMING, files={"miss.lua": LUA_MISSES})),
+            self.page(Age="9"),
+        )
+        site.warm(path, "app.shop.test")
+        page.version, page.headers = 2, {"Cache-Tag": "second"}
+        site.get(path, "www.shop.test", Refresh="yes")
+        eventually("the copy is replaced", lambda: site.get(path, "www.shop.test").body == b"2")
+        site.warm(path, "www.shop.test")
+        page.status, page.headers["Cache-Control"] = 404, "no-store"
+        self.cluster.purge("p6", tags=["second"])
+        self.assertEqual([site.get(path, "app.shop.test").status for _ in range(3)], [404] * 3)
+
+    def assert_part_is_purged(self, files: dict[str, str]) -> None:
+        site = self.start(Config(JOINED, files=files))
+        PAGES["/whole"].text = "@"
+        for _ in range(3):
+            site.warm("/whole")
+            self.change("/joined")
+            self.assertEqual(int(site.get("/whole").body), PAGES["/joined"].version, "the part is old")
+
+    def test_a_lua_transform_that_stores_its_input_shows_its_parts_purges(self) -> None:
+        calls = "ts.http.resp_cache_transformed(0) ts.http.resp_cache_untransformed(1) ts.hook"
+        self.assert_part_is_purged({"join.lua": LUA_JOINING.replace("ts.hook", calls)})
+
+    @known_issue("the part is old")
+    def test_a_lua_transform_in_a_file_that_a_script_loads_shows_its_parts_purges(self) -> None:
+        loader = 'dofile(ts.get_config_dir() .. "/inner.lua")'
+        self.assert_part_is_purged({"join.lua": loader, "inner.lua": LUA_JOINING})
+
+
 class Shields(Case):
     def children(self, config: Config) -> tuple[Site, Site]:
         """Both are known to use the shield."""
@@ -515,6 +682,8 @@ class Refusals(Case):
             "proxy.config.http.push_method_enabled": Config(PLAIN, {"http.push_method_enabled": 1}),
             "must come before xdebug.so": Config(PLAIN, files={"plugin.config": f"xdebug.so\n{PLUGIN}"}),
             "remove inliner.so": Config(PLAIN, plugins="inliner.so"),
+            "join.lua must call": Config(JOINED, files={"join.lua": LUA_JOINING}),
+            "all.lua must call": Config(PLAIN, {}, "tslua.so all.lua", {"all.lua": LUA_JOINING}),
             "cannot use `--gait`": Config(PLAIN, files={"plugin.config": f"# Ours\n {PLUGIN} --gait /run"}),
             "add larkspur.so to plugin.config": Config(SHIELDED, files={"plugin.config": ""}),
             "`shield:80` is not like": Config(SHIELDED.replace("SHIELD", "shield:80")),

@@ -19,7 +19,7 @@ use crate::fetch::Fetch;
 use crate::file_id::FileId;
 use crate::per_core::PerCore;
 use crate::region::Region;
-use crate::request::{HeaderLine, Request, RequestKeys};
+use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
 use crate::seat::Seat;
 use crate::sightings::Sighting;
 use crate::stamp::Stamp;
@@ -128,6 +128,13 @@ impl Gate {
         let entry =
             region.tenure_keys(&Host::parse(host).ok()?).find_map(|tenure| region.hosts().find(tenure))?;
         Some(key.vouch(&entry.owner(), sender))
+    }
+
+    /// A number that only the hosts of one publisher share.
+    pub fn publisher_of(&self, host: &[u8]) -> Option<u128> {
+        let (region, mut found) = (self.region(boot_time()), RequestKeys::default());
+        found.add_url(region.as_deref()?, Spelling { host, target: b"/" });
+        found.owners().next().map(PublisherKeys::to_bits)
     }
 
     /// Call it before the origin request is sent.

@@ -11,7 +11,7 @@ use larkspur_policy::{self as policy, Served, Spelling, Visit};
 
 use crate::fetch::{DEMAND, Fetch};
 use crate::head::Head;
-use crate::names::{Names, READERS_HOSTS};
+use crate::names::Names;
 use crate::route::{self, Route, Shields};
 use crate::settings::Settings;
 use crate::stand_in::{self, Fallback, StandIn};
@@ -39,6 +39,8 @@ pub struct Exchange {
     visit: Visit,
     names: Names,
     served: Served,
+    /// Of the copy that was found. After a forced miss, that can no longer be read.
+    stamp: Vec<u8>,
     /// Whether the cache was searched. If not, nothing can be stored.
     was_looked_up: bool,
     own_status: Option<u16>,
@@ -68,8 +70,9 @@ impl Exchange {
             settings,
             shields: None,
             visit: Visit::arrive(),
-            names: Names::default(),
+            names: Names::new(&settings.gate),
             served: Served::Bypass,
+            stamp: Vec::new(),
             was_looked_up: false,
             own_status: None,
             is_for_intake: false,
@@ -138,16 +141,18 @@ impl Exchange {
     fn judge_copy(&mut self, transaction: &Transaction) -> Option<Next> {
         let status = transaction.lookup_status().filter(|&status| status != TS_CACHE_LOOKUP_SKIPPED)?;
         self.names.note(&transaction.request()?);
+        if self.names.has_query() {
+            self.names.note_key(&transaction.cache_key().unwrap_or_default());
+        }
         self.visit.begin_lookup();
         if let Some(fetch) = &mut self.fetch {
-            let url = self.names.latest();
-            fetch.refill.add_url(url);
-            fetch.refill.add_url(Spelling { host: self.names.as_sent().host, ..url });
+            fetch.add_url(&self.names, self.names.latest());
             self.route.iter_mut().for_each(|route| route.leave(transaction));
         }
         let (gate, mut is_template) = (&self.settings.gate, false);
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
+            stamp.clone_into(&mut self.stamp);
             is_template = copy.is_assembled();
             limit_conditions(transaction, &copy);
             self.names.lend(|request| {
@@ -233,27 +238,41 @@ impl Exchange {
             && !transaction.is_intercepted()
     }
 
-    fn forward(&self, transaction: &Transaction) -> Option<Next> {
-        let mut request = transaction.upstream_request()?;
-        // Only a parent that is a proxy gets a URL with a host.
-        if self.route.is_none() && !request.server().1.is_empty() {
-            self.names.hand_on_hosts(&mut request);
-        } else {
-            request.remove(READERS_HOSTS);
+    fn forward(&mut self, transaction: &Transaction) -> Option<Next> {
+        if self.was_looked_up {
+            self.names.note_key(&transaction.cache_key().unwrap_or_default());
         }
         if !self.was_looked_up && transaction.is_intercepted() {
-            self.names.hand_on(&mut request);
+            self.names.hand_on(&mut transaction.upstream_request()?);
         }
+        self.tell_next_hop(transaction);
         self.was_looked_up.then_some(Next::ComeLast(TS_HTTP_SEND_REQUEST_HDR_HOOK))
+    }
+
+    fn tell_next_hop(&self, transaction: &Transaction) -> Option<()> {
+        let mut request = transaction.upstream_request()?;
+        Names::take_back(&mut request);
+        // Only a parent that is a proxy gets a URL with a host.
+        let is_parent = self.route.is_none() && (!request.server().1.is_empty() || transaction.is_diverted());
+        (is_parent || transaction.is_intercepted()).then(|| self.names.hand_on_all(&mut request))
     }
 
     fn ask(&mut self, transaction: &Transaction) -> Option<Next> {
         let (gate, is_at_shield) = (&self.settings.gate, self.is_at_shield(transaction));
         let fetch = self.fetch.get_or_insert_with(|| Box::new(Fetch::begin(gate, transaction, &self.names)));
-        fetch.passes_copy |=
-            self.served == Served::Hit && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE);
+        let has_live_copy = self.served == Served::Hit || self.visit.is_in_doubt();
+        if has_live_copy && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE) {
+            fetch.passed_copy = Some(self.stamp.clone());
+        }
         fetch.limit_validators(gate, transaction, &self.names);
         let mut request = transaction.upstream_request()?;
+        // The config may have changed the URL since the lookup.
+        let mut target = Vec::new();
+        request.write_target(|piece| target.extend_from_slice(piece));
+        let url = Spelling { host: request.get("Host").unwrap_or_default(), target: &target };
+        if url != self.names.latest() {
+            fetch.add_url(&self.names, url);
+        }
         request.remove(DEMAND);
         if is_at_shield {
             request.add(DEMAND, fetch.refill.demand());
@@ -309,7 +328,7 @@ impl Exchange {
             self.route.iter().for_each(|route| _ = route.restore_url(transaction));
             // The request is stored with the copy.
             transaction.upstream_request()?.remove(DEMAND);
-            match fetch.finish(transaction) {
+            match fetch.finish(transaction, &self.names) {
                 Some(served) => self.served = served,
                 None => {
                     return self.answer(

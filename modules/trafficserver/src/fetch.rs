@@ -2,7 +2,7 @@
 
 use larkspur_policy::{Fate, Gate, Keeping, OldCopy, Refill, Sent, Served, Spelling, Usable, Wishes, vary};
 
-use crate::names::Names;
+use crate::names::{Names, with_query_of};
 use crate::stored;
 use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
 use crate::transaction::Transaction;
@@ -14,8 +14,8 @@ pub struct Fetch {
     pub refill: Refill,
     /// The latest reply is a shield's refusal.
     pub is_dropped: bool,
-    /// The lookup found a fresh copy. After a forced miss, or for `Authorization`, the reply is stored in front of that.
-    pub passes_copy: bool,
+    /// The stamp of a live copy. After a forced miss, or for `Authorization`, the reply is stored in front of that.
+    pub passed_copy: Option<Vec<u8>>,
     sent: Sent,
 }
 
@@ -24,17 +24,16 @@ impl Fetch {
         let mut refill = names.lend(|request| Refill::begin(gate, request));
         let cache_key = transaction.cache_key().unwrap_or_default();
         refill.name_page(&cache_key);
-        // A plugin such as cachekey can drop parameters from the key alone. The URL without them names this copy too.
-        let split = |url: &[u8]| url.iter().position(|&byte| byte == b'?').unwrap_or(url.len());
-        for url in [names.as_sent(), names.latest()] {
-            let target = [&url.target[..split(url.target)], &cache_key[split(&cache_key)..]].concat();
-            if target != url.target {
-                refill.add_url(Spelling { host: names.as_sent().host, target: &target });
-            }
-        }
         let generation = transaction.setting("http.cache.generation").to_le_bytes();
         refill.ask_shield([&cache_key[..], &generation], Wishes::default());
-        Self { refill, is_dropped: false, passes_copy: false, sent: Sent::Nothing }
+        Self { refill, is_dropped: false, passed_copy: None, sent: Sent::Nothing }
+    }
+
+    /// Has a purge of this URL remove the copy, under the reader's hosts too.
+    pub fn add_url(&mut self, names: &Names, url: Spelling<'_>) {
+        for host in names.readers_hosts().into_iter().chain([url.host]) {
+            self.refill.add_url(Spelling { host, ..url });
+        }
     }
 
     /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
@@ -71,7 +70,7 @@ impl Fetch {
     }
 
     /// Stamps the reply, which the config has had its turn at. `None` if it must not be used.
-    pub fn finish(&mut self, transaction: &Transaction) -> Option<Served> {
+    pub fn finish(&mut self, transaction: &Transaction, names: &Names) -> Option<Served> {
         let mut reply = transaction.upstream_reply()?;
         let old_vary = transaction.copy().map(|copy| vary::of(copy.lines()));
         let (new_vary, fate) = (vary::of(reply.lines()), self.refill.fate(reply.status(), self.sent));
@@ -95,8 +94,16 @@ impl Fetch {
         if fate == Fate::Spared || !self.refill.may_store() || transaction.is_intercepted() {
             transaction.set_control(NO_STORE, true);
         }
-        if self.passes_copy && fate == Fate::Replaced && transaction.would_store() {
-            self.refill.drop_older_copies();
+        if let Some(stamp) = &self.passed_copy
+            && fate == Fate::Replaced
+            && transaction.would_store()
+        {
+            let keyed = with_query_of(&transaction.cache_key().unwrap_or_default(), names.latest().target);
+            let under = |host| [names.as_sent().target, &keyed].map(|target| Spelling { host, target });
+            let urls = Vec::from_iter(names.readers_hosts().into_iter().flat_map(under));
+            if !self.refill.drop_older_copies(&urls, stamp) {
+                transaction.set_control(NO_STORE, true);
+            }
         }
         Some(match (fate == Fate::Renewed, transaction.would_store()) {
             (false, false) => Served::Fetched,

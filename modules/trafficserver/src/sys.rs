@@ -122,6 +122,8 @@ unsafe extern "C" {
     pub fn TSHttpTxnUntransformedRespCache(txn: Handle, is_on: c_int);
     pub fn TSHttpTxnIsInternal(txn: Handle) -> c_int;
     pub fn TSHttpTxnClientAddrGet(txn: Handle) -> *const sockaddr;
+    pub fn TSHttpTxnNextHopNameGet(txn: Handle) -> *const c_char;
+    pub fn TSHttpTxnNextHopPortGet(txn: Handle) -> c_int;
     pub fn TSHttpTxnServerFdGet(txn: Handle, socket: &mut c_int) -> c_int;
     pub fn TSHttpTxnResponseActionSet(txn: Handle, action: &ResponseAction);
     pub fn TSHttpTxnGetMaxAge(txn: Handle, reply: Handle) -> c_int;

@@ -1,6 +1,6 @@
 //! One of Traffic Server's transactions, for the length of one hook.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::net::IpAddr;
 use std::ptr::{null, null_mut};
 
@@ -112,6 +112,14 @@ impl Transaction {
         let mut socket = -1;
         unsafe { TSHttpTxnServerFdGet(self.0, &mut socket) };
         socket < 0
+    }
+
+    /// Whether the upstream request goes to another server than the one that the remapped URL names.
+    pub fn is_diverted(&self) -> bool {
+        let (name, next_port) = unsafe { (TSHttpTxnNextHopNameGet(self.0), TSHttpTxnNextHopPortGet(self.0)) };
+        let Some(request) = self.request().filter(|_| !name.is_null()) else { return false };
+        let ((_, host, port), name) = (request.server(), unsafe { CStr::from_ptr(name) }.to_bytes());
+        !host.is_empty() && (!name.eq_ignore_ascii_case(host) || next_port != c_int::from(port))
     }
 
     /// Whether a plugin has made the request.
