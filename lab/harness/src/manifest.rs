@@ -15,7 +15,8 @@ pub struct Manifest {
     /// The intakes first.
     pub nodes: Vec<NodeEntry>,
     pub publishers: Vec<PublisherEntry>,
-    /// An administrator's.
+    /// An administrator's. It is empty if an earlier build runs the cluster.
+    #[serde(default)]
     pub operator_token: String,
     pub origin: String,
     pub control: Control,
@@ -72,5 +73,17 @@ impl Manifest {
 
     pub fn intakes(&self) -> impl Iterator<Item = &NodeEntry> {
         self.nodes.iter().filter(|node| node.role == Role::Intake)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_builds_has_no_operators_token() {
+        let text = r#"{"nodes": [], "publishers": [], "origin": "",
+            "control": {"address": "127.0.0.1:1", "token": ""}}"#;
+        assert_eq!(serde_json::from_str::<Manifest>(text).unwrap().operator_token, "");
     }
 }
