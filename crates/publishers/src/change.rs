@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use larkspur_types::Drain;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde_json::{Map, Value};
 use url::Url;
 
 use crate::former::{FormerHost, FormerPublisher};
@@ -82,9 +83,9 @@ impl Operation {
     }
 }
 
-/// The fields to replace.
+/// The fields to replace. None may be `null`, which could mean either to keep it or to reset it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default, deny_unknown_fields, remote = "Self")]
 pub struct Fields {
     pub hosts: Option<Vec<String>>,
     pub origin: Option<Url>,
@@ -97,6 +98,23 @@ pub struct Fields {
     pub www_alias: Option<bool>,
     /// Zero turns it off.
     pub serve_stale_s: Option<u32>,
+}
+
+impl Serialize for Fields {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let all = Self::serialize(self, serde_json::value::Serializer).map_err(ser::Error::custom)?;
+        serializer.collect_map(all.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null()))
+    }
+}
+
+impl<'de> Deserialize<'de> for Fields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let given = Map::deserialize(deserializer)?;
+        if let Some((name, _)) = given.iter().find(|(_, value)| value.is_null()) {
+            return Err(de::Error::custom(format!("`{name}` cannot be null: give a value, or leave it out")));
+        }
+        Self::deserialize(Value::Object(given)).map_err(de::Error::custom)
+    }
 }
 
 impl Fields {

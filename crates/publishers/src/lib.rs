@@ -56,7 +56,7 @@ pub use encoding::Encoded;
 pub use file::PublishersFile;
 pub use former::FormerGrace;
 pub use limits::{MAX_HOSTS, MAX_TABLE_BYTES};
-pub use operators::{OperatorRole, OperatorToken};
+pub use operators::{MAX_JOIN_S, OperatorRole, OperatorToken};
 pub use publisher::{MAX_SERVE_STALE_S, Publisher};
 pub use request::{Author, ChangeRequest, Credential, Denial, Objection};
 pub use revision::Revision;

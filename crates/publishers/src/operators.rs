@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Scope, Token};
 
 pub(crate) const MAX_OPERATORS: usize = 1000;
+pub const MAX_JOIN_S: u32 = 86_400;
 
 /// After `ReadOnly`, each may do all that the one before it may. It is stored, so variants keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Error, Result, anyhow, ensure};
-use larkspur_keys::Prefix;
+use larkspur_keys::{Host, Prefix};
 use serde::{Deserialize, Serialize};
 
 const MAX_SCOPE_PREFIXES: usize = 32;
@@ -105,6 +105,10 @@ pub struct ScopePrefix {
 impl ScopePrefix {
     pub fn as_str(&self) -> &str {
         &self.written
+    }
+
+    pub(crate) fn host(&self) -> Result<Host> {
+        Ok(Prefix::parse(&self.written)?.host().clone())
     }
 }
 

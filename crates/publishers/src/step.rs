@@ -2,18 +2,20 @@
 //!
 //! Rights are read from the draft. So nothing is done in a token's name in a version after the one that revokes it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use larkspur_keys::Host;
 use larkspur_types::{Drain, DrainKind};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Objection::{Conflict, Forbidden, Limit, NotFound, Unexpected};
 use crate::deeds::{Deed, MAX_FILE_ENTRIES, MAX_REQUEST_ENTRIES, deeds};
 use crate::draft::Draft;
 use crate::items::measure;
-use crate::operators::MAX_OPERATORS;
+use crate::operators::{MAX_JOIN_S, MAX_OPERATORS};
 use crate::revoked_edges::MAX_NAME_BYTES;
 use crate::table::{revoked_for_good, taken, unknown};
 use crate::{
@@ -25,6 +27,8 @@ use crate::{
 const MAX_OWN_TOKENS: usize = 100;
 const MAX_OWN_BYTES: usize = 128 << 10;
 const MAX_DRAINS: usize = 20_000;
+/// A command works out a token's expiry by its own clock, which may be this far ahead of the intake's.
+const MAX_CLOCK_LEAD_MS: u64 = 60_000;
 
 enum Rights<'a> {
     Operator(OperatorRole),
@@ -169,6 +173,7 @@ impl Planner<'_> {
 
     fn put(&mut self, mut new: Publisher) -> Result<()> {
         let was_saved = self.draft.table.by_id(&new.id).is_some();
+        ensure!(was_saved || !matches!(&*new.id, "." | ".."), "the id {:?} cannot be part of a URL", new.id);
         let record = self.record(&new.id);
         // The history tells the holders of an ID apart by the version between them.
         Conflict.unless(record.is_some() || !was_saved, || {
@@ -252,6 +257,12 @@ impl Planner<'_> {
 
     fn add_operator(&mut self, operator: &OperatorToken) -> Result<()> {
         operator.check()?;
+        let latest_ms = self.now_ms + 1000 * u64::from(MAX_JOIN_S) + MAX_CLOCK_LEAD_MS;
+        // An edit of a file has no author, and so no time.
+        ensure!(
+            operator.role != OperatorRole::Join || self.now_ms == 0 || operator.token.is_expired(latest_ms),
+            "a join token must expire within {MAX_JOIN_S} s"
+        );
         let count = self.draft.table.operators().len()
             + self.draft.change.operators.len()
             + self.change.operators.len();
@@ -295,6 +306,7 @@ impl Planner<'_> {
 
     fn finish(mut self) -> Result<Change> {
         self.touched.values_mut().flat_map(|(_, record)| record).try_for_each(Publisher::normalise)?;
+        self.touched.values().flat_map(|(_, record)| record).try_for_each(|it| self.check_prefixes(it))?;
         self.change.revoked.sort_unstable();
         let unclaimed = self.check_claims()?;
         let Self { draft, touched, mut change, .. } = self;
@@ -308,6 +320,33 @@ impl Planner<'_> {
         change.updates.retain(|(id, publisher)| draft.by_id(id) != publisher.as_ref());
         change.revoked_edges = change.revoked_edges.without(&draft.table.revoked_edges);
         Ok(if change.is_approval { draft.table.provenance.approving(change) } else { change })
+    }
+
+    /// A new prefix must be on a host that the publisher can purge. An older one may outlast its host.
+    fn check_prefixes(&self, record: &Publisher) -> Result<()> {
+        let (id, hosts) = (&record.id, LazyCell::new(|| FxHashSet::from_iter(&record.hosts)));
+        let owns = |host: &Host| {
+            let mut names =
+                [host.clone()].into_iter().chain(host.wildcards()).map(|it| it.as_str().to_owned());
+            let listed = names.find(|name| hosts.contains(name) || self.draft.lister(name, id).is_some());
+            listed.is_some_and(|name| hosts.contains(&name))
+        };
+        for token in record
+            .tokens
+            .iter()
+            .filter(|it| it.scope.prefixes.is_some() && self.draft.holder(&it.hash).is_none())
+        {
+            for prefix in token.scope.prefixes.iter().flatten() {
+                let is_inherited = matches!(self.rights, Rights::Own(_, maker) if maker.scope.prefixes == token.scope.prefixes);
+                let host = prefix.host()?;
+                ensure!(
+                    is_inherited || owns(&host) || record.www_alias && owns(&host.www_twin()),
+                    "the host of the prefix {:?} is not one of {id}'s",
+                    prefix.as_str()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Each host and token must have one owner. Returns the stopped tokens whose publishers have come back without them.

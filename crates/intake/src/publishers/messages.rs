@@ -5,8 +5,8 @@ use std::net::IpAddr;
 
 use anyhow::ensure;
 use larkspur_publishers::{
-    Operation, OperatorRole, OperatorToken, Publisher, PublishersFile, Scope, ScopeKind, ScopePrefix, Token,
-    TokenTerms,
+    MAX_JOIN_S, Operation, OperatorRole, OperatorToken, Publisher, PublishersFile, Scope, ScopeKind,
+    ScopePrefix, Token, TokenTerms,
 };
 use larkspur_service::{EdgeSecrets, IntakeEntry, new_token};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,6 @@ pub const IN_DOUBT: &str = "in_doubt";
 pub const MAX_TIMEOUT_S: u32 = 7200;
 const MAX_EXPIRES_IN_S: u32 = 10 * 366 * 86_400;
 const USUAL_JOIN_S: u32 = 3600;
-const MAX_JOIN_S: u32 = 86_400;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

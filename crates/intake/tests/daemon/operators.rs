@@ -428,6 +428,8 @@ fn every_limit_and_mistake_is_named() {
         (admin, "PUT publishers/new", with(site("new"), "host", NONE), 400, "unknown field `host`"),
         (admin, "PUT publishers/new", with(site("new"), "tokens", json!([own])), 400, "SHA-256"),
         (admin, "PUT publishers/new", with(site("p0"), "id", "new".into()), 409, "already belongs to p0"),
+        (admin, "PATCH publishers/p0", json!({"purges_per_s": null}), 400, "`purges_per_s` cannot be null"),
+        (own, new_token, json!({"prefixes": ["p1.example/blog"]}), 400, "not one of p0's"),
         (admin, "POST publishers/none/tokens", NONE, 404, "no publisher"),
         (admin, "POST operators", NONE, 400, "needs a `role`"),
         (admin, "POST operators", json!({"role": "manager", "kinds": ["urls"]}), 400, "no `kinds`"),

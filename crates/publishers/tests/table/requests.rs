@@ -7,9 +7,10 @@ use larkspur_publishers::{
     Publishers, PublishersFile, Token, TokenHash, TokenTerms,
 };
 use proptest::prelude::*;
+use serde_json::json;
 
 use crate::changes::operation;
-use crate::{Network, add_token, edited, publisher, revoke, set_bound};
+use crate::{Network, add_token, edited, publisher, revoke, set_bound, set_hosts};
 
 fn by(token: &str, operations: Vec<Operation>) -> (Credential, Vec<Operation>) {
     (Credential::Token(TokenHash::of(token.as_bytes())), operations)
@@ -161,4 +162,59 @@ fn operators_are_restored_and_revoked_by_a_pulled_file_and_left_alone_by_a_gener
     network.push(&PublishersFile::parse(without.as_bytes()).unwrap(), false).unwrap();
     network.push(&backup, true).unwrap();
     assert!(network.intake.operator(&hash).is_none() && network.intake.is_revoked(&hash));
+}
+
+fn parsed(operation: serde_json::Value) -> Operation {
+    serde_json::from_value(operation).unwrap()
+}
+
+#[test]
+fn a_new_tokens_prefix_must_be_on_a_host_of_its_publisher() {
+    let mut network = Network::with(&["a", "b"]);
+    network
+        .run(&[set_hosts("a", &["a.example", "*.shop.example"]), set_hosts("b", &["b.shop.example"])])
+        .unwrap();
+    let add = |prefix: &str| {
+        let token = json!({"hash": TokenHash::of(prefix.as_bytes()), "prefixes": [prefix]});
+        parsed(json!({"add_token": {"id": "a", "token": token}}))
+    };
+    for prefix in ["c.example/blog", "b.shop.example", "shop.example", "www.a.example"] {
+        assert!(network.run(&[add(prefix)]).unwrap_err().contains("not one of a's"));
+    }
+    let alias = parsed(json!({"set": {"id": "a", "fields": {"www_alias": true}}}));
+    network
+        .run(&[add("https://A.example/blog"), add("c.shop.example"), add("www.a.example"), alias])
+        .unwrap();
+    // Its tokens do not keep it from giving up a host.
+    network.run(&[set_hosts("a", &["New.example"]), add("new.example")]).unwrap();
+}
+
+#[test]
+fn an_id_that_a_url_cannot_hold_is_refused_unless_it_is_stored_already() {
+    for id in [".", ".."] {
+        let put =
+            [parsed(json!({"put": {"id": id, "hosts": ["new.example"], "origin": "http://o.example"}}))];
+        assert!(Network::default().run(&put).unwrap_err().contains("URL"));
+        let line = json!({"id": id, "hosts": ["old.example"], "origin": "http://o.example"}).to_string();
+        let mut network = Network::founded_on(&PublishersFile::parse(line.as_bytes()).unwrap());
+        network.reload();
+        network.run(&put).unwrap();
+    }
+}
+
+#[test]
+fn a_null_field_is_refused_and_none_is_sent() {
+    let null = json!({"set": {"id": "a", "fields": {"purge_from": null}}});
+    assert!(serde_json::from_value::<Operation>(null).unwrap_err().to_string().contains("`purge_from`"));
+    assert_eq!(json!(set_bound("a", 5))["set"]["fields"], json!({"staleness_bound_s": 5}));
+}
+
+#[test]
+fn a_join_token_lasts_a_day_at_most() {
+    let requests = [86_401_000_u64, 86_461_000].map(|at_ms| {
+        let token = json!({"hash": TokenHash::of(&at_ms.to_le_bytes()), "expires_at_ms": at_ms});
+        let add = parsed(json!({"add_operator": {"operator_token": token, "role": "join"}}));
+        (Credential::Local("oslo".into()), vec![add])
+    });
+    assert_eq!(Network::with(&["a"]).run_together(requests.into()), [true, false]);
 }
