@@ -53,7 +53,8 @@ fn add_multiple_by_tables(sum: &mut [u8], bytes: &[u8], factor: u8) {
 
     // SAFETY: any 32 bytes are a vector.
     let vector = |bytes: [u8; 32]| unsafe { transmute::<[u8; 32], __m256i>(bytes) };
-    let [low, high] = PRODUCTS[usize::from(factor)].map(vector);
+    let [lows, highs] = &PRODUCTS[usize::from(factor)];
+    let (low, high) = (vector(*lows), vector(*highs));
     let (length, mask) = (sum.len().min(bytes.len()), vector([0x0f; _]));
     let ((sums, last_sums), (chunks, last_bytes)) =
         (sum[..length].as_chunks_mut(), bytes[..length].as_chunks());
@@ -65,7 +66,10 @@ fn add_multiple_by_tables(sum: &mut [u8], bytes: &[u8], factor: u8) {
             transmute::<__m256i, [u8; 32]>(_mm256_xor_si256(vector(*sum), _mm256_xor_si256(low, high)))
         };
     }
-    add_multiple_by_bits(last_sums, last_bytes, factor);
+    // Most batches are shorter than a vector.
+    for (sum, &byte) in last_sums.iter_mut().zip(last_bytes) {
+        *sum ^= lows[usize::from(byte & 0x0f)] ^ highs[usize::from(byte >> 4)];
+    }
 }
 
 /// For each factor, its products with each low and each high half of a byte, twice over.
