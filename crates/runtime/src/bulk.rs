@@ -104,9 +104,10 @@ impl BulkThread {
     }
 
     fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: Outbox) {
-        let mut inbox = Inbox::new();
+        let (mut inbox, mut last_began) = (Inbox::new(), Time::ZERO);
         while !self.0.stop.is_cancelled() {
             let began = boot_time();
+            let is_busy = began - std::mem::replace(&mut last_began, began) < 4 * BULK_BURST;
             self.visit_desk(&mut outbox);
             if let Some(transport) = &mut outbox.wire.transport {
                 transport.poll(boot_time());
@@ -127,8 +128,13 @@ impl BulkThread {
             outbox.wire.flush();
             if inbox.count < RECEIVE_BATCH {
                 // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
-                std::thread::sleep(began + 2 * BULK_BURST - boot_time());
+                let pause = || std::thread::sleep(began + 2 * BULK_BURST - boot_time());
+                // Whichever is likely to end last comes first, so that the other need not sleep.
+                if is_busy {
+                    pause();
+                }
                 self.wait(&outbox.wire, clock, deadline);
+                pause();
             }
         }
     }
