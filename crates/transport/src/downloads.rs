@@ -153,6 +153,10 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
 
     /// Sends the requests that are due, and returns when to call again.
     pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
+        // A node polls its table's downloads each time it wakes, and nearly always has none.
+        if self.flows.is_empty() && !self.is_at_limit {
+            return Time::NEVER;
+        }
         self.review(now, &mut send);
         self.ask(now, send)
     }
