@@ -65,6 +65,7 @@ impl Topic {
 pub(crate) struct EventLog {
     cursor: EventCursor,
     topics: BTreeMap<&'static str, Topic>,
+    holds_any: bool,
 }
 
 impl EventLog {
@@ -81,8 +82,12 @@ impl EventLog {
             let topic = self.topics.entry(topic(&event)).or_insert_with(Topic::new);
             topic.hold(event);
             topic.release(now).into_iter().for_each(&mut write);
+            self.holds_any |= topic.held.is_some();
         }
-        self.topics.values_mut().filter_map(|topic| topic.release(now)).for_each(write);
+        if self.holds_any {
+            self.topics.values_mut().filter_map(|topic| topic.release(now)).for_each(write);
+            self.holds_any = self.topics.values().any(|topic| topic.held.is_some());
+        }
     }
 }
 
