@@ -28,5 +28,5 @@ pub fn digest(parts: &[&[u8]]) -> [u8; 32] {
 
 /// The bytes that a proof covers. The purpose goes with its length, so that none is the start of another.
 fn statement(purpose: &str, value: &(impl serde::Serialize + ?Sized)) -> Vec<u8> {
-    postcard::to_extend(&(purpose, value), Vec::with_capacity(256)).expect("a Vec takes any write")
+    postcard::to_extend(&(purpose, value), Vec::with_capacity(1024)).expect("a Vec takes any write")
 }

@@ -112,7 +112,11 @@ impl Roster {
 
     /// Case does not tell cities apart, so that two intakes are never in one by a slip.
     pub fn find(&self, city: &str) -> Option<(u8, &Member)> {
-        self.with_indexes().find(|(_, member)| member.city.to_lowercase() == city.to_lowercase())
+        self.with_indexes().find(|(_, member)| match member.city.is_ascii() && city.is_ascii() {
+            // An intake looks for itself before each answer, and this allocates nothing.
+            true => member.city.eq_ignore_ascii_case(city),
+            false => member.city.to_lowercase() == city.to_lowercase(),
+        })
     }
 
     /// The standing of a process that has this index and is in this city.

@@ -222,7 +222,8 @@ impl Overlay {
                 it.link_bytes_per_s.is_some() && seeker.usable_route(it).is_some_and(|it| it.places_x8 < 8)
             };
             let peers = peers.filter(|(_, it)| slot == 0 || !it.profile.as_ref().is_some_and(is_overloaded));
-            let offers = Vec::from_iter(peers.filter_map(|(index, peer)| Some((index, seeker.offer(peer)?))));
+            let mut offers = Vec::with_capacity(self.peers.all.len());
+            offers.extend(peers.filter_map(|(index, peer)| Some((index, seeker.offer(peer)?))));
             let is_idle = self.flows[usize::from(stream)].is_idle();
             let (best, to_ask) = pick(now, &old, is_idle, offers.iter().map(|(_, offer)| offer), &mut cx.rng);
             for ((index, offer), best) in offers.iter().zip(best.iter().cycle()) {
@@ -389,7 +390,8 @@ fn pick<'a>(
     offers: impl Iterator<Item = &'a Offer<'a>>,
     rng: &mut fastrand::Rng,
 ) -> (Option<&'a Offer<'a>>, Vec<SocketAddr>) {
-    let mut offers = Vec::from_iter(offers.filter(|offer| !offer.peer.is_silent(now)));
+    let mut offers = Vec::from_iter(offers);
+    offers.retain(|offer| !offer.peer.is_silent(now));
     let find = |address| offers.iter().copied().find(|offer| Some(offer.address) == address);
     let present = find(old.address()).or_else(|| find(old.former));
     let is_fresh = |offer: &&Offer| now - offer.peer.answered < OFFER_STANDS_FOR;
