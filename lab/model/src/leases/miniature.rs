@@ -6,7 +6,7 @@ use super::bounds::{Bounds, Rule, TERM};
 use super::leasing::{Ask, Incarnation, Leasing, Name, Offer, Standing, Tick, Vote, Votes};
 use super::real::circle_of;
 
-const MAX_PENDING: usize = 8;
+const MAX_PENDING: usize = 16;
 const MAX_INCARNATIONS: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -182,7 +182,10 @@ impl Leasing for Miniature {
     fn offer(&mut self, now: Tick, offer: Offer) {
         if self.adopted.is_none_or(|adopted| adopted.as_of < offer.as_of) {
             self.pending.retain(|pending| now < pending.as_of + TERM);
-            self.pending.truncate(MAX_PENDING - 1);
+            if self.pending.is_full() {
+                let gap = |&at: &usize| self.pending[at + 1].as_of.saturating_sub(self.pending[at - 1].as_of);
+                self.pending.remove((1..MAX_PENDING - 1).min_by_key(gap).unwrap_or(1));
+            }
             self.pending.push(offer);
         }
     }
