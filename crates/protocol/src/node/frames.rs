@@ -93,7 +93,7 @@ impl Node {
         let is_prompt = via == Via::Push && self.lease.age(now).is_some_and(|age| age < FRAME_FRESH_FOR);
         let check = match self.cx.intake_keys() {
             // It is asked for again.
-            None if !is_prompt && self.streams.get(frame.stream).awaits_clock(now, frame) => return None,
+            None if !is_prompt && self.streams.awaits_clock(now, frame) => return None,
             None => Check::Links,
             Some(_) if via == Via::Chunk => Check::Done,
             // Just after the intake key was replaced, the frames that it has yet to copy have tags under the old one.

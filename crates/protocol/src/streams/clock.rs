@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::disk::ClockReading;
-use crate::timing::{DATING_MARGIN, INTAKE_UNHEARD_AFTER};
+use crate::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, INTAKE_UNHEARD_AFTER};
 use crate::wire::StreamTime;
 
 /// The most by which two healthy clocks drift apart in this time.
@@ -22,6 +22,8 @@ pub(crate) struct StreamClock {
     offset: Option<Offset>,
     epoch: u32,
     witness: Witness,
+    /// When a stamp last showed that the estimate is behind.
+    outrun_at: Option<Time>,
     /// At an intake, the latest reading that the stream's own gave.
     told_us: u64,
     /// At an intake that goes by its peers, what each of them makes of this epoch's clock.
@@ -81,6 +83,17 @@ impl StreamClock {
         let is_believed =
             epoch <= self.epoch || Duration::from_micros(shown_us.abs_diff(stamp_us)) <= DATING_MARGIN;
         is_believed.then(|| Duration::from_micros(shown_us.saturating_sub(stamp_us)))
+    }
+
+    /// Whether this stamp, or another since the last reading, lies in the future of an estimate that has long had none.
+    /// No stamp is proven, so it moves nothing.
+    pub fn is_outrun(&mut self, now: Time, stamp_us: u64) -> bool {
+        let Some(Offset { as_of, .. }) = self.offset else { return false };
+        let lead = Duration::from_micros(stamp_us.saturating_sub(self.estimate(now).micros));
+        if now - as_of > CLOCK_TRUSTED_FOR && lead > DATING_MARGIN + most_drift(now - as_of) {
+            self.outrun_at = Some(now);
+        }
+        self.outrun_at > Some(as_of)
     }
 
     /// How far a reading that has already been made lies ahead of the estimate.

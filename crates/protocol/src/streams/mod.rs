@@ -125,6 +125,10 @@ impl Streams {
         }
     }
 
+    pub fn awaits_clock(&mut self, now: Time, frame: FrameRef<'_>) -> bool {
+        self.streams[usize::from(frame.stream)].awaits_clock(now, frame)
+    }
+
     /// If frames that an edge has yet to prove can never be proven, how far it must skip.
     pub fn unprovable(&self) -> Option<Positions> {
         let ends = || self.streams.iter().map(|stream| stream.proof.unprovable());

@@ -148,9 +148,10 @@ impl Stream {
     /// Whether the frame has purges of unknown age, which the next vouch can date. Applied now, they would drop every
     /// body up to now. Or they only seem late, to a clock that has gained since the last vouch, and would drop too few.
     /// An intake that has vouched for the frame has already told all that it knows of the clock.
-    pub fn awaits_clock(&self, now: Time, frame: FrameRef<'_>) -> bool {
+    pub fn awaits_clock(&mut self, now: Time, frame: FrameRef<'_>) -> bool {
         let is_doubtful = |age| age > DATING_MARGIN && now - self.last_vouched > CLOCK_TRUSTED_FOR;
-        self.clock.age(now, frame.position.epoch(), frame.stamp_us).is_none_or(is_doubtful)
+        (self.clock.age(now, frame.position.epoch(), frame.stamp_us).is_none_or(is_doubtful)
+            || self.clock.is_outrun(now, frame.stamp_us))
             && frame.purges().len() > 0
             && frame.position > self.proof.vouched()
     }

@@ -390,3 +390,13 @@ fn rivals_of_a_frame_that_is_slow_to_come_show_a_fork_only_if_chunks_bring_them(
 fn one_forged_chunk_passes_for_no_fork_if_the_true_one_is_slow_to_come() {
     assert!(!sees_a_fork(Via::Chunk, 20, |second| second == 0), "a lie passed for a fork");
 }
+
+#[test]
+fn after_a_stamp_from_the_future_no_frame_passes_for_prompt_until_the_next_reading() {
+    let (mut edge, split) = (new_node(), Duration::from_secs(30));
+    let ahead_by =
+        |ms: u64| Frame { stamp_us: CLOCK.micros + 1000 * (30_000 + ms), ..bare(9, split, &[1; 40]) };
+    assert_eq!([0, 3600, 0].map(|ms| edge.awaits_clock(NOW + split, ahead_by(ms))), [false, true, true]);
+    vouch_at(NOW + split, &mut edge, &true_frames(1)[0]);
+    assert!(!edge.awaits_clock(NOW + split, ahead_by(0)));
+}
