@@ -61,11 +61,18 @@ The second also has [the faster failover](a-stream-that-runs-dry.md), and other 
 | Datagrams dropped by full queues, in thousands | 235, 9 | 105, 24 | 342, 35 |
 | The intakes' busiest thread, % | 85, 69 | 86, 70 | 98, 93 |
 
+**The full size** has run whole once, at dae3179a, which lacks the last three rows of the causes above: `larkspur sim large --seed 51 --settle 0`. It took 4.3 hours of CPU and 26 GiB in a test build.
+Every safety check that it judged passed. **5 of 20,000 servers missed `fast`**, and p95 was 128.0 ms on a floor of 118.5. 21 servers lost their lease, so `not-hiding` failed, and the intakes' busiest thread took 83%.
+Four of the five had thin links. The other was one of Washington's 790, in the burst. It was not traced, but some server then sent 969 Mbit/s.
+
+On 250 servers and the fresh seed 71, `cable-cut` has no miss. In `thin-cities` Frankfurt's 11 miss, in the second after its link shrinks.
+
 ## What is left
 
 - **Under about 30 Mbit/s the backlog outlasts a lease.** The burst leaves 115 Mbit, and 26 Mbit/s has about 10 to spare.
 - **A site with room for one way, whose loss comes in spells,** pulls a tenth of the burst. It misses if its parent is far. Two ways with no sums need about 85 Mbit/s.
 - **A cut in the burst** still costs thin sites a second, and left Oceania on routes 25 ms over its floor while it lasted. Neither was traced. Montevideo's backlog took 2 s, since pulls bring 96 KiB in a round trip.
 - **A new or idle path sends fragments for a round trip,** which is half as much again, and no budget knows of it.
+- **All of Europe shrinking to 16 Mbit/s** in a run of 3 s misses in three seeds of five.
 - **An intake on 2 Mbit/s.** Its reports alone take 1.3 to 2.5.
 - A link that shrinks to twice the purges still misses in one seed of three, with a p99.9 of 1.3 s.

@@ -16,11 +16,16 @@ fn known_issue_a_city_with_an_intake_is_slow_on_two_megabits_however_few_the_pur
     assert_fast(trial.fault("bandwidth", 1.0..4.0, "where = 'frankfurt', mbit_s = 2").run());
 }
 
+/// It takes a quarter of a second or more to find the links thin, so about half of all seeds miss.
 #[test]
-fn a_burst_is_fast_over_city_links_that_could_carry_it_several_times() {
-    let trial = Trial::lasting(3).args(|args| (args.servers, args.settle) = (Some(120), Some(0.0)));
-    let trial = trial.and_load("purges_per_s = 40000, from = 'chicago', batch = 20").lossy(0.0..3.0);
-    assert_fast(trial.fault("bandwidth", 1.0..3.0, "where = 'eu', mbit_s = 16").run());
+#[should_panic(expected = "some servers miss the promise of speed")]
+fn known_issue_a_burst_is_slow_over_city_links_that_could_carry_it_several_times() {
+    for seed in 0..10 {
+        let trial = Trial::lasting(3)
+            .args(|args| (args.seed, args.servers, args.settle) = (seed, Some(120), Some(0.0)));
+        let trial = trial.and_load("purges_per_s = 40000, from = 'chicago', batch = 20").lossy(0.0..3.0);
+        assert_fast(trial.fault("bandwidth", 1.0..3.0, "where = 'eu', mbit_s = 16").run());
+    }
 }
 
 #[test]
