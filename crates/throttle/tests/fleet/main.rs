@@ -90,11 +90,10 @@ fn assert_queue_stays_short(run: &Run) {
     assert_recovers(run, 120, 3);
 }
 
-/// It happens in about one seed in thirteen, such as the last here.
+/// It happens in about one seed in thirteen, such as this.
 #[test]
-#[should_panic]
+#[should_panic(expected = "offered")]
 fn known_issue_a_few_edges_sometimes_let_an_origins_queue_grow_again() {
-    assert_queue_stays_short(&run(5, Origin::Queues, 120));
     let fleet = Fleet { is_zipf: false, ..popular(Origin::Queues, u64::MAX, 120) };
     assert_queue_stays_short(&fleet.run::<Throttle<()>>(17_647_972_303_277_968_192));
 }
