@@ -67,6 +67,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [one-estimate-of-a-link](one-estimate-of-a-link.md) | One capacity for each link, handed to leases, the push, pulls and catch-up in that order. | |
 | [a-stream-that-runs-dry](a-stream-that-runs-dry.md) | Find a cable cut by the frames that fail to come. | |
 | [winning-back-the-tail](winning-back-the-tail.md) | Routes that settle, spares for remote cities, an auction that lost, and what each saving costs the last server. | |
+| [where-the-cpu-went](where-the-cpu-went.md) | An intake's rise is its commits, and a feeder's its wake-ups. Two measured changes would close most of the gap. | |
 
 ## Repair and catch-up
 

@@ -68,4 +68,15 @@ They are left out only because the simulator's whole suite has not run with them
 
 The 350 was not traced.
 
+**Both together** are two commits that are not on the main line: "Space an intake's second way by a beat" and "Space commits by a sixth of the round trip to a majority". The second keeps the spacing between one beat and three.
+They ran in turn with 0b3e760c, with seeds 92431 to 92433. The host was crowded in the first pair, and in the second run of 0b3e760c.
+
+| | An intake | A feeder | Acknowledgement p50 | p95 | Last server p95 |
+|---|---|---|---|---|---|
+| 0b3e760c | 47.9, 44.8, 42.5 | 17.2, 16.4, 15.5 | 99, 96, 98 | 173, 173, 173 | 142.3, 141.6, 141.5 |
+| With both | 37.0, 32.4, 32.8 | 15.8, 14.5, 14.6 | 105, 105, 104 | 179, 178, 179 | 142.2, 141.5, 141.5 |
+
+So an intake is level with 0.4.0 and still acknowledges sooner, while a feeder stays 1.4% of a core above it. With both, no server missed `fast` in six simulated seeds each of `lossy` and `stalls`, on 600 servers.
+The last server's p95 in `stalls` was 143.6 to 155.4. Only two seeds have a baseline: 150.1 and 147.0 against 150.9 and 147.8, and at p99.9 **199 and 221** against 178 and 202. `sparse` and `burst` have no result.
+
 **Not tried.** `ppoll` sets a timer anew for each sleep, which a `timerfd` would spare when a datagram comes before the beat. The lab cannot show that gain, since its emulator delivers by timer.
