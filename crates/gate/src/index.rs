@@ -301,7 +301,7 @@ impl<'a> Index<'a> {
             let Some((seat, _)) = group.find(purge.fingerprint()) else { continue };
             group.slot(seat).record(purge, drop_by);
             if drop_by < heard_by {
-                group.slot(seat).record(Purge::new(purge.fingerprint(), true), heard_by);
+                group.slot(seat).record_arrival(purge, heard_by);
             }
         }
     }

@@ -139,6 +139,18 @@ impl Slot<'_> {
         });
     }
 
+    /// A late purge is soft at its arrival. A hard one's belongs to no run, since no grace may count from it.
+    pub fn record_arrival(self, purge: Purge, heard_by: Time) {
+        let check = Purge::new(purge.fingerprint(), true);
+        if !purge.is_soft() {
+            _ = self.earlier_soft.fetch_update(AcqRel, Acquire, |word| {
+                let run = SoftRun::from_word(word);
+                Some(SoftRun { before: run.before.max(Purged::by(check, heard_by).last()), ..run }.to_word())
+            });
+        }
+        self.record(check, heard_by);
+    }
+
     /// No earlier than the last soft date but one.
     pub fn earlier_soft(self) -> Time {
         let run = SoftRun::from_word(self.earlier_soft.load(Acquire));

@@ -291,6 +291,7 @@ impl Tables {
     /// The lease ends at `lease_end` under everyone's bound, and `shortening` sooner under the copy's.
     ///
     /// Where the first purge that it has not answered has no known date, the doubt counts from the copy's last validation.
+    /// But if the key has had a hard purge, the unknown one may be the late arrival of that, which leaves no grace.
     pub fn doubt(
         &self,
         now: Time,
@@ -299,14 +300,16 @@ impl Tables {
         keys: &[Fingerprint],
     ) -> Option<(Time, Grace)> {
         let (lapses, earliest) = (self.lapses(), self.lineage().reading(validated));
+        let undated = |purged: Purged| if purged.is_dated { Time::ZERO } else { earliest };
         let soft_purged = |&key: &Fingerprint| match self.index().get(key) {
             Some((_, purged)) if purged.soft_before <= validated => None,
             Some((slot, purged)) => {
                 let first = slot.first_soft(validated, purged.soft_before);
-                let first = first.filter(|_| slot.read() == Some((key, purged))).unwrap_or(Time::ZERO);
-                Some(lapses.date_purge(self.lineage().reading(first), shortening).max(earliest))
+                let first = first.filter(|_| slot.read() == Some((key, purged)));
+                let date = |first| lapses.date_purge(self.lineage().reading(first), shortening).max(earliest);
+                Some(first.map_or(undated(purged), date))
             }
-            None => (validated < self.unindexed(key, validated).soft_before).then_some(earliest),
+            None => Some(self.unindexed(key, validated)).filter(|it| validated < it.soft_before).map(undated),
         };
         let soft_purged = keys.iter().filter_map(soft_purged).min();
         let lease_end = lease_end - shortening;

@@ -174,3 +174,25 @@ fn a_higher_setting_does_not_reach_an_unconfirmed_gate() {
     gate.confirm(at(4));
     assert_eq!(copy.grace(at(151)), None);
 }
+
+/// Such a copy is only checked, as after a soft purge. But it may be older than the purge, whose receipt waits for no grace.
+#[test]
+fn a_copy_from_between_the_dates_of_a_late_hard_purge_has_no_grace() {
+    for is_in_flight in [false, true] {
+        let (gate, _) = site();
+        let fetch = gate.begin_fetch(at(5), [URL, PUBLISHER]);
+        let purge = || gate.apply_late([Purge::new(URL, false)], at(4), at(6));
+        if is_in_flight {
+            purge();
+        }
+        let between = fetch.finish([], None);
+        if !is_in_flight {
+            purge();
+        }
+        assert_eq!(between.grace(at(7)), None);
+
+        let later = gate.begin_fetch(at(7), [URL, PUBLISHER]).finish([], None);
+        soft_purge_while_confirmed(&gate, 8);
+        assert_eq!([&between, &later].map(|copy| copy.grace(at(9)).is_some()), [false, true]);
+    }
+}
