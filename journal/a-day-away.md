@@ -41,3 +41,8 @@ The edge's death did not come again, there or after a pause of seven minutes. Th
 
 **What remains.** A real log has seven streams side by side, so a reader decodes about seven times as much as here. Links are a quarter of a chunk's bytes, and could be left out.
 An intake on an empty disk copies all before it votes. It could vote once it has the last minutes, but a log cannot yet hold frames below its discard mark.
+
+## A day is still not shown
+
+On a quiet 32-core machine, a release build of 29644f18 without link-time optimisation ran `benchmarks/a-day-away/run.py` for 24 hours' log, of 10.6 GB.
+It was stopped after 340 s, which include writing that log, and the edge had not caught up. The machine had used about 700 core-seconds. One hour takes 7 s, so the time seems to grow faster than the backlog. That was not traced.

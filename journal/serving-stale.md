@@ -111,3 +111,8 @@ At the default load, with five children, `cut-off` gave:
 In Varnish's three bad runs even the other publisher's reads took 7 to 20 s, and requests reached the origin in bursts, with whole seconds of nearly none.
 The good run without the setting was profiled: each Varnish took 0.4 of a core and about 460 threads, and no function of the module took over 1% of that.
 So the likely cause is that thousands of threads lost their processors to other work. That is not proven, and needs a quiet machine.
+
+## Varnish at the default load, on a quiet machine
+
+`larkspur outage cut-off --cache varnish --servers 6 --shield lima-0`, at 29644f18 in a release build, offered the origin 1.21 times what it served in each of three runs, without the setting.
+44% of reads got an error, and another publisher none. So the figures near 5 above probably came from a starved machine.
