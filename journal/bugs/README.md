@@ -131,6 +131,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A very long backlog could never be proven](a-long-backlog-was-never-proven.md)
 - [Far servers lost their margin](far-servers-lost-their-margin.md)
 - [A check that some seeds skipped](a-check-that-half-the-seeds-skipped.md)
+- [What a record under faults still shows](what-the-record-still-shows.md)
 - [A late hard purge left a grace](a-late-hard-purge-left-a-grace.md)
 - [A cluster was ready before its origin leases](ready-before-its-origin-lease.md)
 - [A stopped intake set its edge's estimates back](a-stopped-grantor-set-estimates-back.md)
