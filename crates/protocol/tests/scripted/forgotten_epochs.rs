@@ -1,0 +1,232 @@
+//! Intakes go on after a snapshot has made one forget some of its epochs, so its stream skips or forks.
+
+use std::time::Duration;
+
+use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId};
+use larkspur_tier::{Holdings, Run, Source, Terms, TierKeys};
+
+use crate::bare_majorities::{await_service, restore_unnoticed};
+use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
+
+/// Intake 0 goes on so many times with intake 1, which only the first edge sees. Then it is put back, and goes on with
+/// intake 2, which only the second sees. Returns both edges, and a purge that the first lacks.
+/// `at_restore` is told how old the snapshot is.
+fn forget_epochs(
+    net: &mut Net,
+    times: usize,
+    at_restore: impl FnOnce(&mut Net, Duration),
+) -> ([NodeId; 2], Ticket) {
+    let ([first], [second]) = (net.add_city("north"), net.add_city("south"));
+    net.crash(2);
+    net.isolate(&[second]);
+    let (snapshot, taken) = (net[0].host.disk.clone(), net.now());
+    for _ in 0..times {
+        net.restart(0);
+        await_service(net, &[0, 1], first);
+        net.run_with_purges(ms(100), 0, ms(10));
+    }
+    [0, 1].into_iter().for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.heal();
+    net.isolate(&[first]);
+    at_restore(net, net.now() - taken);
+    restore_unnoticed(net, 0, snapshot);
+    net.restart(2);
+    await_service(net, &[0, 2], second);
+    ([first, second], net.acknowledged_purge(0))
+}
+
+#[test]
+fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
+    for (times, does_third_return) in [(1, false), (3, false), (1, true), (3, true)] {
+        let mut net = Net::new(3);
+        let ([first, _], purge) = forget_epochs(&mut net, times, |_, _| ());
+        if does_third_return {
+            net.restart(1);
+        }
+        net.heal();
+        await_service(&mut net, &[0, 2], first);
+        assert!(net.has_applied(first, purge));
+        assert_eq!(net[first].host.last_resorts(), []);
+    }
+}
+
+/// The same, and the snapshot's wall clock goes back with it. After one time it opens the very same epoch again.
+fn fork(times: usize) -> (Net, [NodeId; 2], Ticket) {
+    let set_clock = |net: &mut Net, wall_time| {
+        net[0].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(0) });
+    };
+    let mut net = Net::new(3);
+    set_clock(&mut net, secs(1000));
+    net.restart(0);
+    net.settle();
+    let (edges, purge) = forget_epochs(&mut net, times, |net, age| set_clock(net, secs(1000) - age));
+    (net, edges, purge)
+}
+
+/// The network's checker fails it as soon as any edge is confirmed without a purge.
+#[test]
+fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
+    for times in [1, 3] {
+        for case in 0..16 {
+            let [does_third_return, is_resumed, has_overtaken, has_moved_on] =
+                [1, 2, 4, 8].map(|bit| case & bit != 0);
+            println!("{times} times, case {case}");
+            let (mut net, edges @ [first, second], purge) = fork(times);
+            if has_overtaken {
+                net.run_with_purges(ms(300), 0, ms(10));
+            }
+            for _ in 0..if has_moved_on { 20 } else { 0 } {
+                net.restart_process(0);
+                net.run(ms(300));
+            }
+            if is_resumed {
+                net.resume(first, net[first].edge().unwrap().bookmark());
+            }
+            if does_third_return {
+                net.restart_process(1);
+            }
+            net.heal();
+            net.run_with_purges(secs(12), 2, ms(500));
+            let later = net.acknowledged_purge(0);
+            net.run(secs(1));
+            for edge in edges {
+                assert!(net.is_serving(edge) && !net.lacks(edge, purge) && net.has_applied(edge, later));
+            }
+            // The third can bring back more of the very same epoch, which shows every edge that it has missed purges.
+            assert!(net[second].host.last_resorts().is_empty() || does_third_return);
+        }
+    }
+}
+
+#[test]
+fn an_edge_that_holds_forgotten_frames_is_not_counted_as_having_applied_their_successors() {
+    for times in [1, 3] {
+        let (mut net, [first, _], _) = fork(times);
+        net.heal();
+        net.run_until(secs(3), |net| {
+            net[0].intake().unwrap().servers_after(net[0].now(), None)[0].city == "north"
+        });
+        net.run(ms(700));
+        let purge = net.acknowledged_purge(0);
+        let id = net.outcome(purge).unwrap().unwrap();
+        let receipts =
+            |net: &Net| [0, 2].map(|it| net[it].intake().unwrap().receipt(net[it].now(), id, None, 0));
+        let is_stale = |net: &Net| net.is_serving(first) && net.lacks(first, purge);
+        assert!(is_stale(&net), "the script has missed its aim");
+        net.run_until(secs(12), |net| {
+            for receipt in receipts(net).iter().filter(|_| is_stale(net)) {
+                assert!(!receipt.connected && receipt.applied < 2, "{times} times: {receipt:?}");
+            }
+            receipts(net).iter().all(|receipt| receipt.done && receipt.applied == 2)
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_whose_clock_goes_back_with_it_gives_no_id_out_twice() {
+    let (net, _, purge) = fork(3);
+    let id = net.outcome(purge).unwrap().unwrap();
+    let mut earlier = (0..purge).filter_map(|ticket| net.outcome(ticket)?.ok());
+    let twin = earlier.find(|&it| PurgeId { branch: id.branch, ..it } == id);
+    assert_ne!(twin.expect("the script has missed its aim"), id);
+}
+
+/// What an agent shows its cache of the first stream, once all of that is proven.
+fn holdings(net: &Net, edge: NodeId) -> Holdings {
+    let (stream, held) = net[edge].edge().unwrap().held().unwrap().next().unwrap();
+    let [LinkedRun { through, link: Some(link), .. }] = held.runs()[..] else { panic!("it has a gap") };
+    let (holdings, run) = (Holdings::default(), Run { position: through.0, link: link.0, length: 0 });
+    let run = if held.is_named(through) { run } else { run.by_link_alone() };
+    holdings.set_branches(held.branches());
+    holdings.hold(Source::Stream(stream), held.proven().0, [].into_iter(), [run].into_iter());
+    holdings.settle();
+    holdings
+}
+
+fn meets(net: &Net, shield: NodeId, child: NodeId) -> bool {
+    let demand = TierKeys::new([7]).demand(&holdings(net, child), net[child].now(), Terms::default);
+    demand.is_met_by(&holdings(net, shield))
+}
+
+#[test]
+fn after_a_skip_a_shield_still_serves_a_child_that_is_cut_off_and_an_epoch_behind() {
+    let mut net = Net::new(3);
+    let ([shield, child], _) = forget_epochs(&mut net, 1, |_, _| ());
+    net.heal();
+    await_service(&mut net, &[0, 2], shield);
+    net.isolate(&[child]);
+    net.restart_process(0);
+    await_service(&mut net, &[0, 2], shield);
+    net.run_with_purges(secs(3), 0, ms(2));
+    net.run(secs(8));
+    assert!(!net.is_serving(child) && meets(&net, shield, child) && !meets(&net, child, shield));
+}
+
+/// The shield is cut off from the intakes, and its last lease has yet to run out. So it would hand over its copy unchecked.
+#[test]
+fn a_shield_that_holds_forgotten_frames_meets_no_demand_for_their_positions() {
+    let is_met = [1, 3].map(|times| {
+        let (mut net, [shield, child], purge) = fork(times);
+        net.run(secs(1));
+        assert!(net.has_applied(child, purge) && net.lacks(shield, purge) && net.is_serving(shield));
+        meets(&net, shield, child)
+    });
+    assert!(is_met == [false; 2], "the shield meets the demand without the purge: {is_met:?}");
+}
+
+/// On an operator's wrong word, both branches can go on vouching.
+#[test]
+fn a_vouch_for_forgotten_frames_lets_no_edge_take_a_lease_that_the_other_branch_has_offered() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.checks_promises = false;
+    net.acknowledged_purge(2);
+    net.run(secs(1));
+    net.crash(2);
+    let snapshot = net[0].host.disk.clone();
+    for _ in 0..3 {
+        net.restart(0);
+        await_service(&mut net, &[0, 1], edge);
+    }
+    let twin = net.add_intake(0);
+    net.isolate(&[twin, 2]);
+    net.crash(twin);
+    net[twin].host.disk = snapshot;
+    net[twin].host.disk.marks.voted_at = Some(net.now() - secs(2));
+    [twin, 2].into_iter().for_each(|intake| net.restart(intake));
+    net.with_intake(twin, |intake, _, _| intake.trust_disks());
+    net.run_until(secs(20), |net| [twin, 2].iter().all(|&it| net.state(it) == IntakeState::Accepting));
+
+    let left = net[edge].now();
+    net.heal();
+    net.isolate(&[0, 1]);
+    let purge = net.acknowledged_purge(twin);
+    let packets = net.record(|net| net.run(secs(4)));
+    let was_offered =
+        packets.iter().any(|it| [twin, 2].contains(&it.from) && it.kind() == kind::LEASE_GRANTS);
+    assert!(was_offered && !net.has_applied(edge, purge), "the script has missed its aim");
+    let back = net[edge].now();
+    net.heal();
+    net.isolate(&[twin, 2]);
+    net.run_until(secs(5), |net| net[edge].host.confirmed() > Some(left));
+    assert!(net[edge].host.confirmed() >= Some(back));
+}
+
+/// Its own intake has vouched for a few frames more, and has since sealed many that push those out of its history.
+#[test]
+fn an_edge_that_leaves_a_split_before_its_intake_takes_the_others_for_no_fork() {
+    let mut net = Net::new(3);
+    let edge = net.add_edge("north");
+    [0, edge].into_iter().for_each(|near| (1..3).for_each(|far| net.set_delay(near, far, ms(100))));
+    net.run(secs(3));
+    net.run_with_purges(secs(2), 0, ms(2));
+    net.isolate(&[0, edge]);
+    net.run_with_purges(secs(2), 0, ms(2));
+    net.run(secs(70));
+    net.heal();
+    net.isolate(&[0]);
+    net.run_until(secs(5), |net| net.is_serving(edge));
+    net.run_while(secs(12), |net| net.is_serving(edge));
+    assert_eq!(net[edge].host.last_resorts(), []);
+}

@@ -1,0 +1,190 @@
+//! A bare majority may lack a change to the publishers, so the table waits for the rest or for the operator.
+
+use larkspur_protocol::{IntakeState, TableRefusal};
+use larkspur_types::{ends_leap, reports_loss};
+
+use crate::bare_majorities::{all_accept, await_service};
+use crate::network::{Disk, Net, NodeId, ms, secs};
+
+/// Intakes 0 and 1 alone save a change. Both die, and 0 comes back beside 2 on a copy from before it.
+fn lose_change_to_a_copy(net: &mut Net, meanwhile: impl FnOnce(&mut Net)) {
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    net.crash(2);
+    net.run(secs(2));
+    let copy = net[0].host.disk.clone();
+    net.acknowledged_change(1, b"b");
+    net.run(secs(1));
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    meanwhile(net);
+    net[0].host.disk = copy;
+    [0, 2].into_iter().for_each(|intake| net.restart(intake));
+}
+
+fn is_refused_as_frozen(net: &mut Net, intake: NodeId) -> bool {
+    let change = net.propose(intake, b"refused");
+    net.run_until(secs(6), |net| net.table_outcome(change).is_some());
+    net.table_outcome(change) == Some(Err(TableRefusal::Frozen))
+}
+
+/// Nothing shows the copy for one, so its older table is in force for as long as no node with the later one is in reach.
+#[test]
+fn a_copied_disk_undoes_no_change_since_the_table_waits_for_the_missing_intake() {
+    let mut net = Net::new(3);
+    net.checks_promises = false;
+    lose_change_to_a_copy(&mut net, |_| ());
+    net.run_until(secs(7), |net| net.takes_tokens(0) && net.takes_tokens(2));
+    net.acknowledged_purge(0);
+    assert!(is_refused_as_frozen(&mut net, 0) && is_refused_as_frozen(&mut net, 2));
+    net.restart(1);
+    net.run_until(secs(2), |net| net.all_have(2) && !net.intake_status(0).is_table_frozen);
+    assert_eq!(net.acknowledged_change(2, b"c"), 3);
+    assert_eq!(net.table(2).public, b"abc");
+}
+
+#[test]
+fn an_edge_that_has_had_a_lost_change_holds_up_a_bare_majority_through_any_intake_and_after_a_restart() {
+    for is_restarted in [false, true] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        lose_change_to_a_copy(&mut net, |net| {
+            net.cut(0, edge);
+            if is_restarted {
+                let claim = net.status(edge).table_claim.unwrap();
+                net.restart(edge);
+                net[edge].edge_mut().unwrap().recall_table(claim);
+            }
+        });
+        net.run_while(secs(15), |net| !net.takes_tokens(0) && !net.takes_tokens(2));
+        assert_eq!([0, 2].map(|intake| net.state(intake)), [IntakeState::LacksTable; 2]);
+        net.heal();
+        net.restart(1);
+        net.run_until(secs(5), |net| net.all_have(2) && all_accept(net, 0..3));
+    }
+}
+
+#[test]
+fn intakes_that_have_gone_on_stop_when_an_edge_shows_a_later_table() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.checks_promises = false;
+    lose_change_to_a_copy(&mut net, |net| net.isolate(&[edge]));
+    net.run_until(secs(7), |net| net.takes_tokens(0));
+    net.heal();
+    net.run_until(secs(3), |net| [0, 2].iter().all(|&it| net.state(it) == IntakeState::LacksTable));
+    let refused = net.submit(0, 1);
+    assert!(matches!(net.outcome(refused), Some(Err(_))));
+    net.run_until(secs(8), |net| !net.is_serving(edge));
+    net.restart(1);
+    net.run_until(secs(5), |net| net.all_have(2) && all_accept(net, 0..3) && net.is_serving(edge));
+}
+
+fn give_up(net: &mut Net, intake: NodeId) {
+    net.with_intake(intake, |intake, _, _| intake.trust_disks());
+    net.run_until(secs(5), |net| net.takes_tokens(intake) && !net.intake_status(intake).is_table_frozen);
+}
+
+#[test]
+fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
+    for is_wiped in [false, true] {
+        let mut net = Net::new(5);
+        let [edge] = net.add_city("north");
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        (3..5).for_each(|intake| net.crash(intake));
+        if is_wiped {
+            net[2].host.disk = Disk::empty(5);
+        }
+        (0..3).for_each(|intake| net.restart(intake));
+        net.run(secs(5));
+        assert_eq!(all_accept(&net, 0..3), !is_wiped);
+        give_up(&mut net, 1);
+        await_service(&mut net, &[0, 1, 2], edge);
+        assert!(ends_leap(net.acknowledged_change(2, b"b")));
+
+        // The word is spent.
+        (0..3).for_each(|intake| net.restart(intake));
+        await_service(&mut net, &[0, 1, 2], edge);
+        assert!(is_refused_as_frozen(&mut net, 1));
+    }
+}
+
+#[test]
+fn the_operators_word_may_go_to_an_intake_that_never_stopped() {
+    for is_wiped in [false, true] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        net.crash(2);
+        if is_wiped {
+            net[1].host.disk = Disk::empty(3);
+        }
+        net.restart(1);
+        net.run(secs(10));
+        give_up(&mut net, 0);
+        await_service(&mut net, &[0, 1], edge);
+        assert!(ends_leap(net.acknowledged_change(0, b"b")));
+        net.run(secs(5));
+        assert_eq!(net[edge].host.last_resorts(), []);
+    }
+}
+
+#[test]
+fn one_word_suffices_when_an_intake_has_lost_its_table_and_the_other_has_an_older_one() {
+    for told in 0..2 {
+        let mut net = Net::new(3);
+        net.checks_promises = false;
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        net.crash(1);
+        net.acknowledged_change(0, b"b");
+        net.run(secs(2));
+        [0, 2].into_iter().for_each(|intake| net.crash(intake));
+        net[0].host.disk.table.clear();
+        (0..2).for_each(|intake| net.restart(intake));
+        net.run(secs(6));
+        give_up(&mut net, told);
+        net.run(secs(5));
+        assert!(all_accept(&net, 0..2));
+        // The version that ends the leap is passed over, and the next reports the loss.
+        assert_eq!(net.acknowledged_change(0, b"z") % larkspur_types::VERSIONS_IN_A_LEAP, 3);
+    }
+}
+
+#[test]
+fn a_change_that_was_given_up_returns_with_its_intake_unless_a_later_one_was_made() {
+    for (later_change, table) in [(None, "ab"), (Some(b"z"), "az")] {
+        let mut net = Net::new(3);
+        net.checks_promises = false;
+        lose_change_to_a_copy(&mut net, |_| ());
+        net.run(secs(5));
+        give_up(&mut net, 0);
+        let later = later_change.map(|text| net.acknowledged_change(0, text));
+        // The loss is reported once.
+        for _ in 0..2 {
+            net.restart(1);
+            net.run(secs(5));
+            assert!(net.ids().all(|node| net.table(node).public == table.as_bytes()));
+            assert!(net.all_have(later.map_or(2, |later| later + 2)), "{}", net.table(0).version);
+        }
+    }
+}
+
+#[test]
+fn an_edge_with_a_change_that_was_given_up_has_the_loss_reported() {
+    for is_in_reach in [true, false] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        net.checks_promises = false;
+        lose_change_to_a_copy(&mut net, |net| net.isolate(&Vec::from_iter((!is_in_reach).then_some(edge))));
+        net.run(secs(5));
+        give_up(&mut net, 0);
+        let base = if is_in_reach { 1 } else { net.acknowledged_change(0, b"c") };
+        net.heal();
+        net.run_until(secs(5), |net| {
+            reports_loss(base, net.table(0).version) && net.all_have(net.table(0).version)
+        });
+    }
+}
