@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records a decision: the problem, what was tried, and the numbers. Its figures and terms are those of its day.
-[The protocol](../docs/protocol.md) has today's design, and [performance](../docs/performance.md) today's figures.
+[The protocol](../docs/developers/protocol.md) has today's design, and [performance](../docs/performance.md) today's figures.
 
 An entry's decision still stands unless the last column says otherwise.
 

@@ -16,7 +16,7 @@ No rule can prevent the reuse. The same snapshot, restored twice, gets the same 
 | One hash of all names in each grant, and a check of each copy when it changes | Each intake that returns would cost a check of every copy |
 | **Names between intakes, and links at edges** | Chosen. Frames are unchanged. A report grows by 3 bytes for each intake, or about 12 for one that has skipped |
 
-[The rules](../docs/recovery.md#forks) are in the manual. The skip by the clock stays, but only to make forks rare, since a fork empties the caches that it has misled.
+[The rules](../docs/developers/recovery.md#forks) are in the manual. The skip by the clock stays, but only to make forks rare, since a fork empties the caches that it has misled.
 
 Edges need no name to find a fork. They already follow the links back from each vouch, but stopped at the first position that they held, without comparing the frame there. That comparison also replaces
 [the trial of a bookmark](a-bookmarks-witness.md), which tested one stream and let a lease through meanwhile. A bookmark now has 40 bits of link for each stream, in the words that held its positions.

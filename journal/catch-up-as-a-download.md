@@ -89,7 +89,7 @@ I kept 8 ms, since `fast` is a promise and 8 s is a goal.
 | A machine of 12 edges, on which the push takes 40 to 50% | 12 to 16 s |
 
 So on crowded machines the download is near the rig's limit, and little faster than sieves were. No one part is large: the gate is 13% of a machine, page faults 11%, the tunnel 10% and SHA-256 4%.
-Sieves cannot come back as they were, since an edge now [verifies frames](../docs/security.md) by their chain.
+Sieves cannot come back as they were, since an edge now [verifies frames](../docs/operators/security.md) by their chain.
 
 ## Left
 

@@ -39,7 +39,7 @@ The first row and the last three miss the goal of no worse, though no other publ
 ## Varnish and nginx
 
 `benchmarks/cache-hits/run BIN agent --runs 3`, three times on a quiet machine (2c6378a): a million 1 KiB pages read at random, with 40,000
-tag purges a second. The cache and its [agent](../docs/agent.md) share 4 cores. Hits are the median of the three medians. Each share is against the
+tag purges a second. The cache and its [agent](../docs/operators/agent.md) share 4 cores. Hits are the median of the three medians. Each share is against the
 cache alone just before, as that median and the range of all nine runs.
 
 | Cache | Hits a second | Share of its own | A purge overtakes a fetch, and the old version stays |

@@ -56,7 +56,7 @@ In the two sweeps, [erring clocks](../docs/lab.md#what-erring-clocks-excuse) als
 ## Real processes, 4,000 servers
 
 `larkspur bench SCENARIO --servers 4000 --seed 2041 --parts ...` on the built-in world, at a05933e, with emulated links, one run each. Of 192 four-core machines, those that had lost the most time to the hypervisor
-sat out, which left 168, and 181 for `long-split`. Traffic between them passed through a user-space tunnel on their own cores. [That time counts towards a link's delay](../docs/bench.md), but adds 1.3 to 3.6 ms to a hop inside a city.
+sat out, which left 168, and 181 for `long-split`. Traffic between them passed through a user-space tunnel on their own cores. [That time counts towards a link's delay](../docs/developers/bench.md), but adds 1.3 to 3.6 ms to a hop inside a city.
 Clock error was 3.7 to 4.8 at the worst. Every check that applies examined something, and only `fast` failed.
 
 | Scenario | Latency | Floor | Servers missing `fast` | Datagrams/s for each server | CPU of a leaf / head / intake, % | Median / busiest machine | Most time stolen from a machine |

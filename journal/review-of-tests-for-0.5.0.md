@@ -137,7 +137,7 @@ The reviewer had read the change to `NEVER_SKIPPED` and let it pass. The test th
 
 ### Read for safety
 
-No bug was shown in short asks and grants, the proof after a crash, or the 64-bit tag. The tag is cut after the cipher, so GCM's weakness with short tags does not apply, and `docs/security.md` describes it truly.
+No bug was shown in short asks and grants, the proof after a crash, or the 64-bit tag. The tag is cut after the cipher, so GCM's weakness with short tags does not apply, and `docs/operators/security.md` describes it truly.
 Two doubts come from reading alone:
 
 - **An edge keeps an offer of a lease while its lineage is in doubt,** and a later vouch for the forgotten frames would end the doubt. An intake of the old branch can vouch until its own lease runs out.

@@ -48,7 +48,7 @@ consecutive seeds. The share of loss was right, but the test of the spells' mean
 
 The checker believes only what readers saw, and readers watch one purge in 50 ms. To see what slips by, rules were removed
 from the protocol one at a time, and 150 seeds of `lab/sim/tests/simulated/intakes-under-fire.toml` were run. The audit
-(see `docs/simulator.md`) judges every acknowledged frame against true time instead.
+(see `docs/developers/simulator.md`) judges every acknowledged frame against true time instead.
 
 | Rule removed | Seeds that fail the checker | With the audit too |
 |---|---|---|

@@ -8,7 +8,7 @@ number that the edges held, and they kept the old one.
 before the first epoch, giving way to a frame pulled from an edge, and the witness in an agent's bookmark. None covered a running edge that had no old frame to offer.
 
 **Fix.** Intakes whose logs are all blank draw an identity, and it is a part of every era, so every message, grant, log and bookmark has it. Tables, signed rosters and
-demands have it too. An edge that is introduced to a later network rebuilds its state machine and empties its cache. docs/recovery.md has the rules.
+demands have it too. An edge that is introduced to a later network rebuilds its state machine and empties its cache. docs/developers/recovery.md has the rules.
 
 Two designs were dropped on paper. A random name for the first era would have reused the rules of eras, but the highest era wins there, so one old intake that came back
 would have put its table in place of the restored one. Letting an edge follow any network that is at work would have let a cut-off edge go back to the old intakes.

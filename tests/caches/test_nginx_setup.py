@@ -60,7 +60,7 @@ class Tags(ConfigTest):
 
 
 class Purges(ConfigTest):
-    """The lines from docs/nginx.md, among others that would lead a PURGE to the origin."""
+    """The lines from docs/operators/nginx.md, among others that would lead a PURGE to the origin."""
 
     def passing(self, *ports: int, setting: str = "") -> Site:
         upstream, rest = lines_in_manual("nginx.md", "larkspur_purge_location").split("server {")

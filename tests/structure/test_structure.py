@@ -57,7 +57,7 @@ class Crates(unittest.TestCase):
             self.assertEqual(linked(daemon) & {"clap", "reqwest"}, set(), daemon)
 
     def test_a_crate_uses_only_those_above_it_in_the_architectures_tables(self) -> None:
-        page = (ROOT / "docs/architecture.md").read_text()
+        page = (ROOT / "docs/developers/architecture.md").read_text()
         order = [
             package_of(name) for name in re.findall(r"^\| `(?:crates|lab)/([\w-]+)` \|", page, re.MULTILINE)
         ]

@@ -1,4 +1,4 @@
-//! The keys by which a node proves who it is. docs/security.md says what each is good for.
+//! The keys by which a node proves who it is. docs/operators/security.md says what each is good for.
 //!
 //! All follow from the *intake key*, which no edge holds. So an intake can work out any edge's key from its ID,
 //! and nobody keeps a list of edges.

@@ -5,7 +5,7 @@
 //!
 //! Those two only compose the parts, and each part keeps one guarantee: `replication` loses no acknowledged
 //! purge, `lease` bounds staleness and makes receipts true, `multicast` is fast, `catch_up` spares caches after a
-//! split, and `table` agrees on the publishers. docs/protocol.md argues each, and docs/glossary.md has the words.
+//! split, and `table` agrees on the publishers. docs/developers/protocol.md argues each, and docs/glossary.md has the words.
 
 mod backpressure;
 mod catch_up;
