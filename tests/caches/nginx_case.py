@@ -38,7 +38,9 @@ def etag_of_a_new_file() -> dict[str, str]:
 
 def lines_in_manual(page: str, word: str) -> str:
     """The one block of nginx's config on that page of the manual which has this word."""
-    blocks = re.findall(r"```nginx\n(.*?)```", (MODULES.parent / "docs" / page).read_text(), re.DOTALL)
+    blocks = re.findall(
+        r"```nginx\n(.*?)```", (MODULES.parent / "docs/operators" / page).read_text(), re.DOTALL
+    )
     [block] = (block for block in blocks if word in block)
     return str(block)
 
