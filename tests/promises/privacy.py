@@ -1,4 +1,4 @@
-"""Readers of pages that echo the request, where docs/publishers/edge.md says that one reader's must not reach another."""
+"""Readers of pages that echo the request, where docs/publishers/caching.md says that one reader's must not reach another."""
 
 import asyncio
 import itertools

@@ -1,7 +1,8 @@
 //! Keeps one edge from offering one origin much more than it can serve, by nothing but that origin's replies. Requests
 //! over the limit wait briefly, and those with the most readers go first. This crate has no clock or IO.
 //!
-//! `docs/publishers/origins.md` says what users see, and `journal/origin-kinds.md` what else was tried.
+//! `docs/publishers/origins.md` says what users see, this crate's README has the thresholds, and
+//! `journal/origin-kinds.md` says what else was tried.
 
 mod backlog;
 mod feedback;
