@@ -1,6 +1,12 @@
 # Sourced by the other scripts, from the repository's root. Each function installs only what is missing.
 # shellcheck shell=bash
 
+# Put before a command, it gives that a loopback network of its own. Suites that shared one would use up its ports, and
+# take those of each other's stopped processes.
+own_network=(unshare --net)
+((EUID == 0)) || own_network+=(--map-root-user)
+own_network+=(sh -c 'PATH=$PATH:/usr/sbin ip link set lo up && exec "$@"' -)
+
 # Checks run side by side, so their installations wait for each other.
 in_turn() {
   { flock 9 && "$@"; } 9<scripts/setup.sh

@@ -6,6 +6,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import liveness
 import record
@@ -50,27 +51,34 @@ def for_topics(checks: dict[str, list[Check]], history: History) -> list[Check]:
     return [check for topic in checks if topic in had for check in checks[topic]]
 
 
-def report(findings: dict[Check, dict[str, Finding]], failure: str, shown: int) -> bool:
-    passed = True
-    for check, by_lane in findings.items():
-        if timings := [finding for finding in by_lane.values() if isinstance(finding, liveness.Timings)]:
-            by_lane = {"all lanes": sum(timings[1:], timings[0])}
-        examined = sum(finding.examined for finding in by_lane.values())
-        violations = sum(len(finding.violations) for finding in by_lane.values())
-        excused = sum(finding.excused for finding in by_lane.values())
-        verdict = failure if violations else "ok" if examined else "UNTESTED"
-        passed &= verdict == "ok"
-        name, excuses = (
-            check.__name__.replace("_", "-"),
-            f"{excused} excused by an erring clock" * bool(excused),
-        )
-        print(f"{name:25} {verdict:8} {violations:5} of {examined:<7} {excuses}")
-        for lane, finding in by_lane.items():
-            if finding.violations or (finding.note and finding.examined):
-                print(f"    {lane}: {len(finding.violations)} of {finding.examined}. {finding.note}")
-            for violation in finding.violations[:shown]:
-                print(f"      - {violation}")
-    return passed
+class Row(NamedTuple):
+    name: str
+    verdict: str
+    text: str
+
+
+def row(check: Check, by_lane: dict[str, Finding], failure: str, shown: int) -> Row:
+    if timings := [finding for finding in by_lane.values() if isinstance(finding, liveness.Timings)]:
+        by_lane = {"all lanes": sum(timings[1:], timings[0])}
+    examined = sum(finding.examined for finding in by_lane.values())
+    violations = sum(len(finding.violations) for finding in by_lane.values())
+    excused = sum(finding.excused for finding in by_lane.values())
+    verdict = failure if violations else "ok" if examined else "UNTESTED"
+    name, excuses = check.__name__.replace("_", "-"), f"{excused} excused by an erring clock" * bool(excused)
+    lines = [f"{name:25} {verdict:8} {violations:5} of {examined:<7} {excuses}"]
+    for lane, finding in by_lane.items():
+        if finding.violations or (finding.note and finding.examined):
+            lines.append(f"    {lane}: {len(finding.violations)} of {finding.examined}. {finding.note}")
+        lines += [f"      - {violation}" for violation in finding.violations[:shown]]
+    return Row(name, verdict, "\n".join(lines))
+
+
+def report(rows: list[Row]) -> None:
+    """Failures come last, since often only the end of a long log is kept."""
+    for each in sorted(rows, key=lambda each: each.verdict != "ok"):
+        print(each.text)
+    if failed := [f"{each.name} is {each.verdict}" for each in rows if each.verdict != "ok"]:
+        print("Failed:", ", ".join(failed))
 
 
 def describe(lane: str, history: History) -> None:
@@ -106,7 +114,10 @@ def main() -> int:
         timed = not args.safety_only and "upgrade" not in history.run.topics
         for check in for_topics(RECOVERY, history) + for_topics(LIVENESS, history) * timed:
             late[check][lane] = check(history)
-    safe, timely = report(wrong, "WRONG", args.show), report(late, "LATE", args.show)
+    safety_rows = [row(check, by_lane, "WRONG", args.show) for check, by_lane in wrong.items()]
+    liveness_rows = [row(check, by_lane, "LATE", args.show) for check, by_lane in late.items()]
+    report(safety_rows + liveness_rows)
+    safe, timely = (all(each.verdict == "ok" for each in rows) for rows in (safety_rows, liveness_rows))
     return 1 if not safe else 0 if timely else 3
 
 

@@ -103,6 +103,10 @@ class Faults:
     @contextlib.asynccontextmanager
     async def signalled(self, number: signal.Signals, names: list[str]) -> AsyncIterator[None]:
         """Pauses or kills the nodes in the same instant. Killed ones stay down until a fault restarts them."""
+        # The list of processes is written after a restart, and a busy disk can hold it up.
+        async with asyncio.timeout(60):
+            while not all(Path(f"/proc/{it['pid']}").exists() for it in self.nodes() if it["name"] in names):
+                await asyncio.sleep(0.1)
         earliest = self.recorder.now()
         self.send(number, names)
         start = self.recorder.now() + 0.1

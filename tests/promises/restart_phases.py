@@ -115,6 +115,7 @@ class RestartPhases(Phases):
     async def history_after_wipe(self) -> None:
         since = self.workload.now()
         await self.purge_at_every_intake(after_s=0)
+        await self.purge_before_a_death()
         await asyncio.sleep(5)
         wiped = self.clients.any_intake()
         await self.faults.on_intakes("wipe", [wiped], 0.5)

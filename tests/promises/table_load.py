@@ -25,7 +25,12 @@ class TableLoad:
         self.receipts: dict[str, str] = {}
 
     async def start(self) -> None:
-        await self.set_bound(TICKETS, 2)
+        """A bound, a revocation and a move come before any fault, so that no fault can leave a check without one."""
+        bound, self.first_revoked, _ = await asyncio.gather(
+            self.set_bound(TICKETS, 2), self.grant_and_revoke(), self.move_a_host()
+        )
+        if not bound.saved:
+            raise RuntimeError(f"no publisher has a bound of its own: {bound}")
         self.workload.tell(
             [
                 (self.revoke_a_token, 0.5),
@@ -100,6 +105,12 @@ class TableLoad:
                 self.receipts[token] = json.loads(reply.body)["id"]
 
         await asyncio.gather(*map(try_at, self.clients.intakes))
+
+    async def grant_and_revoke(self) -> str:
+        token = await self.grant(next(self.untouched))
+        if not token or not (await self.revoke(token)).saved:
+            raise RuntimeError("a token could not be granted and revoked before any fault")
+        return token
 
     async def revoke_a_token(self) -> None:
         if token := await self.grant(next(self.untouched)):
@@ -206,5 +217,5 @@ class TableLoad:
                 self.recorder.add(Listing(intake, start, self.now(), rows))
 
         await asyncio.gather(*map(list_at, self.clients.intakes))
-        for token in self.random.sample(list(self.tokens), min(10, len(self.tokens))):
+        for token in [self.first_revoked, *self.random.sample(list(self.tokens), min(10, len(self.tokens)))]:
             await self.try_token(token)

@@ -312,6 +312,12 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(each.__name__, index=index):
                 self.assertTrue(each(story.history()).violations)
 
+    def test_a_revoked_edges_refusal_is_evidence_and_its_silence_is_not(self) -> None:
+        for status, examined in [(503, 1), (NO_REPLY, 0)]:
+            story = Story().doctor("barred", status=status, fetch=0)
+            finding = trust_checks.revoked_edge_has_no_hits(story.history())
+            self.assertEqual((finding.examined, finding.violations), (examined, []))
+
     def test_only_an_edges_own_wildly_slow_clock_excuses_it_and_only_for_the_time_lost(self) -> None:
         # The stale read comes 14.9 s after the acknowledgement.
         for node, ppm, seconds, violations in [

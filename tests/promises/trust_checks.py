@@ -2,17 +2,20 @@
 
 from history import STALENESS_BOUND_S, Finding, History
 from liveness import bystanders_are_hits
-from record import Command, Misuse
+from record import NO_REPLY, Command, Misuse
 
 
 def revoked_edge_has_no_hits(history: History) -> Finding:
-    """From the command's return, the edge gives only what it has fetched since the read came."""
-    finding = Finding()
+    """From the command's return, the edge refuses a read, or gives only what it has fetched since it came."""
+    finding, refusals = Finding(), 0
     for fault in (each for each in history.faults if each.kind == "revoked"):
-        for read in history.answered:
+        for read in (each for each in history.reads if each.status != NO_REPLY):
             if read.edge in fault.nodes and fault.start < read.start and read.end < fault.end:
                 fetch = history.fetches.get(read.fetch)
-                finding.judge(bool(fetch and fetch.arrived >= read.start), fault, read, fetch)
+                is_refused, is_fresh = read.status != 200, bool(fetch and fetch.arrived >= read.start)
+                finding.judge(is_refused or is_fresh, fault, read, fetch)
+                refusals += is_refused
+    finding.note = f"{refusals} refused"
     return finding
 
 

@@ -45,12 +45,17 @@ class TrustPhases(ClockPhases):
             if not command.confirmed:
                 raise RuntimeError(f"larkspur node revoke failed: {command}")
             self.clients.excluded.update(edges)
+            await self.read_bystanders(edges)
             yield
         end = self.workload.now()
         await asyncio.gather(*map(self.enrol_anew, edges))
         self.clients.excluded.difference_update(edges)
         latest = self.workload.now() + RELOAD_S
         self.clients.recorder.add(Fault("revoked", earliest, command.end, end, latest, edges))
+
+    async def read_bystanders(self, edges: list[str]) -> None:
+        urls = self.workload.bystanders
+        await asyncio.gather(*(self.clients.read(edge, url, "bystander") for edge in edges for url in urls))
 
     async def revoked_under_load(self) -> None:
         """A city's head is revoked in a burst. A restart does not bring it back."""
