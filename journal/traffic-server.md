@@ -61,9 +61,9 @@ Random readers and purges on 36 configs found one of these, and cases aimed from
 |---|---|---|
 | `esi` and `compress` | The assembled page, which `compress` had asked to store | Only the template is stored |
 | `slice --remap-host` | Slices under a host with no publisher | The reader's URL goes with the request that the plugin takes. Only internal requests may name one |
-| A relative `src` without the pristine host; a parent proxy | The same, for fragments and the parent's copies | The reader's host goes along. Storing nothing without a publisher would have cost other sites their hits |
+| A relative `src` without the pristine host | The same, for fragments | The reader's host goes along. Storing nothing without a publisher would have cost other sites their hits |
 | A followed `Location: /new` without the pristine host | The target, whose URL had only the origin's host | It counts under the reader's too |
-| `Authorization`, or a forced miss | A copy that a newer one had hidden, once that was purged and deleted | The URL is purged on that server as the newer is stored. A variant key on every copy would have cost each an index entry |
+| `Authorization`, or a forced miss | A copy that a newer one had hidden, once that was purged and deleted | It is dropped as the newer is stored |
 | A hard purge while a reader waits for a failing origin | The fallback that was chosen at the lookup | It is judged again at delivery |
 | `stale-while-revalidate` and `cache_range_requests` | The old range until the cap, since the refresh lacked `Range` | A copy gets one refresh, and then a reader revalidates it |
 
@@ -71,17 +71,58 @@ A review of those changes showed that each held for its own case, and not for th
 
 | With | What was served | Now |
 |---|---|---|
-| A parent behind a rewritten path, or with `parent_is_proxy=false`, or with `slice` | The parent's copy | The child sends its paths too, to any server but its URL's own. Sending them to every origin would show those the queries that a config strips |
-| An origin's host that is the publisher's too | The parent's copy, and a relative fragment, since the reader's host only stood in for one with no publisher | A forwarded host counts unless it would bring in a second publisher. Counting all would let a reader give one publisher's copy to another |
-| `X-Forwarded-Host` with `cachekey` or a redirect; two hosts with one key | A copy that had those names only under its filler's `Host` | The key's query is one of each reader's names, so a hit with a query now reads its key. That cost was not measured |
-| A path that Lua rewrites after the lookup, as at Wikimedia | The copy, after a purge of the new path | The URL that is sent upstream counts too |
-| A forced miss by another URL with the same key | The hidden copy, which lacked that URL | The key's URL and the variants are purged too. If the copy carries none of them, the reply is not stored |
-| A reader's own `Larkspur-Readers-Url` | A fragment, since `esi` copied the header into an internal request | It is removed on arrival |
-| A Lua transform that joins pages | The joined page | The script is refused by its text |
+| An origin's host that is the publisher's too | A relative fragment, since the reader's host only stood in for one with no publisher | A forwarded host counts unless it would bring in a second publisher. Counting all would let a reader give one publisher's copy to another |
+| `X-Forwarded-Host` with `cachekey`; two hosts with one key | A copy that had the key's query only under its filler's `Host` | That query is one of each reader's names, so a hit with a query reads its key |
+| A reader's own `Larkspur-Reader` | A fragment, since `esi` copied the header into an internal request | It is removed on arrival |
 
-That last check is weak, but `tslua.so` does not export the handler that `TSHttpTxnHookRegisteredFor` needs, and nothing ties a `ts.fetch` to its transaction.
-Storing every reply untransformed would serve it so wherever a transform is added only on a miss. A `ts.fetch` inside the transform itself aborted Traffic Server in two
-starts of three with the plugin, and in one of three without it, so the tests fetch earlier.
+## Four rules in place of the cases
+
+Two rounds of such fixes left four known old pages, in three families. Each fix had guessed at something that a transaction does not show: whether the next server is a
+cache, which hosts share a key, or what a script does. These rules use only what it does show.
+
+### Only the first guarded cache keeps a page
+
+A child used to store nothing from a guarded parent, and told it the reader's hosts and paths in two headers. That needed a guess of which server is a parent. Any reader could
+send those headers, so they could name no second publisher, and still forced refetches. And the child lost all its hits.
+
+Varnish and nginx were expected to show the way, but do not. They too store nothing from a guarded backend, which keeps the page under the URL that it was asked for.
+
+| Option | Verdict |
+|---|---|
+| Sign the reader's names, and send them to every server | Origins would see the queries that a config strips, and the child would still have no hits |
+| Send a demand, which every module refuses | There is no other way to the origin |
+| A plain mark, on which the parent only relays | Any reader could pass the cache, and read tags |
+| **That mark, signed with the publisher's key over the URL** | The child keeps the page with its tags, and the parent keeps nothing. An origin can replay a mark, for its own page only |
+
+Safety does not rest on the mark. A reply says whether a guarded cache had a part in it. If one had, and was not asked for the reader's URL, the reader gets 502. That covers
+Varnish and nginx, which ignore the mark, and a script that turns the cache on again.
+
+The first version took `Host` for the host that was asked for. A parent that is a proxy goes by the URL's, so an existing test showed an old page.
+
+### A copy carries the paths that only its fetch has seen
+
+A redirect's target, and a path that is rewritten after the lookup, counted only under the filler's hosts. They are now stored with the copy, and each reader judges them under its own.
+Storing no such reply would have been as safe, and cost those configs every hit.
+
+### A transform's output is stored only if no page of this cache can be in it
+
+The script's text used to be searched for `ts.fetch`. By the source, no call lists a reply's transforms: `TSHttpTxnHookRegisteredFor` needs a handler that `tslua.so` and `compress.so` do not export.
+`TSHttpTxnTransformRespGet` says at delivery that there is some transform. Storing its output can then still be stopped, but it is too late to store its input.
+
+| Option | Verdict |
+|---|---|
+| Always store the input | A transform that is added only on a miss would be missing from hits, and `compress` would run on each hit |
+| Never store an output | Readers of `compress` would have no hits |
+| **Watch the internal requests** | A plugin gets another page only by one of those. Configs that make none store what they always did |
+
+`esi`, `slice` and `background_fetch` copy the reader's request, so a header ties theirs to its transaction. Lua's `ts.fetch` is tied to none, and counts against all that are open. So on a busy
+server that fetches publishers' pages in that way, `compress` stores little unless it has `cache false`. A part that comes once the output is being stored drops that copy.
+A `ts.fetch` inside the transform itself aborted Traffic Server in two starts of three with the plugin, and in one of three without it, so the test makes it from another transaction.
+
+### Every copy has a key by which its own server can drop it
+
+A forced miss stores its reply in front of a live copy, which comes back once a purge has removed the new one. Purging the URLs that the old copy might have had needed a guess, and
+a fallback when that failed. Now each copy carries a key made of its cache key, as only variants did. That costs it one index entry, and also serves the rule above.
 
 ## What a hit costs
 

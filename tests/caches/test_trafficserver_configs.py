@@ -302,10 +302,10 @@ class OtherPlugins(Case):
         files = {"parent.config": f'dest_domain=. parent="127.0.0.1:{parent.port}" go_direct=false'}
         site = self.start(Config("map http://p0.example/ http://app.internal/", records, files=files))
         path, page = self.page()
-        eventually("the parent has it", lambda: "hit" in site.get(path).cache_status)
+        eventually("it is stored", lambda: "hit" in site.get(path).cache_status)
         self.change(path)
         self.assertEqual(site.get(path).body, b"2")
-        self.assertEqual({asked["Larkspur-Readers-Hosts"] for asked in page.requests}, {None})
+        self.assertEqual({asked["Larkspur-Reader"] for asked in page.requests}, {None})
 
     def test_a_redirect_that_is_followed_is_purged_by_either_end(self) -> None:
         for keeps_key in 0, 1:
@@ -407,7 +407,7 @@ class OtherPlugins(Case):
             for _ in range(3):
                 self.assertEqual({int(site.get(path).body) for _ in range(2)}, {part.version}, lifetime)
                 self.change(fragment)
-            self.assertEqual([asked["Larkspur-Readers-Hosts"] for asked in part.requests], [None] * 3)
+            self.assertEqual([asked["Larkspur-Reader"] for asked in part.requests], [None] * 3)
 
     def test_a_page_that_a_plugin_makes_of_another_shows_its_purges(self) -> None:
         rules = f"map http://p0.example/made ORIGIN/made @plugin=tslua.so @pparam=made.lua\n{PLAIN}"
@@ -434,7 +434,7 @@ class OtherPlugins(Case):
             page.version += 1
             self.cluster.purge("p0", True, **purge)
             self.assertEqual(int(site.get(f"/files{path}").body), page.version)
-        self.assertEqual({asked["Larkspur-Readers-Url"] for asked in page.requests}, {None})
+        self.assertEqual({asked["Larkspur-Reader"] for asked in page.requests}, {None})
 
 
 class Names(Case):
@@ -459,7 +459,7 @@ class Names(Case):
             page.version += 1
             self.cluster.purge("p6", urls=[f"www.shop.test{purged or read}"])
             self.assertEqual(int(site.get(read, host, **headers).body), page.version, "the page is old")
-        self.assertEqual([name for asked in page.requests for name in asked if "Readers" in name], [])
+        self.assertEqual([name for asked in page.requests for name in asked if "Reader" in name], [])
 
     def test_a_parent_is_purged_by_the_path_before_and_after_remapping(self) -> None:
         rule = "map http://www.shop.test/old/ http://app.internal/"
@@ -479,19 +479,70 @@ class Names(Case):
         path, page = self.page()
         self.assert_purged(site, f"/old{path}", page)
 
-    @known_issue("the page is old")
     def test_a_tier_that_only_a_remap_rule_names_is_purged(self) -> None:
         rule, (path, page) = f"map / http://127.0.0.1:{self.start(Config(PLAIN)).port}/", self.page()
         self.assert_purged(self.start(Config(rule, RENAMING)), path, page)
 
-    @known_issue("the page is old")
     def test_a_parent_that_is_asked_for_another_publishers_host_is_purged(self) -> None:
         site, (path, page) = self.child("map / http://p0.example/", Config(PLAIN)), self.page()
         self.assert_purged(site, path, page)
 
+    def test_only_the_first_of_three_tiers_keeps_a_page_and_it_has_the_tags(self) -> None:
+        port = self.cluster.origin_port
+        for _ in range(3):
+            site = self.start(
+                Config(
+                    f"map / http://127.0.0.1:{port}/", RENAMING, "compress.so compress.config", COMPRESSING
+                )
+            )
+            port = site.port
+        path, page = self.page(Cache_Tag="tiers")
+        for page.version in 1, 2:
+            site.warm(path, Accept_Encoding="gzip")
+            reply = site.get(path, Accept_Encoding="gzip")
+            self.assertEqual(int(gzip.decompress(reply.body)), page.version)
+            self.assertEqual((reply.cache_status.count("fwd=bypass"), reply.headers["Cache-Tag"]), (2, None))
+            self.cluster.purge(tags=["tiers"])
+
+    def test_a_child_that_keeps_nothing_leaves_that_to_its_parent_unless_it_renames(self) -> None:
+        rule = f"map / http://127.0.0.1:{self.start(Config(PLAIN)).port}/"
+        self.assert_purged(self.start(Config(rule, {"http.cache.http": 0})), *self.page("pristine"))
+        site, (path, page) = self.start(Config(rule, RENAMING | {"http.cache.http": 0})), self.page()
+        for page.version in 1, 2, 3:
+            self.assertEqual(int(site.get(path).body), page.version)
+
+    def test_a_child_keeps_nothing_that_its_parent_has_made_of_other_pages(self) -> None:
+        rules = f"map http://p0.example/made ORIGIN/made @plugin=tslua.so @pparam=made.lua\n{PLAIN}"
+        parent = self.start(Config(rules, FOLLOWING, "esi.so", {"made.lua": LUA_ORIGIN}))
+        site = self.start(Config(f"map / http://127.0.0.1:{parent.port}/"))
+        (template, page), (moved, redirect) = self.page(X_Esi="1"), self.page("from", Location="/part")
+        page.text, redirect.status = '<esi:include src="http://p0.example/part"/>', 301
+        self.addCleanup(self.cluster.purge, urls=["p0.example/part"])
+        self.addCleanup(PAGES.pop, "/part")
+        for _ in range(3):
+            for path in ["/made", template, moved] * 2:
+                self.assertEqual(int(site.get(path).body.strip(b"<>")), PAGES["/part"].version, path)
+            self.change("/part")
+
+    def test_another_kind_of_cache_behind_must_get_the_readers_url(self) -> None:
+        server = "location / { proxy_pass http://origin; }"
+        rule = f"map / http://127.0.0.1:{self.enterContext(sites.nginx(sites.beside(self.cluster), server)).port}/"
+        path, page = self.page()
+        self.assert_purged(self.start(Config(rule)), path, page)
+        reply = self.start(Config(rule, RENAMING)).get(path)
+        self.assertEqual(reply.status, 502)
+        self.assertIn(b"must get the reader's URL", reply.body)
+
+    def test_a_reader_cannot_pass_for_a_cache_in_front(self) -> None:
+        site, (path, _), (other, page) = self.start(Config(PLAIN)), self.page(Cache_Tag="a"), self.page("b")
+        site.warm(other)
+        for mark in "", "p0.example", "p0.example 0000000000000000", page.requests[-1]["Larkspur-Relay"]:
+            site.warm(path, Larkspur_Relay=mark)
+            self.assertNotIn("Cache-Tag", site.get(path, Larkspur_Relay=mark).headers)
+
     def test_a_reader_cannot_give_a_copy_to_another_publisher(self) -> None:
         site, (path, page) = self.start(Config(PLAIN)), self.page()
-        site.warm(path, Larkspur_Readers_Hosts="p1.example", Larkspur_Readers_Url=f"p1.example{path}")
+        site.warm(path, Larkspur_Reader=f"1\tp1.example{path}\tp1.example")
         asked = len(page.requests)
         self.cluster.purge("p1", urls=[f"p1.example{path}"])
         site.warm(path)
@@ -510,7 +561,6 @@ class Names(Case):
         site.warm(f"{path}?id=7", "app.shop.test")
         self.assert_purged(site, f"{path}?id=7&utm=mail", page, f"{path}?id=7")
 
-    @known_issue("the page is old")
     def test_a_redirect_counts_under_each_host_that_shares_the_key(self) -> None:
         site, (path, page) = self.start(Config(PLAIN, RENAMING | FOLLOWING)), self.page()
         moved, redirect = self.page("from", Location=path)
@@ -525,6 +575,11 @@ class Names(Case):
         end"""
         site = self.start(Config(f"{PLAIN} @plugin=tslua.so @pparam=late.lua", files={"late.lua": script}))
         self.assert_purged(site, "/short", page, path)
+        site = self.start(
+            Config(f"{KEYED} @plugin=tslua.so @pparam=late.lua", RENAMING, files={"late.lua": script})
+        )
+        site.warm("/short", "app.shop.test")
+        self.assert_purged(site, "/short", page, path)
 
     def test_a_relative_fragment_is_purged_by_the_readers_host(self) -> None:
         records = {"http.no_dns_just_forward_to_parent": 1, "http.parent_proxy.self_detect": 0}
@@ -532,7 +587,7 @@ class Names(Case):
         files = {"parent.config": f"{line} go_direct=false"}
         for origin, headers in (
             ("app.shop.test", {}),
-            ("app.internal", {"Larkspur_Readers_Url": "p1.example/"}),
+            ("app.internal", {"Larkspur_Reader": "1\tp1.example/\tp1.example"}),
         ):
             site = self.start(Config(f"map / http://{origin}/", RENAMING | records, "esi.so", files))
             (fragment, part), (path, page) = self.page(f"{origin}/part"), self.page(origin, X_Esi="1")
@@ -574,22 +629,64 @@ class Names(Case):
         self.cluster.purge("p6", tags=["second"])
         self.assertEqual([site.get(path, "app.shop.test").status for _ in range(3)], [404] * 3)
 
-    def assert_part_is_purged(self, files: dict[str, str]) -> None:
-        site = self.start(Config(JOINED, files=files))
+
+class Transforms(Case):
+    """A transform's output is stored unless a page of this cache has gone into it."""
+
+    def assert_part_is_purged(
+        self, files: dict[str, str], plugins: str = "", is_stored: bool = False
+    ) -> Site:
+        site = self.start(Config(JOINED, {}, plugins, files))
         PAGES["/whole"].text = "@"
         for _ in range(3):
-            site.warm("/whole")
+            if is_stored:
+                site.warm("/whole")
+            for _ in range(3):
+                reply = site.get("/whole", Accept_Encoding="gzip")
+                body = gzip.decompress(reply.body) if reply.headers["Content-Encoding"] else reply.body
+                self.assertEqual(int(body), PAGES["/joined"].version, "the part is old")
             self.change("/joined")
-            self.assertEqual(int(site.get("/whole").body), PAGES["/joined"].version, "the part is old")
+        return site
 
     def test_a_lua_transform_that_stores_its_input_shows_its_parts_purges(self) -> None:
         calls = "ts.http.resp_cache_transformed(0) ts.http.resp_cache_untransformed(1) ts.hook"
-        self.assert_part_is_purged({"join.lua": LUA_JOINING.replace("ts.hook", calls)})
+        self.assert_part_is_purged({"join.lua": LUA_JOINING.replace("ts.hook", calls)}, is_stored=True)
 
-    @known_issue("the part is old")
     def test_a_lua_transform_in_a_file_that_a_script_loads_shows_its_parts_purges(self) -> None:
         loader = 'dofile(ts.get_config_dir() .. "/inner.lua")'
         self.assert_part_is_purged({"join.lua": loader, "inner.lua": LUA_JOINING})
+
+    def test_compress_stores_every_page_but_the_joined_one(self) -> None:
+        site = self.assert_part_is_purged(
+            {"join.lua": LUA_JOINING} | COMPRESSING, "compress.so compress.config"
+        )
+        site.warm(self.page()[0], Accept_Encoding="gzip")
+
+    def test_the_output_of_a_transform_with_no_parts_is_stored(self) -> None:
+        script = """function do_remap() ts.hook(TS_LUA_HOOK_READ_RESPONSE_HDR, function()
+            if ts.server_response.get_status() ~= 200 then return end
+            ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data:gsub("1", "one"), is_last end)
+        end) end"""
+        site = self.start(Config(f"{PLAIN} @plugin=tslua.so @pparam=a.lua", files={"a.lua": script}))
+        site.warm(path := self.page()[0])
+        self.assertEqual(site.get(path).body, b"one")
+
+    def test_a_part_that_comes_once_the_output_is_being_stored_drops_that(self) -> None:
+        rules = f"map http://p0.example/made ORIGIN/made @plugin=tslua.so @pparam=made.lua\n{PLAIN}"
+        files = {"made.lua": LUA_ORIGIN, "compress.config": COMPRESSING["compress.config"] + "\nflush true"}
+        site, (path, page) = self.start(Config(rules, {}, "compress.so compress.config", files)), self.page()
+        page.unfinished_until = end = threading.Event()
+        self.addCleanup(end.set)
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", site.port, PATIENCE_S)) as reader:
+            reader.request("GET", path, headers={"Host": "p0.example", "Accept-Encoding": "gzip"})
+            reply = reader.getresponse()
+            # A fetch in a Lua transform aborts Traffic Server. Nothing tells this one from it.
+            site.get("/made")
+            end.set()
+            reply.read()
+        page.version = 2
+        for _ in range(3):
+            self.assertEqual(gzip.decompress(site.get(path, Accept_Encoding="gzip").body), b"2")
 
 
 class Shields(Case):
@@ -682,8 +779,6 @@ class Refusals(Case):
             "proxy.config.http.push_method_enabled": Config(PLAIN, {"http.push_method_enabled": 1}),
             "must come before xdebug.so": Config(PLAIN, files={"plugin.config": f"xdebug.so\n{PLUGIN}"}),
             "remove inliner.so": Config(PLAIN, plugins="inliner.so"),
-            "join.lua must call": Config(JOINED, files={"join.lua": LUA_JOINING}),
-            "all.lua must call": Config(PLAIN, {}, "tslua.so all.lua", {"all.lua": LUA_JOINING}),
             "cannot use `--gait`": Config(PLAIN, files={"plugin.config": f"# Ours\n {PLUGIN} --gait /run"}),
             "add larkspur.so to plugin.config": Config(SHIELDED, files={"plugin.config": ""}),
             "`shield:80` is not like": Config(SHIELDED.replace("SHIELD", "shield:80")),

@@ -198,13 +198,6 @@ impl Refill {
         }
     }
 
-    /// For a reply that is stored in front of a copy, which would come back once a purge had removed the reply.
-    /// If it returns false, none of the URLs reaches that copy, so store nothing.
-    #[must_use]
-    pub fn drop_older_copies(&self, urls: &[Spelling<'_>], stamp: &[u8]) -> bool {
-        self.fetch.drop_older_copies(urls, stamp)
-    }
-
     /// The stamp to store with the reply, in hexadecimal. It already shows any purge that overtook the fetch. To make
     /// another, as after a retry, give all the headers again.
     pub fn stamp(&mut self) -> &str {

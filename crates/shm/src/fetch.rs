@@ -1,6 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
@@ -163,20 +163,6 @@ impl Fetch {
         if let (Some(region), Some(key), Some(old)) = (&self.region, self.variant_key, old) {
             region.inbox().post(Errand::Purge(Purge::new(key, false), old.body_began));
         }
-    }
-
-    /// Purges these URLs and the page's variants on this server alone, as of just before this fetch. Returns false if a
-    /// purge could still uncover the copy with this stamp.
-    pub fn drop_older_copies(&self, urls: &[Spelling<'_>], stamp: &[u8]) -> bool {
-        let Some(region) = &self.region else { return false };
-        let before = region.lineage().time(self.began) - Duration::from_millis(1);
-        let key_of = |&url| Request { urls: &[url], ..Request::default() }.keys(region).keys.first().copied();
-        let keys = distinct(urls.iter().filter_map(key_of).chain(self.variant_key));
-        for &key in &keys {
-            region.inbox().post(Errand::Purge(Purge::new(key, false), before));
-        }
-        Stamp::parse(stamp, Some(region))
-            .is_none_or(|old| old.lacks_publisher || keys.iter().any(|&key| old.carries(key)))
     }
 
     /// Takes one line of the reply's headers.

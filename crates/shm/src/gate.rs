@@ -13,10 +13,11 @@ use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Grace, Verdict, rule};
 use larkspur_keys::{Host, PublisherKeys, SenderKey};
-use larkspur_types::{Fingerprint, Time};
+use larkspur_types::{Fingerprint, Purge, Time};
 
 use crate::fetch::Fetch;
 use crate::file_id::FileId;
+use crate::inbox::Errand;
 use crate::per_core::PerCore;
 use crate::region::Region;
 use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
@@ -130,11 +131,24 @@ impl Gate {
         Some(key.vouch(&entry.owner(), sender))
     }
 
-    /// A number that only the hosts of one publisher share.
-    pub fn publisher_of(&self, host: &[u8]) -> Option<u128> {
+    /// Signs the texts with the key of the host's publisher, which every cache of the network has and no reader does.
+    pub fn sign(&self, host: &[u8], texts: &[&[u8]]) -> Option<u64> {
         let (region, mut found) = (self.region(boot_time()), RequestKeys::default());
         found.add_url(region.as_deref()?, Spelling { host, target: b"/" });
-        found.owners().next().map(PublisherKeys::to_bits)
+        let mut digest = found.owners().next()?.digest();
+        texts.iter().for_each(|text| digest.add(text));
+        Some(digest.finish())
+    }
+
+    /// Purges, on this server alone, the variants of a copy's page that are older than it, and that copy too if `with_own`.
+    pub fn drop_copies(&self, stamp: &[u8], with_own: bool) {
+        const STEP: Duration = Duration::from_millis(1);
+        if let Some(region) = self.region(boot_time()).as_deref()
+            && let Some(Stamp { variant_key: Some(key), body_began, .. }) = Stamp::parse(stamp, Some(region))
+        {
+            let date = if with_own { body_began + STEP } else { body_began - STEP };
+            region.inbox().post(Errand::Purge(Purge::new(key, false), date));
+        }
     }
 
     /// Call it before the origin request is sent.

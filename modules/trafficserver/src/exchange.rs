@@ -8,10 +8,13 @@ use std::ffi::c_int;
 use std::sync::Arc;
 
 use larkspur_policy::{self as policy, Served, Spelling, Visit};
+use larkspur_tier::marks;
 
 use crate::fetch::{DEMAND, Fetch};
 use crate::head::Head;
-use crate::names::Names;
+use crate::names::{Names, READER};
+use crate::parts::{self, Whole};
+use crate::relay::{self, Relay};
 use crate::route::{self, Route, Shields};
 use crate::settings::Settings;
 use crate::stand_in::{self, Fallback, StandIn};
@@ -39,8 +42,10 @@ pub struct Exchange {
     visit: Visit,
     names: Names,
     served: Served,
-    /// Of the copy that was found. After a forced miss, that can no longer be read.
-    stamp: Vec<u8>,
+    whole: Whole,
+    /// The number of the transaction for which a plugin has made this one.
+    part_of: Option<u64>,
+    relay: Option<Relay>,
     /// Whether the cache was searched. If not, nothing can be stored.
     was_looked_up: bool,
     own_status: Option<u16>,
@@ -72,7 +77,9 @@ impl Exchange {
             visit: Visit::arrive(),
             names: Names::new(&settings.gate),
             served: Served::Bypass,
-            stamp: Vec::new(),
+            whole: Whole::begin(),
+            part_of: None,
+            relay: None,
             was_looked_up: false,
             own_status: None,
             is_for_intake: false,
@@ -99,10 +106,15 @@ impl Exchange {
 
     pub fn come_last(&mut self, transaction: &Transaction, hook: c_int) -> Next {
         let next = match hook {
+            TS_HTTP_POST_REMAP_HOOK if self.relay.is_some() => skip_cache(transaction),
             TS_HTTP_POST_REMAP_HOOK => keep_templates_apart(transaction),
             TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.plan_fetch(transaction),
             TS_HTTP_SEND_REQUEST_HDR_HOOK => self.ask(transaction),
             TS_HTTP_READ_RESPONSE_HDR_HOOK => self.settle_reply(transaction),
+            TS_HTTP_SEND_RESPONSE_HDR_HOOK => {
+                transaction.store_untransformed();
+                None
+            }
             _ => None,
         };
         next.unwrap_or(Next::Step)
@@ -120,13 +132,19 @@ impl Exchange {
 
     fn arrive(&mut self, transaction: &Transaction) -> Option<Next> {
         let (Settings { gate, intakes }, mut request) = (self.settings, transaction.request()?);
-        self.names.begin(&mut request, transaction.is_internal());
+        let is_internal = transaction.is_internal();
+        self.part_of = self.names.begin(&mut request, is_internal);
+        self.relay = Relay::of(gate, &mut request, is_internal);
+        if let Some(relay) = &mut self.relay {
+            relay.has_other_pages = is_internal && !self.names.is_for_same_page();
+        }
         let (method, has_demand) = (request.method(), request.get(DEMAND).is_some());
         if let Some(answer) = self.names.lend(|asked| policy::own_answer(gate, method, asked, has_demand)) {
             return self.answer(transaction, answer.status, answer.body);
         }
         if intakes.is_empty() || !policy::is_purge_method(method) {
-            return request.get("Surrogate-Capability").map(|_| Next::ComeLast(TS_HTTP_POST_REMAP_HOOK));
+            let changes_lookup = self.relay.is_some() || request.get("Surrogate-Capability").is_some();
+            return changes_lookup.then_some(Next::ComeLast(TS_HTTP_POST_REMAP_HOOK));
         }
         let address = transaction.sender().map(|address| address.to_string()).unwrap_or_default();
         request.set("Larkspur-Sender", policy::sender(gate, self.names.as_sent().host, address.as_bytes()));
@@ -152,7 +170,7 @@ impl Exchange {
         let (gate, mut is_template) = (&self.settings.gate, false);
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
-            stamp.clone_into(&mut self.stamp);
+            stored::targets(&copy).for_each(|target| self.names.note_target(target));
             is_template = copy.is_assembled();
             limit_conditions(transaction, &copy);
             self.names.lend(|request| {
@@ -164,7 +182,7 @@ impl Exchange {
             })
         });
         if is_template {
-            self.names.hand_on_hosts(&mut transaction.request()?);
+            self.hand_on(transaction.request()?, false);
         }
         let mut is_hit = is_allowed && status == TS_CACHE_LOOKUP_HIT_FRESH;
         self.fallback = None;
@@ -242,34 +260,60 @@ impl Exchange {
         if self.was_looked_up {
             self.names.note_key(&transaction.cache_key().unwrap_or_default());
         }
-        if !self.was_looked_up && transaction.is_intercepted() {
-            self.names.hand_on(&mut transaction.upstream_request()?);
+        let mut request = transaction.upstream_request()?;
+        if transaction.is_intercepted() {
+            self.hand_on(request, !self.was_looked_up);
+        } else {
+            request.remove(READER);
         }
-        self.tell_next_hop(transaction);
-        self.was_looked_up.then_some(Next::ComeLast(TS_HTTP_SEND_REQUEST_HDR_HOOK))
+        (!self.is_for_intake).then_some(Next::ComeLast(TS_HTTP_SEND_REQUEST_HDR_HOOK))
     }
 
-    fn tell_next_hop(&self, transaction: &Transaction) -> Option<()> {
-        let mut request = transaction.upstream_request()?;
-        Names::take_back(&mut request);
-        // Only a parent that is a proxy gets a URL with a host.
-        let is_parent = self.route.is_none() && (!request.server().1.is_empty() || transaction.is_diverted());
-        (is_parent || transaction.is_intercepted()).then(|| self.names.hand_on_all(&mut request))
+    fn hand_on(&mut self, mut request: Head<'_>, same_page: bool) {
+        request.set(READER, self.names.to_hand_on(self.whole.number(), same_page));
+    }
+
+    /// Whether a cache behind this one would know the page by the URL that its reader sent.
+    fn asks_as_reader(&self, transaction: &Transaction) -> bool {
+        self.relay.is_none() && transaction.upstream_request().is_some_and(|it| self.names.is_as_sent(&it))
+    }
+
+    fn mark_for_relay(&self, transaction: &Transaction) -> Option<()> {
+        let is_first_cache = self.was_looked_up || !self.asks_as_reader(transaction);
+        let (gate, mut request) = (&self.settings.gate, transaction.upstream_request()?);
+        match &self.relay {
+            Some(relay) => relay.ask(gate, &mut request),
+            None if is_first_cache && !transaction.is_intercepted() => {
+                relay::mark(gate, self.names.publishers_host()?, &mut request)
+            }
+            None => None,
+        }
+    }
+
+    /// Whether a guarded cache behind this one keeps the reply under a URL that a purge of the reader's would miss.
+    fn escapes_purges(&self, transaction: &Transaction, reply: &Head<'_>) -> bool {
+        let is_read = |request: Head<'_>| matches!(request.method(), b"GET" | b"HEAD");
+        let knows_hosts = || self.names.lend(|request| self.settings.gate.check(request, b"").is_confirmed);
+        reply
+            .lines()
+            .iter()
+            .any(|line| marks::is_from_another_cache(&line.name.to_ascii_lowercase(), line.value))
+            && (self.was_looked_up || transaction.request().is_some_and(is_read))
+            && !self.asks_as_reader(transaction)
+            && (self.relay.is_some() || self.names.publishers_host().is_some() || !knows_hosts())
     }
 
     fn ask(&mut self, transaction: &Transaction) -> Option<Next> {
+        self.mark_for_relay(transaction);
+        self.was_looked_up.then_some(())?;
         let (gate, is_at_shield) = (&self.settings.gate, self.is_at_shield(transaction));
         let fetch = self.fetch.get_or_insert_with(|| Box::new(Fetch::begin(gate, transaction, &self.names)));
         let has_live_copy = self.served == Served::Hit || self.visit.is_in_doubt();
-        if has_live_copy && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE) {
-            fetch.passed_copy = Some(self.stamp.clone());
-        }
+        fetch.passes_copy |= has_live_copy && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE);
         fetch.limit_validators(gate, transaction, &self.names);
         let mut request = transaction.upstream_request()?;
         // The config may have changed the URL since the lookup.
-        let mut target = Vec::new();
-        request.write_target(|piece| target.extend_from_slice(piece));
-        let url = Spelling { host: request.get("Host").unwrap_or_default(), target: &target };
+        let url = Spelling { host: request.host(), target: &request.target() };
         if url != self.names.latest() {
             fetch.add_url(&self.names, url);
         }
@@ -290,6 +334,11 @@ impl Exchange {
             self.route.as_mut().filter(|_| !settles_purge(&reply))?.try_next(transaction);
             return None;
         }
+        if let Some(relay) = &mut self.relay {
+            // A second reply follows a redirect. That of slice has the head of its first slice.
+            relay.has_other_pages |=
+                self.was_forwarded || transaction.is_intercepted() && reply.get(stored::EDGE).is_none();
+        }
         if !self.was_looked_up && transaction.is_intercepted() {
             return None;
         }
@@ -297,7 +346,7 @@ impl Exchange {
         self.silent_shield = None;
         self.was_forwarded = true;
         // Another plugin may yet make a template of it.
-        self.names.hand_on_hosts(&mut transaction.request()?);
+        self.hand_on(transaction.request()?, false);
         if let Some(fetch) = &mut self.fetch {
             let is_unlabelled = is_at_shield && !fetch.refill.hear_shield(reply.lines());
             fetch.refill.hear(reply.lines());
@@ -305,7 +354,15 @@ impl Exchange {
             if is_unlabelled {
                 // Other plugins see it all the same. With this status, none transforms it or takes it for a failure.
                 transaction.upstream_reply()?.set_status(204);
+                return Some(Next::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK));
             }
+        }
+        if self.escapes_purges(transaction, &reply) {
+            return self.answer(
+                transaction,
+                502,
+                "a Larkspur cache behind this one must get the reader's URL unchanged\n",
+            );
         }
         Some(Next::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK))
     }
@@ -327,8 +384,9 @@ impl Exchange {
             }
             self.route.iter().for_each(|route| _ = route.restore_url(transaction));
             // The request is stored with the copy.
-            transaction.upstream_request()?.remove(DEMAND);
-            match fetch.finish(transaction, &self.names) {
+            let mut request = transaction.upstream_request()?;
+            [DEMAND, relay::MARK].iter().for_each(|name| request.remove(name));
+            match fetch.finish(&self.settings.gate, transaction) {
                 Some(served) => self.served = served,
                 None => {
                     return self.answer(
@@ -348,23 +406,35 @@ impl Exchange {
         if self.fallback.is_some() && ![500, 502, 503, 504].contains(&reply.status()) {
             reply.set_status(503);
         }
-        if self.fetch.is_none() {
-            stored::write(&mut reply, "", None);
+        if self.fetch.is_none() && self.relay().is_none() {
+            stored::write(&mut reply, "", &[], None);
         }
         None
     }
 
+    /// A config may have turned the cache on again. The reply then says so, as to any reader.
+    fn relay(&self) -> Option<&Relay> {
+        self.relay.as_ref().filter(|_| !self.was_looked_up)
+    }
+
     fn deliver(&mut self, transaction: &Transaction) -> Option<Next> {
-        let mut reply = transaction.reply()?;
+        let (gate, mut reply) = (&self.settings.gate, transaction.reply()?);
+        if transaction.is_internal() && self.names.publishers_host().is_some() {
+            parts::note(gate, self.part_of);
+        }
         if let Some(fallback) = self.fallback.take() {
             policy::unkept::note_failure(fallback.page);
             if !policy::is_failure(reply.status()) {
-                if !fallback.still_holds(&self.settings.gate, &self.names) {
+                if !fallback.still_holds(gate, &self.names) {
                     return self.answer(transaction, 502, "the origin has failed\n");
                 }
                 (self.visit, self.served) = (fallback.visit, Served::Hit);
             }
         }
+        let is_joined = self.was_looked_up
+            && transaction.is_transformed()
+            && (reply.is_assembled()
+                || !self.whole.begins_storing(stored::stamp(&reply), self.served == Served::Hit));
         if let Some(status) = self.own_status {
             reply.set_status(status);
             reply.set("Cache-Control", "no-store");
@@ -372,14 +442,23 @@ impl Exchange {
             (!settles_purge(&reply)).then(|| reply.set_status(503));
         } else if self.was_looked_up || self.was_forwarded {
             let mut name = [0; policy::NAME_BYTES];
-            let length = self.settings.gate.name(&mut name);
+            let length = gate.name(&mut name);
             stored::fill_in(&mut reply, &self.visit.cache_status(self.served), &name[..length]);
-        } else {
-            // A plugin such as slice has made it, perhaps of copies.
+        }
+        if let Some(relay) = self.relay() {
+            relay.deliver(transaction, &mut reply);
+        } else if self.own_status.is_none() && !self.is_for_intake {
+            // Also if a plugin such as slice has made it, perhaps of copies.
             stored::hide_tags(&mut reply);
         }
-        None
+        is_joined.then_some(Next::ComeLast(TS_HTTP_SEND_RESPONSE_HDR_HOOK))
     }
+}
+
+fn skip_cache(transaction: &Transaction) -> Option<Next> {
+    transaction.override_setting("http.cache.http", 0);
+    transaction.override_setting("http.uncacheable_requests_bypass_parent", 0);
+    None
 }
 
 fn settles_purge(reply: &Head<'_>) -> bool {

@@ -2,7 +2,7 @@
 
 use larkspur_policy::{Fate, Gate, Keeping, OldCopy, Refill, Sent, Served, Spelling, Usable, Wishes, vary};
 
-use crate::names::{Names, with_query_of};
+use crate::names::Names;
 use crate::stored;
 use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
 use crate::transaction::Transaction;
@@ -14,8 +14,10 @@ pub struct Fetch {
     pub refill: Refill,
     /// The latest reply is a shield's refusal.
     pub is_dropped: bool,
-    /// The stamp of a live copy. After a forced miss, or for `Authorization`, the reply is stored in front of that.
-    pub passed_copy: Option<Vec<u8>>,
+    /// A live copy is there. After a forced miss, or for `Authorization`, the reply is stored in front of that.
+    pub passes_copy: bool,
+    /// Those that it has gone on to since the first lookup.
+    targets: Vec<Vec<u8>>,
     sent: Sent,
 }
 
@@ -23,14 +25,18 @@ impl Fetch {
     pub fn begin(gate: &Gate, transaction: &Transaction, names: &Names) -> Self {
         let mut refill = names.lend(|request| Refill::begin(gate, request));
         let cache_key = transaction.cache_key().unwrap_or_default();
-        refill.name_page(&cache_key);
         let generation = transaction.setting("http.cache.generation").to_le_bytes();
+        refill.name_page(&[&cache_key[..], &generation].concat());
+        // So that this server can drop any copy, whichever URL has filled it.
+        refill.be_variant();
         refill.ask_shield([&cache_key[..], &generation], Wishes::default());
-        Self { refill, is_dropped: false, passed_copy: None, sent: Sent::Nothing }
+        Self { refill, is_dropped: false, passes_copy: false, targets: Vec::new(), sent: Sent::Nothing }
     }
 
-    /// Has a purge of this URL remove the copy, under the reader's hosts too.
+    /// Has a purge of this URL remove the copy, under each reader's hosts too.
     pub fn add_url(&mut self, names: &Names, url: Spelling<'_>) {
+        self.targets.push(url.target.into());
+        self.targets.dedup();
         for host in names.readers_hosts().into_iter().chain([url.host]) {
             self.refill.add_url(Spelling { host, ..url });
         }
@@ -70,7 +76,7 @@ impl Fetch {
     }
 
     /// Stamps the reply, which the config has had its turn at. `None` if it must not be used.
-    pub fn finish(&mut self, transaction: &Transaction, names: &Names) -> Option<Served> {
+    pub fn finish(&mut self, gate: &Gate, transaction: &Transaction) -> Option<Served> {
         let mut reply = transaction.upstream_reply()?;
         let old_vary = transaction.copy().map(|copy| vary::of(copy.lines()));
         let (new_vary, fate) = (vary::of(reply.lines()), self.refill.fate(reply.status(), self.sent));
@@ -83,27 +89,18 @@ impl Fetch {
             (Fate::Replaced, Some(old)) => self.refill.uncover_variants(old, &new_vary),
             _ => {}
         }
-        if !new_vary.is_empty() {
-            self.refill.be_variant();
-        }
         if self.refill.is_shared() {
             reply.set("Age", reply.age_s().saturating_add(self.refill.held_s() as u64).to_string());
         }
-        stored::write(&mut reply, self.refill.stamp(), transaction.copy().filter(|_| fate == Fate::Renewed));
+        let renewed = transaction.copy().filter(|_| fate == Fate::Renewed);
+        stored::write(&mut reply, self.refill.stamp(), &self.targets, renewed);
         // A plugin's own reply may be made of copies, whose purges would not reach it.
         if fate == Fate::Spared || !self.refill.may_store() || transaction.is_intercepted() {
             transaction.set_control(NO_STORE, true);
         }
-        if let Some(stamp) = &self.passed_copy
-            && fate == Fate::Replaced
-            && transaction.would_store()
-        {
-            let keyed = with_query_of(&transaction.cache_key().unwrap_or_default(), names.latest().target);
-            let under = |host| [names.as_sent().target, &keyed].map(|target| Spelling { host, target });
-            let urls = Vec::from_iter(names.readers_hosts().into_iter().flat_map(under));
-            if !self.refill.drop_older_copies(&urls, stamp) {
-                transaction.set_control(NO_STORE, true);
-            }
+        // The old copy would come back once a purge had removed the new.
+        if self.passes_copy && fate == Fate::Replaced && transaction.would_store() {
+            gate.drop_copies(stored::stamp(&reply), false);
         }
         Some(match (fate == Fate::Renewed, transaction.would_store()) {
             (false, false) => Served::Fetched,

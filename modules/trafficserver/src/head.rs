@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::ptr::null_mut;
 
+use larkspur_keys::Host;
 use larkspur_policy::HeaderLine;
 
 use crate::sys::*;
@@ -78,6 +79,22 @@ impl Head<'_> {
 
     pub fn set_url_host(&mut self, host: &str) {
         unsafe { TSUrlHostSet(self.buffer, self.url(), host.as_ptr(), host.len() as c_int) };
+    }
+
+    pub fn host(&self) -> &[u8] {
+        self.get("Host").unwrap_or_default()
+    }
+
+    /// The host that a server takes a request to be for. A parent that is a proxy gets one in the URL, which comes first.
+    pub fn effective_host(&self) -> Option<Host> {
+        let (_, in_url, _) = self.server();
+        Host::parse(if in_url.is_empty() { self.host() } else { in_url }).ok()
+    }
+
+    pub fn target(&self) -> Vec<u8> {
+        let mut target = Vec::new();
+        self.write_target(|piece| target.extend_from_slice(piece));
+        target
     }
 
     /// Gives the path and query in pieces, as Traffic Server would send them.

@@ -8,6 +8,8 @@ mod fetch;
 mod head;
 mod hooks;
 mod names;
+mod parts;
+mod relay;
 mod route;
 mod settings;
 mod stand_in;

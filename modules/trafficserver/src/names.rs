@@ -1,16 +1,16 @@
 //! The URLs by which one request's page can be purged.
 
+use larkspur_keys::Host;
 use larkspur_policy::{Gate, Request, Spelling};
 use smallvec::SmallVec;
 
 use crate::head::Head;
 
-const READERS_HOSTS: &str = "Larkspur-Readers-Hosts";
-const READERS_TARGET: &str = "Larkspur-Readers-Target";
-const READERS_URL: &str = "Larkspur-Readers-Url";
+/// What a transaction tells the requests that other plugins make by copying its own. It has its number, the URL that
+/// they stand for if any, and its reader's hosts, with tabs between them. It never leaves the process.
+pub const READER: &str = "Larkspur-Reader";
 /// A reader can send any number, and each costs the copy keys.
 const MAX_HOSTS: usize = 3;
-const MAX_TARGETS: usize = 8;
 
 /// The config changes the request in place, so they are copied. Most need no allocation.
 pub struct Names {
@@ -18,12 +18,12 @@ pub struct Names {
     text: SmallVec<[u8; 256]>,
     /// Of `X-Forwarded-Host`, and then of each URL's host and target.
     ends: SmallVec<[usize; 5]>,
-    /// Those that a child has named, and those with the cache key's query.
+    /// Those with the cache key's query, and those that the copy's fetch went on to.
     other_targets: Vec<Vec<u8>>,
 }
 
 /// The target's path, with the cache key's query.
-pub fn with_query_of(cache_key: &[u8], target: &[u8]) -> Vec<u8> {
+fn with_query_of(cache_key: &[u8], target: &[u8]) -> Vec<u8> {
     let split = |url: &[u8]| memchr::memchr(b'?', url).unwrap_or(url.len());
     [&target[..split(target)], &cache_key[split(cache_key)..]].concat()
 }
@@ -33,56 +33,35 @@ impl Names {
         Self { gate, text: SmallVec::new(), ends: SmallVec::new(), other_targets: Vec::new() }
     }
 
-    /// Call it first. A plugin's own request may stand for a reader's, whose URL then counts as the one that was sent.
-    pub fn begin(&mut self, request: &mut Head<'_>, is_internal: bool) {
-        let hosts = request.get(READERS_HOSTS);
-        self.push(hosts.or_else(|| request.get("X-Forwarded-Host")).unwrap_or_default());
-        // Neither header may stay, since esi copies the request for each fragment.
-        if hosts.is_some() && request.get(READERS_TARGET).is_some() {
-            let lines = request.lines().into_iter();
-            let lines = lines.filter(|line| line.name.eq_ignore_ascii_case(READERS_TARGET.as_bytes()));
-            // A whole URL could name another publisher's host.
-            let targets = lines.map(|line| line.value).filter(|target| target.starts_with(b"/"));
-            self.other_targets.extend(targets.take(MAX_TARGETS).map(Vec::from));
-            request.remove(READERS_TARGET);
+    /// Call it first. Returns the number of the transaction for which a plugin has made this request.
+    pub fn begin(&mut self, request: &mut Head<'_>, is_internal: bool) -> Option<u64> {
+        let told = request.get(READER);
+        let mut fields = told.filter(|_| is_internal).unwrap_or_default().splitn(3, |&byte| byte == b'\t');
+        let number = fields.next().and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
+        let url = fields.next().unwrap_or_default();
+        self.push(fields.next().or_else(|| request.get("X-Forwarded-Host")).unwrap_or_default());
+        if let Some(slash) = memchr::memchr(b'/', url) {
+            self.push(&url[..slash]);
+            self.push(&url[slash..]);
         }
-        if let Some(url) = request.get(READERS_URL) {
-            if is_internal && let Some(slash) = memchr::memchr(b'/', url) {
-                self.push(&url[..slash]);
-                self.push(&url[slash..]);
-            }
-            request.remove(READERS_URL);
+        if told.is_some() {
+            request.remove(READER);
         }
         self.note(request);
+        number
     }
 
-    /// For a request that a plugin takes. One such as slice makes its own requests of it, perhaps under another host.
-    pub fn hand_on(&self, request: &mut Head<'_>) {
+    /// Whether a plugin has made the request for its reader's own page. Ask before any other URL is noted.
+    pub fn is_for_same_page(&self) -> bool {
+        self.urls().count() > 1
+    }
+
+    /// The value of [`READER`]. A fragment may have only the origin's host to go by, so the reader's count for it as
+    /// `X-Forwarded-Host` does. A request for the `same_page`, such as a slice, gets the reader's whole URL.
+    pub fn to_hand_on(&self, number: u64, same_page: bool) -> Vec<u8> {
         let Spelling { host, target } = self.as_sent();
-        request.set(READERS_URL, [host, target].concat());
-    }
-
-    /// For a parent, and for esi, which copies the reader's request for each fragment. Those may have only the origin's
-    /// host to go by. These count as `X-Forwarded-Host` does, and so need no trust either.
-    pub fn hand_on_hosts(&self, request: &mut Head<'_>) {
-        request.set(READERS_HOSTS, [self.as_sent().host, b",", &self.text[..self.ends[0]]].concat());
-    }
-
-    /// For a parent or a plugin that takes the request. Either sees only the URL that the config has made of it.
-    pub fn hand_on_all(&self, request: &mut Head<'_>) {
-        self.hand_on_hosts(request);
-        let mut known = vec![Vec::new()];
-        request.write_target(|piece| known[0].extend_from_slice(piece));
-        for target in self.targets() {
-            if !known.iter().any(|it| it == target) {
-                request.add(READERS_TARGET, target);
-                known.push(target.into());
-            }
-        }
-    }
-
-    pub fn take_back(request: &mut Head<'_>) {
-        [READERS_HOSTS, READERS_TARGET].iter().for_each(|name| request.remove(name));
+        let url = if same_page { [host, target].concat() } else { Vec::new() };
+        [number.to_string().as_bytes(), b"\t", &url, b"\t", host, b",", &self.text[..self.ends[0]]].concat()
     }
 
     fn push(&mut self, text: &[u8]) {
@@ -92,7 +71,7 @@ impl Names {
 
     /// Adds the URL that the request has now.
     pub fn note(&mut self, request: &Head<'_>) {
-        self.push(request.get("Host").unwrap_or_default());
+        self.push(request.host());
         request.write_target(|piece| self.text.extend_from_slice(piece));
         self.ends.push(self.text.len());
     }
@@ -100,10 +79,32 @@ impl Names {
     /// A plugin such as cachekey can drop parameters from the key alone. The URL without them names the page too.
     pub fn note_key(&mut self, cache_key: &[u8]) {
         for target in [self.as_sent(), self.latest()].map(|url| with_query_of(cache_key, url.target)) {
-            if !self.targets().any(|known| known == target) {
-                self.other_targets.push(target);
-            }
+            self.note_target(&target);
         }
+    }
+
+    /// Has a path count under each of the reader's hosts.
+    pub fn note_target(&mut self, target: &[u8]) {
+        if !self.targets().any(|known| known == target) {
+            self.other_targets.push(target.into());
+        }
+    }
+
+    /// Whether a request has the URL that the reader sent.
+    pub fn is_as_sent(&self, request: &Head<'_>) -> bool {
+        let Spelling { host, target } = self.as_sent();
+        request.target() == target && request.effective_host() == Host::parse(host).ok()
+    }
+
+    /// `None` if no publisher can purge the page.
+    pub fn publishers_host(&self) -> Option<&[u8]> {
+        let mut hosts = self.readers_hosts().into_iter().chain(self.urls().map(|url| url.host));
+        hosts.find(|host| self.publisher_of(host).is_some())
+    }
+
+    /// A number that only the hosts of one publisher share.
+    fn publisher_of(&self, host: &[u8]) -> Option<u64> {
+        self.gate.sign(host, &[])
     }
 
     pub fn has_query(&self) -> bool {
@@ -123,11 +124,11 @@ impl Names {
         let mut hosts = SmallVec::from_slice(&[self.as_sent().host]);
         let forwarded = self.text[..self.ends[0]].split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
         let is_own = |publisher| {
-            let mut own = self.urls().filter_map(|url| self.gate.publisher_of(url.host)).peekable();
+            let mut own = self.urls().filter_map(|url| self.publisher_of(url.host)).peekable();
             own.peek().is_none() || own.any(|own| own == publisher)
         };
         for host in forwarded.filter(|host| !host.is_empty()).take(MAX_HOSTS) {
-            if !hosts.contains(&host) && self.gate.publisher_of(host).is_some_and(is_own) {
+            if !hosts.contains(&host) && self.publisher_of(host).is_some_and(is_own) {
                 hosts.push(host);
             }
         }

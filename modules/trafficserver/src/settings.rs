@@ -21,7 +21,6 @@ impl Settings {
         // SAFETY: the text lasts as long as the process.
         let folder = unsafe { CStr::from_ptr(TSConfigDirGet()) }.to_string_lossy();
         check_plugins(&folder, &words[0])?;
-        check_scripts(Path::new(&*folder))?;
         check_records()?;
         let (mut gate, mut intakes) = (DEFAULT_GATE, Vec::new());
         let mut rest = words[1..].iter().map(String::as_str);
@@ -67,35 +66,6 @@ fn check_plugins(folder: &str, own_file: &str) -> Result<(), String> {
             return Err(format!(
                 "remove {file} from plugin.config: no purge reaches the parts that it joins"
             ));
-        }
-    }
-    Ok(())
-}
-
-/// No call tells a plugin which transforms a reply has, or what they fetch. So only a script's text can show it.
-fn check_scripts(folder: &Path) -> Result<(), String> {
-    let read = |file: &str, comment: &str| {
-        let text = fs::read(folder.join(file)).unwrap_or_default();
-        let text = String::from_utf8_lossy(&text);
-        Vec::from_iter(text.lines().filter(|line| !line.trim_start().starts_with(comment))).join("\n")
-    };
-    let (mut configs, mut done) = (vec!["plugin.config".to_owned(), "remap.config".to_owned()], 0);
-    while let Some(config) = configs.get(done).map(|file| read(file, "#")) {
-        done += 1;
-        let mut words =
-            config.split_whitespace().map(|it| it.trim_start_matches("@pparam=").trim_matches('"'));
-        while let Some(word) = words.next() {
-            if word == ".include" {
-                configs.extend(words.next().map(String::from).filter(|file| !configs.contains(file)));
-            } else if word.ends_with(".lua") {
-                let script = read(word, "--").replace(' ', "");
-                let joins_pages = script.contains("TS_LUA_RESPONSE_TRANSFORM") && script.contains("ts.fetch");
-                if joins_pages && !script.contains("resp_cache_transformed(0)") {
-                    return Err(format!(
-                        "{word} must call ts.http.resp_cache_transformed(0): no purge reaches the parts that it joins"
-                    ));
-                }
-            }
         }
     }
     Ok(())

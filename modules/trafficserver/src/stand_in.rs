@@ -5,7 +5,8 @@ use std::time::UNIX_EPOCH;
 use larkspur_policy::{Directives, Gate, Occasion, Visit, unkept};
 
 use crate::head::Head;
-use crate::names::Names;
+use crate::names::{Names, READER};
+use crate::parts::NOBODY;
 use crate::route::hash;
 use crate::stored;
 use crate::sys::TS_CACHE_LOOKUP_HIT_FRESH;
@@ -77,8 +78,9 @@ fn refresh(transaction: &Transaction, names: &Names) -> Option<()> {
         .to_text(|name| !LEFT_OUT.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes())));
     let (url, scheme) = (names.as_sent(), transaction.readers_scheme()?);
     let first_line = [b"GET ", &scheme[..], b"://", url.host, url.target, b" HTTP/1.1\r\n"].concat();
+    let reader = [READER.as_bytes(), b": ", &names.to_hand_on(NOBODY, false), b"\r\n"].concat();
     transaction.ask_in_background(
-        &[&first_line[..], &lines, b"Host: ", url.host, b"\r\nConnection: close\r\n\r\n"].concat(),
+        &[&first_line[..], &reader, &lines, b"Host: ", url.host, b"\r\nConnection: close\r\n\r\n"].concat(),
     );
     Some(())
 }

@@ -7,9 +7,9 @@ use larkspur_policy::{HeaderLine, is_tag_header};
 
 use crate::head::Head;
 
-/// It holds the stamp, and then each tag header after a tab.
+/// It holds the stamp, and then each tag header after a tab. One with no name is a target that the fetch went on to.
 const TAGS: &str = "Larkspur-Tags";
-const EDGE: &str = "Larkspur-Edge";
+pub const EDGE: &str = "Larkspur-Edge";
 const STATUS: &str = "Cache-Status";
 /// Readers get this only if the plugin is removed.
 const UNGUARDED: &[u8] = b"larkspur; detail=unguarded";
@@ -23,36 +23,52 @@ pub fn stamp<'a>(copy: &'a Head<'_>) -> &'a [u8] {
     stamp_and_tags(copy).0
 }
 
+fn hidden_lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
+    stamp_and_tags(copy).1.split(|&byte| byte == b'\t').filter_map(|line| {
+        memchr::memchr(b':', line).map(|colon| HeaderLine { name: &line[..colon], value: &line[colon + 1..] })
+    })
+}
+
+/// Those that a redirect or a late rewrite gave the copy's fetch. A later reader's request does not show them.
+pub fn targets<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = &'a [u8]> {
+    hidden_lines(copy).filter(|line| line.name.is_empty()).map(|line| line.value)
+}
+
+fn tag_lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
+    hidden_lines(copy).filter(|line| !line.name.is_empty())
+}
+
 /// With the tag headers among them.
 pub fn lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
-    let tags = stamp_and_tags(copy).1.split(|&byte| byte == b'\t').filter_map(|line| {
-        memchr::memchr(b':', line).map(|colon| HeaderLine { name: &line[..colon], value: &line[colon + 1..] })
-    });
-    copy.lines().into_iter().chain(tags)
+    copy.lines().into_iter().chain(tag_lines(copy))
 }
 
 /// Call it for each upstream reply. A 304's lines take the place of those of the copy that it has `renewed`.
-pub fn write(reply: &mut Head<'_>, stamp: &str, renewed: Option<Head<'_>>) {
-    let (mut names, mut tags, mut statuses) = (vec![b"Larkspur-Label".to_vec()], Vec::new(), Vec::new());
-    for HeaderLine { name, value } in reply.lines() {
-        if is_tag_header(name) {
-            tags.extend([b"\t", name, b":"].concat());
-            tags.extend(value.iter().map(|&byte| if byte == b'\t' { b' ' } else { byte }));
-            names.push(name.to_vec());
-        } else if name.eq_ignore_ascii_case(STATUS.as_bytes()) {
-            statuses.extend([value, b", "].concat());
+pub fn write(reply: &mut Head<'_>, stamp: &str, targets: &[Vec<u8>], renewed: Option<Head<'_>>) {
+    let (mut hidden, mut tag_names, mut statuses) = (stamp.as_bytes().to_vec(), Vec::new(), Vec::new());
+    let mut hide = |HeaderLine { name, value }: HeaderLine<'_>| {
+        hidden.extend([b"\t", name, b":"].concat());
+        hidden.extend(value.iter().map(|&byte| if byte == b'\t' { b' ' } else { byte }));
+    };
+    for line in reply.lines() {
+        if is_tag_header(line.name) {
+            hide(line);
+            tag_names.push(line.name.to_vec());
+        } else if line.name.eq_ignore_ascii_case(STATUS.as_bytes()) {
+            statuses.extend([line.value, b", "].concat());
         }
     }
-    let old_tags = renewed.as_ref().filter(|_| tags.is_empty()).map(|copy| stamp_and_tags(copy).1);
-    names.iter().for_each(|name| reply.remove(name));
-    reply.set(TAGS, [stamp.as_bytes(), old_tags.unwrap_or(&tags)].concat());
+    renewed.iter().filter(|_| tag_names.is_empty()).flat_map(tag_lines).for_each(&mut hide);
+    targets.iter().for_each(|target| hide(HeaderLine { name: b"", value: target }));
+    tag_names.iter().for_each(|name| reply.remove(name));
+    reply.remove("Larkspur-Label");
+    reply.set(TAGS, hidden);
     reply.set(STATUS, [&statuses, UNGUARDED].concat());
     reply.set(EDGE, "");
 }
 
-/// Gives the lines of a reader's reply their true values.
+/// Gives the other two lines of a reader's reply their true values.
 pub fn fill_in(reply: &mut Head<'_>, status: &str, edge: &[u8]) {
-    hide_tags(reply);
     match reply.get(STATUS).map(|list| list.strip_suffix(UNGUARDED)) {
         Some(Some([])) => reply.change(STATUS, status),
         Some(Some(others)) => reply.change(STATUS, [others, status.as_bytes()].concat()),

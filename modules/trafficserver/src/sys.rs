@@ -108,6 +108,7 @@ unsafe extern "C" {
     pub fn TSHttpTxnServerReqGet(txn: Handle, buffer: &mut Handle, head: &mut Handle) -> c_int;
     pub fn TSHttpTxnServerRespGet(txn: Handle, buffer: &mut Handle, head: &mut Handle) -> c_int;
     pub fn TSHttpTxnCachedRespGet(txn: Handle, buffer: &mut Handle, head: &mut Handle) -> c_int;
+    pub fn TSHttpTxnTransformRespGet(txn: Handle, buffer: &mut Handle, head: &mut Handle) -> c_int;
     pub fn TSHttpTxnPristineUrlGet(txn: Handle, buffer: &mut Handle, url: &mut Handle) -> c_int;
     pub fn TSHttpTxnCacheLookupStatusGet(txn: Handle, status: &mut c_int) -> c_int;
     pub fn TSHttpTxnCacheLookupStatusSet(txn: Handle, status: c_int) -> c_int;
@@ -122,8 +123,6 @@ unsafe extern "C" {
     pub fn TSHttpTxnUntransformedRespCache(txn: Handle, is_on: c_int);
     pub fn TSHttpTxnIsInternal(txn: Handle) -> c_int;
     pub fn TSHttpTxnClientAddrGet(txn: Handle) -> *const sockaddr;
-    pub fn TSHttpTxnNextHopNameGet(txn: Handle) -> *const c_char;
-    pub fn TSHttpTxnNextHopPortGet(txn: Handle) -> c_int;
     pub fn TSHttpTxnServerFdGet(txn: Handle, socket: &mut c_int) -> c_int;
     pub fn TSHttpTxnResponseActionSet(txn: Handle, action: &ResponseAction);
     pub fn TSHttpTxnGetMaxAge(txn: Handle, reply: Handle) -> c_int;

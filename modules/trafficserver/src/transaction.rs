@@ -1,6 +1,6 @@
 //! One of Traffic Server's transactions, for the length of one hook.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::c_int;
 use std::net::IpAddr;
 use std::ptr::{null, null_mut};
 
@@ -94,7 +94,8 @@ impl Transaction {
         unsafe { TSHttpTxnIsCacheable(self.0, null_mut(), null_mut()) != 0 }
     }
 
-    /// Has the reply stored as it came, and not as other plugins' transforms leave it.
+    /// Has the reply stored as it came, and not as other plugins' transforms leave it. At delivery it is too late for
+    /// the first, but not for the second.
     pub fn store_untransformed(&self) {
         unsafe {
             TSHttpTxnTransformedRespCache(self.0, 0);
@@ -114,12 +115,9 @@ impl Transaction {
         socket < 0
     }
 
-    /// Whether the upstream request goes to another server than the one that the remapped URL names.
-    pub fn is_diverted(&self) -> bool {
-        let (name, next_port) = unsafe { (TSHttpTxnNextHopNameGet(self.0), TSHttpTxnNextHopPortGet(self.0)) };
-        let Some(request) = self.request().filter(|_| !name.is_null()) else { return false };
-        let ((_, host, port), name) = (request.server(), unsafe { CStr::from_ptr(name) }.to_bytes());
-        !host.is_empty() && (!name.eq_ignore_ascii_case(host) || next_port != c_int::from(port))
+    /// Whether the reader's reply comes out of a transform. It shows only at delivery.
+    pub fn is_transformed(&self) -> bool {
+        unsafe { Head::of(self.0, TSHttpTxnTransformRespGet) }.is_some()
     }
 
     /// Whether a plugin has made the request.

@@ -1,0 +1,82 @@
+//! Keeps out of the cache what a transform has made of other pages, whose purges would not reach it.
+//!
+//! Nothing shows which transforms a reply has. But a plugin gets another page only by an internal request, and each of
+//! those passes here before it is answered. It counts as a part of the transaction that it names, or else of every one
+//! that is open. The invariant: no transformed body stays in the cache if its transaction has had a part.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use larkspur_policy::Gate;
+
+/// The number of no transaction, for a request whose reply is discarded.
+pub const NOBODY: u64 = 0;
+
+static NEXT_NUMBER: AtomicU64 = AtomicU64::new(NOBODY + 1);
+/// How many parts have named no transaction.
+static UNNAMED: AtomicU64 = AtomicU64::new(0);
+/// The open transactions that have a number. A plain hit has none.
+static OPEN: Mutex<BTreeMap<u64, State>> = Mutex::new(BTreeMap::new());
+
+#[derive(Default)]
+struct State {
+    has_part: bool,
+    /// That of the transformed body which it has begun to store.
+    stamp: Option<Vec<u8>>,
+}
+
+/// Call it before an internal request is answered.
+pub fn note(gate: &Gate, whole: Option<u64>) {
+    let mut open = OPEN.lock().unwrap();
+    if whole.is_none() {
+        UNNAMED.fetch_add(1, SeqCst);
+    }
+    for (_, state) in open.range_mut(whole.unwrap_or(0)..=whole.unwrap_or(u64::MAX)) {
+        state.has_part = true;
+        if let Some(stamp) = state.stamp.take() {
+            gate.drop_copies(&stamp, true);
+        }
+    }
+}
+
+/// A transaction, as something that may have parts.
+pub struct Whole {
+    unnamed_before: u64,
+    number: Option<u64>,
+}
+
+impl Whole {
+    pub fn begin() -> Self {
+        Self { unnamed_before: UNNAMED.load(SeqCst), number: None }
+    }
+
+    /// By which a request can name it.
+    pub fn number(&mut self) -> u64 {
+        *self.number.get_or_insert_with(|| {
+            let number = NEXT_NUMBER.fetch_add(1, Relaxed);
+            OPEN.lock().unwrap().insert(number, State::default());
+            number
+        })
+    }
+
+    /// Whether its transformed body may be stored with this stamp. If so, a later part drops it again.
+    pub fn begins_storing(&mut self, stamp: &[u8], is_hit: bool) -> bool {
+        // That would drop the copy of a hit too. So where any parts name no transaction, hits do not risk it.
+        let unnamed_before = if is_hit { 0 } else { self.unnamed_before };
+        let number = self.number();
+        let mut open = OPEN.lock().unwrap();
+        let state = open.entry(number).or_default();
+        state.stamp = (!state.has_part && UNNAMED.load(SeqCst) == unnamed_before).then(|| stamp.into());
+        state.stamp.is_some()
+    }
+}
+
+impl Drop for Whole {
+    fn drop(&mut self) {
+        if let Some(number) = self.number {
+            OPEN.lock().unwrap().remove(&number);
+        }
+    }
+}
