@@ -68,7 +68,7 @@ They are left out only because the simulator's whole suite has not run with them
 
 The 350 was not traced.
 
-**Both together** are two commits that are not on the main line: "Space an intake's second way by a beat" and "Space commits by a sixth of the round trip to a majority". The second keeps the spacing between one beat and three.
+**Both together** are in [`benchmarks/push/fewer-commits.patch`](../benchmarks/push/fewer-commits.patch), against 581744e5. It spaces an intake's second way by a beat, and commits by a sixth of the round trip to a majority, between one beat and three.
 They ran in turn with 0b3e760c, with seeds 92431 to 92433. The host was crowded in the first pair, and in the second run of 0b3e760c.
 
 | | An intake | A feeder | Acknowledgement p50 | p95 | Last server p95 |
@@ -78,5 +78,8 @@ They ran in turn with 0b3e760c, with seeds 92431 to 92433. The host was crowded 
 
 So an intake is level with 0.4.0 and still acknowledges sooner, while a feeder stays 1.4% of a core above it. With both, no server missed `fast` in six simulated seeds each of `lossy` and `stalls`, on 600 servers.
 The last server's p95 in `stalls` was 143.6 to 155.4. Only two seeds have a baseline: 150.1 and 147.0 against 150.9 and 147.8, and at p99.9 **199 and 221** against 178 and 202. `sparse` and `burst` have no result.
+
+**Why the release goes without them.** They would cost about 8 ms of every acknowledgement, which is now within 2 ms of its goal, and would save a tenth of a core on seven machines. A feeder would still take over twice its goal.
+And the later p99.9 under stalls was never traced. The patch is worth another look where an intake's core is the limit, as it is in the large world.
 
 **Not tried.** `ppoll` sets a timer anew for each sleep, which a `timerfd` would spare when a datagram comes before the beat. The lab cannot show that gain, since its emulator delivers by timer.
