@@ -3,7 +3,9 @@
 LENGTHEN is the log crate's example. An hour takes 0.45 GB of disk, and twice that if a new intake copies it too.
 """
 
+import contextlib
 import http.server
+import itertools
 import json
 import re
 import signal
@@ -39,30 +41,52 @@ def start(name: str) -> subprocess.Popen[bytes]:
     return NODES[-1]
 
 
+def usage(node: subprocess.Popen[bytes]) -> str:
+    peak = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[0]
+    ticks = sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().split()[13:15]))
+    name = re.findall(r"([\w-]+)\.toml", str(node.args))[0]
+    return f"{name}: at most {int(peak) >> 10} MiB, {ticks / 100} s of CPU."
+
+
 def await_lease(what: str, admin: str) -> None:
-    began, status = time.monotonic(), ""
+    began, status, reports = time.monotonic(), "", 0
     while not re.search(r'"confirmation_age_ms": ?\d{1,3}\b', status):
         time.sleep(0.1)
         status = subprocess.run(
             [LARKSPUR, "status", "--json", admin], check=False, capture_output=True, text=True
         ).stdout
-        assert time.monotonic() - began < 1800, status
+        took = time.monotonic() - began
+        assert took < 1800, status
         ended = [(node.args, node.returncode) for node in NODES if node.poll() is not None]
         assert not ended, f"{ended}\n{Path(folder, 'log').read_text()[-3000:]}"
-    print(f"{what}: {time.monotonic() - began:.1f} s", *re.findall(r'"last_resorts": ?\d+', status))
-    for node in NODES:
-        if node.poll() is None:
-            peak = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[0]
-            ticks = sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().split()[13:15]))
+        if took > 20 * (reports + 1):
+            reports += 1
             print(
-                f"  {str(node.args).split()[-1]} at most {int(peak) >> 10} MiB, {ticks / 100} s of CPU",
+                f"  {took:.0f} s",
+                *re.findall(r'"frames_caught_up": ?\d+', status),
+                *map(usage, NODES),
                 flush=True,
             )
+    print(
+        f"{what}: {took:.1f} s", *re.findall(r'"last_resorts": ?\d+', status), *map(usage, NODES), flush=True
+    )
 
 
 def read(path: str) -> str:
     request = urllib.request.Request(f"http://{EDGE}:8080{path}", headers={"Host": "news.example"})
     return f"{path}: {urllib.request.urlopen(request).headers['Cache-Status']}"
+
+
+def purge(path: str, headers: dict[str, str]) -> None:
+    body = json.dumps({"urls": [f"http://news.example{path}"]}).encode()
+    urllib.request.urlopen(urllib.request.Request(f"http://{INTAKE}:7402/v1/purges", body, headers))
+
+
+def go_on_purging(headers: dict[str, str]) -> None:
+    for number in itertools.count():
+        with contextlib.suppress(OSError):
+            purge(f"/fresh/{number}", headers)
+        time.sleep(0.01)
 
 
 def measure() -> None:
@@ -75,18 +99,22 @@ def measure() -> None:
     time.sleep(4)
     print(read("/kept"), read("/purged"))
     edge.send_signal(signal.SIGSTOP)
-    body = json.dumps({"urls": ["http://news.example/purged"]}).encode()
-    urllib.request.urlopen(urllib.request.Request(f"http://{INTAKE}:7402/v1/purges", body, headers))
+    purge("/purged", headers)
     intake.kill()
     intake.wait()
     NODES.remove(intake)
+    began = time.monotonic()
     subprocess.run([LENGTHEN, f"{folder}/data/intake-oslo", sys.argv[3]], check=True)
+    print(f"the log is written: {time.monotonic() - began:.1f} s", flush=True)
     start("intake-oslo")
     await_lease("the intake starts", f"{INTAKE}:7401")
+    threading.Thread(target=go_on_purging, args=[headers], daemon=True).start()
     edge.send_signal(signal.SIGCONT)
     time.sleep(1)
     await_lease("the edge catches up, after its first second", f"{EDGE}:7411")
-    print(read("/kept"), read("/purged"), flush=True)
+    kept, purged = read("/kept"), read("/purged")
+    print(kept, purged, flush=True)
+    assert "; hit" in kept and "fwd-status=200" in purged
     if "--refill" in sys.argv:
         config = Path(folder, "intake-oslo.toml")
         config.write_text("index = 0\n" + config.read_text())

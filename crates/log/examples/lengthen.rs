@@ -1,8 +1,8 @@
 //! `lengthen FOLDER HOURS` appends so long of the usual load to a stopped lone intake's log, for `benchmarks/a-day-away`.
 
-use larkspur_credentials::MacKey;
+use larkspur_frame::FRAME_TAG_BYTES;
 use larkspur_log::{Folder, Log, Options};
-use larkspur_protocol::{Batch, Frame, Payload};
+use larkspur_protocol::{Batch, Frame};
 use larkspur_types::{Fingerprint, Purge, Time};
 
 /// As seven intakes seal 3,000 purges.
@@ -14,18 +14,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let (mut log, stored) = Log::open(Folder::lock(folder)?, Options::new(0, 1, 1), Time::ZERO)?;
     let last = stored.ends.last().ok_or("the log is empty")?;
-    let (mut tip, stamp_us, key) = (last.borrowed().tip(), last.stamp_us, MacKey::new(&[0; 32]));
+    let (mut tip, stamp_us, mut payload) = (last.borrowed().tip(), last.stamp_us, Vec::new());
     let mut seal = move |number: u64| {
         let purge = |_| Purge::new(Fingerprint::from_hash(fastrand::u64(..)), false).to_bytes();
-        let purges = Vec::from_iter((0..1 + u8::from(number.is_multiple_of(3))).flat_map(purge));
-        let bare = Frame {
+        payload.clear();
+        payload.extend((0..1 + u8::from(number.is_multiple_of(3))).flat_map(purge));
+        // Edges go by the links, and intakes by a chunk's MAC, so any tag will do.
+        payload.extend([0; FRAME_TAG_BYTES]);
+        payload.extend(tip.link.0);
+        let frame: Frame = Frame {
             stream: 0,
             position: tip.position.next(),
             skipped: 0,
             stamp_us,
-            payload: Payload(&purges),
+            payload: payload[..].into(),
         };
-        let frame = bare.sealed(Some(tip.link), &key);
         tip = frame.borrowed().tip();
         frame
     };

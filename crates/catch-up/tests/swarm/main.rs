@@ -168,3 +168,11 @@ fn members_leave_a_backlog_that_their_feeders_decline_to_the_seeders() {
     let (_, copies) = read_without_feeders(5, CHUNKS);
     assert!(copies < 1.5, "{copies} copies");
 }
+
+/// An hour of the usual load is 31,600 chunks, which is many times what a reader wants at once.
+#[test]
+fn a_long_backlog_takes_time_in_proportion() {
+    let [quarter, hour] =
+        [8_000, 32_000].map(|chunks| Region::new(1, 1, 2).with_long_backlog(chunks).run(&[]));
+    assert!(hour < 4 * quarter, "{hour:?} against {quarter:?}");
+}

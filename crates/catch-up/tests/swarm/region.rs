@@ -52,6 +52,9 @@ pub struct Region {
     /// One way.
     pub to_logs_ms: u64,
     trouble: Trouble,
+    chunks: u64,
+    chunk_bytes: usize,
+    most_steps: u32,
 }
 
 #[derive(Default)]
@@ -90,7 +93,18 @@ impl Region {
             carried: BTreeMap::new(),
             to_logs_ms: 40,
             trouble: Box::new(|_, _| Some(Duration::ZERO)),
+            chunks: CHUNKS,
+            chunk_bytes: CHUNK_BYTES,
+            most_steps: 30_000,
         }
+    }
+
+    /// The backlog is so many tiny chunks instead, and may take ten minutes.
+    pub fn with_long_backlog(mut self, chunks: u64) -> Self {
+        for log in &mut self.nodes[..LOGS] {
+            log.held = SpanSet::through(Position(chunks * CHUNK_FRAMES));
+        }
+        Self { chunks, chunk_bytes: 100, most_steps: 600_000, ..self }
     }
 
     pub fn with(self, trouble: impl FnMut(Duration, &mut Packet) -> Option<Duration> + 'static) -> Self {
@@ -118,7 +132,8 @@ impl Region {
             intakes: others().filter(|it| it.city.is_none()).map(|it| it.address).collect(),
             ..Surroundings::default()
         };
-        let (end, discarded) = (Position(CHUNKS * CHUNK_FRAMES), node.city.is_none().then_some(Position(0)));
+        let (end, discarded) =
+            (Position(self.chunks * CHUNK_FRAMES), node.city.is_none().then_some(Position(0)));
         let stream = StreamView {
             held: node.held.clone(),
             floor: discarded.unwrap_or(end),
@@ -130,13 +145,13 @@ impl Region {
 
     /// Runs until all nodes but the `excused` have everything, and returns how long that took.
     pub fn run(&mut self, excused: &[usize]) -> Duration {
-        let blob = Blob::new(vec![7; CHUNK_BYTES].into());
+        let blob = Blob::new(vec![7; self.chunk_bytes].into());
         let numbers =
             BTreeMap::from_iter(self.nodes.iter().zip(0..).map(|(node, number)| (node.address, number)));
         let (mut random, mut links) = (fastrand::Rng::with_seed(1), BTreeMap::new());
         let mut under_way = BTreeMap::<(usize, Duration), Vec<Packet>>::new();
         let mut timers = vec![[Duration::ZERO; 2]; self.nodes.len()];
-        for elapsed in (1..30_000).map(|step| STEP * step) {
+        for elapsed in (1..self.most_steps).map(|step| STEP * step) {
             let now = Time::ZERO + elapsed;
             for (number, [next_turn, next_view]) in timers.iter_mut().enumerate() {
                 if elapsed < *next_turn {
@@ -179,7 +194,8 @@ impl Region {
                         .set_view(now, View { target: view.target.filter(|_| elapsed >= learns), ..view });
                 }
                 node.turn(now, &blob, &mut sent);
-                node.done = node.done.or((node.held.prefix().0 == CHUNKS * CHUNK_FRAMES).then_some(elapsed));
+                node.done =
+                    node.done.or((node.held.prefix().0 == self.chunks * CHUNK_FRAMES).then_some(elapsed));
                 for (to, message, bytes) in sent.0 {
                     let mut packet = Packet { from: number, to: numbers[&to], message, bytes };
                     let (sender, receiver) = (&self.nodes[number], &self.nodes[packet.to]);
@@ -213,7 +229,8 @@ impl Region {
     pub fn copies(&self, is_counted: impl Fn(&Node, &Node) -> bool) -> f64 {
         let counted =
             self.carried.iter().filter(|((from, to), _)| is_counted(&self.nodes[*from], &self.nodes[*to]));
-        counted.map(|(_, &bytes)| bytes as f64).sum::<f64>() / (CHUNKS as usize * CHUNK_BYTES) as f64
+        counted.map(|(_, &bytes)| bytes as f64).sum::<f64>()
+            / (self.chunks as usize * self.chunk_bytes) as f64
     }
 }
 

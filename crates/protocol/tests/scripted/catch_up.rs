@@ -118,6 +118,27 @@ fn retention_that_ends_inside_a_chunk_costs_the_cache_only_if_the_edge_lacks_a_f
     }
 }
 
+/// Most of each hour passes in a jump of all clocks.
+#[test]
+fn an_edge_that_was_away_for_a_day_applies_every_purge_and_keeps_its_cache() {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    net.checks_promises = false;
+    net.isolate(&edges);
+    let mut requests = Vec::new();
+    for hour in 0..24 {
+        requests.extend(net.run_with_purges(secs(1), hour % 3, ms(4)));
+        net.run(secs(1));
+        net.ids().for_each(|node| net[node].jump_clock(secs(3595)));
+        net.run(secs(3));
+    }
+    net.heal();
+    net.run_until(secs(3), |net| net.is_serving(edges[0]));
+    let host = &net[edges[0]].host;
+    let applied = BTreeMap::from_iter(host.applied().map(|it| ((it.stream, it.position), it.purges().len())));
+    assert_eq!(applied.values().sum::<usize>(), requests.len());
+    assert_eq!((host.last_resorts(), host.sweeps()), (vec![], 0));
+}
+
 #[test]
 fn a_cache_is_kept_for_as_long_as_the_reading_goes_on() {
     let (mut net, edges) = far_cities(1, Tuning { catch_up_mbit_s: 1, ..thin() });
