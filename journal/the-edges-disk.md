@@ -58,3 +58,12 @@ With the disk off, a hit took 17.3 to 19.4 µs of CPU, and 17.4 to 19.8 before: 
 - Reads from the disk first took their memory from the share for arriving bodies. With 64 readers of 1 MiB pages they lost it to fetches, and each loss revoked a good record: three passes over 1,280 pages fetched 1,167, 1,172 and 1,155. With a share of their own, it is
   981, 751 and 569. The rest is the limit on arriving bodies, which is 16 MiB there. Writing bodies as they arrive would lift that, and the limit on a body's size.
 - The journal first noted the ring's head only every 5 s. An old copy of the file then brought back a page that had been overwritten and fetched anew. It is now also noted after each 64th of the ring.
+
+## Why no wrong page is served
+
+| Rule | What it rules out |
+|---|---|
+| A record has its whole key, with the host's owner, origin and generation, under a checksum that is seeded with the file's identity and the record's position. | Damage, torn writes, another page, another edge's file |
+| Each copy has its stamp, which the gate judges on every read. | A purge that came while the copy was on the disk, or the edge was down |
+| When a reply supersedes a copy that could still be served, or the disk cannot say what it has, the edge *revokes* that URL's records with a purge in its own gate. | An older version coming back because the newer one's write was dropped, lost or undone |
+| Such purges, and those of a `POST`, are synced to the journal before the reply is sent. | A crash before the gate's next checkpoint |

@@ -1,4 +1,4 @@
-"""A network of the earlier release, deployed as docs/operators/operations.md says, whose nodes restart one by one as the new one."""
+"""A network of the earlier release, deployed as docs/operators/README.md says, whose nodes restart one by one as the new one."""
 
 import asyncio
 import contextlib

@@ -1,5 +1,5 @@
 /*
- * How a cache obeys a Larkspur agent. Link with liblarkspur_ffi.a. docs/operators/agent.md has the whole contract.
+ * How a cache obeys a Larkspur agent. Link with liblarkspur_ffi.a. modules/README.md has the whole contract.
  * `UPDATE_HEADER=1 cargo test -p larkspur-ffi` generates this file.
  *
  * A larkspur_gate may be used by many threads at once, and across a fork. No call waits for the agent or for another

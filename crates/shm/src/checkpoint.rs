@@ -1,4 +1,4 @@
-//! The gate on disk, so that it outlives a reboot. docs/operators/restarts.md argues why that is safe.
+//! The gate on disk, so that it outlives a reboot. This crate's README argues why that is safe.
 //!
 //! A checkpoint stops nobody. It notes the bookmark and the time, appends each block that differs from what the file
 //! has, and ends with a commit. Knowledge of a purge moves from the hosts to the index, the ledger and its floor, and

@@ -1,4 +1,4 @@
-//! A fetch that goes through a shield. `docs/operators/shields.md` has the rules.
+//! A fetch that goes through a shield. `crates/tier/README.md` has the rules.
 
 use std::time::Duration;
 

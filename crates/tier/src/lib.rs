@@ -1,4 +1,4 @@
-//! What a cache, the *child*, and its shield say to each other. `docs/operators/shields.md` argues why it is safe. This crate has
+//! What a cache, the *child*, and its shield say to each other. The README argues why it is safe. This crate has
 //! no clock or IO.
 //!
 //! ```

@@ -176,12 +176,7 @@ fn the_example_alerts_and_the_guide_name_only_real_metrics() {
     let scrape = |machine| client().get(format!("http://{}/metrics", site.admin(machine))).send()?.text();
     let metrics = scrape(0).unwrap() + &scrape(3).unwrap();
     let exported: Vec<_> = metrics.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
-    for file in [
-        "deploy/alerts.yml",
-        "deploy/dashboard.json",
-        "docs/operators/operations.md",
-        "docs/operators/publishers.md",
-    ] {
+    for file in ["deploy/alerts.yml", "deploy/dashboard.json", "docs/operators/monitoring.md"] {
         let text =
             fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(file)).unwrap();
         let words = text.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
