@@ -56,6 +56,12 @@ class Crates(unittest.TestCase):
         for daemon in ("larkspur-agent", "larkspur-intake", "larkspur-proxy"):
             self.assertEqual(linked(daemon) & {"clap", "reqwest"}, set(), daemon)
 
+    def test_safety_and_speed_do_not_depend_on_each_other(self) -> None:
+        speed = {"larkspur-catch-up", "larkspur-delivery", "larkspur-push"}
+        for safety in ("table", "streams", "replication", "lease"):
+            self.assertEqual(linked(package_of(safety), "--depth=1") & speed, set(), safety)
+        self.assertEqual(linked("larkspur-delivery") & {"larkspur-lease", "larkspur-replication"}, set())
+
     def test_a_crate_uses_only_those_above_it_in_the_architectures_tables(self) -> None:
         page = (ROOT / "docs/developers/architecture.md").read_text()
         order = [

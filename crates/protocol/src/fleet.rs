@@ -9,20 +9,21 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_base::timing::{
+    ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER,
+};
 use larkspur_credentials::EdgeId;
+use larkspur_lease::Receipts;
+use larkspur_replication::PurgeId;
+use larkspur_types::position::{Position, Progress};
 use larkspur_types::{Drains, STALENESS_BOUND, Time};
+use larkspur_wire::{About, Nonce, Sighting, Symptom};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::hearing::Hearing;
 use self::lag::Lag;
-use crate::frame::PurgeId;
-use crate::lease::Receipts;
-use crate::position::{Position, Progress};
 use crate::status::{CityStatus, Receipt, ServerState, ServerStatus};
-use crate::symptom::Symptom;
-use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
-use crate::wire::{About, Nonce, Sighting};
 
 struct Server {
     /// Of its newest ask that was heard of.

@@ -1,18 +1,12 @@
 //! What a daemon or the simulator does for the protocol. No call may block.
 
 use bytes::Bytes;
+use larkspur_base::{Network, NetworkId, Skip};
+use larkspur_frame::FrameRef;
+use larkspur_replication::{Batch, PurgeId, Read, Refusal, VoteRecord};
+use larkspur_streams::{Dates, Holding};
+use larkspur_table::{TableBatch, TableContent, TableRefusal, TableUpdate};
 use larkspur_types::Time;
-use serde::Serialize;
-
-use crate::datagram::Network;
-use crate::disk::{Batch, Read};
-use crate::frame::{FrameRef, PurgeId};
-use crate::network_id::NetworkId;
-use crate::replication::VoteRecord;
-use crate::streams::{Dates, Holding};
-use crate::table::{TableBatch, TableContent, TableRefusal, TableUpdate};
-
-pub const MAX_REQUEST_PURGES: usize = 10_000;
 
 pub trait TableHost: Network {
     /// Puts the update in force, then calls `handle_table_installed`. There is one at a time. A host that
@@ -53,19 +47,6 @@ pub trait EdgeHost: TableHost {
     fn lease_grace(&mut self, _overdue: Time, _until: Time) {}
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Skip {
-    /// A new process needs no history.
-    FreshStart,
-    /// The last resort: the logs no longer reach back.
-    PastRetention,
-    /// The last resort: what this process or its bookmark holds is of a history that the intakes have forgotten.
-    UnknownBookmark,
-    /// The last resort: the intakes have begun again on empty disks.
-    NewNetwork,
-}
-
 pub trait IntakeHost: TableHost {
     /// Appends and syncs, then calls [`crate::Intake::handle_synced`] or `handle_disk_failure`.
     fn write(&mut self, batch: Batch);
@@ -95,19 +76,4 @@ pub trait IntakeHost: TableHost {
     /// The installed table has every change saved before `as_of`. Tokens may be taken until
     /// `as_of + lease_term(STALENESS_BOUND)`, and not a moment longer: revocations count on it.
     fn confirm_table(&mut self, as_of: Time);
-}
-
-/// Why a request was not acknowledged. Its purges may still take effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error("this intake is still recovering")]
-    Recovering,
-    #[error("this intake cannot reach a majority of intakes")]
-    NoMajority,
-    #[error("this intake has too many unsaved purges")]
-    Overloaded,
-    #[error("this intake's disk has failed or is full")]
-    DiskFailed,
-    #[error("a request holds from 1 to {} purges", MAX_REQUEST_PURGES)]
-    BadSize,
 }

@@ -5,16 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use larkspur_base::Network;
 use larkspur_credentials::MacKey;
+use larkspur_frame::trailer::Link;
+use larkspur_frame::{Frame, FrameRef, Payload, split_payload};
 use larkspur_push::batch::{Batches, whole_frames};
 use larkspur_push::{Holder, Packet, Receiver};
+use larkspur_types::position::{MAX_INTAKES, Position};
 use larkspur_types::{Purge, Time};
-
-use crate::datagram::Network;
-use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, Payload, split_payload};
-use crate::position::{MAX_INTAKES, Position};
-use crate::trailer::Link;
-use crate::wire::{Body, Digest, Message, Outbox};
+use larkspur_wire::{Body, CHUNK_FRAMES, Digest, Message, Outbox};
 
 /// CRC-32's polynomial. Wherever it is added to a chunk, the checksum stays as it was.
 const UNSEEN_BY_CRC: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];

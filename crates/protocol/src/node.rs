@@ -9,32 +9,24 @@ mod roster;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
+use larkspur_base::{Config, Counters, Event, Network, NetworkId, RosterProof, TAG_BYTES};
+use larkspur_delivery::{Meter, Multicast, Overlay, Role};
+use larkspur_lease::{Lease, PeerClocks};
+use larkspur_push::{Need, Source};
+use larkspur_replication::Stored;
+use larkspur_streams::{Arrival, Streams, Via};
+use larkspur_table::{Replica, TableContent};
+use larkspur_types::position::Progress;
 use larkspur_types::{STALENESS_BOUND, Time};
-
-use crate::backpressure::Meter;
-use crate::catch_up::{CatchUp, Delivery, Note};
-use crate::config::Config;
-use crate::contact::{Need, Source};
-use crate::context::Context;
-use crate::datagram::{Network, TAG_BYTES};
-use crate::disk::Stored;
-use crate::event::Event;
-use crate::host::TableHost;
-use crate::lease::{Lease, PeerClocks};
-use crate::multicast::{Multicast, Overlay};
-use crate::network_id::NetworkId;
-use crate::position::Progress;
-use crate::roster::RosterProof;
-use crate::seats::Seats;
-use crate::status::{Counters, NodeStatus, Role};
-pub(crate) use crate::streams::Via;
-use crate::streams::{Arrival, Streams};
-use crate::table::{Replica, TableContent};
-use crate::timing::HOUSEKEEPING_INTERVAL;
-use crate::wire::{
-    Answer, Ask, Body, Digest, Message, Nonce, OverlayRole, Placement, Profile, Pulse, Undecodable,
-    proven_tail,
+use larkspur_wire::{
+    Answer, Ask, Body, Context, Digest, Message, Nonce, OverlayRole, Placement, Profile, Pulse, Seats,
+    Undecodable, proven_tail,
 };
+
+use crate::catch_up::{CatchUp, Delivery, Note};
+use crate::host::TableHost;
+use crate::status::NodeStatus;
 
 pub(crate) struct Node {
     pub cx: Context,
@@ -72,7 +64,7 @@ impl Node {
     pub fn new(config: Config, stored: Option<&Stored>, now: Time) -> Self {
         let (intakes, is_intake) = (config.intakes.len(), stored.is_some());
         Self {
-            streams: Streams::new(stored.unwrap_or(&Stored::empty(intakes)), now),
+            streams: Streams::new(stored.unwrap_or(&Stored::empty(intakes)).streams(), now),
             multicast: Multicast::new(&config),
             catch_up: CatchUp::new(&config, stored.map(|stored| stored.marks.discarded.clone())),
             lease: Lease::default(),
@@ -176,7 +168,7 @@ impl Node {
 
     /// Adopts the newest confirmation whose demand is met, and returns its time.
     pub fn adopt_confirmation(&mut self) -> Option<Time> {
-        self.lease.adopt(&self.streams, self.table.installed())
+        self.lease.adopt(|positions| self.streams.covers(positions), self.table.installed())
     }
 
     /// Takes a reading that a peer made of its own clock, after this node asked.

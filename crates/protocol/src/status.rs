@@ -2,67 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Duration;
 
+use larkspur_base::{Counters, IntakeState, NetworkId, Roster, SignedRoster, Standing};
+use larkspur_delivery::Role;
+use larkspur_lease::ClockDisagreement;
+use larkspur_replication::PeerStatus;
+use larkspur_wire::{FormerTable, Symptom};
 use serde::{Deserialize, Serialize};
-
-use crate::network_id::NetworkId;
-use crate::roster::{Roster, SignedRoster, Standing};
-use crate::symptom::Symptom;
-use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
-use crate::wire::FormerTable;
-
-/// Totals since the process started. They serialise as a flat map, so exporters need not list them.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Counters {
-    pub malformed_messages: u64,
-    /// From a holder of the packet key, who claimed to be an intake or to have its signature.
-    pub forged_messages: u64,
-    pub frames_pushed: u64,
-    pub frames_repaired: u64,
-    pub frames_caught_up: u64,
-    pub frames_duplicated: u64,
-    /// Frames that no intake made. Some node that holds the packet key is lying.
-    pub false_frames: u64,
-    pub purges_received: u64,
-    pub repair_requests_sent: u64,
-    pub repair_requests_dropped: u64,
-    pub repair_bytes_sent: u64,
-    pub catch_up_bytes_sent: u64,
-    pub table_bytes_sent: u64,
-    pub last_resorts: u64,
-    #[serde(default)]
-    pub late_starts: u64,
-    #[serde(default)]
-    pub sweeps: u64,
-    pub route_changes: u64,
-    /// How often the edge has become a feeder or the head, or has ceased to be.
-    pub role_changes: u64,
-    pub clock_disagreements: u64,
-    /// Asks and grants that were not made with the right edge's key, or came from an edge that is revoked.
-    pub forged_lease_messages: u64,
-    /// Full and short asks that have reached this intake, with every repeat.
-    pub lease_asks: u64,
-    pub short_lease_asks: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Joining,
-    Leaf,
-    /// Feeds other edges in its city.
-    Relay,
-    /// Takes frames from other cities.
-    Feeder,
-    Intake,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub role: Role,
-    #[serde(default, with = "crate::network_id::in_hex")]
+    #[serde(default, with = "in_hex")]
     pub network: NetworkId,
     /// The age of the newest confirmation, if there has been one.
     pub confirmation_age_ms: Option<u64>,
@@ -107,36 +58,6 @@ pub struct NodeStatus {
     pub counters: Counters,
 }
 
-/// A peer's clock and this node's have moved apart by more than drift explains.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClockDisagreement {
-    pub peer: SocketAddr,
-    /// The least that the peer's clock had gained when this was noticed. It is negative for a loss.
-    pub gained_ms: i64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum IntakeState {
-    /// Too few intakes have answered for it to trust its disk.
-    AwaitingPeers,
-    /// Enough have answered, and it is copying what they hold.
-    Copying,
-    /// A node has had a change to the table that this intake's disk may have lost, and only missing intakes hold.
-    LacksTable,
-    /// Recovered, but out of touch with a majority.
-    NoMajority,
-    Accepting,
-    /// Another live process has taken this intake's place.
-    Replaced,
-    /// A network that began later has taken the place of the one on its disk. It does nothing more.
-    Outlived,
-    /// It has been removed, or is yet to hear that it has been added.
-    Unlisted,
-    /// Until a restart, or if the disk is only full, until there is room.
-    DiskFailed,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IntakeStatus {
     pub node: NodeStatus,
@@ -175,45 +96,10 @@ pub struct IntakeStatus {
     pub is_copying_origin_leases: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PeerStatus {
-    pub city: String,
-    pub standing: Standing,
-    pub address: SocketAddr,
-    pub epoch: u32,
-    pub recovered: bool,
-    /// The newest version of the table on its disk.
-    #[serde(default)]
-    pub table_version: u64,
-    pub silent_ms: Option<u64>,
-    /// It has recovered, but too few intakes answer it, so it refuses purges however well it is heard here.
-    #[serde(default)]
-    pub lacks_majority: bool,
-    /// The daemon learns it, by asking that intake.
-    #[serde(default)]
-    pub disk_failed: bool,
-}
-
 impl IntakeStatus {
     /// The intakes that have not been removed.
     pub fn present(&self) -> impl Iterator<Item = &PeerStatus> + Clone {
         self.intakes.iter().filter(|peer| peer.standing != Standing::Removed)
-    }
-}
-
-impl PeerStatus {
-    /// Whether its reports are recent enough to count towards a majority.
-    pub fn is_heard(&self) -> bool {
-        self.is_heard_within(INTAKE_UNHEARD_AFTER)
-    }
-
-    /// Whether it can vote, apart from brief pauses.
-    pub fn is_up(&self) -> bool {
-        self.recovered && self.is_heard_within(INTAKE_DOWN_AFTER)
-    }
-
-    fn is_heard_within(&self, limit: Duration) -> bool {
-        self.silent_ms.is_some_and(|silent_ms| Duration::from_millis(silent_ms) < limit)
     }
 }
 
@@ -295,4 +181,19 @@ pub struct Receipt {
     pub unguarded: u32,
     /// Cities with servers that have not reported it applied.
     pub lagging: Vec<String>,
+}
+
+/// For JSON, whose numbers are too short.
+mod in_hex {
+    use larkspur_base::NetworkId;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(network: &NetworkId, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(network)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NetworkId, D::Error> {
+        u64::from_str_radix(&String::deserialize(deserializer)?, 16).map(NetworkId).map_err(D::Error::custom)
+    }
 }

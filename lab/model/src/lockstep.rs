@@ -1,13 +1,13 @@
 //! Runs the protocol's own quorum beside the model, and panics if they ever decide differently.
 
+use larkspur_replication::{Phase, Quorum};
 use larkspur_types::Time;
+use larkspur_wire::{Nonce, Report};
 
 use crate::bounds::MAX_DELAYED;
 use crate::process::{self, Process};
-use crate::quorum::{Phase, Quorum};
 use crate::stream::{self, Frames, opening_of};
-use crate::wire::{Nonce, Report, first_voters};
-use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, Sender, State};
+use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, Sender, State, first_voters};
 
 fn widen(position: stream::Position) -> Position {
     Position::new((position / opening_of(1)).into(), (position % opening_of(1)).into())

@@ -4,11 +4,8 @@
 //! shows each restart that came before it.
 //! Nothing can go wrong once the edge has the change or its lease has ended, so the search stops short of both.
 
-#[path = "../../../crates/protocol/src/origins/knowledge.rs"]
-mod knowledge;
-
-use knowledge::{Knowledge, Recall};
 use larkspur_protocol::Voters;
+use larkspur_wire::{Knowledge, Recall};
 use stateright::{Model, Property};
 
 pub const DONE_IS_TRUE: &str = "the edge does not ask the former origin once the change is done";

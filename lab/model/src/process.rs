@@ -4,10 +4,10 @@
 //! it orders moments, and it is all that a confirmation has to cover.
 
 use larkspur_protocol::Branch;
+use larkspur_wire::DiskStanding;
 
 use crate::bounds::{Bounds, MAX_SEATS, Rule};
 use crate::stream::{Frames, Position, Prefixes, Stream, covers, opening_of};
-use crate::wire::DiskStanding;
 use crate::{Home, Homes, Sender};
 
 type Moment = Frames;

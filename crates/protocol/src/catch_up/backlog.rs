@@ -1,12 +1,12 @@
 use std::time::Duration;
 
+use larkspur_base::Event;
+use larkspur_base::timing::{GAP_NEEDS_CATCH_UP_AFTER, TICK, URGENT_FOR, WORD_TRUSTED_FOR};
+use larkspur_push::LONG_GAP_FRAMES;
+use larkspur_streams::Streams;
 use larkspur_types::Time;
-
-use crate::event::Event;
-use crate::position::{MAX_INTAKES, Position, Positions};
-use crate::span::Span;
-use crate::streams::{LONG_GAP_FRAMES, Streams};
-use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, TICK, URGENT_FOR, WORD_TRUSTED_FOR};
+use larkspur_types::position::{MAX_INTAKES, Position, Positions};
+use larkspur_types::span::Span;
 
 /// While it is urgent, a gap of more is read at once. Repair would take several round trips.
 const AWAITED_GAP_FRAMES: u64 = 64;

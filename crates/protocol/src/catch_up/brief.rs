@@ -1,13 +1,13 @@
 //! All that passes between a node and its [`super::ChunkWorker`]. Each way, the host keeps the order.
 
+use larkspur_base::NetworkId;
 use larkspur_catch_up::{Account, ChunkName, View};
 use larkspur_credentials::MacKey;
+use larkspur_frame::Frame;
+use larkspur_streams::{Dater, Run};
+use larkspur_types::position::Positions;
 
 use super::chunk::CheckedChunk;
-use crate::frame::Frame;
-use crate::network_id::NetworkId;
-use crate::position::Positions;
-use crate::streams::{Dater, Run};
 
 /// From a node to its worker.
 pub struct Brief(pub(super) ToWorker);

@@ -2,14 +2,13 @@
 //!
 //! A log may hold frames that have no tag, or one under an earlier key, and another intake takes those only by the MAC.
 
+use larkspur_base::MAX_WHOLE_BYTES;
 use larkspur_catch_up::{Chunk, ChunkName};
 use larkspur_credentials::{Mac, MacKey};
-
-use crate::datagram::MAX_WHOLE_BYTES;
-use crate::frame::{CHUNK_FRAMES, Frame, FrameRef};
-use crate::span::Span;
-use crate::wire::{append, chunk_frames};
+use larkspur_frame::{Frame, FrameRef};
 use larkspur_transport::{Blob, Limits};
+use larkspur_types::span::Span;
+use larkspur_wire::{CHUNK_FRAMES, append, chunk_frames};
 
 /// A piece leaves room in its datagram for the longest header, and a chunk has at most one large frame for each position.
 pub(super) const LIMITS: Limits =
@@ -92,7 +91,7 @@ pub(super) fn is_authentic(chunk: &Chunk, key: &MacKey) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::position::Position;
+    use larkspur_types::position::Position;
 
     fn frame(position: u64, skipped: u64) -> Frame {
         Frame { stream: 0, position: Position(position), skipped, stamp_us: 0, payload: Vec::new().into() }

@@ -12,18 +12,17 @@ mod worker;
 
 use std::collections::VecDeque;
 
+use larkspur_base::timing::ACCOUNT_INTERVAL;
+use larkspur_base::{Config, Event, Events};
 pub(crate) use larkspur_catch_up::Surroundings;
 use larkspur_catch_up::{CHUNKS_KEPT_FOR, ChunkName, StreamView, VIEW_INTERVAL, View};
+use larkspur_frame::Frame;
+use larkspur_replication::Read;
+use larkspur_streams::{Stream, Streams};
 use larkspur_types::Time;
+use larkspur_types::position::{MAX_INTAKES, Position, Positions};
+use larkspur_wire::Context;
 
-use crate::config::Config;
-use crate::context::Context;
-use crate::disk::Read;
-use crate::event::{Event, Events};
-use crate::frame::Frame;
-use crate::position::{MAX_INTAKES, Position, Positions};
-use crate::streams::{Stream, Streams};
-use crate::timing::ACCOUNT_INTERVAL;
 use backlog::Backlog;
 pub(crate) use brief::Delivery;
 pub use brief::{Brief, Note};

@@ -5,19 +5,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use larkspur_base::timing::SOURCE_SILENT_AFTER;
+use larkspur_base::{Config, Network};
 use larkspur_catch_up::{Chunk, Outlet, Settings, SpoolJob, Swarm};
 use larkspur_credentials::MacKey;
+use larkspur_frame::FrameRef;
+use larkspur_streams::{Dater, Dates, PayloadPool, Run};
 use larkspur_transport::Received;
 use larkspur_types::Time;
+use larkspur_wire::{Body, Message, Outbox, Undecodable};
 
 use super::brief::{Brief, Delivery, FromWorker, Note, Round, Tally, ToWorker};
 use super::chunk::{self, CheckedChunk, LIMITS};
-use crate::config::Config;
-use crate::datagram::Network;
-use crate::frame::{FrameRef, PayloadPool};
-use crate::streams::{Dater, Dates, Run};
-use crate::timing::SOURCE_SILENT_AFTER;
-use crate::wire::{Body, Message, Outbox, Undecodable};
 
 /// Further messages for an idle worker are ignored, like lost ones.
 const MOST_PARKED: usize = 2048;

@@ -1,13 +1,12 @@
 //! Whom an edge asks on each tick, and what it reports to them.
 
+use larkspur_base::Network;
+use larkspur_base::timing::QUEUEING_TARGET;
+use larkspur_delivery::{Meter, Turn};
 use larkspur_types::Time;
+use larkspur_wire::{Ask, Body};
 
 use super::Edge;
-use crate::backpressure::Meter;
-use crate::datagram::Network;
-use crate::multicast::Turn;
-use crate::timing::QUEUEING_TARGET;
-use crate::wire::{Ask, Body};
 
 impl Edge {
     pub(super) fn send_asks(&mut self, now: Time, network: &mut impl Network) {

@@ -2,24 +2,21 @@
 
 use std::net::SocketAddr;
 
+use larkspur_base::timing::{ABOUT_INTERVAL, FEEDER_ABOUT_INTERVAL, QUIET_ABOUT_INTERVAL};
+use larkspur_base::{Event, Network};
 use larkspur_credentials::ShortKey;
+use larkspur_delivery::courier::{GOODBYES, OpenPoll, OwnProgress, REPEAT_COPIES};
+use larkspur_delivery::{Overlay, courier};
+use larkspur_streams::Start;
 use larkspur_types::Time;
+use larkspur_types::position::Progress;
+use larkspur_wire::{
+    About, Alias, AskBatch, Body, CarriedAsk, CarriedGrant, Confirmation, Consignment, GrantBatch, Handout,
+    LeaseAsk, OriginGrant, PackedAsks, RollCall, ShortAsk, SignedAsk, Symptom, Trail, Wants,
+};
 
 use super::Edge;
-use crate::courier::{self, GOODBYES, OpenPoll, OwnProgress, REPEAT_COPIES};
-use crate::datagram::Network;
-use crate::event::Event;
 use crate::host::EdgeHost;
-use crate::multicast::Overlay;
-use crate::origins::OriginGrant;
-use crate::position::Progress;
-use crate::start::Start;
-use crate::symptom::Symptom;
-use crate::timing::{ABOUT_INTERVAL, FEEDER_ABOUT_INTERVAL, QUIET_ABOUT_INTERVAL};
-use crate::wire::{
-    About, Alias, AskBatch, Body, CarriedAsk, CarriedGrant, Confirmation, Consignment, GrantBatch, Handout,
-    LeaseAsk, PackedAsks, RollCall, ShortAsk, SignedAsk, Trail, Wants,
-};
 
 const RELEASE: [&str; 3] =
     [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];

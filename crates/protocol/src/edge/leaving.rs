@@ -1,11 +1,12 @@
 //! A planned stop.
 
+use larkspur_base::Network;
+use larkspur_base::timing::HAND_OVER_TIMEOUT;
+use larkspur_push::Subscription;
 use larkspur_types::Time;
+use larkspur_wire::{Ask, Body};
 
 use super::Edge;
-use crate::datagram::Network;
-use crate::timing::HAND_OVER_TIMEOUT;
-use crate::wire::{Ask, Body, Subscription};
 
 impl Edge {
     /// Begins a planned stop: others take over as head, relay and courier. The cache may serve on meanwhile.

@@ -13,24 +13,23 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larkspur_base::timing::{LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
+use larkspur_base::{Config, Counters, Events, Skip};
+use larkspur_delivery::courier::{Courier, Schedule};
+use larkspur_delivery::{Membership, courier, forward};
+use larkspur_lease::OriginLease;
+use larkspur_push::Source;
+use larkspur_streams::{Bookmark, Landmark, Start};
+use larkspur_table::{Parcel, TableContent, TablePiece};
+use larkspur_transport::Received;
 use larkspur_types::Time;
+use larkspur_types::position::{Position, Positions};
+use larkspur_wire::{Answer, Ask, Body, Digest, Message};
 
-use crate::bulk::Received;
 use crate::catch_up::{Brief, Note, Surroundings};
-use crate::config::Config;
-use crate::contact::Source;
-use crate::courier::{self, Courier, Schedule};
-use crate::event::Events;
-use crate::host::{EdgeHost, Skip};
-use crate::multicast::{Membership, forward};
+use crate::host::EdgeHost;
 use crate::node::{Decoded, Node};
-use crate::origins::OriginLease;
-use crate::position::{Position, Positions};
-use crate::start::{Bookmark, Landmark, Start};
-use crate::status::{Counters, NodeStatus};
-use crate::table::{Parcel, TableContent, TablePiece};
-use crate::timing::{LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
-use crate::wire::{Answer, Ask, Body, Digest, Message};
+use crate::status::NodeStatus;
 use past::Past;
 use remarks::Remarks;
 
@@ -48,7 +47,7 @@ pub struct Edge {
     /// How far the cache has applied each stream under an earlier process.
     inherited: Positions,
     past: Past,
-    pool: Option<std::sync::Arc<dyn crate::PayloadPool>>,
+    pool: Option<std::sync::Arc<dyn larkspur_streams::PayloadPool>>,
     next_tick: Time,
     /// What the last poll returned.
     next_poll: Time,
@@ -71,7 +70,7 @@ impl Edge {
             city: Membership::new(now, &node.cx),
             schedule: Schedule::new(now),
             remarks: Remarks::default(),
-            courier: Courier::new(),
+            courier: Courier::default(),
             origin_lease: OriginLease::default(),
             started: None,
             past: Past {
@@ -89,7 +88,7 @@ impl Edge {
         }
     }
 
-    pub fn sharing_payloads(mut self, pool: std::sync::Arc<dyn crate::PayloadPool>) -> Self {
+    pub fn sharing_payloads(mut self, pool: std::sync::Arc<dyn larkspur_streams::PayloadPool>) -> Self {
         self.node.streams.share_payloads(pool.clone());
         self.pool = Some(pool);
         self
@@ -301,12 +300,12 @@ impl Edge {
         self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
     }
 
-    pub fn keys(&self) -> &crate::EdgeKeys {
+    pub fn keys(&self) -> &larkspur_credentials::EdgeKeys {
         self.node.cx.edge_keys().expect("an edge has an edge's keys")
     }
 
     /// Goes on as an edge that has been enrolled anew.
-    pub fn set_keys(&mut self, keys: crate::EdgeKeys) {
+    pub fn set_keys(&mut self, keys: larkspur_credentials::EdgeKeys) {
         // New edges would take what the former intake key has signed for forged.
         let drops_signatures = self.keys().intakes.1.is_some() && keys.intakes.1.is_none();
         self.node.table.set_intakes_key(keys.intakes, drops_signatures);

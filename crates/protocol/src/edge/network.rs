@@ -4,18 +4,16 @@
 
 use std::net::SocketAddr;
 
+use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
+use larkspur_base::{Config, Network, NetworkId, Skip};
+use larkspur_streams::Start;
+use larkspur_table::TableEntry;
 use larkspur_types::Time;
+use larkspur_types::position::Position;
+use larkspur_wire::{Body, FormerTable, Introduction, Message};
 
 use super::Edge;
-use crate::config::Config;
-use crate::datagram::Network;
-use crate::host::{EdgeHost, Skip, TableHost};
-use crate::network_id::NetworkId;
-use crate::position::Position;
-use crate::start::Start;
-use crate::table::TableEntry;
-use crate::timing::HOUSEKEEPING_INTERVAL;
-use crate::wire::{Body, FormerTable, Introduction, Message};
+use crate::host::{EdgeHost, TableHost};
 
 impl Edge {
     /// Tells receipts not to wait for an earlier process. Call it only with proof that its cache serves no more.

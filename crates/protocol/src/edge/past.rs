@@ -1,7 +1,6 @@
+use larkspur_base::NetworkId;
 use larkspur_types::Time;
-
-use crate::network_id::NetworkId;
-use crate::wire::FormerTable;
+use larkspur_wire::FormerTable;
 
 /// What an edge knows of the networks that it has been in.
 #[derive(Default)]

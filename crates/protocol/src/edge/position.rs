@@ -1,15 +1,15 @@
 //! Where an edge stands in the streams: where it starts or resumes, and when it gives up on a gap.
 
+use larkspur_base::{Event, Skip};
+use larkspur_frame::{Frame, Payload};
+use larkspur_push::LONG_GAP_FRAMES;
+use larkspur_streams::{Bookmark, Dates, Held, Holding, Resumption, Start, Stream};
+use larkspur_types::position::{Position, Positions};
 use larkspur_types::{Purge, Time};
+use larkspur_wire::{Digest, OverlayRole, Profile, StreamDigest};
 
 use super::Edge;
-use crate::event::Event;
-use crate::frame::{Frame, Payload};
-use crate::host::{EdgeHost, Skip};
-use crate::position::{Position, Positions};
-use crate::start::{Bookmark, Held, Resumption, Start};
-use crate::streams::{Dates, Holding, Stream};
-use crate::wire::{Digest, OverlayRole, Profile, StreamDigest};
+use crate::host::EdgeHost;
 
 impl Edge {
     pub(super) fn review_bookmark(
@@ -90,7 +90,7 @@ impl Edge {
 
     /// At its first grant. It reads on from its first word, unless that was far behind or there was none.
     pub(super) fn start_from(&mut self, now: Time, start: &Positions, host: &mut impl EdgeHost) {
-        if !self.start.is_near(start) {
+        if !self.start.is_near(start, LONG_GAP_FRAMES) {
             self.start_afresh(now, Start::Settled, host);
             self.node.streams.skip_to(start);
         }

@@ -1,6 +1,5 @@
 use larkspur_types::Time;
-
-use crate::wire::Nonce;
+use larkspur_wire::Nonce;
 
 /// What an edge passes on in its asks for leases, apart from its progress.
 #[derive(Default)]

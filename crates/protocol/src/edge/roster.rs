@@ -1,10 +1,9 @@
 //! An edge follows the intakes as they are added, removed and moved.
 
+use larkspur_base::{NetworkId, RosterProof, SignedRoster};
 use larkspur_types::Time;
 
 use super::Edge;
-use crate::network_id::NetworkId;
-use crate::roster::{RosterProof, SignedRoster};
 
 impl Edge {
     /// Takes the roster from an earlier process's status, before any other input. That network may be gone, so the

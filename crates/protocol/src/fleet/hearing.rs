@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
+use larkspur_base::timing::{BACKLOG_READ_WITHIN, STALLED_AFTER};
 use larkspur_types::Time;
-
-use crate::timing::{BACKLOG_READ_WITHIN, STALLED_AFTER};
 
 #[derive(Default)]
 pub(super) struct Hearing {

@@ -3,9 +3,8 @@
 
 use std::time::Duration;
 
+use larkspur_base::timing::{BACKLOG_READ_WITHIN, STALLED_AFTER};
 use larkspur_types::Time;
-
-use crate::timing::{BACKLOG_READ_WITHIN, STALLED_AFTER};
 
 /// How late a server's asks have seemed, and since when.
 #[derive(Clone, Copy)]

@@ -3,24 +3,22 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use larkspur_base::Network;
+use larkspur_base::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
 use larkspur_credentials::{EdgeId, MacKey, ShortKey};
+use larkspur_delivery::{courier, send_to_intake};
+use larkspur_lease::{Asker, OriginAsk, Recognition};
 use larkspur_types::Time;
+use larkspur_types::position::{Position, Positions, Progress};
+use larkspur_wire::{
+    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, Fence, FleetNews, Glimpse, Grant,
+    GrantBatch, LeaseAsk, Nonce, Pulse, ShortGrant, Sighting, Sightings, SignedAsk, SignedGrant, Wants,
+    in_datagrams,
+};
 
 use super::Intake;
-use crate::courier;
-use crate::datagram::Network;
-use crate::fence::Fence;
 use crate::fleet::SilentServer;
-use crate::lease::{Asker, Recognition};
-use crate::multicast::send_to_intake;
-use crate::origins::OriginAsk;
-use crate::position::{Position, Positions, Progress};
 use crate::status::ServerStatus;
-use crate::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
-use crate::wire::{
-    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, FleetNews, Glimpse, Grant, GrantBatch,
-    LeaseAsk, Nonce, Pulse, ShortGrant, Sighting, Sightings, SignedAsk, SignedGrant, Wants, in_datagrams,
-};
 
 fn asker(ask: &LeaseAsk) -> Asker {
     Asker { edge: ask.edge, incarnation: ask.nonce.incarnation }

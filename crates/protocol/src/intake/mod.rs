@@ -6,36 +6,32 @@ mod origins;
 mod places;
 mod receipts;
 mod roster;
+mod routes;
 mod table;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_base::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
+use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
+use larkspur_delivery::courier::GOODBYES;
+use larkspur_delivery::{Capacity, Overlay, Role, Turn, courier, forward, send_to_intake};
+use larkspur_frame::Frame;
+use larkspur_lease::{Aliases, EarlyClaims, Granter, OriginLeases, Receipts, Succession, Unguarded};
+use larkspur_replication::{PurgeId, Read, Recovery, Refusal, Replication, Stored, VoteRecord};
+use larkspur_streams::Via;
+use larkspur_table::{StoredTable, TableContent, TableRefusal};
+use larkspur_transport::Received;
+use larkspur_types::position::Positions;
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_wait};
+use larkspur_wire::{Ask, Body, FleetNews, FormerTable, Message, OverlayRole, Profile, Report, Seat};
 
-use crate::backpressure::Capacity;
-use crate::bulk::Received;
 use crate::catch_up::{Brief, Note, Surroundings};
-use crate::config::{Config, IntakeConfig};
-use crate::courier::{self, GOODBYES};
-use crate::datagram::Network;
-use crate::disk::{Read, Stored};
-use crate::event::{Event, Events};
 use crate::fleet::{Fleet, InTouch};
-use crate::frame::Frame;
 use crate::host::IntakeHost;
-use crate::lease::{Aliases, EarlyClaims, Granter, Receipts, Succession, Unguarded};
-use crate::multicast::{Overlay, Turn, forward, send_to_intake};
-use crate::node::{Decoded, Node, Via};
-use crate::origins::OriginLeases;
-use crate::position::Positions;
-use crate::replication::{Recovery, Replication, VoteRecord};
-use crate::roster::{Roster, Standing};
-use crate::seats::Seat;
-use crate::status::{IntakeState, IntakeStatus, NodeStatus, Role};
-use crate::table::{StoredTable, TableContent, TableRefusal};
-use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
-use crate::wire::{Ask, Body, FleetNews, FormerTable, Message, OverlayRole, Profile, Report};
+use crate::node::{Decoded, Node};
+use crate::status::{IntakeStatus, NodeStatus};
+use routes::OverlayRoutes;
 use table::TableDuties;
 
 pub struct Intake {
@@ -163,7 +159,7 @@ impl Intake {
                 node.read_digest(now, &answer.digest, overlay.source(now, from));
             }
             Body::Join(join) => {
-                node.cx.events.emit(now, crate::Event::EdgeJoined { edge: from });
+                node.cx.events.emit(now, larkspur_base::Event::EdgeJoined { edge: from });
                 node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, join, from)), host)
             }
             Body::IntakeLeave { incarnation } => self.receipts.handle_leave(incarnation),
@@ -199,7 +195,7 @@ impl Intake {
     }
 
     /// Those that have come since the last poll.
-    pub fn new_frames(&self) -> impl ExactSizeIterator<Item = crate::FrameRef<'_>> {
+    pub fn new_frames(&self) -> impl ExactSizeIterator<Item = larkspur_frame::FrameRef<'_>> {
         self.node.new_frames()
     }
 
@@ -242,7 +238,7 @@ impl Intake {
 
     /// Takes one request whole. It is settled within three seconds, perhaps before this returns.
     pub fn submit(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
-        self.replication.submit(now, ticket, purges, host);
+        self.replication.submit(now, ticket, purges, &mut settle_by(host));
         self.publish_sealed(now);
     }
 
@@ -309,18 +305,18 @@ impl Intake {
     }
 
     /// These edges are answered no more. Call it before [`Self::handle_table_installed`] for the version that says so.
-    pub fn set_revoked(&mut self, edges: std::collections::BTreeSet<crate::EdgeId>) {
+    pub fn set_revoked(&mut self, edges: std::collections::BTreeSet<larkspur_credentials::EdgeId>) {
         edges.iter().for_each(|&edge| self.fleet.remove(edge));
         self.aliases.retain(|entry| !edges.contains(&entry.asker.edge));
         self.node.cx.revoked = edges;
     }
 
-    pub fn keys(&self) -> &crate::IntakeKeys {
+    pub fn keys(&self) -> &larkspur_credentials::IntakeKeys {
         self.node.cx.intake_keys().expect("an intake has the intakes' keys")
     }
 
     /// The key that it shares with an edge, unless the edge is revoked.
-    pub fn key_of(&self, edge: crate::EdgeId) -> Option<crate::MacKey> {
+    pub fn key_of(&self, edge: larkspur_credentials::EdgeId) -> Option<larkspur_credentials::MacKey> {
         self.node.cx.key_of(edge)
     }
 
@@ -361,10 +357,10 @@ impl Intake {
 
     /// Does what is due, and returns when to call again.
     pub fn poll(&mut self, now: Time, host: &mut impl IntakeHost) -> Time {
-        self.replication.release_pending(now, host);
+        self.replication.release_pending(now, &mut settle_by(host));
         let is_proven = self.replication.quorum().proof().is_some();
         if let Some((epoch, recovery)) =
-            self.replication.review_epoch(now, &self.node.streams, &self.node.cx, host)
+            self.replication.review_epoch(now, &self.node.streams, &self.node.cx, &mut settle_by(host))
         {
             self.receipts.recovered(now, epoch == 1 && self.has_fresh_keys);
             self.origins.recover(now, self.network(), self.replication.quorum().voters(), is_proven);
@@ -382,7 +378,12 @@ impl Intake {
         }
         if self.next_tick <= now {
             let horizon = |wait| self.node.clocks.horizon(now, wait);
-            self.replication.tick_repeats(now, &horizon, &self.receipts.done().positions, host);
+            self.replication.tick_repeats(
+                now,
+                &horizon,
+                &self.receipts.done().positions,
+                &mut settle_by(host),
+            );
         }
         if self.replication.has_failed() {
             self.table.give_up(host);
@@ -390,11 +391,11 @@ impl Intake {
             self.replication.announce(now, &mut self.node.cx.events);
             return now + TICK;
         }
-        self.replication.record_votes(self.origins.synced_writes(), host);
+        self.replication.record_votes(self.origins.synced_writes(), |record| host.record_votes(record));
         let seal_due = self.replication.seal(now);
         self.publish_sealed(now);
         let node_due = self.node.poll(now, |need, tries| self.overlay.repair_source(now, need, tries), host);
-        self.replication.settle(now, host);
+        self.replication.settle(now, &mut settle_by(host));
         if self.next_tick <= now {
             self.next_tick = nearest_beat(now + TICK);
             self.tick(now, host);
@@ -409,7 +410,14 @@ impl Intake {
         let table_due =
             self.table.poll(now, &self.replication, self.receipts.done().table, overlay, node, host);
         let applied = (self.receipts.progress(), &settled, self.receipts.circle(), &self.in_touch.own);
-        self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
+        self.replication.send_reports(
+            now,
+            applied,
+            &OverlayRoutes(overlay),
+            &node.streams,
+            &mut node.cx,
+            host,
+        );
         seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
     }
 
@@ -429,20 +437,20 @@ impl Intake {
         self.review_birth(now);
         self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
         self.replication.announce(now, &mut self.node.cx.events);
-        self.replication.pace_commits(now, &self.overlay);
+        self.replication.pace_commits(now, &OverlayRoutes(&self.overlay));
         self.replication.adopt_orphans().into_iter().for_each(|read| host.read(read));
         self.renew_leases(now, host);
         self.fleet.tick(now, self.replication.is_recovered() && self.replication.has_majority());
-        let node = &mut self.node;
         self.table.steward.tick(
             now,
-            node.cx.config(),
+            self.node.cx.config(),
             self.replication.quorum(),
-            &self.overlay,
-            &node.clocks,
+            |index| self.overlay.intake_address(index),
+            &self.node.clocks,
             &self.origins,
         );
-        self.replication.backfill(now, &node.streams, &mut node.catch_up, &mut node.cx.events);
+        self.backfill(now);
+        let node = &mut self.node;
         let (overlay, reports) = (&self.overlay, self.replication.quorum().in_touch(now));
         let around = |_: &Config| Surroundings {
             feeders: Vec::new(),
@@ -469,6 +477,20 @@ impl Intake {
             self.aliases.expire(now);
             self.fleet.keep_house(now);
         }
+    }
+
+    /// Has catch-up read what the log lacks, and tells replication what could not be read.
+    fn backfill(&mut self, now: Time) {
+        let (replication, Node { catch_up, streams, cx, .. }) = (&mut self.replication, &mut self.node);
+        catch_up.is_paused = replication.is_full();
+        catch_up.set_goal(now, now, replication.backfill_goal(now));
+        catch_up.notice_in_touch(now, replication.quorum().in_touch(now).count());
+        catch_up.review(now, streams, &mut cx.events);
+        if let Some(discarded) = catch_up.discarded() {
+            catch_up.notice_gone(replication.dropped_everywhere(now, discarded));
+        }
+        let replacement = |name| Some(catch_up.replacement(name)?.frames().map(|it| it.owned()).collect());
+        replication.backfill(now, catch_up.backlog().unreached_for(now), replacement);
     }
 
     fn send_asks(&mut self, now: Time, network: &mut impl Network) {
@@ -520,7 +542,7 @@ impl Intake {
             epoch: self.replication.quorum().epoch(),
             unsaved_purges: self.replication.unsaved_purges(),
             table_done: self.table_done(),
-            intakes: self.replication.peers(now, self.node.cx.config(), &self.overlay),
+            intakes: self.replication.peers(now, self.node.cx.config(), &OverlayRoutes(&self.overlay)),
             cities: self.fleet.cities(now, &self.receipts),
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
@@ -533,7 +555,7 @@ impl Intake {
         }
     }
 
-    pub fn counters(&self) -> &crate::Counters {
+    pub fn counters(&self) -> &larkspur_base::Counters {
         &self.node.cx.counters
     }
 
@@ -545,4 +567,8 @@ impl Intake {
     pub fn edges_in(&self, now: Time, city: &str) -> Vec<SocketAddr> {
         self.fleet.live_in(now, city).collect()
     }
+}
+
+fn settle_by(host: &mut impl IntakeHost) -> impl FnMut(u64, Result<PurgeId, Refusal>) {
+    |ticket, outcome| host.settle(ticket, outcome)
 }

@@ -2,13 +2,11 @@
 
 use std::net::SocketAddr;
 
+use larkspur_base::{Network, NetworkId, RosterProof, SignedRoster};
 use larkspur_types::Time;
+use larkspur_wire::{Body, Introduction, Message, Profile};
 
 use super::Intake;
-use crate::datagram::Network;
-use crate::network_id::NetworkId;
-use crate::roster::{RosterProof, SignedRoster};
-use crate::wire::{Body, Introduction, Message, Profile};
 
 impl Intake {
     pub fn network(&self) -> NetworkId {

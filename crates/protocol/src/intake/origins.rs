@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
+use larkspur_base::Network;
+use larkspur_base::timing::ORIGIN_STEP;
+use larkspur_delivery::send_to_intake;
+use larkspur_lease::{Outlook, StoredOriginLeases, Terms};
+use larkspur_types::position::Positions;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+use larkspur_wire::{Body, OriginMessage};
 
 use super::Intake;
-use crate::datagram::Network;
-use crate::lease::Terms;
-use crate::multicast::send_to_intake;
-use crate::origins::{OriginMessage, Outlook, StoredOriginLeases};
-use crate::position::Positions;
-use crate::timing::ORIGIN_STEP;
-use crate::wire::Body;
 
 impl Intake {
     /// No edge asks an origin that this version of the table, or an earlier one, has replaced. It only rises.

@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use larkspur_base::timing::ABOUT_INTERVAL;
+use larkspur_lease::{EARLIER_RELEASE, OriginLeases};
 use larkspur_types::Time;
 
 use crate::fleet::Fleet;
-use crate::origins::{EARLIER_RELEASE, OriginLeases};
-use crate::timing::ABOUT_INTERVAL;
 
 /// A receipt or a status names no more than this.
 const MAX_PLACES: usize = 100;

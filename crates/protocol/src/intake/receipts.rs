@@ -1,15 +1,15 @@
 //! Starts confirmations, and turns the progress that comes back into receipts.
 
+use larkspur_base::timing::{FROZEN_AFTER, OUT_OF_TOUCH_AFTER, next_beat};
+use larkspur_lease::{Succession, Terms};
+use larkspur_replication::PurgeId;
 use larkspur_types::Time;
+use larkspur_types::position::{Positions, Progress};
+use larkspur_wire::Fence;
 
 use super::Intake;
-use crate::fence::Fence;
-use crate::frame::PurgeId;
 use crate::host::IntakeHost;
-use crate::lease::{Succession, Terms};
-use crate::position::{Positions, Progress};
 use crate::status::Receipt;
-use crate::timing::{FROZEN_AFTER, OUT_OF_TOUCH_AFTER, next_beat};
 
 impl Intake {
     /// No lease lets a server serve a copy from before an acknowledged purge up to these positions. It only rises.
@@ -36,7 +36,7 @@ impl Intake {
     }
 
     /// Its own stream, and the clock that stamps its frames.
-    pub fn stream_clock(&self, now: Time) -> (u8, crate::disk::ClockReading) {
+    pub fn stream_clock(&self, now: Time) -> (u8, larkspur_wire::ClockReading) {
         let own = self.replication.index();
         (own, self.node.streams.get(own).clock.estimate(now))
     }

@@ -1,13 +1,11 @@
 //! An intake's part in changes to the roster.
 
+use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
+use larkspur_base::{IntakeState, Network, Roster, RosterChange, RosterRefusal, Standing};
 use larkspur_types::Time;
+use larkspur_wire::{Body, Message};
 
 use super::Intake;
-use crate::datagram::Network;
-use crate::roster::{Roster, RosterChange, RosterRefusal, Standing};
-use crate::status::IntakeState;
-use crate::timing::HOUSEKEEPING_INTERVAL;
-use crate::wire::{Body, Message};
 
 impl Intake {
     pub fn roster(&self) -> &Roster {

@@ -3,25 +3,25 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use larkspur_base::Network;
+use larkspur_base::timing::INTAKE_OVERDUE_AFTER;
 use larkspur_credentials::IntakeKeys;
-use larkspur_types::Time;
-
-use crate::bulk::Received;
-use crate::contact::Source;
-use crate::datagram::Network;
-use crate::host::IntakeHost;
-use crate::lease::TokenLease;
-use crate::multicast::{Overlay, send_to_intake};
-use crate::node::Node;
-use crate::position::PerIntake;
-use crate::replication::Replication;
-use crate::roster::Steward;
-use crate::table::{
+use larkspur_delivery::{Overlay, send_to_intake};
+use larkspur_lease::{Steward, TokenLease};
+use larkspur_push::Source;
+use larkspur_replication::Replication;
+use larkspur_table::{
     Offers, Registers, Replica, StoredTable, TableContent, TableParcel, TablePiece, TableRefusal,
     TableRequest, Voter, Voting, is_vouched_for, saved_version,
 };
-use crate::timing::INTAKE_OVERDUE_AFTER;
-use crate::wire::{Body, FormerTable, Report};
+use larkspur_transport::Received;
+use larkspur_types::Time;
+use larkspur_types::position::PerIntake;
+use larkspur_wire::{Body, FormerTable, Report};
+
+use super::routes::OverlayRoutes;
+use crate::host::IntakeHost;
+use crate::node::Node;
 
 /// What is encrypted between intakes, since it holds the hashes of tokens.
 const SECRETS: &str = "table secrets";
@@ -228,7 +228,7 @@ impl TableDuties {
             let quorum = replication.quorum();
             let is_silent = |&index: &u8| {
                 quorum.latest(index).is_none_or(|&(_, heard)| now - heard > INTAKE_OVERDUE_AFTER)
-                    || replication.is_overdue(now, index, overlay)
+                    || replication.is_overdue(now, index, &OverlayRoutes(overlay))
                     || overlay.has_worse_link(now, index)
             };
             let mut silent = overlay.other_intakes().filter(is_silent).collect::<PerIntake<u8>>();
@@ -292,7 +292,7 @@ impl TableDuties {
                         host,
                     );
                 }
-                (_, Some(index)) => replication.send(now, overlay, index, &body, cx, host),
+                (_, Some(index)) => replication.send(now, &OverlayRoutes(overlay), index, &body, cx, host),
                 (_, None) => {}
             }
         })

@@ -2,19 +2,19 @@
 
 use std::net::SocketAddr;
 
+use larkspur_base::Network;
+use larkspur_base::timing::FRAME_FRESH_FOR;
+use larkspur_frame::FrameRef;
+use larkspur_frame::trailer::Link;
 use larkspur_push::batch::whole_frames;
 use larkspur_push::{Holder, Packet, Receiver};
+use larkspur_streams::{Check, Via};
 use larkspur_types::Time;
+use larkspur_types::position::Position;
+use larkspur_types::span::Span;
+use larkspur_wire::{Body, Message};
 
 use super::Node;
-use crate::datagram::Network;
-use crate::frame::FrameRef;
-use crate::position::Position;
-use crate::span::Span;
-use crate::streams::{Check, Via};
-use crate::timing::FRAME_FRESH_FOR;
-use crate::trailer::Link;
-use crate::wire::{Body, Message};
 
 impl Node {
     /// Ignores a message that neither brings frames nor asks for any.

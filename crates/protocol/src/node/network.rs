@@ -2,14 +2,11 @@
 
 use std::net::SocketAddr;
 
+use larkspur_base::{Event, Network, NetworkId, Roster, RosterProof};
 use larkspur_types::Time;
+use larkspur_wire::{Body, Introduction, Message};
 
 use super::{Decoded, Node};
-use crate::datagram::Network;
-use crate::event::Event;
-use crate::network_id::NetworkId;
-use crate::roster::{Roster, RosterProof};
-use crate::wire::{Body, Introduction, Message};
 
 impl Node {
     pub fn network(&self) -> NetworkId {

@@ -2,13 +2,11 @@
 
 use std::net::SocketAddr;
 
+use larkspur_base::{Event, Network, Roster, RosterProof, SignedRoster};
 use larkspur_types::Time;
+use larkspur_wire::{Body, Message};
 
 use super::Node;
-use crate::datagram::Network;
-use crate::event::Event;
-use crate::roster::{Roster, RosterProof, SignedRoster};
-use crate::wire::{Body, Message};
 
 impl Node {
     pub fn signed_roster(&self) -> Option<&SignedRoster> {

@@ -1,12 +1,10 @@
 //! The protocol's own leases, peer clocks and receipts, driven in the model's terms.
 
-#[path = "../../../../crates/protocol/src/lease/granter.rs"]
-#[allow(dead_code, reason = "the model saves no work on duplicates")]
-mod granter;
-#[path = "../../../../crates/protocol/src/lease/own.rs"]
-#[allow(dead_code, reason = "the model has no eras")]
-mod own;
-#[path = "../../../../crates/protocol/src/lease/receipts.rs"]
+// Receipts are compiled again here, against the stand-in for the quorum below.
+#[path = "../../../../crates/lease/src/holders.rs"]
+#[allow(dead_code, reason = "receipts use only a part of it")]
+mod holders;
+#[path = "../../../../crates/lease/src/receipts.rs"]
 #[allow(dead_code, reason = "the model has no table of publishers")]
 mod receipts;
 
@@ -14,17 +12,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_credentials::EdgeId;
+use larkspur_lease::{Asker, Granter, Lease, PeerClocks};
+use larkspur_protocol::Progress;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term, lease_wait};
+use larkspur_wire::{Nonce, Report};
 
 use super::bounds::{Bounds, Node, TERM};
 use super::leasing::{Ask, Leasing, NEVER, Name, Offer, Standing, Tick, Vote, Votes};
-use crate::position::Progress;
-use crate::streams::Streams;
-use crate::wire::{Nonce, Report};
-use crate::{Position, Positions, holders, peer_clocks};
-use granter::{Asker, Granter};
-use own::Lease;
-use peer_clocks::PeerClocks;
+use crate::{Position, Positions};
 use quorum::Quorum;
 use receipts::Receipts;
 pub(super) use receipts::circle_of;
@@ -76,7 +71,7 @@ fn address(node: Node) -> SocketAddr {
 /// Stands in for the quorum, which has a model of its own.
 mod quorum {
     use super::{Position, Positions, Report, Vote, Votes, positions, progress};
-    use crate::table::Registers;
+    use larkspur_table::Registers;
 
     pub struct Quorum(pub Votes, pub Positions);
 
@@ -89,8 +84,8 @@ mod quorum {
             positions(self.0.saved)
         }
 
-        pub fn voters(&self) -> crate::roster::Voters {
-            crate::wire::first_voters(2 * self.0.majority - 1)
+        pub fn voters(&self) -> larkspur_protocol::Voters {
+            crate::first_voters(2 * self.0.majority - 1)
         }
 
         pub fn agreed(&self, settled: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {
@@ -141,7 +136,7 @@ impl Leasing for Real {
     }
 
     fn keep_house(&mut self, now: Tick, has_purge: bool) -> bool {
-        self.lease.adopt(&Streams(positions(has_purge)), 0);
+        self.lease.adopt(|demand| positions(has_purge).covers(demand), 0);
         self.granter.expire(time(now), self.clocks.horizon(time(now), lease_wait(STALENESS_BOUND)));
         self.lease.is_valid(time(now))
     }

@@ -1,7 +1,8 @@
+use larkspur_replication::Phase;
+
 use super::bounds::{Bounds, Rule};
 use super::seat::Seat;
 use super::world::World;
-use crate::quorum::Phase;
 
 pub const AGREEMENT: &str = "no two changes are committed as one version";
 pub const NEVER_LOST: &str = "an acknowledged change is committed on a disk that is in use";

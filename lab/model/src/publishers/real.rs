@@ -3,17 +3,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_lease::{PeerClocks, Receipts, TokenLease};
+use larkspur_protocol::Progress;
+use larkspur_replication::{Phase, Quorum};
+use larkspur_table::Registers;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
+use larkspur_wire::{Nonce, Report};
 
 use super::bounds::{Bounds, Rule};
-use super::receipts::Receipts;
 use super::seat::Seat;
-use super::tokens::TokenLease;
-use crate::peer_clocks::PeerClocks;
-use crate::position::Progress;
-use crate::quorum::{Phase, Quorum};
-use crate::table::Registers;
-use crate::wire::{Nonce, Report};
 use crate::{Fence, PerIntake, Positions};
 
 pub struct Real {
@@ -43,7 +41,7 @@ impl Seat for Real {
             incarnation,
             quorum: Quorum::new(
                 seat as u8,
-                crate::wire::first_voters(bounds.seats),
+                crate::first_voters(bounds.seats),
                 incarnation,
                 (fences, Default::default()),
                 (Positions::zero(bounds.seats), table),

@@ -1,5 +1,6 @@
 //! Three ways to try the invariants: a search on the sketch, and a given or a random run on the real quorum.
 
+use larkspur_replication::Phase;
 use stateright::{Model, Property};
 
 use super::bounds::{Action, Bounds};
@@ -9,7 +10,6 @@ use super::seat::Seat;
 use super::sketch::Sketch;
 use super::world::{Machine, World};
 use crate::bounds::MAX_MACHINES;
-use crate::quorum::Phase;
 use crate::sampler::draw;
 
 const STEPS: usize = 1500;

@@ -1,12 +1,12 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
+use larkspur_replication::Phase;
+use larkspur_table::Registers;
 use larkspur_types::Time;
 
 use super::bounds::Bounds;
 use crate::PerIntake;
-use crate::quorum::Phase;
-use crate::table::Registers;
 
 /// How a process holds its seat, and whose votes it counts. A search needs a sketch of this that it can
 /// copy and compare. All other runs use the protocol's own code.

@@ -4,14 +4,14 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use larkspur_replication::Phase;
+use larkspur_table::Registers;
 use larkspur_types::Time;
 
 use super::bounds::{Bounds, Rule};
 use super::seat::Seat;
 use crate::PerIntake;
 use crate::bounds::MAX_SEATS;
-use crate::quorum::Phase;
-use crate::table::Registers;
 
 /// A process, and when it asked.
 type Nonce = (u8, Time);

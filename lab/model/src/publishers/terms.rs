@@ -5,15 +5,14 @@
 
 use std::time::Duration;
 
+use larkspur_lease::{PeerClocks, Receipts, Terms};
+use larkspur_protocol::Progress;
+use larkspur_replication::Quorum;
+use larkspur_table::{Registers, Revision};
 use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term};
+use larkspur_wire::Nonce;
 use stateright::{Model, Property};
 
-use super::receipts::{Receipts, Terms};
-use crate::peer_clocks::PeerClocks;
-use crate::position::Progress;
-use crate::quorum::Quorum;
-use crate::table::{Registers, Revision};
-use crate::wire::Nonce;
 use crate::{Fence, Position, Positions};
 
 pub const DONE_IS_TRUE: &str = "the edge does not serve the old copy once a receipt has said done";
@@ -145,7 +144,7 @@ impl World {
     fn receipts(&self, clocks: &PeerClocks, bounds: &Bounds) -> Receipts {
         let mut quorum = Quorum::new(
             0,
-            crate::wire::first_voters(1),
+            crate::first_voters(1),
             1,
             ([Fence::default()].into_iter().collect(), Default::default()),
             (positions(false), Registers::default()),

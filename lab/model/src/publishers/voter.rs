@@ -1,7 +1,8 @@
 //! Applies the protocol's own `rules.rs`. A rule is removed by falsifying what that code is shown.
 
+use larkspur_table::{Registers, Revision, saved_version};
+
 use super::bounds::{Bounds, Rule};
-use crate::table::{Registers, Revision, saved_version};
 
 pub struct Voter<'a> {
     pub seat: usize,

@@ -3,6 +3,8 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use larkspur_replication::Phase;
+use larkspur_table::{Proposal, Registers, Revision};
 use larkspur_types::Time;
 
 use super::bounds::{Action, Bounds, Rule};
@@ -11,8 +13,6 @@ use super::sketch::Sketch;
 use super::voter::Voter;
 use crate::Disk;
 use crate::bounds::MAX_MACHINES;
-use crate::quorum::Phase;
-use crate::table::{Proposal, Registers, Revision};
 
 const TICK: Duration = Duration::from_millis(1300);
 

@@ -1,0 +1,27 @@
+//! How long frames are kept, and how they are dated.
+
+use std::time::Duration;
+
+use super::units::{fits, ms, secs};
+
+/// A frame that arrives later than this is not pushed on. Only nodes that are catching up still need it.
+pub const FRAME_FRESH_FOR: Duration = secs(2);
+/// A frame reaches a majority of the intakes' disks within this, if they are in touch.
+pub const FRAME_SHARED_WITHIN: Duration = ms(500);
+/// Heads, standbys and intakes keep frames this long, and other edges read through them.
+pub const LONG_HISTORY: Duration = secs(60);
+pub const SHORT_HISTORY: Duration = secs(3);
+/// Allows for the error in an estimate of a stream's clock. A frame that is less late than this is dated on arrival.
+pub const DATING_MARGIN: Duration = ms(250);
+/// For this long after a grant, an edge believes its own clock when that shows a frame to be late.
+pub const CLOCK_TRUSTED_FOR: Duration = secs(2);
+/// Clocks that gain this much on an edge's between two confirmations have not merely run fast.
+pub const CLOCK_LEAP: Duration = secs(1);
+/// How long an edge that has met a false frame distrusts its peers.
+pub const WARY_FOR: Duration = secs(10);
+/// An edge hands out a frame for this long, if the vouches that it hears fall short of it.
+pub const UNVOUCHED_PASSED_ON_FOR: Duration = secs(10);
+
+fits!(UNVOUCHED_PASSED_ON_FOR.saturating_mul(5) => LONG_HISTORY);
+// What a clock that is a tenth fast gains meanwhile is within the margin.
+fits!(CLOCK_TRUSTED_FOR => DATING_MARGIN.saturating_mul(10));

@@ -1,0 +1,165 @@
+//! Which intake a courier takes asks to, and by which way.
+//!
+//! Each way is a [`Contact`] whose pulse is the intake's confirmation. So one test finds a cut path, and an intake that
+//! has died, lost its majority, cannot sync or has a stopped clock.
+
+use std::time::Duration;
+
+use larkspur_base::timing::{
+    Cadence, EXCHANGE_WAIT, FAR_PROBE_INTERVAL, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL, LEASE_RETRY,
+    PROBE_INTERVAL, TICK,
+};
+use larkspur_types::Time;
+use larkspur_wire::GrantBatch;
+
+use crate::contact::Contact;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Way {
+    pub intake: u8,
+    /// It leads through other cities.
+    pub is_detour: bool,
+}
+
+struct Trial {
+    way: Way,
+    contact: Contact,
+    is_poor: bool,
+    /// Its round trip with no queue. It rises only slowly, in case the path has grown longer.
+    unqueued: Duration,
+}
+
+impl Trial {
+    /// A node that was stalled itself has made too few tries to say so.
+    fn is_overdue(&self, now: Time) -> bool {
+        self.contact.is_doubtful() && self.contact.is_overdue(now, LEASE_OVERDUE_AFTER)
+    }
+}
+
+pub(super) struct Ways {
+    /// Each intake's direct way, and then its detour.
+    trials: Vec<[Trial; 2]>,
+    chosen: Option<Way>,
+    chosen_at: Time,
+    /// When a queue last stood on the chosen way, unless that is long ago.
+    crowded: Option<Time>,
+}
+
+impl Ways {
+    pub fn new(intakes: usize) -> Self {
+        // A way's first hop is looked up for each batch.
+        let nowhere = (std::net::Ipv4Addr::UNSPECIFIED, 0).into();
+        let trial =
+            |way| Trial { way, contact: Contact::new(nowhere), is_poor: false, unqueued: Duration::MAX };
+        let both = |intake| [false, true].map(|is_detour| trial(Way { intake, is_detour }));
+        Self {
+            trials: (0..intakes as u8).map(both).collect(),
+            chosen: None,
+            chosen_at: Time::ZERO,
+            crowded: None,
+        }
+    }
+
+    pub fn chosen(&self) -> Option<Way> {
+        self.chosen
+    }
+
+    /// Of the chosen way.
+    pub fn round_trip(&self) -> Duration {
+        self.chosen.map_or(Duration::ZERO, |way| self.trial(way).contact.round_trip())
+    }
+
+    /// Whether a queue has lately stood on the chosen way. It is most likely on the city's own link, so a change of way
+    /// does not end it.
+    pub fn is_crowded(&self) -> bool {
+        self.crowded.is_some()
+    }
+
+    /// An intake that may soon be needed. It can date its first grants by copies of the asks.
+    pub fn copied(&self, now: Time) -> Option<Way> {
+        let late = self.chosen.filter(|&way| self.is_late(now, way))?;
+        self.best(now, |way| way.intake != late.intake)
+    }
+
+    /// A queue explains that, and looking round would only add to it.
+    fn is_late(&self, now: Time, way: Way) -> bool {
+        self.trial(way).contact.is_overdue(now, LEASE_RETRY) && !self.is_crowded()
+    }
+
+    fn trial(&self, way: Way) -> &Trial {
+        &self.trials[usize::from(way.intake)][usize::from(way.is_detour)]
+    }
+
+    /// The nearest good way of those that are allowed.
+    fn best(&self, now: Time, is_allowed: impl Fn(Way) -> bool) -> Option<Way> {
+        let rank = |trial: &&Trial| {
+            let is_chosen = Some(trial.way) == self.chosen;
+            let distance = match is_chosen {
+                // The others only seem nearer, since they were measured before the queue.
+                true if self.is_crowded() => Duration::ZERO,
+                true => trial.unqueued,
+                false => trial.contact.round_trip() + EXCHANGE_WAIT,
+            };
+            (trial.is_overdue(now), trial.is_poor, trial.way.is_detour, distance)
+        };
+        let is_usable = |trial: &&Trial| {
+            trial.contact.has_answered() && !trial.contact.is_lost(now) && is_allowed(trial.way)
+        };
+        self.trials.iter().flatten().filter(is_usable).min_by_key(rank).map(|trial| trial.way)
+    }
+
+    /// Batches are probes too. Those in quick succession count as one try.
+    pub fn note_batch(&mut self, now: Time, way: Way) {
+        let trial = &mut self.trials[usize::from(way.intake)][usize::from(way.is_detour)];
+        trial.contact.take_turn(now, Cadence { interval: LEASE_RETRY, retry: LEASE_RETRY });
+    }
+
+    pub fn hear(&mut self, now: Time, batch: &GrantBatch) {
+        let Some(trials) = self.trials.get_mut(usize::from(batch.probe.intake)) else { return };
+        let trial = &mut trials[usize::from(batch.probe.is_detour)];
+        trial.contact.answered(now, batch.probe.nonce.sent, batch.pulse);
+        trial.is_poor = batch.is_poor;
+    }
+
+    /// Chooses afresh. Call it at each tick.
+    pub fn review(&mut self, now: Time) -> Option<Way> {
+        for trial in self.trials.iter_mut().flatten().filter(|trial| trial.contact.has_answered()) {
+            trial.unqueued = trial.contact.round_trip().min(trial.unqueued.saturating_add(TICK / 20));
+        }
+        let has_queue = |way| self.round_trip().saturating_sub(self.trial(way).unqueued) > EXCHANGE_WAIT;
+        let earlier = self.crowded.filter(|&seen| now - seen < PROBE_INTERVAL);
+        self.crowded = self.chosen.is_some_and(has_queue).then_some(now).or(earlier);
+        let best = self.best(now, |_| true);
+        if std::mem::replace(&mut self.chosen, best) != best {
+            self.chosen_at = now;
+        }
+        best
+    }
+
+    /// The ways that need an empty batch. A detour is tried only while the direct way is overdue.
+    pub fn take_probes(&mut self, now: Time, is_appointed: bool) -> Vec<Way> {
+        let chosen = self.chosen;
+        // After a fault, the first way to answer need not be the best.
+        let is_calm =
+            chosen.is_some_and(|way| !self.is_late(now, way)) && now - self.chosen_at > PROBE_INTERVAL;
+        let next = chosen.and_then(|chosen| self.best(now, |way| way.intake != chosen.intake));
+        let cadence = |way| match is_calm {
+            // There may be thousands of such couriers at once.
+            _ if !is_appointed => Cadence { interval: PROBE_INTERVAL, retry: PROBE_INTERVAL },
+            true if Some(way) == chosen => Cadence { interval: PROBE_INTERVAL, retry: LEASE_RETRY },
+            true if Some(way) == next => Cadence { interval: PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
+            true => Cadence { interval: FAR_PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
+            false => Cadence { interval: LEASE_RENEWAL_INTERVAL, retry: LEASE_RETRY },
+        };
+        let mut due = Vec::new();
+        for [direct, detour] in &mut self.trials {
+            let needs_detour = chosen == Some(detour.way) || direct.is_overdue(now);
+            for trial in [direct].into_iter().chain(needs_detour.then_some(detour)) {
+                if trial.contact.take_turn(now, cadence(trial.way)) {
+                    due.push(trial.way);
+                }
+            }
+        }
+        due
+    }
+}

@@ -1,0 +1,55 @@
+//! Those whom an edge asks inside its city: itself, its parents, its head, and the line of succession while the head is in doubt.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_base::timing::Cadence;
+use larkspur_types::Time;
+
+use crate::contact::Contact;
+
+#[derive(Default)]
+pub(super) struct Contacts {
+    all: Vec<Contact>,
+    /// The head, while it need be asked only at this interval.
+    pub spared: Option<(SocketAddr, Duration)>,
+}
+
+impl Contacts {
+    pub fn get(&self, address: SocketAddr) -> Option<&Contact> {
+        self.all.iter().find(|contact| contact.address == address)
+    }
+
+    pub fn get_mut(&mut self, address: SocketAddr) -> Option<&mut Contact> {
+        self.all.iter_mut().find(|contact| contact.address == address)
+    }
+
+    pub fn ask_soon(&mut self, address: SocketAddr) {
+        if let Some(contact) = self.get_mut(address) {
+            contact.ask_soon();
+        }
+    }
+
+    pub fn forget(&mut self, address: SocketAddr) {
+        self.all.retain(|contact| contact.address != address);
+    }
+
+    pub fn is_lost(&self, now: Time, address: SocketAddr) -> bool {
+        self.get(address).is_some_and(|contact| contact.is_lost(now))
+    }
+
+    /// Keeps only the `wanted`, and returns those that are due to be asked.
+    pub fn turns(&mut self, now: Time, wanted: &[SocketAddr], cadence: Cadence) -> Vec<SocketAddr> {
+        self.all.retain(|contact| wanted.contains(&contact.address));
+        for &address in wanted {
+            if self.get(address).is_none() {
+                self.all.push(Contact::new(address));
+            }
+        }
+        let is_due = |contact: &mut Contact| {
+            let spared = self.spared.filter(|&(head, _)| head == contact.address);
+            contact.take_turn(now, spared.map_or(cadence, |(_, interval)| Cadence { interval, ..cadence }))
+        };
+        self.all.iter_mut().filter_map(|contact| is_due(contact).then_some(contact.address)).collect()
+    }
+}

@@ -1,0 +1,262 @@
+//! An edge's place in its city.
+//!
+//! One of the feeders is the *head*. It keeps the [`Roster`], and gives each edge a *view* that names its parents.
+//! No frame waits for the head: an edge goes on by its last view until it gets another, from whichever head.
+
+mod contacts;
+mod lag;
+mod roster;
+mod sources;
+mod succession;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_base::Event;
+use larkspur_push::Spacing;
+use larkspur_types::Time;
+use larkspur_wire::{CityView, Context, MemberReport, OverlayRole, Profile, Rank, WAYS};
+
+use super::overlay::Overlay;
+use crate::contact::Contact;
+use crate::multicast::Role;
+use contacts::Contacts;
+use lag::Lag;
+use roster::{HEAD, Roster};
+
+enum Standing {
+    Joining { next_try: Time, dead_head: Option<SocketAddr> },
+    Following(SocketAddr),
+    Head { term: u32, roster: Box<Roster> },
+}
+
+pub struct Membership {
+    address: SocketAddr,
+    machine: u64,
+    standing: Standing,
+    view: Option<CityView>,
+    /// The head feeds a member for as long as that reaches none of its parents.
+    stand_in: Option<SocketAddr>,
+    /// When the view last named other parents.
+    parents_changed: Time,
+    /// The parent that pushed last, and so is the likeliest to be awake.
+    last_pusher: Option<SocketAddr>,
+    last_pushed: Time,
+    /// Those that still push to this edge, though it wants nothing of them.
+    strays: BTreeSet<SocketAddr>,
+    contacts: Contacts,
+    /// Only a feeder has one.
+    overlay: Option<Box<Overlay>>,
+    lag: Lag,
+    is_leaving: bool,
+}
+
+impl Membership {
+    pub fn new(now: Time, cx: &Context) -> Self {
+        Self {
+            address: cx.address(),
+            machine: cx.config().machine,
+            standing: Standing::Joining { next_try: now, dead_head: None },
+            view: None,
+            stand_in: None,
+            parents_changed: now,
+            last_pusher: None,
+            last_pushed: Time::ZERO,
+            strays: BTreeSet::new(),
+            contacts: Contacts::default(),
+            overlay: None,
+            lag: Lag::new(now),
+            is_leaving: false,
+        }
+    }
+
+    pub fn head(&self) -> Option<SocketAddr> {
+        match self.standing {
+            Standing::Joining { .. } => None,
+            Standing::Following(head) => Some(head),
+            Standing::Head { .. } => Some(self.address),
+        }
+    }
+
+    pub fn is_head(&self) -> bool {
+        self.roster().is_some()
+    }
+
+    pub fn is_feeder(&self) -> bool {
+        self.overlay.is_some()
+    }
+
+    /// The head is first.
+    pub fn feeders(&self) -> &[SocketAddr] {
+        self.view.as_ref().map_or(&[], CityView::feeders)
+    }
+
+    /// Those who carry this edge's asks for leases. It may be one of them.
+    pub fn couriers(&self) -> &[SocketAddr] {
+        self.view.as_ref().map_or(&[], |view| &view.couriers)
+    }
+
+    pub fn is_courier(&self) -> bool {
+        self.couriers().contains(&self.address)
+    }
+
+    /// About how long a member waits for its next push while every stream is busy.
+    pub fn push_spacing(&self) -> Duration {
+        let spacings = self.view.iter().flat_map(|view| &view.spacings);
+        spacings.map(|spacing| spacing.duration()).min().unwrap_or_default()
+    }
+
+    pub fn is_in_line(&self) -> bool {
+        self.line().contains(&self.address)
+    }
+
+    fn line(&self) -> &[SocketAddr] {
+        self.view.as_ref().map_or(&[], |view| &view.line)
+    }
+
+    fn roster(&self) -> Option<&Roster> {
+        if let Standing::Head { roster, .. } = &self.standing { Some(roster) } else { None }
+    }
+
+    /// A relay is a leaf that has subscribers, which only the push knows.
+    pub fn role(&self) -> Role {
+        match self.head() {
+            _ if self.is_feeder() => Role::Feeder,
+            Some(_) => Role::Leaf,
+            None => Role::Joining,
+        }
+    }
+
+    pub fn overlay(&self) -> Option<&Overlay> {
+        self.overlay.as_deref()
+    }
+
+    pub fn overlay_mut(&mut self) -> Option<&mut Overlay> {
+        self.overlay.as_deref_mut()
+    }
+
+    /// Only a feeder has one.
+    pub fn profile(&self, cx: &Context) -> Option<Profile> {
+        let (overlay, view) = self.overlay().zip(self.view.as_ref())?;
+        let role = OverlayRole::Feeder { way: view.way, rank: self.rank(cx) };
+        Some(overlay.profile(role))
+    }
+
+    fn rank(&self, cx: &Context) -> Option<Rank> {
+        let Standing::Head { term, roster } = &self.standing else { return None };
+        Some(Rank { has_members: roster.addresses().len() > 1, term: *term, incarnation: cx.incarnation() })
+    }
+
+    /// An edge asks itself, and so sees how long datagrams wait to be read.
+    fn queue(&self) -> Duration {
+        self.contacts.get(self.address).map_or(Duration::ZERO, |own| own.round_trip() / 2)
+    }
+
+    fn suspect(&self) -> Option<SocketAddr> {
+        let mut parents = self.view.iter().flat_map(|view| &view.parents).copied();
+        parents.find(|&parent| self.contacts.get(parent).is_some_and(Contact::is_doubtful))
+    }
+
+    /// A member of a large city asks its head seldom while all is well.
+    fn spared_head(&self) -> Option<(SocketAddr, Duration)> {
+        let (head, view) = self.head().zip(self.view.as_ref())?;
+        let is_well = !self.is_leaving && !self.doubts_head() && self.suspect().is_none();
+        let may_rest = is_well && view.line.first() == Some(&head) && !view.parents.contains(&head);
+        Some((head, Duration::from_millis(view.rest_ms.filter(|_| may_rest)?.into())))
+    }
+
+    fn report(&self, now: Time) -> MemberReport {
+        let is_isolated = self.overlay().is_some_and(Overlay::is_isolated);
+        MemberReport {
+            machine: self.machine,
+            lag_ms: if self.is_leaving || is_isolated { u8::MAX } else { self.lag.millis(now) },
+            queue_ms: self.queue().as_millis().try_into().unwrap_or(u8::MAX),
+            suspect: self.suspect(),
+            is_connected: self.overlay().is_some_and(Overlay::is_connected),
+        }
+    }
+
+    /// What the head tells the edge at `place`.
+    fn view_for(&self, now: Time, place: usize) -> Option<CityView> {
+        let (Standing::Head { term, roster }, Some(overlay)) = (&self.standing, &self.overlay) else {
+            return None;
+        };
+        // A relay sends when the parent on its own way does. Its timer is only for when that one fails.
+        let stretch = if roster.is_fed_by_relays(place) { 1.5 } else { 1.0 };
+        let spacings = overlay.city_spacings().iter().map(|it| Spacing::new(it.duration().mul_f32(stretch)));
+        let stand_in = |stream| Some(overlay.stand_in(now, stream, place % WAYS)?.address);
+        let streams = if place < WAYS || roster.is_fed_by_relays(place) { 0 } else { spacings.len() as u8 };
+        Some(CityView {
+            term: *term,
+            rest_ms: roster.rest(place).map(|rest| rest.as_millis() as u16),
+            parents: roster.parents(place),
+            way: roster.way(place),
+            spacings: spacings.collect(),
+            couriers: roster.couriers(place),
+            line: roster.line(),
+            is_one_machine: roster.has_feeders_on_one_machine(),
+            peer: roster.peer(place),
+            neighbours: overlay.neighbours().clone(),
+            stand_ins: (0..streams).map(stand_in).collect(),
+        })
+    }
+
+    fn take_view(&mut self, now: Time, view: CityView, cx: &mut Context) {
+        if self.view.as_ref().is_none_or(|old| old.parents != view.parents) {
+            self.parents_changed = now;
+            view.parents.iter().for_each(|&parent| self.contacts.ask_soon(parent));
+        }
+        let is_feeder = view.parents.contains(&self.address);
+        if is_feeder && !self.is_feeder() && self.view.is_some() {
+            self.lag.hold(now);
+        }
+        self.view = Some(view);
+        self.set_feeder(now, is_feeder, cx);
+    }
+
+    fn set_feeder(&mut self, now: Time, is_feeder: bool, cx: &mut Context) {
+        if is_feeder != self.is_feeder() {
+            self.overlay = is_feeder.then(|| Box::new(Overlay::new(now, cx.config(), None)));
+            cx.counters.role_changes += 1;
+            cx.events.emit(now, Event::FeederChanged { is_feeder });
+        }
+        if let Some((overlay, view)) = self.overlay.as_mut().zip(self.view.as_ref()) {
+            overlay.follow_view(now, view);
+        }
+    }
+
+    /// The head takes its own view from the roster, like any other edge.
+    fn review_roster(&mut self, now: Time, cx: &mut Context) {
+        let report = self.report(now);
+        let Standing::Head { roster, .. } = &mut self.standing else { return };
+        roster.hear(self.address, report);
+        roster.review();
+        if let Some(view) = self.view_for(now, HEAD) {
+            self.take_view(now, view, cx);
+        }
+    }
+
+    pub fn woke_late(&mut self, late: Duration) {
+        self.lag.woke_late(late);
+    }
+
+    pub fn handle_leave(&mut self, leaver: SocketAddr) {
+        if let Standing::Head { roster, .. } = &mut self.standing {
+            roster.remove(leaver);
+        }
+    }
+
+    /// From now on this edge sheds its duties, and takes no new ones.
+    pub fn begin_leaving(&mut self, now: Time) {
+        if std::mem::replace(&mut self.is_leaving, true) {
+            return;
+        }
+        if let Some(overlay) = &mut self.overlay {
+            overlay.begin_leaving(now);
+        }
+        if let Some(head) = self.head() {
+            self.contacts.ask_soon(head);
+        }
+    }
+}

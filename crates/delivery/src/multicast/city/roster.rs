@@ -1,0 +1,374 @@
+//! A head's list of its city's edges, which is also the city's tree.
+//!
+//! Each vertex of the tree is a *team* of one edge for each way, and every edge of a team feeds all the team's
+//! children. The first team is the feeders. With a fan-out of four, the places are:
+//!
+//! ```text
+//!                [0 1]
+//!                [2 3]
+//!        [4 5]           [6 7]
+//!    [8 9] [10 11]  [12 13] [14 15]
+//! ```
+//!
+//! Edges that share a machine need its frames to cross the network only once for each way. So just one team of them,
+//! the *hosts*, has places in that tree, and feeds the rest, the *guests*.
+//!
+//! The head's work must not grow with its city. So most members of a large one *rest* between their asks, and each
+//! watches its own parents. The head *summons* a member whose view has changed or whose child suspects it, and then
+//! expects an ask as soon as from any other.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_base::Tuning;
+use larkspur_base::timing::{
+    ASK_IN_CITY, HEAD_ASKED_PER_MEMBER, HEAD_ASKED_WITHIN, LAG_ALLOWANCE, MEMBER_SILENT_AFTER, TICK,
+};
+use larkspur_wire::{LINE, MemberReport, WAYS, Way};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+/// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
+const MAX_MEMBERS: usize = 8192;
+/// So many edges share a courier. Their short asks fit one datagram, and so do their grants.
+const SQUAD: usize = 48;
+pub(super) const HEAD: usize = 0;
+
+struct Entry {
+    address: SocketAddr,
+    report: MemberReport,
+    /// The review from which its silence counts. Counting reviews excuses the head's own stalls.
+    awaited_from: u64,
+    /// While it rests, the hash of what it was told. It is zero once it has been summoned.
+    told: Option<u64>,
+}
+
+pub(super) struct Roster {
+    fan_out: usize,
+    /// The head stays on the way that it served before it took over, since other cities rely on that.
+    heads_way: usize,
+    /// The tree, and then the guests.
+    entries: Vec<Entry>,
+    tree_len: usize,
+    places: FxHashMap<SocketAddr, usize>,
+    reviews: u64,
+    /// An edge that lags more is unfit to feed others.
+    most_lag_ms: u8,
+}
+
+impl Roster {
+    pub fn new(head: SocketAddr, machine: u64, tuning: &Tuning, heads_way: u8) -> Self {
+        let mut roster = Self {
+            fan_out: usize::from(tuning.fan_out).max(2).next_multiple_of(WAYS),
+            heads_way: heads_way.into(),
+            entries: Vec::new(),
+            tree_len: 0,
+            places: FxHashMap::default(),
+            reviews: 0,
+            most_lag_ms: u8::MAX - 1,
+        };
+        roster.hear(head, MemberReport { machine, ..MemberReport::default() });
+        roster
+    }
+
+    /// Returns the member's place. A newcomer is a guest, or the last leaf.
+    pub fn hear(&mut self, address: SocketAddr, report: MemberReport) -> Option<usize> {
+        let entry = Entry { address, report, awaited_from: self.reviews, told: None };
+        if let Some(&place) = self.places.get(&address) {
+            self.entries[place] = entry;
+        } else if self.entries.len() < MAX_MEMBERS {
+            self.places.insert(address, self.entries.len());
+            self.entries.push(entry);
+            self.fill_hosts(report.machine);
+        }
+        debug_assert_eq!(self.places.len(), self.entries.len());
+        if let Some(&suspect) = report.suspect.and_then(|suspect| self.places.get(&suspect)) {
+            self.entries[suspect].told.iter_mut().for_each(|told| *told = 0);
+        }
+        let place = *self.places.get(&address)?;
+        if let Some(rest) = self.rest(place) {
+            self.entries[place].told = Some(self.view_hash(place));
+            self.entries[place].awaited_from += rest.div_duration_f32(TICK) as u64;
+        }
+        Some(place)
+    }
+
+    /// How long the member may wait before it asks again, if longer than usual.
+    pub fn rest(&self, place: usize) -> Option<Duration> {
+        let rest = HEAD_ASKED_WITHIN.min(HEAD_ASKED_PER_MEMBER * self.entries.len() as u32);
+        (place >= SQUAD && rest > ASK_IN_CITY.interval).then_some(rest)
+    }
+
+    /// Of the parts of a view that a member must learn of at once.
+    fn view_hash(&self, place: usize) -> u64 {
+        FxBuildHasher.hash_one((self.parents(place), self.couriers(place), self.couriers(HEAD), place % WAYS))
+    }
+
+    /// A large list is gone through only at every few ticks.
+    fn is_review_due(&self) -> bool {
+        self.reviews.is_multiple_of((1 + self.entries.len() as u64 / 256).min(6))
+    }
+
+    /// The resting members that should ask now.
+    pub fn summon(&mut self) -> Vec<SocketAddr> {
+        let places = (0..self.entries.len()).take_while(|_| self.is_review_due());
+        let is_stale =
+            |&place: &usize| self.entries[place].told.is_some_and(|it| it != self.view_hash(place));
+        let stale = Vec::from_iter(places.filter(is_stale));
+        let summon = |place: usize| {
+            let entry = &mut self.entries[place];
+            (entry.told, entry.awaited_from) = (Some(0), entry.awaited_from.min(self.reviews));
+            entry.address
+        };
+        stale.into_iter().map(summon).collect()
+    }
+
+    /// The last leaf takes the place, so that nobody else's changes.
+    pub fn remove(&mut self, address: SocketAddr) {
+        if let Some(&place) = self.places.get(&address).filter(|&&place| place != HEAD) {
+            let mut place = place;
+            if place < self.tree_len {
+                self.tree_len -= 1;
+                self.swap(place, self.tree_len);
+                place = self.tree_len;
+            }
+            self.swap(place, self.entries.len() - 1);
+            self.entries.pop();
+            self.places.remove(&address);
+            self.mend();
+        }
+    }
+
+    fn swap(&mut self, a: usize, b: usize) {
+        self.entries.swap(a, b);
+        self.places.extend([a, b].map(|place| (self.entries[place].address, place)));
+    }
+
+    /// Drops silent members, and moves unfit ones to where nobody depends on them. It is called on every tick.
+    pub fn review(&mut self) {
+        self.reviews += 1;
+        if !self.is_review_due() {
+            return;
+        }
+        let mut lags_ms = Vec::from_iter(self.entries.iter().map(|entry| entry.report.lag_ms));
+        let usual_ms = *lags_ms.select_nth_unstable((self.entries.len() - 1) / 3).1;
+        let allowance_ms = LAG_ALLOWANCE.as_millis() as u8;
+        self.most_lag_ms = usual_ms.saturating_mul(3).saturating_add(allowance_ms).min(u8::MAX - 1);
+
+        let is_silent = |entry: &&Entry| {
+            TICK * self.reviews.saturating_sub(entry.awaited_from) as u32 > MEMBER_SILENT_AFTER
+        };
+        for address in Vec::from_iter(self.entries.iter().filter(is_silent).map(|entry| entry.address)) {
+            self.remove(address);
+        }
+        self.mend();
+    }
+
+    fn mend(&mut self) {
+        self.fill_teams();
+        let guests = &self.entries[self.tree_len..];
+        for machine in BTreeSet::from_iter(guests.iter().map(|guest| guest.report.machine)) {
+            self.fill_hosts(machine);
+        }
+    }
+
+    /// Moves guests into the tree until their machine has enough hosts for the rest.
+    fn fill_hosts(&mut self, machine: u64) {
+        loop {
+            let guests = Vec::from_iter(self.on_machine(machine, self.tree_len..self.entries.len()));
+            // Sending within a machine takes no room on its link, so a team has twice as many guests as children.
+            let teams = guests.len().div_ceil(2 * self.fan_out);
+            if self.hosts(machine).count() >= teams * WAYS {
+                return;
+            }
+            self.swap(guests[0], self.tree_len);
+            self.tree_len += 1;
+        }
+    }
+
+    /// The feeders have enough to do.
+    fn hosts(&self, machine: u64) -> impl Iterator<Item = usize> {
+        self.on_machine(machine, WAYS..self.tree_len)
+    }
+
+    fn on_machine(&self, machine: u64, places: Range<usize>) -> impl Iterator<Item = usize> {
+        places.filter(move |&place| self.entries[place].report.machine == machine)
+    }
+
+    /// Changes a feeder or a relay for a leaf wherever that mends a flaw. A recovery alone changes nothing.
+    fn fill_teams(&mut self) {
+        let leaves = self.leaves();
+        for place in HEAD + 1..leaves.start {
+            let flaws = self.flaws(place, place);
+            if flaws == (false, false) {
+                continue;
+            }
+            let rank = |leaf: usize| (self.flaws(leaf, place), self.entries[leaf].report.lag_ms);
+            if let Some(best) = leaves.clone().min_by_key(|&leaf| rank(leaf))
+                && self.flaws(best, place) < flaws
+            {
+                self.swap(place, best);
+            }
+        }
+    }
+
+    /// Whether the edge now at `candidate` is unfit, and whether at `place` it would share a machine with its team.
+    fn flaws(&self, candidate: usize, place: usize) -> (bool, bool) {
+        let machine = self.entries[candidate].report.machine;
+        let mut mates = self.team(place / WAYS).filter(|&mate| mate != place);
+        (!self.is_fit(candidate), mates.any(|mate| self.entries[mate].report.machine == machine))
+    }
+
+    fn is_fit(&self, place: usize) -> bool {
+        self.entries[place].report.lag_ms <= self.most_lag_ms
+    }
+
+    /// The places of those who feed nobody in the tree.
+    fn leaves(&self) -> Range<usize> {
+        self.team(self.parent_team(self.tree_len.saturating_sub(1))).end..self.tree_len
+    }
+
+    /// The number of the team that feeds a place in the tree. The feeders have other cities to feed too, and so take
+    /// half as many children.
+    fn parent_team(&self, place: usize) -> usize {
+        let fed_by_feeders = WAYS + (self.fan_out / 2).next_multiple_of(WAYS);
+        place.checked_sub(fed_by_feeders).map_or(0, |rank| 1 + rank / self.fan_out)
+    }
+
+    fn team(&self, number: usize) -> Range<usize> {
+        number * WAYS..self.tree_len.min((number + 1) * WAYS)
+    }
+
+    /// The feeder to hand over to, if the head is unfit and that one could do better.
+    pub fn better_head(&self) -> Option<SocketAddr> {
+        let place = self.team(0).nth(1)?;
+        let deputy = &self.entries[place];
+        // One that is nearly unfit too would be kept for a minute.
+        let is_better = self.is_fit(place)
+            && deputy.report.lag_ms.max(deputy.report.queue_ms) <= self.entries[HEAD].report.lag_ms / 2;
+        (!self.is_fit(HEAD) && is_better && deputy.report.is_connected).then_some(deputy.address)
+    }
+
+    pub fn is_fed_by_relays(&self, place: usize) -> bool {
+        place >= self.tree_len || self.parent_team(place) > 0
+    }
+
+    /// In the order of their ways.
+    pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
+        if let Some(hosts) = self.hosts_of(place) {
+            return hosts;
+        }
+        let team = self.team(if place < self.tree_len { self.parent_team(place) } else { 0 });
+        let mut parents = ArrayVec::from_iter(self.entries[team].iter().map(|entry| entry.address));
+        let turn = self.heads_way % parents.len();
+        parents.rotate_right(turn);
+        parents
+    }
+
+    /// It goes by addresses, so that changes of place in the tree move no guest.
+    fn hosts_of(&self, place: usize) -> Option<ArrayVec<SocketAddr, WAYS>> {
+        let guest = self.entries.get(place).filter(|_| place >= self.tree_len)?;
+        let mut hosts =
+            Vec::from_iter(self.hosts(guest.report.machine).map(|host| self.entries[host].address));
+        hosts.sort_unstable();
+        let team = FxBuildHasher.hash_one(guest.address).checked_rem((hosts.len() / WAYS) as u64)?;
+        Some(hosts.chunks(WAYS).nth(team as usize)?.iter().copied().collect())
+    }
+
+    pub fn way(&self, place: usize) -> Way {
+        let ways = self.team(0).len();
+        Way::new((place + self.heads_way) % ways, ways)
+    }
+
+    /// The first squad's are the feeders. Any other's are its first fit members, on two machines if it has them.
+    pub fn couriers(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
+        let start = place - place % SQUAD;
+        if start == HEAD {
+            return self.entries[self.team(0)].iter().map(|entry| entry.address).collect();
+        }
+        let squad = start..self.entries.len().min(start + SQUAD);
+        let machine = |place: usize| self.entries[place].report.machine;
+        let first = squad.clone().find(|&place| self.is_fit(place)).unwrap_or(start);
+        let flaws = |&place: &usize| (!self.is_fit(place), machine(place) == machine(first));
+        let second = squad.filter(|&place| place != first).min_by_key(flaws);
+        [first].into_iter().chain(second).map(|place| self.entries[place].address).collect()
+    }
+
+    pub fn line(&self) -> ArrayVec<SocketAddr, LINE> {
+        self.addresses().take(LINE.min(self.tree_len)).collect()
+    }
+
+    /// An edge in another part of the tree. Each is the peer of just one.
+    pub fn peer(&self, place: usize) -> SocketAddr {
+        let count = self.entries.len();
+        self.entries[(place + count / 2) % count].address
+    }
+
+    /// The head's first.
+    pub fn addresses(&self) -> impl ExactSizeIterator<Item = SocketAddr> {
+        self.entries.iter().map(|entry| entry.address)
+    }
+
+    pub fn has_feeders_on_one_machine(&self) -> bool {
+        self.entries[self.team(0)]
+            .iter()
+            .all(|entry| entry.report.machine == self.entries[HEAD].report.machine)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn address(number: u16) -> SocketAddr {
+        ([192, 0, 2, 1], number).into()
+    }
+
+    /// Edge number `n` is on machine `n / per_machine`. The head is number 0.
+    fn city(edges: u16, per_machine: u16, leavers: &[u16]) -> Roster {
+        let mut roster = Roster::new(address(0), 0, &Tuning::default(), 0);
+        for number in 1..edges {
+            roster.hear(
+                address(number),
+                MemberReport { machine: (number / per_machine).into(), ..Default::default() },
+            );
+        }
+        leavers.iter().for_each(|&leaver| roster.remove(address(leaver)));
+        roster.review();
+        roster.review();
+        roster
+    }
+
+    proptest! {
+        #[test]
+        fn no_edge_or_machine_is_the_only_way_to_another(
+            edges in 2..200u16,
+            per_machine in prop_oneof![Just(1u16), 2..40u16],
+            leavers in prop::collection::vec(0..200u16, 0..30),
+        ) {
+            let roster = city(edges, per_machine, &leavers);
+            let machine = |address: SocketAddr| address.port() / per_machine;
+            let is_spread = roster.addresses().any(|it| machine(it) != 0);
+            for (place, edge) in roster.addresses().enumerate().skip(2) {
+                let [a, b] = roster.parents(place)[..] else { panic!("{edge} has not two parents") };
+                prop_assert!(a != b && roster.places[&a] < place && roster.places[&b] < place);
+                prop_assert!(machine(a) != machine(b) || machine(a) == machine(edge), "{edge}: {a} {b}");
+            }
+            prop_assert_eq!(roster.has_feeders_on_one_machine(), !is_spread);
+        }
+    }
+
+    #[test]
+    fn a_frame_enters_a_machine_a_few_times_however_many_edges_it_runs() {
+        let roster = city(160, 20, &[]);
+        let crossings = roster.addresses().enumerate().map(|(place, edge)| {
+            roster.parents(place).iter().filter(|parent| parent.port() / 20 != edge.port() / 20).count()
+        });
+        assert!(crossings.sum::<usize>() <= 8 * 4);
+    }
+}

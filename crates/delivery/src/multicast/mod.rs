@@ -1,0 +1,288 @@
+//! Multicast: how a new frame reaches every node quickly. No promise of safety rests on it.
+//!
+//! The [`Overlay`] decides who feeds whom between cities, and the [`Membership`] inside one. [`Multicast`] pushes
+//! frames along those links, and pulls the ones that were lost.
+
+mod city;
+mod forwarding;
+mod overlay;
+mod responder;
+mod role;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use larkspur_base::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
+use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
+use larkspur_frame::trailer::Link;
+use larkspur_push::{
+    Direct, Need, Outgoing, Overflow, Puller, Receiver, Sender, Source, Spacing, Stock, Subscriber,
+    Subscription,
+};
+use larkspur_streams::{Arrival, Streams};
+use larkspur_types::Time;
+use larkspur_types::position::{MAX_INTAKES, PerIntake, Position};
+use larkspur_types::span::{Span, SpanSet};
+use larkspur_wire::{Ask, Body, CityId, Context, Digest, Pull, Site};
+
+pub use city::Membership;
+pub use forwarding::{forward, send_to_intake};
+pub use overlay::{Overlay, Turn};
+use responder::Responder;
+pub use role::Role;
+
+pub struct Multicast {
+    city: CityId,
+    push: Sender,
+    pub direct: Direct,
+    /// An intake sends only its own frames directly.
+    is_intake: bool,
+    /// The feeder or intake that last subscribed for each site and way, and until when.
+    speakers: BTreeMap<(Site, u8), (SocketAddr, Time)>,
+    pub receiver: Receiver,
+    /// For each stream, the fresh frames since the last tick, and the newest of them.
+    new_frames: [(u32, Position); MAX_INTAKES],
+    overflow: Overflow,
+    /// What the push leaves of this node's share of a thin link.
+    pub spare_bytes_per_s: Option<u32>,
+    /// What the push keeps of it during a catch-up. With less it would lose frames faster than that brings them.
+    least_room: u32,
+    /// For how much longer the queue counts as deep.
+    deep_queue_ticks: u8,
+    puller: Puller,
+    responder: Responder,
+}
+
+impl Multicast {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            city: CityId::of(&config.city),
+            push: Sender::new(config.incarnation),
+            direct: Direct::default(),
+            is_intake: matches!(config.credentials, larkspur_credentials::Credentials::Intake(_)),
+            speakers: BTreeMap::new(),
+            receiver: Receiver::default(),
+            new_frames: Default::default(),
+            overflow: Overflow::default(),
+            spare_bytes_per_s: None,
+            least_room: 0,
+            deep_queue_ticks: 0,
+            puller: Puller::default(),
+            responder: Responder::new(&config.tuning),
+        }
+    }
+
+    pub fn subscribers(&self) -> usize {
+        self.push.subscribers().count()
+    }
+
+    pub fn subscriber_addresses(&self) -> Vec<SocketAddr> {
+        self.push.subscribers().collect()
+    }
+
+    pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
+        let Some(subscription) = &ask.subscribe else { return };
+        let profile = ask.profile.as_ref();
+        let speaks_for = profile.map(|profile| (profile.site(), profile.way().index));
+        // One that has been replaced is not merely cut off.
+        if let Some((former, _)) = speaks_for.and_then(|place| self.speakers.remove(&place)) {
+            self.push.shorten(former, now + MEMBER_SILENT_AFTER);
+        }
+        let until = now + if profile.is_some() { TREE_OUTLASTS_SPLIT_FOR } else { MEMBER_SILENT_AFTER };
+        let is_far = profile.is_some_and(|profile| profile.city != self.city);
+        self.push.subscribe(
+            Subscriber { address: from, until, has_beat: profile.is_some(), is_far },
+            subscription,
+        );
+        if self.push.subscribers().any(|address| address == from) {
+            self.speakers.retain(|_, &mut (speaker, _)| speaker != from);
+            self.speakers.extend(speaks_for.zip(Some((from, until))));
+        }
+    }
+
+    /// Adds what this node has measured of the push to a subscription that it is sending.
+    pub fn complete(&self, parent: SocketAddr, subscription: &mut Subscription) {
+        subscription.loss_percent = self.receiver.loss_percent(parent);
+        // Trains take long to cross a deep queue, and all that is lost meanwhile adds to the backlog.
+        if self.puller.leaves_backlog && self.deep_queue_ticks > 0 {
+            subscription.link_bytes_per_s = Some(0);
+        } else if self.puller.leaves_backlog {
+            subscription.link_bytes_per_s =
+                subscription.link_bytes_per_s.map(|link| self.least_room.clamp(link / 2, link));
+        }
+    }
+
+    /// Takes how long each stream's frames may wait at this node's parents in its city.
+    pub fn expect_spacings(&mut self, spacings: PerIntake<Spacing>) {
+        self.puller.set_spacings(spacings);
+    }
+
+    /// Tells the overlay what the push has shown of its link and its routes, and takes the link's capacity from it.
+    pub fn follow_link(&mut self, now: Time, mut overlay: Option<&mut Overlay>) {
+        let new_frames = std::mem::take(&mut self.new_frames);
+        if let Some(overlay) = &mut overlay {
+            overlay.hear_frames(now, new_frames);
+            if let Some(bytes_per_s) = self.overflow.review(now) {
+                overlay.hear_overflow(now, bytes_per_s);
+            }
+            if self.overflow.queue >= LATE_AFTER {
+                overlay.hear_queue(now);
+            }
+        }
+        let overlay = overlay.as_deref();
+        if let Some(overlay) = overlay.filter(|_| self.is_intake) {
+            self.direct.receivers = overlay.direct_receivers(now);
+        }
+        self.push.own_stream = overlay.and_then(|overlay| overlay.own_stream);
+        self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
+        self.puller.is_in_overlay = overlay.is_some();
+        let spare = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
+        let link = overlay.and_then(Overlay::push_bytes_per_s);
+        let for_pulls = link.zip(spare).map(|(link, spare)| {
+            if self.puller.leaves_backlog { spare.min(link / 12) } else { spare.max(link / 5) }
+        });
+        self.least_room = overlay.map_or(0, |overlay| (1.35 * overlay.one_way_bytes_per_s) as u32);
+        // Elsewhere a delay is more likely a path that has grown.
+        let queue = self.overflow.queue
+            * u32::from(link.is_some() || self.puller.leaves_backlog && overlay.is_some());
+        self.deep_queue_ticks =
+            if queue >= LONGEST_QUEUE { 50 } else { self.deep_queue_ticks.saturating_sub(1) };
+        self.puller.set_link(link, for_pulls, queue);
+        self.responder.limit_far(self.push.site_bytes_per_s.map(|share| share / 8));
+        self.spare_bytes_per_s = spare;
+    }
+
+    /// Takes whether catch-up is reading a long gap.
+    pub fn leave_backlog(&mut self, is_reading: bool) {
+        self.puller.leaves_backlog = is_reading;
+    }
+
+    pub fn pass_on(&mut self, now: Time, arrival: &Arrival, link: Link, from: Option<SocketAddr>) {
+        if arrival.is_fresh {
+            let (count, newest) = &mut self.new_frames[usize::from(arrival.frame.stream)];
+            (*count, *newest) = (*count + 1, arrival.frame.position.max(*newest));
+            self.push.enqueue(now, &arrival.frame, link, from);
+            if from.is_none() || !self.is_intake {
+                self.direct.enqueue(now, &arrival.frame);
+            }
+        }
+    }
+
+    /// Lets all frames that are waiting leave now.
+    pub fn hurry(&mut self, now: Time) {
+        self.push.hurry(now);
+    }
+
+    /// A push has brought these new frames, and has said when the next is due.
+    pub fn notice_push(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        new: &[Arrival],
+        next_ms: u8,
+        streams: &Streams,
+    ) {
+        new.iter().for_each(|it| self.notice_gap(now, from, it.frame.stream, it.overtook, streams));
+        if self.puller.is_in_overlay && !self.push.is_near(from) {
+            new.iter().for_each(|it| self.overflow.hear_frame(now, it.frame.stream, it.frame.stamp_us));
+            self.overflow.hear_packet(from, self.receiver.last_packet.0, self.receiver.last_packet.1);
+        }
+        // The other feeder probes for itself, and a thin link has no room for both answers.
+        let next_ms = if self.spare_bytes_per_s.is_some() && self.push.is_near(from) { 0 } else { next_ms };
+        self.puller.hear_packet(now, from, next_ms, &HeldFrames(streams));
+    }
+
+    /// A push has passed over these frames, which may be none.
+    pub fn notice_gap(&mut self, now: Time, from: SocketAddr, stream: u8, gap: Span, streams: &Streams) {
+        self.puller.hear_pushed(now, from, stream, gap, &HeldFrames(streams));
+    }
+
+    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, bytes: usize, new: &[Arrival]) {
+        if !self.push.is_near(from) {
+            self.puller.hear_far_bytes(now, bytes);
+        }
+        for Arrival { frame, is_fresh, .. } in new {
+            self.puller.hear_repaired(now, from, frame.stream, frame.position, *is_fresh);
+        }
+    }
+
+    /// What it offers and this node lacks is pulled at the next poll.
+    pub fn notice_digest(&mut self, now: Time, holder: Source, digest: &Digest, streams: &Streams) {
+        for ((stream, _), theirs) in streams.iter().zip(digest) {
+            for span in theirs.offered().into_iter().rev() {
+                self.puller.hear_offer(now, holder, stream, span, &HeldFrames(streams));
+            }
+        }
+    }
+
+    pub fn handle_pull(
+        &mut self,
+        now: Time,
+        asker: SocketAddr,
+        pull: &Pull,
+        streams: &Streams,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        self.responder.answer(now, (asker, !self.push.is_near(asker)), pull, streams, cx, network);
+    }
+
+    /// Sends the pushes and then the pulls that are due, and returns how many bytes it has pushed and repaired since
+    /// the last call. `repair_source` names whom to ask for a stream on each try.
+    pub fn send(
+        &mut self,
+        now: Time,
+        repair_source: impl Fn(Need, u8) -> Option<Source>,
+        streams: &Streams,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) -> usize {
+        let mut pushed_bytes = 0;
+        if self.push.due() <= now {
+            let packet_bytes = MAX_WHOLE_BYTES - cx.outbox.encode(&Body::Push, &[]).len();
+            self.push.send(now, packet_bytes, |Outgoing { to, is_patient, packet }| {
+                let message = cx.outbox.encode_as(is_patient, &Body::Push, packet);
+                network.send(to, message);
+                pushed_bytes += to.len() * message.len();
+            });
+        }
+        if let Some(frames) = self.direct.take_due(now).filter(|_| cx.tuning().push) {
+            let mut packer = cx.outbox.pack(&self.direct.receivers, &Body::Repair, network);
+            frames.iter().for_each(|frame| _ = packer.add(frame));
+            pushed_bytes += packer.finish();
+        }
+        for (source, wanted) in self.puller.take_due(now, &HeldFrames(streams), repair_source) {
+            cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
+            cx.counters.repair_requests_sent += 1;
+        }
+        pushed_bytes + std::mem::take(&mut self.responder.bytes_sent)
+    }
+
+    pub fn due(&self) -> Time {
+        self.push.due().min(self.direct.due()).min(self.puller.due())
+    }
+
+    pub fn keep_house(&mut self, now: Time) {
+        self.push.expire(now);
+        self.speakers.retain(|_, &mut (_, until)| now < until);
+        self.receiver.expire(now);
+        self.puller.review();
+    }
+}
+
+/// What pull repair is shown of the streams.
+struct HeldFrames<'a>(&'a Streams);
+
+impl Stock for HeldFrames<'_> {
+    fn streams(&self) -> usize {
+        self.0.count()
+    }
+
+    fn held(&self, stream: u8) -> &SpanSet {
+        &self.0.get(stream).held
+    }
+
+    fn mean_frame_bytes(&self, stream: u8) -> usize {
+        self.0.get(stream).history.mean_frame_bytes()
+    }
+}

@@ -1,0 +1,237 @@
+//! What a feeder or an intake knows of its site's link to other cities: its capacity, its queue and its loss.
+//!
+//! The capacity comes from *trains*: small datagrams that a peer sends back to back, and that the narrowest link on
+//! the way spaces by its sending time. A busy host reads them in bunches, and a long or lossy path does not spread
+//! them, so none of those passes for a thin link. The link is taken to be as wide outwards as inwards.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_base::timing::{
+    LATE_AFTER, LEAST_TRAIN_SPREAD, LONGEST_QUEUE, PEER_STALE_AFTER, TICK, TRAIN_INTERVAL, TRAIN_TIME,
+};
+use larkspur_types::{Time, TokenBucket};
+
+use crate::contact::Contact;
+
+pub(super) const CAR_PADDING: [u8; 480] = [0; _];
+/// With all headers.
+const CAR_BYTES: f32 = 545.0;
+pub(super) const MOST_CARS: u8 = 20;
+const LEAST_CARS: u8 = 6;
+/// A link is thin once so many trains in a row say so, since each may have met its sender's link instead. The fastest
+/// counts, unless it is far faster than the others. A busy host may have read that one in a bunch.
+const TRAINS_KEPT: usize = 3;
+
+/// The share of lost answers is an average over about so many.
+const ANSWERS_AVERAGED: f32 = 32.0;
+/// A link is lossy from the first of these shares until it is back under the second. At 10% loss each way a fifth of
+/// the answers is lost, and at 30% half.
+const LOSSY_SHARES: [f32; 2] = [0.4, 0.28];
+
+struct Train {
+    from: SocketAddr,
+    asked: Time,
+    cars: ArrayVec<Time, { MOST_CARS as usize }>,
+}
+
+impl Train {
+    /// The shortest first.
+    fn gaps(&self) -> Vec<Duration> {
+        let mut gaps = Vec::from_iter(self.cars.windows(2).map(|pair| pair[1] - pair[0]));
+        gaps.sort_unstable();
+        gaps
+    }
+
+    fn is_exact(&self) -> bool {
+        self.gaps().array_windows::<8>().any(|[least, .., most]| *most < *least * 9 / 8)
+    }
+
+    fn has_ended(&self, now: Time) -> bool {
+        self.cars.last().map_or(now - self.asked > PEER_STALE_AFTER, |&last| now - last > TICK)
+    }
+
+    /// In bytes a second. It is infinite if the cars came too close together to be timed, or too unevenly for a link.
+    fn rate(&self, known: f32) -> Option<f32> {
+        let mut gaps = self.gaps();
+        // A stall may have split the train.
+        let mean = gaps.iter().sum::<Duration>().checked_div(gaps.len() as u32)?;
+        gaps.pop_if(|longest| *longest > 2 * mean);
+        let spread: Duration = gaps.iter().sum();
+        let is_even = gaps[gaps.len() * 7 / 8] <= 2 * gaps[0] + 3 * LEAST_TRAIN_SPREAD;
+        if spread >= LEAST_TRAIN_SPREAD && is_even {
+            return (gaps.len() >= 2).then(|| gaps.len() as f32 * CAR_BYTES / spread.as_secs_f32());
+        }
+        if !is_even || gaps.len() >= usize::from(MOST_CARS) / 2 {
+            return Some(f32::INFINITY);
+        }
+        // A few cars show only the least that the link carries.
+        Some(gaps.len() as f32 * CAR_BYTES / LEAST_TRAIN_SPREAD.as_secs_f32())
+            .filter(|&least| least > known && gaps.len() > 2)
+    }
+}
+
+pub(super) struct Link {
+    /// Who was asked for a train lately, and when. The latest is last.
+    senders: Vec<(SocketAddr, Time)>,
+    arriving: Vec<Train>,
+    /// Of the last trains, the newest first.
+    rates: [f32; TRAINS_KEPT],
+    /// It follows the rates only in large steps, since parents are told of each.
+    bytes_per_s: f32,
+    pub has_changed: bool,
+    /// Some train was so even that no jitter can have spread it.
+    pub is_certain: bool,
+    next_train: Time,
+    /// Until then one train follows another, since a full link loses most requests.
+    hurries_until: Time,
+    /// It keeps a busy host, whose answers are often late, from asking for many.
+    train_budget: TokenBucket,
+    /// The last train. A longer one would only add to a full queue.
+    was_cut_short: bool,
+    /// The last answer.
+    was_late: bool,
+    lost_share: f32,
+    pub is_lossy: bool,
+}
+
+impl Link {
+    pub fn new(now: Time) -> Self {
+        Self {
+            senders: Vec::new(),
+            arriving: Vec::new(),
+            rates: [f32::INFINITY; _],
+            bytes_per_s: f32::INFINITY,
+            has_changed: false,
+            is_certain: false,
+            next_train: now,
+            hurries_until: now,
+            train_budget: TokenBucket::new(1, 8 * TRAIN_INTERVAL),
+            was_cut_short: false,
+            was_late: false,
+            lost_share: 0.0,
+            is_lossy: false,
+        }
+    }
+
+    /// Takes another city's answer to an ask that was sent at `asked`, before the contact does.
+    pub fn hear_answer(&mut self, now: Time, contact: &Contact, asked: Time) {
+        if !contact.has_answered() {
+            return;
+        }
+        // The end of a split is no heavy loss.
+        if let Some(was_lost) = contact.shows_loss(asked).filter(|_| !contact.is_lost(now)) {
+            self.lost_share += (f32::from(was_lost) - self.lost_share) / ANSWERS_AVERAGED;
+            self.is_lossy = self.lost_share > LOSSY_SHARES[usize::from(self.is_lossy)];
+        }
+        // This site's own queue delays every answer.
+        let is_late = now - asked > contact.round_trip() + LATE_AFTER;
+        if std::mem::replace(&mut self.was_late, is_late) && is_late {
+            self.hear_queue(now);
+        }
+    }
+
+    /// A link that seemed ample may have shrunk.
+    pub fn hear_queue(&mut self, now: Time) {
+        if self.bytes_per_s.is_infinite() {
+            self.hurry(now);
+        }
+    }
+
+    /// The push overflows the link. What gets through stands for its capacity until trains show that.
+    pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
+        if self.bytes_per_s.is_infinite() {
+            self.bytes_per_s =
+                if self.is_certain && self.rates[0].is_finite() { self.rates[0] } else { bytes_per_s };
+            (self.rates, self.has_changed) = ([self.bytes_per_s; _], true);
+            self.hurry(now);
+        }
+        self.next_train = self.next_train.min(now + LONGEST_QUEUE);
+    }
+
+    fn hurry(&mut self, now: Time) {
+        if std::mem::replace(&mut self.hurries_until, now + LONGEST_QUEUE) <= now {
+            self.next_train = now.max(self.train_budget.ready_at());
+        }
+    }
+
+    pub fn hear_car(&mut self, now: Time, from: SocketAddr) {
+        let Some(index) = self.arriving.iter().position(|train| train.from == from) else { return };
+        if self.arriving[index].cars.try_push(now).is_err() || self.arriving[index].cars.is_full() {
+            self.judge(now, index);
+        }
+    }
+
+    fn judge(&mut self, now: Time, train: usize) {
+        let train = self.arriving.swap_remove(train);
+        self.was_cut_short = (1..usize::from(LEAST_CARS) - 1).contains(&train.cars.len());
+        let Some(rate) = train.rate(self.bytes_per_s) else {
+            // A link can be so full that the push shows nothing either. Jitter cuts trains short too, but loses none.
+            let has_lost_one =
+                self.arriving.iter().any(|it| it.cars.is_empty() && it.asked + LONGEST_QUEUE < train.asked);
+            if self.was_cut_short && self.was_late && has_lost_one {
+                let gap = train.gaps().first().map_or(TRAIN_TIME / 2, |&gap| gap.max(LEAST_TRAIN_SPREAD));
+                self.hear_overflow(now, CAR_BYTES / gap.as_secs_f32());
+            }
+            return;
+        };
+        for _ in 0..=usize::from(train.is_exact()) {
+            self.rates.rotate_right(1);
+            self.rates[0] = rate;
+        }
+        let mut rates = self.rates;
+        rates.sort_by(|a, b| b.total_cmp(a));
+        let is_outlier = rates[0] > 2.0 * rates[1] || train.is_exact();
+        let most = rates[usize::from(self.bytes_per_s.is_finite() && is_outlier)];
+        if most != self.bytes_per_s && !(0.95..1.1).contains(&(most / self.bytes_per_s)) {
+            (self.bytes_per_s, self.has_changed) = (most, true);
+        }
+        self.is_certain = self.is_certain && rates[TRAINS_KEPT - 1].is_finite() || train.is_exact();
+        if rate == self.bytes_per_s || (0.7..1.4).contains(&(rate / self.bytes_per_s)) {
+            let wait =
+                if rate.is_infinite() || self.is_certain { TRAIN_INTERVAL } else { TRAIN_INTERVAL / 5 };
+            (self.hurries_until, self.next_train) = (now, now + wait);
+        } else {
+            self.hurry(now);
+        }
+    }
+
+    /// Judges the trains that have ended, and returns whether to ask for another.
+    pub fn wants_train(&mut self, now: Time) -> bool {
+        while let Some(index) = self.arriving.iter().position(|it| it.has_ended(now)) {
+            self.judge(now, index);
+        }
+        self.senders.retain(|&(_, asked)| now - asked < PEER_STALE_AFTER);
+        self.next_train <= now
+    }
+
+    pub fn has_asked(&self, sender: SocketAddr) -> bool {
+        self.senders.iter().any(|&(address, _)| address == sender)
+    }
+
+    /// Returns how many cars to ask for.
+    pub fn expect_train(&mut self, now: Time, sender: SocketAddr) -> u8 {
+        let cars = ((self.bytes_per_s * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8)
+            .clamp(LEAST_CARS, if self.was_cut_short { LEAST_CARS } else { MOST_CARS });
+        let takes = Duration::from_secs_f32(f32::from(cars) * CAR_BYTES / self.rates[0].max(CAR_BYTES));
+        // It may be lost.
+        let wait = if now < self.hurries_until { TICK / 2 + 3 * takes } else { TRAIN_INTERVAL };
+        self.train_budget.spend(now, 1);
+        self.next_train = (now + wait.min(TRAIN_INTERVAL / 5)).max(self.train_budget.ready_at());
+        self.senders.push((sender, now));
+        self.arriving.retain(|train| train.from != sender || !train.cars.is_empty());
+        self.arriving.push(Train { from: sender, asked: now, cars: ArrayVec::new() });
+        cars
+    }
+
+    /// `None` if the link is *ample*: too wide to measure, which is from about 200 Mbit/s.
+    pub fn bytes_per_s(&self) -> Option<u32> {
+        self.bytes_per_s.is_finite().then_some(self.bytes_per_s as u32)
+    }
+
+    /// Each way, if both lose alike.
+    pub fn loss_percent(&self) -> f32 {
+        100.0 * (1.0 - (1.0 - self.lost_share).sqrt())
+    }
+}

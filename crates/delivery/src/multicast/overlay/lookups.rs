@@ -1,0 +1,125 @@
+//! Which other city a feeder or an intake turns to for each need, apart from the push.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_base::timing::BEAT;
+use larkspur_push::{Direct, Need, Source};
+use larkspur_types::Time;
+use larkspur_types::position::PerIntake;
+use larkspur_wire::{CityId, Join, NEIGHBOURS, OverlayRole, Rank};
+
+use super::Overlay;
+use super::peers::Peer;
+use crate::contact::Contact;
+
+impl Overlay {
+    /// The other heads of a city.
+    pub fn heads_of(&self, now: Time, city: CityId) -> impl Iterator<Item = (Rank, SocketAddr)> {
+        let heads = self.peers.live(now).filter(move |(_, profile)| profile.city == city);
+        heads.filter_map(|(contact, profile)| match profile.role {
+            OverlayRole::Feeder { rank, .. } => Some((rank?, contact.address)),
+            OverlayRole::Intake { .. } => None,
+        })
+    }
+
+    /// The head that a joiner should follow, which is the joiner itself if its city has none.
+    pub fn welcome(&mut self, now: Time, join: Join, joiner: SocketAddr) -> SocketAddr {
+        self.heads.welcome(now, join, joiner)
+    }
+
+    /// For an intake: the head of each city, where both links have room.
+    pub fn direct_receivers(&self, now: Time) -> Vec<SocketAddr> {
+        if Direct::fits(self.link.bytes_per_s()) { self.heads.with_room(now) } else { Vec::new() }
+    }
+
+    /// A few of the peers that answer.
+    pub fn list(&self, now: Time, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {
+        rng.choose_multiple(self.peers.live(now).map(|(contact, _)| contact.address), NEIGHBOURS)
+    }
+
+    pub fn known_sites(&self) -> impl Iterator<Item = SocketAddr> {
+        self.peers.all.values().filter(|peer| peer.profile.is_some()).map(|peer| peer.contact.address)
+    }
+
+    pub fn silent_intakes(&self, now: Time) -> Vec<SocketAddr> {
+        let answers = |peer: &Peer| peer.known_profile(now).is_some();
+        let intakes = self.peers.intake_addresses().into_iter();
+        intakes.filter(|address| !self.peers.all.get(address).is_some_and(answers)).collect()
+    }
+
+    /// The other sites that answer, each with its least recent round trip.
+    pub fn sites(&self, now: Time) -> Vec<(SocketAddr, Duration)> {
+        let site = |(contact, _): (&Contact, _)| (contact.address, contact.round_trip());
+        self.peers.live(now).map(site).collect()
+    }
+
+    /// The next hop towards an intake, for all that cannot go there directly. It lies up the route of that intake's stream.
+    pub fn upstream(&self, now: Time, intake: u8) -> Option<SocketAddr> {
+        // A city at the end of the longest route that is allowed has no parent, but a neighbour that has one.
+        let has_route = |&&neighbour: &&SocketAddr| {
+            self.reach(now, neighbour).is_some_and(|(_, it)| it.routes[usize::from(intake)].is_some())
+        };
+        self.parents(intake).first().or_else(|| self.neighbours().iter().find(has_route)).copied()
+    }
+
+    /// Whether the way through [`Self::upstream`] is faster than a direct path with this round trip.
+    pub fn has_shortcut(&self, intake: u8, round_trip: Duration) -> bool {
+        let route = self.choices[usize::from(intake)][0].route();
+        route.is_some_and(|route| Duration::from_micros(route.cost_us.into()) + BEAT < round_trip / 2)
+    }
+
+    /// The next hops towards the other intakes, the nearest intake's first. Each first one is nearer to an intake than
+    /// this node is, so following those leads in no circle.
+    pub fn upstreams(&self, now: Time) -> PerIntake<SocketAddr> {
+        let mut intakes = PerIntake::from_iter(self.other_intakes());
+        let route = |intake: u8| self.choices[usize::from(intake)][0].route();
+        intakes.sort_by_key(|&intake| route(intake).map_or(u32::MAX, |route| route.cost_us));
+        intakes.into_iter().filter_map(|intake| self.upstream(now, intake)).collect()
+    }
+
+    /// Whom to ask on each try: for a gap a parent, then a stand-in, and so on.
+    pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
+        let turn = usize::from(tries);
+        match need {
+            Need::Gap { stream, .. } => {
+                let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
+                parent.filter(|_| turn % 2 == 0).or_else(|| self.stand_in(now, stream, turn / 2))
+            }
+            Need::News { stream } => self.stand_in(now, stream, turn % 4),
+        }
+    }
+
+    /// The best has rank zero.
+    pub fn stand_in(&self, now: Time, stream: u8, rank: usize) -> Option<Source> {
+        let ranked = self.stand_ins(now, stream);
+        ranked.get(rank).or(ranked.first()).map(|it| it.0)
+    }
+
+    /// The peers from which to pull a frame that has failed to come, each with how soon it would then be here.
+    ///
+    /// One that is fed through this city lacks the same frames, and so may one that is fed through the parent's.
+    pub(super) fn stand_ins(&self, now: Time, stream: u8) -> Vec<(Source, Duration)> {
+        let own = self.choices[usize::from(stream)][0].route();
+        let missed = own.map_or(Duration::ZERO, |it| Duration::from_micros(it.cost_us.into()) + 3 * BEAT);
+        let parents_city = own.and_then(|it| it.transit.iter().nth_back(1));
+        let peers = self.peers.known(now).filter(|(_, it)| !self.is_fellow_feeder(it));
+        let mut ranked = Vec::from_iter(peers.map(|(contact, profile)| {
+            let (source, route) = (contact.source(), profile.routes[usize::from(stream)].as_ref());
+            let passes = |city: &[u8; 2]| route.is_none_or(|route| route.transit.contains(city));
+            let there = Duration::from_micros(route.map_or(0, |route| route.cost_us.into()));
+            let here = (missed + source.round_trip).max(there + source.round_trip * 2 / 3);
+            (
+                (
+                    passes(&self.city.tag()),
+                    contact.is_doubtful() || profile.link_bytes_per_s.is_some(),
+                    parents_city.is_some_and(passes),
+                    here,
+                ),
+                source,
+            )
+        }));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.into_iter().map(|((.., here), source)| (source, here)).collect()
+    }
+}

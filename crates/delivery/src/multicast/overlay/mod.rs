@@ -1,0 +1,286 @@
+//! The wide-area network of feeders and intakes: who is there, how far away, and who feeds which stream.
+//!
+//! Each feeder keeps its own view of it, and takes its parents from the same way through other cities.
+
+mod flow;
+mod gossip;
+mod heads;
+mod link;
+mod lookups;
+mod parents;
+mod peers;
+mod routes;
+
+use std::net::SocketAddr;
+
+use larkspur_base::Config;
+use larkspur_base::timing::{
+    BEAT, GOSSIP_BURST, LATE_AFTER, LOAD_INTERVAL, PEAK_LOAD_FADES_OVER, PEER_STALE_AFTER, TICK,
+};
+use larkspur_push::{Overflow, Source, Spacing, Subscription};
+use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, widen};
+use larkspur_types::{Time, TokenBucket};
+use larkspur_wire::{CityId, CityView, MemberReport, Neighbours, Profile, Route, WAYS, Way};
+
+use flow::Flow;
+use heads::Heads;
+use link::Link;
+use peers::Peers;
+use routes::Choice;
+
+/// The most that a node sends for all who ask.
+const TRAINS_PER_S: u64 = 10;
+/// What an intake needs of its link for reports and leases.
+const INTAKES_BYTES_PER_S: u32 = 1_000_000;
+
+/// An ask that is due.
+pub struct Turn {
+    pub address: SocketAddr,
+    pub subscribe: Option<Subscription>,
+    pub wants_peers: bool,
+    pub member: Option<MemberReport>,
+}
+
+impl Turn {
+    pub fn plain(address: SocketAddr) -> Self {
+        Self { address, subscribe: None, wants_peers: false, member: None }
+    }
+
+    /// It ends a subscription.
+    pub fn goodbye(address: SocketAddr) -> Self {
+        Self { subscribe: Some(Subscription::default()), ..Self::plain(address) }
+    }
+}
+
+pub struct Overlay {
+    city: CityId,
+    /// The stream that starts here, at an intake.
+    pub own_stream: Option<u8>,
+    way: Way,
+    is_one_machine: bool,
+    peers: Peers,
+    /// The city's other feeder.
+    fellow: Option<SocketAddr>,
+    link: Link,
+    /// Of each stream. It falls slowly, since bursts come again.
+    peak_purges_per_s: PerIntake<f32>,
+    flows: [Flow; MAX_INTAKES],
+    /// What all streams take at present.
+    pub one_way_bytes_per_s: f32,
+    fan_out: u8,
+    is_leaving: bool,
+    choices: PerIntake<[Choice; WAYS]>,
+    /// For each stream, how many of its places are taken.
+    children: PerIntake<u16>,
+    city_spacings: PerIntake<Spacing>,
+    /// As of the last choice of parents.
+    announced: PerIntake<Option<Route>>,
+    heads: Heads,
+    /// Pairs that an intake has heard as heads of one city since its last tick.
+    rival_heads: Vec<[SocketAddr; 2]>,
+    asks_sent: TokenBucket,
+    trains_sent: TokenBucket,
+    began: Time,
+    rounds: usize,
+    /// For each stream, what a delay costs this site and all that it feeds.
+    weights: PerIntake<f32>,
+    last_choice: Time,
+    next_choice: Time,
+    next_round: Time,
+    /// Whether to ask the next peer whom it knows.
+    wants_list: bool,
+    has_heard_others: bool,
+    /// Since another site answered. Counting ticks excuses this node's own stalls.
+    silent_ticks: u32,
+}
+
+impl Overlay {
+    pub fn new(now: Time, config: &Config, own_stream: Option<u8>) -> Self {
+        let city = CityId::of(&config.city);
+        Self {
+            city,
+            own_stream,
+            way: Way::ONLY,
+            is_one_machine: true,
+            peers: Peers::new(now, config),
+            fellow: None,
+            link: Link::new(now),
+            peak_purges_per_s: config.intakes.iter().map(|_| 0.0).collect(),
+            flows: Default::default(),
+            one_way_bytes_per_s: 0.0,
+            fan_out: config.tuning.wide_fan_out.max(1),
+            is_leaving: false,
+            choices: config.intakes.iter().map(|_| Default::default()).collect(),
+            children: config.intakes.iter().map(|_| 0).collect(),
+            city_spacings: config.intakes.iter().map(|_| Spacing::new(BEAT)).collect(),
+            announced: PerIntake::new(),
+            heads: Heads::default(),
+            rival_heads: Vec::new(),
+            asks_sent: TokenBucket::default(),
+            trains_sent: TokenBucket::new(TRAINS_PER_S, GOSSIP_BURST),
+            began: now,
+            rounds: 0,
+            weights: config.intakes.iter().map(|_| 1.0).collect(),
+            last_choice: now,
+            next_choice: now,
+            next_round: now,
+            wants_list: true,
+            has_heard_others: false,
+            silent_ticks: 0,
+        }
+    }
+
+    /// The roster has changed, and has given the `moved` indexes new addresses.
+    pub fn follow_roster(&mut self, now: Time, config: &Config, moved: &[u8]) {
+        let intakes = config.intakes.len();
+        self.peers.follow_roster(now, config, moved);
+        widen(&mut self.choices, intakes, Default::default);
+        widen(&mut self.peak_purges_per_s, intakes, || 0.0);
+        widen(&mut self.weights, intakes, || 1.0);
+        widen(&mut self.children, intakes, || 0);
+        widen(&mut self.city_spacings, intakes, || Spacing::new(BEAT));
+    }
+
+    /// Takes a feeder's place in its city. A new feeder starts from the head's neighbours.
+    pub fn follow_view(&mut self, now: Time, view: &CityView) {
+        (self.way, self.is_one_machine) = (view.way, view.is_one_machine);
+        if self.peers.neighbours.is_empty() {
+            view.neighbours.iter().for_each(|&address| self.learn(now, address));
+            self.peers.neighbours.clone_from(&view.neighbours);
+        }
+    }
+
+    /// Those two pass each other frames inside their city, and have no route through each other.
+    fn is_fellow_feeder(&self, profile: &Profile) -> bool {
+        self.own_stream.is_none() && profile.city == self.city && profile.intake().is_none()
+    }
+
+    pub fn learn(&mut self, now: Time, address: SocketAddr) {
+        self.peers.learn(now, address);
+    }
+
+    /// Forgets what a peer has said of itself, and asks it afresh.
+    pub fn relearn(&mut self, now: Time, address: SocketAddr) {
+        self.peers.all.remove(&address);
+        self.learn(now, address);
+    }
+
+    pub fn place_intake(&mut self, now: Time, index: u8, address: SocketAddr, epoch: u32) {
+        self.peers.place_intake(now, index, address, epoch);
+    }
+
+    pub fn intake_address(&self, index: u8) -> SocketAddr {
+        self.peers.intakes[usize::from(index)].0
+    }
+
+    /// The index of every intake but this node's own, and those that have been removed.
+    pub fn other_intakes(&self) -> impl Iterator<Item = u8> + use<> {
+        let own = self.own_stream;
+        self.peers.present.clone().into_iter().filter(move |&index| Some(index) != own)
+    }
+
+    pub fn other_intake_at(&self, address: SocketAddr) -> Option<u8> {
+        self.other_intakes().find(|&index| self.intake_address(index) == address)
+    }
+
+    /// A peer that answers.
+    pub fn reach(&self, now: Time, address: SocketAddr) -> Option<(Source, &Profile)> {
+        let peer = self.peers.all.get(&address)?;
+        Some((peer.contact.source(), peer.live_profile(now)?))
+    }
+
+    pub fn source(&self, now: Time, address: SocketAddr) -> Option<Source> {
+        self.reach(now, address).map(|(source, _)| source)
+    }
+
+    /// Whether an intake finds its link worse than this node finds its own. Two nodes cannot both say so.
+    pub fn has_worse_link(&self, now: Time, intake: u8) -> bool {
+        self.reach(now, self.intake_address(intake))
+            .is_some_and(|(_, it)| (it.is_lossy || it.link_bytes_per_s.is_some()) && self.is_sound())
+    }
+
+    /// Whether no other site has answered for long. It then lets another edge try, in case the fault is its own.
+    pub fn is_isolated(&self) -> bool {
+        TICK * self.silent_ticks > PEER_STALE_AFTER
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.has_heard_others && TICK * self.silent_ticks < PEER_STALE_AFTER / 2
+    }
+
+    /// Takes what each stream has brought in the last [`LOAD_INTERVAL`].
+    pub fn hear_load(&mut self, now: Time, purges_per_s: &[u32]) {
+        self.one_way_bytes_per_s = 12.0 * purges_per_s.iter().map(|&rate| rate as f32).sum::<f32>();
+        let kept = 1.0 - LOAD_INTERVAL.div_duration_f32(PEAK_LOAD_FADES_OVER);
+        for (peak, &rate) in self.peak_purges_per_s.iter_mut().zip(purges_per_s) {
+            if rate as f32 > 2.0 * *peak && self.link.bytes_per_s().is_some() {
+                self.next_choice = now;
+            }
+            *peak = (*peak * kept).max(rate as f32);
+        }
+    }
+
+    /// This node's share of the site's link to other cities, unless that is too wide to measure.
+    pub fn link_share_bytes_per_s(&self) -> Option<u32> {
+        self.push_bytes_per_s().map(|link| link / u32::from(self.way.of))
+    }
+
+    /// What is left of that share for pulls and catch-up, after gossip, leases and the push. A queue shows that something
+    /// else takes a part.
+    pub fn spare_bytes_per_s(&self, push: &Overflow) -> Option<u32> {
+        let (link, share) = (self.push_bytes_per_s()? as f32, self.link_share_bytes_per_s()? as f32);
+        // The other feeder may be the one that takes a burst.
+        let pushed = push.bytes_per_s.max(self.one_way_bytes_per_s * share / link);
+        let spare = (0.9 * share - pushed).max(0.0);
+        Some((spare / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2))).max(share / 10.0) as u32)
+    }
+
+    /// What the site's link has for the push. An intake's reports and leases need a part of it.
+    pub fn push_bytes_per_s(&self) -> Option<u32> {
+        let link = self.link.bytes_per_s()?;
+        Some(if self.has_intake() { link - (link / 2).min(INTAKES_BYTES_PER_S) } else { link })
+    }
+
+    fn has_intake(&self) -> bool {
+        let city = |intake| Some(self.peers.all.get(&self.intake_address(intake))?.profile.as_ref()?.city);
+        self.own_stream.is_some() || self.other_intakes().any(|it| city(it) == Some(self.city))
+    }
+
+    /// Takes what reaches this node through a link that overflows. The other feeder gets as much.
+    pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
+        self.link.hear_overflow(now, bytes_per_s * f32::from(self.way.of));
+    }
+
+    /// Frames have been late for some time.
+    pub fn hear_queue(&mut self, now: Time) {
+        self.link.hear_queue(now);
+    }
+
+    /// Takes how many fresh frames each stream has brought since the last tick. If one runs dry, every peer is asked.
+    pub fn hear_frames(&mut self, now: Time, frames: [(u32, Position); MAX_INTAKES]) {
+        for ((stream, flow), frames) in (0..).zip(&mut self.flows).zip(frames) {
+            if flow.tick(now, frames) && Some(stream) != self.own_stream {
+                self.peers.all.values_mut().for_each(|peer| peer.refresh(now));
+            }
+            if flow.is_dry() {
+                self.next_choice = now;
+            }
+        }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        !self.link.is_lossy && self.link.bytes_per_s().is_none()
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.link.is_lossy
+    }
+
+    pub fn loss_percent(&self) -> f32 {
+        self.link.loss_percent()
+    }
+
+    pub fn neighbours(&self) -> &Neighbours {
+        &self.peers.neighbours
+    }
+}

@@ -1,0 +1,414 @@
+//! Chooses each stream's parents, subscribes to them, and shows other cities the routes that result.
+//!
+//! A site takes each stream by two ways. Each of two feeders has one parent, and a node that is alone has both. A
+//! feeder that is far from the intake or from other cities, or on which many wait, has a spare as well.
+//!
+//! There is one rule for every change: a parent is taken only on an answer that has just come. Whoever looks better
+//! on older news is asked first. So a cut that takes many parents at once costs one round trip, and not one for each.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_base::timing::{
+    BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, OFFER_STANDS_FOR,
+    PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
+};
+use larkspur_base::{Event, RouteCause, Tuning};
+use larkspur_push::{Feed, Source, Spacing, Subscription};
+use larkspur_types::Time;
+use larkspur_types::position::PerIntake;
+use larkspur_wire::{Context, OverlayRole, Profile, Route, WAYS, Way};
+
+use super::Overlay;
+use super::peers::Peer;
+use super::routes::{Choice, Offer, Seeker, weight};
+use crate::backpressure::LEAST_CAPACITY;
+
+/// Acknowledgements wait for an intake, so it weighs as much as this many near cities.
+const INTAKE_WEIGHT: f32 = 20.0;
+/// How many of the best offers are checked at once for a way that has a parent, and for one that has none.
+const OFFERS_CHECKED: [usize; 2] = [2, 12];
+/// Offers that gain this much are checked as if there were no parent.
+const LARGE_GAIN_US: f32 = 10_000.0;
+/// What a move must gain at least, for the first parent and the second. Round trips vary by less.
+const GAINS_US: [f32; WAYS] = [700.0, 3000.0];
+/// The chance of taking a better offer at each look. All who see it would otherwise move at once.
+const MOVE_CHANCE: f32 = 0.4;
+/// One of two feeders takes a spare parent from the first of these weights until it is under the second. Lighter ones
+/// mostly have time to pull what a stall keeps from them.
+const SPARE_FROM_WEIGHTS: [f32; 2] = [4.0, 3.0];
+/// A spare is so seldom needed that a delay on it costs this share.
+const SPARE_SHARE: f32 = 1.0 / 16.0;
+/// Children are told of a change in cost from this size on.
+const NEWS_US: u32 = 3000;
+/// The share of a link that the push may fill.
+const PUSH_SHARE: f32 = 0.7;
+
+impl Overlay {
+    /// The first way's is first.
+    pub fn parents(&self, stream: u8) -> ArrayVec<SocketAddr, WAYS> {
+        self.choices[usize::from(stream)].iter().filter_map(Choice::address).collect()
+    }
+
+    pub fn all_parents(&self) -> impl Iterator<Item = SocketAddr> {
+        self.peers.all.values().filter(|peer| peer.is_parent()).map(|peer| peer.contact.address)
+    }
+
+    pub fn profile(&self, role: OverlayRole) -> Profile {
+        let link_bytes_per_s = if self.is_leaving { Some(0) } else { self.link.bytes_per_s() };
+        let (city, is_lossy, is_one_machine) = (self.city, self.link.is_lossy, self.is_one_machine);
+        Profile { city, role, routes: self.routes(), link_bytes_per_s, is_lossy, is_one_machine }
+    }
+
+    fn routes(&self) -> PerIntake<Option<Route>> {
+        let route = |(stream, ways): (u8, &[Choice; WAYS])| {
+            let own = ways.iter().find_map(Choice::route).cloned();
+            // While a feeder seeks a parent, its fellow passes it every frame, and its children need not move.
+            let borrowed = || Some(Route { is_borrowed: true, ..self.fellows_route(stream)?.clone() });
+            let route =
+                if self.own_stream == Some(stream) { Route::default() } else { own.or_else(borrowed)? };
+            let (children, places_x8) = (self.children[usize::from(stream)], self.places_x8(stream));
+            let is_dry = route.is_dry || self.flows[usize::from(stream)].is_dry();
+            (!self.is_leaving).then_some(Route { children, places_x8, is_dry, ..route })
+        };
+        (0..).zip(&self.choices).map(route).collect()
+    }
+
+    fn fellows_route(&self, stream: u8) -> Option<&Route> {
+        let profile = self.peers.all.get(&self.fellow?)?.profile.as_ref()?;
+        profile.routes[usize::from(stream)].as_ref().filter(|route| !route.is_borrowed)
+    }
+
+    /// For each stream, the time between a parent's datagrams inside this city.
+    pub fn city_spacings(&self) -> &[Spacing] {
+        &self.city_spacings
+    }
+
+    /// Weighs its parents if it is time, and works out what to ask of each.
+    pub fn revise(&mut self, now: Time, cx: &mut Context) {
+        let mut parents = self.choices.iter().flatten().filter_map(Choice::address);
+        let has_silent_parent = parents.any(|it| self.peers.all.get(&it).is_none_or(|it| it.is_silent(now)));
+        if now < self.next_choice && !has_silent_parent {
+            return;
+        }
+        self.next_choice = now + HOUSEKEEPING_INTERVAL;
+        let is_fellow =
+            |(_, it): &(_, &Profile)| self.is_fellow_feeder(it) && it.way().index != self.way.index;
+        self.fellow = self
+            .peers
+            .live(now)
+            .find(is_fellow)
+            .map(|(contact, _)| contact.address)
+            .filter(|fellow| self.way != Way::ONLY && !self.peers.all[fellow].is_silent(now));
+        self.count_children(now);
+
+        let mut shortfalls = vec![None; self.peers.all.len()];
+        for stream in 0..self.choices.len() as u8 {
+            if Some(stream) != self.own_stream {
+                self.choose(now, stream, &mut shortfalls, cx);
+            }
+        }
+        self.last_choice = now;
+        for (peer, shortfall_us) in self.peers.all.values_mut().zip(shortfalls) {
+            peer.shortfall_us = shortfall_us.unwrap_or(peer.shortfall_us);
+        }
+        let routeless = self.other_intakes().filter(|&intake| self.parents(intake).is_empty()).count();
+        self.announce(now);
+        self.city_spacings = self.choices.iter().map(|[first, _]| city_spacing(first, cx.tuning())).collect();
+        if cx.tuning().push {
+            self.renew_subscriptions(now);
+        }
+        self.peers.review(now, self.city, 2 * routeless >= self.peers.present.len());
+    }
+
+    /// How many children it can feed with a stream, in eighths. A thin link is divided by the square roots of the
+    /// streams' loads. So a burst takes most of it, and yet moves few children of the other streams.
+    fn places_x8(&self, stream: u8) -> u16 {
+        let ways = if self.own_stream == Some(stream) { WAYS as u16 } else { 1 };
+        let affordable = self.link_share_bytes_per_s().map_or(f32::INFINITY, |link| {
+            let root = |&purges_per_s: &f32| way_bytes_per_s(purges_per_s).sqrt();
+            let roots: f32 = self.peak_purges_per_s.iter().map(root).sum();
+            link as f32 * PUSH_SHARE / (roots * root(&self.peak_purges_per_s[usize::from(stream)]))
+        });
+        // Where no link is ample, fewer places would only make chains. Back-pressure cuts a flood to fit instead.
+        let is_flood = self.peak_purges_per_s.iter().sum::<f32>() > LEAST_CAPACITY as f32;
+        let mut profiles = self.peers.all.values().filter_map(|peer| peer.profile.as_ref());
+        let is_cut = is_flood && profiles.all(|it| it.link_bytes_per_s.is_some());
+        let affordable = if is_cut { 2.0 * affordable } else { affordable };
+        ((8.0 * affordable) as u16).min(8 * ways * u16::from(self.fan_out)).max(1)
+    }
+
+    /// A feeder shares its link with the intake in its city, and so counts half of that one's children as its own.
+    pub(super) fn count_children(&mut self, now: Time) {
+        self.children.fill(0);
+        for peer in self.peers.all.values() {
+            let Some(profile) = &peer.profile else { continue };
+            if profile.city != self.city && peer.is_child(now) {
+                (0..).zip(&mut self.children).for_each(|(it, count)| {
+                    *count = count.saturating_add(peer.wants.feed(it).is_some().into())
+                });
+            } else if let Some(stream) =
+                profile.intake().filter(|_| profile.city == self.city).map(usize::from)
+            {
+                let shared = profile.routes[stream].as_ref().map_or(0, |it| it.children / WAYS as u16);
+                self.children[stream] = self.children[stream].saturating_add(shared);
+            }
+        }
+    }
+
+    /// What a delay costs this site, and what it costs all that this node feeds.
+    fn weigh(&self, now: Time, seeker: &Seeker) -> [f32; 2] {
+        let (mut fastest_us, mut total) = (u32::MAX, 0.0);
+        for peer in self.peers.all.values().filter(|peer| !peer.is_silent(now)) {
+            fastest_us = seeker.offer(peer).map_or(fastest_us, |offer| offer.cost_us.min(fastest_us));
+            if peer.wants.feed(seeker.stream).is_some() && peer.is_child(now) {
+                // Only the route that a child shows counts. Two may be each other's second parents.
+                let is_next =
+                    |route: &&Route| route.transit.iter().nth_back(1).is_none_or(|&it| it == self.city.tag());
+                let route =
+                    peer.profile.as_ref().and_then(|it| it.routes[usize::from(seeker.stream)].as_ref());
+                total += route.filter(is_next).map_or(0.0, |route| route.weight.into());
+            }
+        }
+        // One that tolls keep off its fastest route is nearer to the promise, so a delay costs it more.
+        let present_us = self.choices[usize::from(seeker.stream)][0].route().map_or(0, |it| it.cost_us);
+        let cost_us = present_us.clamp(fastest_us, fastest_us.saturating_add(LARGE_GAIN_US as u32));
+        [weight(cost_us) + INTAKE_WEIGHT * f32::from(seeker.is_intake), total]
+    }
+
+    /// Lowers each peer's place in `shortfalls` to what it is in this stream.
+    fn choose(&mut self, now: Time, stream: u8, shortfalls: &mut [Option<f32>], cx: &mut Context) {
+        let (city, way, is_lossy, is_intake) =
+            (self.city, self.way, self.link.is_lossy, self.own_stream.is_some());
+        let seeker = Seeker {
+            stream,
+            city,
+            way,
+            is_intake,
+            is_lossy,
+            ran_dry: self.flows[usize::from(stream)].ran_dry(now),
+            weight: 1.0,
+            gain_us: 0.0,
+            beside: None,
+        };
+        // The children's weight follows slowly, or those that come and go would move their parent too.
+        let ([own, children], smoothed) = (self.weigh(now, &seeker), &mut self.weights[usize::from(stream)]);
+        let share =
+            (now - self.last_choice).div_duration_f32(WEIGHT_FOLLOWS_OVER[usize::from(children < *smoothed)]);
+        *smoothed += (children - *smoothed) * share.min(1.0);
+        let weight = (own + *smoothed) * f32::from(way.of) / WAYS as f32;
+        // One that is heavy enough for a spare leaves it to that to go through other cities.
+        let mut beside =
+            self.fellows_route(stream).filter(|_| way.index > 0 && weight < SPARE_FROM_WEIGHTS[0]).cloned();
+        let mut taken = None;
+        for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
+            let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
+            let is_spare = slot > 0 && way != Way::ONLY;
+            let least_weight = SPARE_FROM_WEIGHTS[usize::from(old.parent.is_some())];
+            let is_needed = || weight >= least_weight || self.is_remote(now, stream, old.parent.is_some());
+            let is_worthwhile = is_spare && is_needed() && self.link.bytes_per_s().is_none();
+            if slot >= cx.tuning().parents.max(1).into() || is_spare && !is_worthwhile {
+                break;
+            }
+            let weight = if is_spare { weight * SPARE_SHARE } else { weight };
+            let seeker = Seeker { weight, beside: beside.as_ref(), gain_us, ..seeker };
+            let peers =
+                self.peers.all.values().enumerate().filter(|(_, it)| Some(it.contact.address) != taken);
+            // A second parent is not worth overloading a thin link for.
+            let is_overloaded = |it: &Profile| {
+                it.link_bytes_per_s.is_some() && seeker.usable_route(it).is_some_and(|it| it.places_x8 < 8)
+            };
+            let peers = peers.filter(|(_, it)| slot == 0 || !it.profile.as_ref().is_some_and(is_overloaded));
+            let mut offers = Vec::with_capacity(self.peers.all.len());
+            offers.extend(peers.filter_map(|(index, peer)| Some((index, seeker.offer(peer)?))));
+            let is_idle = self.flows[usize::from(stream)].is_idle();
+            let (best, to_ask) = pick(now, &old, is_idle, offers.iter().map(|(_, offer)| offer), &mut cx.rng);
+            for ((index, offer), best) in offers.iter().zip(best.iter().cycle()) {
+                let shortfall_us = offer.score_us - best.score_us;
+                shortfalls[*index] = Some(shortfalls[*index].map_or(shortfall_us, |it| it.min(shortfall_us)));
+            }
+            let mut new = Choice { parent: best.map(|it| (it.address, seeker.route_by(it))), ..old };
+            let may_be_cut_off = |address| {
+                let has_left =
+                    |it: &Peer| it.profile.as_ref().is_none_or(|it| it.link_bytes_per_s == Some(0));
+                let peer = self.peers.all.get(&address).filter(|it| !has_left(it));
+                peer.is_some_and(|it| it.is_silent(now) || seeker.offer(it).is_none())
+            };
+            if new.address() != old.address() {
+                (new.since, new.former) = (now, old.former.or(old.address()));
+                if slot == 0 {
+                    let cause = self.route_cause(now, &seeker, old.address());
+                    cx.counters.route_changes += 1;
+                    cx.events.emit(now, Event::RouteChanged { stream, parent: new.address(), cause });
+                }
+            } else if best.is_some_and(|best| best.peer.counts_us[usize::from(stream)]) {
+                let is_proven = now - new.since > ROUTE_PROVEN_AFTER;
+                let is_best = best.is_some_and(|best| {
+                    !offers.iter().any(|(_, it)| it.beats(best) && !it.peer.is_silent(now))
+                });
+                new.former.take_if(|&mut it| is_proven || is_best && !may_be_cut_off(it));
+            }
+            for address in to_ask {
+                self.peers.all.entry(address).and_modify(|peer| peer.refresh(now));
+            }
+            (beside, taken) = (new.route().cloned(), new.address());
+            self.choices[usize::from(stream)][slot] = new;
+        }
+    }
+
+    /// Whether a pull from the best stand-in would be too late if it took two tries. A spare is kept a little longer.
+    fn is_remote(&self, now: Time, stream: u8, has_spare: bool) -> bool {
+        let latest = DEADLINE + 2 * BEAT * u32::from(!has_spare);
+        self.stand_ins(now, stream).first().is_none_or(|&(source, here)| here + source.round_trip > latest)
+    }
+
+    /// Why `former` is no longer the parent.
+    fn route_cause(&self, now: Time, seeker: &Seeker, former: Option<SocketAddr>) -> RouteCause {
+        let Some(former) = former else { return RouteCause::Found };
+        match self.peers.all.get(&former).filter(|it| !it.is_silent(now)).and_then(|it| it.profile.as_ref()) {
+            None => RouteCause::ParentGone,
+            Some(profile) if seeker.usable_route(profile).is_none() => RouteCause::Withdrawn,
+            Some(_) => RouteCause::Faster,
+        }
+    }
+
+    /// Children seldom ask, so each is told when a stream that it takes has another route, fewer places or heavy loss.
+    fn announce(&mut self, now: Time) {
+        let new = self.routes();
+        let old = std::mem::replace(&mut self.announced, new.clone());
+        let has_turned_lossy =
+            !std::mem::replace(&mut self.peers.was_told_lossy, self.link.is_lossy) && self.link.is_lossy;
+        for (stream, routes) in (0..).zip(new.iter().zip(&old)) {
+            let is_news = match routes {
+                (Some(new), Some(old)) => {
+                    new.transit != old.transit
+                        || old.is_dry && !new.is_dry && self.flows[usize::from(stream)].ran_dry(now).is_some()
+                        || new.cost_us.abs_diff(old.cost_us) > NEWS_US
+                        || new.fullness(0) > 1.0 && new.places_x8 < old.places_x8 - old.places_x8 / 4
+                }
+                (new, old) => new.is_some() != old.is_some(),
+            };
+            if is_news || has_turned_lossy {
+                self.peers
+                    .all
+                    .values_mut()
+                    .filter(|it| it.wants.feed(stream).is_some())
+                    .for_each(|it| it.tell(now));
+            }
+        }
+    }
+
+    /// Other cities turn elsewhere at once, and need not wait until another feeder has taken over.
+    pub fn begin_leaving(&mut self, now: Time) {
+        self.is_leaving = true;
+        self.peers.all.values_mut().filter(|peer| peer.is_child(now)).for_each(|child| child.tell(now));
+    }
+
+    /// How long a stream's frames may wait at this node's parent, on the site's first way and on its second.
+    fn spacings(&self, now: Time, stream: u8) -> [Duration; WAYS] {
+        let in_city = self.city_spacings[usize::from(stream)].duration();
+        let is_near = |intake: Source| intake.round_trip < PATIENT_ROUND_TRIP;
+        let own = match in_city {
+            // An intake reads them on the beat on which it commits. Beside a short round trip a beat is long.
+            _ if self.own_stream.is_some() => {
+                let is_near = self.source(now, self.intake_address(stream)).is_some_and(is_near);
+                [LEAST_SPACING * u32::from(!is_near); _]
+            }
+            _ if in_city <= BEAT => [Duration::ZERO; _],
+            _ if in_city <= URGENT_SPACING => [Duration::ZERO, BEAT],
+            _ if in_city < 2 * URGENT_SPACING => [BEAT, BEAT],
+            _ => [2 * BEAT, BACKUP_SPACING],
+        };
+        let children = self.peers.all.values().filter(|it| it.is_child(now));
+        let children = children.filter(|it| it.profile.as_ref().is_some_and(|it| !self.is_fellow_feeder(it)));
+        let wanted = children.filter_map(|it| Some(it.wants.feed(stream)?.spacing.duration()));
+        // Any spacing at all would leave them unread until the beat.
+        let wanted = wanted.map(|it| if it < BEAT { Duration::ZERO } else { it }).min();
+        own.map(|own| wanted.map_or(own, |wanted| wanted.min(own)))
+    }
+
+    fn renew_subscriptions(&mut self, now: Time) {
+        let spacings = PerIntake::from_iter((0..self.choices.len() as u8).map(|it| self.spacings(now, it)));
+        let subscription = |peer: &Peer| {
+            let address = Some(peer.contact.address);
+            let feed = |(stream, ways): (u8, &[Choice; WAYS])| {
+                let slot = ways.iter().position(|it| it.address() == address);
+                let slot = slot.or_else(|| ways.iter().position(|it| it.former == address))?;
+                let successor = ways[slot]
+                    .address()
+                    .filter(|&it| Some(it) != address)
+                    .and_then(|it| self.peers.all.get(&it));
+                let is_second = slot > 0
+                    || successor.is_some_and(|it| it.counts_us[usize::from(stream)])
+                    || !self.way.leads(self.city.tag(), stream) && self.fellows_route(stream).is_some();
+                let is_spare = slot > 0 && self.way != Way::ONLY;
+                let spacing = if is_spare {
+                    BACKUP_SPACING
+                } else {
+                    spacings[usize::from(stream)][usize::from(is_second)]
+                };
+                Some(Feed { spacing: Spacing::new(spacing), is_second })
+            };
+            let new =
+                Subscription::new((0..).zip(&self.choices).map(feed).collect(), self.push_bytes_per_s());
+            let new = Subscription {
+                limit_bytes_per_s: self.link.bytes_per_s().filter(|_| self.link.is_certain),
+                ..new
+            };
+            let is_news = (peer.is_parent() || !new.is_empty()) && peer.subscription.as_ref() != Some(&new);
+            is_news.then_some((peer.contact.address, new))
+        };
+        for (address, new) in Vec::from_iter(self.peers.all.values().filter_map(subscription)) {
+            self.peers.all.entry(address).and_modify(|peer| {
+                peer.subscription = Some(new);
+                peer.tell(now);
+            });
+        }
+    }
+}
+
+/// About what the push sends on one way. Few purges have a frame each, and many share theirs.
+fn way_bytes_per_s(purges_per_s: f32) -> f32 {
+    14.0 * purges_per_s + 40.0 * purges_per_s.clamp(100.0, 500.0)
+}
+
+/// A quarter of the time that is left, since the last of thousands of servers has lost a few datagrams in a row.
+fn city_spacing(choice: &Choice, tuning: &Tuning) -> Spacing {
+    let Some(route) = choice.route() else { return Spacing::new(BEAT) };
+    let left = DEADLINE.saturating_sub(Duration::from_micros(route.cost_us.into()));
+    Spacing::new((left / 4).min(Duration::from_micros(tuning.city_spacing_us)).max(LEAST_SPACING))
+}
+
+/// The offer to take now, and the peers to ask because theirs may be better.
+fn pick<'a>(
+    now: Time,
+    old: &Choice,
+    is_idle: bool,
+    offers: impl Iterator<Item = &'a Offer<'a>>,
+    rng: &mut fastrand::Rng,
+) -> (Option<&'a Offer<'a>>, Vec<SocketAddr>) {
+    let mut offers = Vec::from_iter(offers);
+    offers.retain(|offer| !offer.peer.is_silent(now));
+    let find = |address| offers.iter().copied().find(|offer| Some(offer.address) == address);
+    let present = find(old.address()).or_else(|| find(old.former));
+    let is_fresh = |offer: &&Offer| now - offer.peer.answered < OFFER_STANDS_FOR;
+    let has_failed = |it: &&Offer| it.is_in_doubt && (is_idle || now - it.peer.pushed > 2 * TICK);
+    let sound = present.filter(|it| !has_failed(it));
+    offers.retain(|it| sound.is_none_or(|present| it.beats(present) && !(it.route.is_dry && is_fresh(it))));
+    offers.sort_by(|a, b| a.score_us.total_cmp(&b.score_us));
+    let Some(present) = sound else {
+        let unasked = offers.iter().filter(|it| !is_fresh(it) && it.peer.news_since.is_none());
+        let fresh = || offers.iter().copied().filter(is_fresh);
+        return (
+            fresh().find(|it| it.is_flowing).or(present).or(fresh().min_by_key(|it| it.is_in_doubt)),
+            unasked.take(OFFERS_CHECKED[1]).map(|it| it.address).collect(),
+        );
+    };
+    let far_better = offers.iter().take_while(|it| it.score_us + LARGE_GAIN_US < present.score_us).count();
+    offers.truncate(far_better.clamp(OFFERS_CHECKED[0], OFFERS_CHECKED[1]));
+    let stands = |it: &&Offer| is_fresh(it) && it.peer.contact.is_current();
+    let best = offers.iter().copied().find(stands).filter(|_| is_fresh(&present) && rng.f32() < MOVE_CHANCE);
+    let doubted = offers.iter().copied().chain(offers.first().map(|_| present));
+    (best.or(Some(present)), doubted.filter(|it| !stands(it)).map(|it| it.address).collect())
+}

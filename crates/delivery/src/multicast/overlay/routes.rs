@@ -1,0 +1,180 @@
+//! What each parent would cost a feeder: the delay of its route, and a *toll* for a place among its children.
+//!
+//! A feeder's *weight* is what a delay costs it and all that it feeds. The toll is the same for each child, and rises
+//! steeply as the parent's places fill. So a full parent keeps those who gain most by it, and the others leave of their
+//! own accord. Each move lowers the sum of all weighted delays and tolls (Rosenthal's potential, 1973), so moves end.
+
+use std::net::SocketAddr;
+
+use larkspur_base::timing::AIM;
+use larkspur_types::Time;
+use larkspur_wire::{CityId, Profile, Route, Way};
+
+use super::peers::Peer;
+
+/// What a hop costs beyond the wire, in batching and risk.
+const HOP_US: u32 = 1000;
+/// Added to a hop from a site where one stalled machine would stop both ways, or whose link a burst could fill.
+const FRAIL_US: u32 = 5000;
+/// Counts against a second way that shares a city with the first, and twice if that is the parent's.
+const SHARED_US: u32 = 4000;
+/// The toll for a child of weight one when all places are taken, and the same at an intake or on a thin link. A burst
+/// loads the first most of all nodes, and would soon overfill the second. It goes by this power of their share.
+const FULL_TOLLS_US: [f32; 2] = [4000.0, 60_000.0];
+const TOLL_POWER: i32 = 8;
+/// So much of its parent's toll drives a child away, on an ample link and on a thin one. Where there is room,
+/// one or two who arrive at the same time must not, or routes would never settle.
+const STAYERS_SHARES: [f32; 2] = [0.1, 0.5];
+/// A feeder stays on its own way unless the other is this much faster. Otherwise both would follow the same parent.
+const OTHER_WAY_US: u32 = 10_000;
+/// Counts against another stream's intake, which would then be woken by each frame.
+const INTAKE_US: u32 = 3000;
+/// What a move costs a child of weight one, since it shifts the tolls of all who share either parent.
+const MOVE_US: f32 = 2000.0;
+/// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
+const LOSSY_US: u32 = 20_000;
+
+/// How one way of a stream reaches this node.
+#[derive(Clone, Default)]
+pub(super) struct Choice {
+    pub parent: Option<(SocketAddr, Route)>,
+    pub since: Time,
+    /// It stays subscribed until its successor has taken over. If it failed, that is when the successor's route has
+    /// lasted. None does in a split, so the tree outlasts that, and carries the first frames after the heal.
+    pub former: Option<SocketAddr>,
+}
+
+impl Choice {
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.parent.as_ref().map(|(address, _)| *address)
+    }
+
+    pub fn route(&self) -> Option<&Route> {
+        self.parent.as_ref().map(|(_, route)| route)
+    }
+}
+
+/// One way of one stream at this node, for which a parent is sought.
+pub(super) struct Seeker<'a> {
+    pub stream: u8,
+    pub city: CityId,
+    pub way: Way,
+    pub is_intake: bool,
+    pub is_lossy: bool,
+    /// When the stream ran dry, if that was lately.
+    pub ran_dry: Option<Time>,
+    pub weight: f32,
+    /// What a move must gain at least.
+    pub gain_us: f32,
+    /// The route of the site's first way, if this is the second.
+    pub beside: Option<&'a Route>,
+}
+
+pub(super) struct Offer<'a> {
+    pub address: SocketAddr,
+    pub peer: &'a Peer,
+    pub route: &'a Route,
+    /// The stream has run dry here, and the peer has not said since that it still gets it.
+    pub is_in_doubt: bool,
+    /// It has said so, and has shown the frames.
+    pub is_flowing: bool,
+    is_in_city: bool,
+    pub cost_us: u32,
+    /// The cost, and all else that counts in choosing.
+    pub score_us: f32,
+    /// The score that another offer must be under, to take this one's place.
+    bar_us: f32,
+}
+
+impl Seeker<'_> {
+    /// A peer's route, unless it is too long to extend or passes through this city already. An intake may take that
+    /// of its city's feeders, since they never take another stream than its own from it.
+    pub fn usable_route<'a>(&self, profile: &'a Profile) -> Option<&'a Route> {
+        let route = profile.routes[usize::from(self.stream)].as_ref()?;
+        let is_loop = match profile.city == self.city && profile.intake().is_none() {
+            true => !self.is_intake,
+            false => route.transit.contains(&self.city.tag()),
+        };
+        (!route.transit.is_full() && !is_loop).then_some(route)
+    }
+
+    /// By what the peer said last, however long ago.
+    pub fn offer<'a>(&self, peer: &'a Peer) -> Option<Offer<'a>> {
+        let profile = peer.profile.as_ref().filter(|_| peer.contact.has_answered())?;
+        let (route, is_in_city) = (self.usable_route(profile)?, profile.city == self.city);
+        let risk_us = FRAIL_US * u32::from(profile.is_one_machine || profile.link_bytes_per_s.is_some())
+            + LOSSY_US * u32::from(profile.is_lossy && !self.is_lossy);
+        // No route avoids the stream's own city.
+        let hop_us = HOP_US + if route.transit.is_empty() { 0 } else { risk_us };
+        let round_trip = peer.contact.round_trip();
+        let one_way_us = u32::try_from(round_trip.as_micros() / 2).unwrap_or(u32::MAX);
+        let cost_us = route.cost_us.saturating_add(one_way_us).saturating_add(hop_us);
+
+        let is_shared = |city| self.beside.is_some_and(|first| first.transit.contains(city));
+        let shared = if is_in_city {
+            0
+        } else {
+            u32::from(route.transit.iter().any(is_shared))
+                + u32::from(route.transit.last().is_some_and(is_shared))
+        };
+        let handicap_us = OTHER_WAY_US
+            * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
+            + INTAKE_US * u32::from(profile.intake().is_some_and(|own| own != self.stream))
+            + SHARED_US * shared;
+        let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
+        let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
+        let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
+        let gain_us = self.gain_us + MOVE_US / self.weight.max(1.0);
+        let bar_us = score_us
+            - gain_us
+            - toll_us / self.weight * (1.0 - STAYERS_SHARES[usize::from(profile.link_bytes_per_s.is_some())]);
+        let is_in_doubt =
+            self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
+        Some(Offer {
+            address: peer.contact.address,
+            peer,
+            route,
+            is_in_doubt,
+            is_flowing: !is_in_doubt && peer.was_ahead[usize::from(self.stream)],
+            is_in_city,
+            cost_us,
+            score_us,
+            bar_us,
+        })
+    }
+
+    pub fn route_by(&self, offer: &Offer) -> Route {
+        let mut transit = offer.route.transit.clone();
+        // A stream's own city is on every route, so there is no need to name it.
+        if !(offer.is_in_city && transit.is_empty()) {
+            transit.push(self.city.tag());
+        }
+        Route {
+            cost_us: offer.cost_us,
+            transit,
+            weight: self.weight.ceil() as u16,
+            is_dry: offer.is_in_doubt,
+            ..Route::default()
+        }
+    }
+}
+
+impl Offer<'_> {
+    /// A move must gain more than round trips vary, or noise would keep every route changing.
+    pub fn beats(&self, present: &Self) -> bool {
+        self.score_us < present.bar_us
+    }
+}
+
+/// For a child of weight one, when this share of the parent's places is taken.
+fn toll_us(parent: &Profile, fullness: f32) -> f32 {
+    let is_scarce = parent.link_bytes_per_s.is_some() || parent.intake().is_some();
+    FULL_TOLLS_US[usize::from(is_scarce)] * fullness.min(1000.0).powi(TOLL_POWER)
+}
+
+/// A site's own weight, if its route has this cost. One at the aim weighs seven times as much as a near one.
+/// Near the promise, one outweighs a continent.
+pub(super) fn weight(cost_us: u32) -> f32 {
+    let (cost_ms, aim_ms) = (cost_us as f32 / 1000.0, AIM.as_millis() as f32);
+    1.0 + 6.0 * (cost_ms / aim_ms).min(1.0).powi(6) + (cost_ms - aim_ms).clamp(0.0, 30.0).powi(3) / 20.0
+}

@@ -1,0 +1,57 @@
+//! Answers pulls from the history, within a budget, so that repair can never crowd out the push.
+
+use std::net::SocketAddr;
+
+use larkspur_base::timing::REPAIR_BURST;
+use larkspur_base::{Network, Tuning};
+use larkspur_streams::Streams;
+use larkspur_types::{Time, TokenBucket};
+use larkspur_wire::{Body, Context, Pull};
+
+pub(super) struct Responder {
+    budget: TokenBucket,
+    /// For other cities, if the link to them is thin.
+    far_budget: TokenBucket,
+    /// Since it was last taken.
+    pub bytes_sent: usize,
+}
+
+impl Responder {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self {
+            budget: TokenBucket::with_mbit_s(tuning.repair_mbit_s, REPAIR_BURST),
+            far_budget: TokenBucket::new(u64::MAX, REPAIR_BURST),
+            bytes_sent: 0,
+        }
+    }
+
+    pub fn limit_far(&mut self, bytes_per_s: Option<u32>) {
+        self.far_budget.set_rate(bytes_per_s.map_or(u64::MAX, u64::from), 4 * REPAIR_BURST);
+    }
+
+    /// What is over budget is dropped, and the asker tries elsewhere. The newest go first, as they can still be on time.
+    pub fn answer(
+        &mut self,
+        now: Time,
+        (asker, is_far): (SocketAddr, bool),
+        pull: &Pull,
+        streams: &Streams,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        let to = [asker];
+        let mut packer = cx.outbox.pack(&to, &Body::Repair, network);
+        for frame in pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).repairs(span).rev()) {
+            if !self.budget.is_ready(now) || is_far && !self.far_budget.is_ready(now) {
+                cx.counters.repair_requests_dropped += 1;
+                break;
+            }
+            let bytes = packer.add(frame);
+            self.budget.spend(now, bytes);
+            self.far_budget.spend(now, usize::from(is_far) * bytes);
+        }
+        let bytes = packer.finish();
+        self.bytes_sent += bytes;
+        cx.counters.repair_bytes_sent += bytes as u64;
+    }
+}

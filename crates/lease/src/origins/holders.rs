@@ -1,0 +1,150 @@
+//! The processes whose origin leases an intake waits for. An entry only moves forward until it runs out, so copies from
+//! different intakes merge in any order.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use larkspur_credentials::EdgeId;
+use larkspur_types::position::Progress;
+use larkspur_wire::{HolderId, OriginHolder};
+
+use super::stored::EARLIER_RELEASE;
+
+/// A goodbye is kept for so long even if its process is unknown, since it may have overtaken the note.
+const GOODBYE_STEPS: u32 = 3;
+
+struct Entry {
+    address: SocketAddr,
+    table: u64,
+    /// The step at which the lease has surely run out.
+    ends: u64,
+    /// The step at which this process last noted it.
+    noted: Option<u64>,
+    /// The steps that the next process would wait for it, at the least, and what the file being written says.
+    stored: u32,
+    writing: u32,
+    /// The step at which this process last heard that it has a lease, and what it has applied since. Neither is stored.
+    raised: u64,
+    applied: Progress,
+}
+
+#[derive(Default)]
+pub(super) struct Holders {
+    entries: BTreeMap<HolderId, Entry>,
+    /// How many steps have ended.
+    pub step: u64,
+}
+
+impl Holders {
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn end_step(&mut self) {
+        self.step += 1;
+        self.entries.retain(|_, entry| entry.ends > self.step);
+    }
+
+    pub fn merge(&mut self, holder: OriginHolder) {
+        self.raise(holder);
+    }
+
+    fn raise(&mut self, OriginHolder { id, address, table, steps }: OriginHolder) -> &mut Entry {
+        let new = Entry {
+            address,
+            table,
+            ends: 0,
+            noted: None,
+            stored: 0,
+            writing: 0,
+            raised: 0,
+            applied: Progress::default(),
+        };
+        let entry = self.entries.entry(id).or_insert(new);
+        entry.raised = self.step;
+        (entry.table, entry.ends) = (entry.table.max(table), entry.ends.max(self.step + u64::from(steps)));
+        entry
+    }
+
+    /// Starts or renews a lease. Returns whether the disk already covers that.
+    pub fn note(&mut self, holder: OriginHolder) -> bool {
+        let step = self.step;
+        let entry = self.raise(holder);
+        entry.noted = Some(step);
+        entry.stored >= holder.steps
+    }
+
+    /// Some process of the edge has this version. That speaks for all of its processes at the address: an earlier one
+    /// has ended, and a later one is not confirmed without the version.
+    pub fn advance(&mut self, edge: EdgeId, address: SocketAddr, table: u64) {
+        for (_, entry) in self.entries.range_mut((edge, 0)..=(edge, u64::MAX)) {
+            if entry.address == address {
+                entry.table = entry.table.max(table);
+            } else if entry.address == EARLIER_RELEASE {
+                entry.table = u64::MAX;
+            }
+        }
+    }
+
+    pub fn record(&mut self, id: HolderId, applied: &Progress) {
+        self.entries.entry(id).and_modify(|entry| entry.applied.raise_to(applied));
+    }
+
+    /// Lowers `progress` to what all have applied whose leases were renewed in the last `steps`. A lease that outlasts
+    /// `full` steps is from an intake with a longer term, and counts as that much newer.
+    pub fn applied(&self, mut progress: Progress, steps: u32, full: u32) -> Progress {
+        let renewed = |entry: &Entry| entry.raised.max(entry.ends.saturating_sub(full.into()));
+        let is_recent = |entry: &&Entry| self.step <= renewed(entry) + u64::from(steps);
+        let staying = self.entries.values().filter(|entry| entry.table != u64::MAX);
+        staying.filter(is_recent).for_each(|entry| progress.lower_to(&entry.applied));
+        progress
+    }
+
+    /// A goodbye may come late, so it speaks only for its own process. Returns whether that had a lease.
+    pub fn leave(&mut self, id: HolderId, address: SocketAddr) -> bool {
+        let had_lease = self.entries.get(&id).is_some_and(|entry| entry.table != u64::MAX);
+        self.raise(OriginHolder { id, address, table: u64::MAX, steps: GOODBYE_STEPS });
+        had_lease
+    }
+
+    /// Another process of the same edge at the same address, which has not said goodbye.
+    pub fn predecessor(&self, id @ (edge, _): HolderId) -> Option<u64> {
+        let address = self.entries.get(&id)?.address;
+        let mut others = self.from((edge, 0)).take_while(|it| it.id.0 == edge).filter(|it| it.id != id);
+        others.find(|it| it.address == address && it.table != u64::MAX).map(|it| it.id.1)
+    }
+
+    /// In the order of their IDs.
+    pub fn from(&self, first: HolderId) -> impl Iterator<Item = OriginHolder> {
+        self.entries.range(first..).map(|(&id, entry)| entry.holder(id, self.step))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = OriginHolder> {
+        self.from(HolderId::default())
+    }
+
+    /// What to store. A lease that was noted in the last `recent` steps is stored with `full` ones, which the next process
+    /// counts from its own start. So renewals need no write.
+    pub fn begin_write(&mut self, recent: u64, full: u32) -> Vec<OriginHolder> {
+        let step = self.step;
+        let store = |(&id, entry): (&HolderId, &mut Entry)| {
+            let mut holder = entry.holder(id, step);
+            if entry.noted.is_some_and(|noted| step - noted <= recent) {
+                holder.steps = holder.steps.max(full);
+            }
+            (entry.writing, entry.stored) = (holder.steps, entry.stored.min(holder.steps));
+            holder
+        };
+        self.entries.iter_mut().map(store).collect()
+    }
+
+    pub fn end_write(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.stored = entry.writing);
+    }
+}
+
+impl Entry {
+    fn holder(&self, id: HolderId, step: u64) -> OriginHolder {
+        OriginHolder { id, address: self.address, table: self.table, steps: (self.ends - step) as u32 }
+    }
+}

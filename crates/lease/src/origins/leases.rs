@@ -1,0 +1,471 @@
+//! An intake's side of origin leases: it notes them, waits for them, and works out which changes of origin are done.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_base::timing::{INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
+use larkspur_base::{NetworkId, Voters};
+use larkspur_types::position::{MAX_INTAKES, Progress};
+use larkspur_types::{Time, grace_wait};
+use larkspur_wire::{
+    ANY_TABLE, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage, RUNGS_S, Recall,
+    Rungs, Topic,
+};
+
+use super::copying::{self, Copying};
+use super::holders::Holders;
+use super::outlook::Outlook;
+use super::own::{length, overdue_after, renewal_interval};
+use super::rounds::Rounds;
+use super::stored::StoredOriginLeases;
+use crate::graces::Graces;
+use crate::peer_clocks::PeerClocks;
+
+/// Notes that wait for the disk. Further ones are dropped, and their senders repeat them.
+const MAX_UNANSWERED: usize = 4096;
+/// The file is written at least this often, so that the next process does not wait again for what has passed.
+const STEPS_BETWEEN_WRITES: u64 = 8;
+/// About a minute, in which a voter that is only rebooting comes back.
+const COPYING_STEPS: u64 = 8;
+
+/// What one authentic ask says of an edge.
+pub struct OriginAsk {
+    pub id: HolderId,
+    pub address: SocketAddr,
+    /// On the edge's clock. It is endless in a goodbye.
+    pub sent: Time,
+    pub table: u64,
+    /// An agent's cache does not, and outlives the agent's goodbye.
+    pub asks_origins: bool,
+    /// An earlier process that it knows to have ended.
+    pub predecessor: Option<u64>,
+}
+
+pub struct OriginLeases {
+    index: u8,
+    incarnation: u64,
+    term: Duration,
+    network: NetworkId,
+    voters: Voters,
+    /// Whether the table has shown that an earlier network had these keys.
+    is_restored: bool,
+    /// Until it has recovered: whether its disk is from a release that granted none.
+    predates_leases: bool,
+    knowledge: Knowledge,
+    holders: Holders,
+    /// When the present step began. It is endless until this process has recovered.
+    step_began: Time,
+    /// It copies nothing for a while after it has learned of a restore, since the others may not have yet.
+    restore_noticed: Time,
+    /// The step by which every lease that it does not know of has run out. Until a majority has confirmed it under the
+    /// present voters, earlier ones may still grant such leases.
+    unknown_until: Option<u64>,
+    copying: Option<Copying>,
+    /// The intakes that have lately said that they know every lease, and when.
+    known_by: BTreeMap<u8, Time>,
+    /// The processes whose last word, under these voters, was that they have nothing more to copy.
+    copied_by: BTreeMap<u8, Option<u64>>,
+    /// Until this step it holds up a change of voters for one that it has yet to read.
+    copies_until: u64,
+    /// Whether the file on disk has the present voters, and whether the one being written does.
+    has_stored_voters: [bool; 2],
+    /// The number of the file that it started with, and the highest ever given.
+    written: u64,
+    last_write: u64,
+    rounds: Rounds,
+    /// By the sender's index and the round.
+    unanswered: BTreeMap<(u8, u64), Vec<OriginHolder>>,
+    /// Each intake's word, under these voters, that no lease which it has noted or will note covers an earlier version.
+    released: BTreeMap<u8, u64>,
+    /// The version that a majority has released. It only rises.
+    done: u64,
+    next_progress: Time,
+    /// The same words for graces, and what they add up to.
+    graces_released: BTreeMap<u8, Rungs>,
+    pub graces: Graces,
+    /// Whether any publisher has had one. Until then nothing is said of them.
+    pub has_graces: bool,
+    next_grace_report: Time,
+    has_news_for_disk: bool,
+    /// It is endless while a write is under way.
+    next_write: Time,
+    rng: fastrand::Rng,
+    outgoing: Vec<(u8, OriginMessage)>,
+}
+
+impl OriginLeases {
+    pub fn new(index: u8, incarnation: u64, term: Duration) -> Self {
+        Self {
+            index,
+            incarnation,
+            term,
+            network: NetworkId::default(),
+            voters: Voters::default(),
+            is_restored: false,
+            predates_leases: false,
+            knowledge: Knowledge::default(),
+            holders: Holders::default(),
+            step_began: Time::NEVER,
+            restore_noticed: Time::ZERO,
+            unknown_until: None,
+            copying: None,
+            known_by: BTreeMap::new(),
+            copied_by: BTreeMap::new(),
+            copies_until: 0,
+            has_stored_voters: [false; 2],
+            written: 0,
+            last_write: 0,
+            rounds: Rounds::default(),
+            unanswered: BTreeMap::new(),
+            released: BTreeMap::new(),
+            done: 0,
+            next_progress: Time::ZERO,
+            graces_released: BTreeMap::new(),
+            graces: Graces::default(),
+            has_graces: false,
+            next_grace_report: Time::ZERO,
+            has_news_for_disk: false,
+            next_write: Time::ZERO,
+            rng: fastrand::Rng::with_seed(incarnation),
+            outgoing: Vec::new(),
+        }
+    }
+
+    /// Call it before [`Self::recover`].
+    pub fn recall(&mut self, stored: StoredOriginLeases) {
+        let StoredOriginLeases { network, voters, knowledge, done, writes, .. } = stored;
+        (self.is_restored, self.predates_leases) = (stored.is_restored, stored.predates_leases);
+        (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
+        (self.written, self.last_write) = (writes, self.last_write.max(writes));
+        let least_steps = if self.predates_leases { self.full_steps() } else { 0 };
+        for holder in stored.holders {
+            self.holders.merge(OriginHolder { steps: holder.steps.max(least_steps), ..holder });
+        }
+    }
+
+    /// Takes the count from the last process's record of votes.
+    pub fn recall_writes(&mut self, writes: u64) {
+        self.last_write = self.last_write.max(writes);
+    }
+
+    /// For the record of votes. No answer rests on a later write.
+    pub fn synced_writes(&self) -> u64 {
+        self.last_write - u64::from(self.next_write == Time::NEVER)
+    }
+
+    /// How many steps surely outlast a lease, if the edge's clock is a tenth slow and the intakes' are a tenth fast.
+    fn full_steps(&self) -> u32 {
+        steps_in(length(self.term) * 11 / 9) + 1
+    }
+
+    /// Another process may have noted leases in this index until now, unless this one follows it on a proven disk and file.
+    pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters, is_proven: bool) {
+        if std::mem::take(&mut self.predates_leases) {
+            self.voters = voters;
+            // Without a list of edges, the file named no network.
+            let has_list = self.knowledge.recall == Recall::Stored;
+            self.network = if has_list { self.network } else { network };
+            self.knowledge.complete_to = has_list.then_some(voters.since);
+        }
+        if !is_proven || self.written < self.last_write {
+            // No file that is on disk or on its way there may pass for proven at the next start.
+            (self.knowledge, self.last_write) = (self.knowledge.unproven(), self.last_write + 2);
+        }
+        if network != self.network {
+            // Leases of the former network are unknown here. Versions keep their meaning only along one line.
+            self.done = if network.line() == self.network.line() { self.done } else { 0 };
+            self.graces = Graces::default();
+            (self.network, self.knowledge, self.holders) =
+                (network, Knowledge::default(), Holders::default());
+        }
+        self.step_began = now;
+        self.follow_voters(voters);
+    }
+
+    fn follow_voters(&mut self, voters: Voters) {
+        let old = std::mem::replace(&mut self.voters, voters);
+        self.begin_copying(self.knowledge.under(self.index, old, voters));
+    }
+
+    fn knows_all(&self) -> bool {
+        self.knowledge.is_whole(self.voters)
+    }
+
+    fn begin_copying(&mut self, knowledge: Knowledge) {
+        (self.knowledge, self.copying, self.rounds) = (knowledge, None, Rounds::default());
+        (self.unknown_until, self.copies_until) = (None, self.holders.step + COPYING_STEPS);
+        self.unanswered.clear();
+        self.released.clear();
+        self.graces_released.clear();
+        self.copied_by.clear();
+        (self.has_news_for_disk, self.has_stored_voters) = (true, [false; 2]);
+    }
+
+    /// No intake knows the leases of the network from which the table came. That may show only after a while.
+    pub fn notice_restore(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.is_restored, true) {
+            self.restore_noticed = now;
+            self.begin_copying(Knowledge::default());
+        }
+    }
+
+    /// This index has had no earlier process, the voters are the first, and the disks were blank.
+    pub fn notice_birth(&mut self) {
+        if !self.is_restored {
+            self.know_all();
+        }
+    }
+
+    fn know_all(&mut self) {
+        if !self.knows_all() {
+            (self.knowledge, self.copying, self.has_news_for_disk) =
+                (self.knowledge.whole(self.voters), None, true);
+        }
+    }
+
+    /// Takes an ask that came to any intake, and as much of its progress as that intake has checked.
+    pub fn hear_edge(&mut self, ask: &OriginAsk, applied: &Progress) {
+        self.holders.record(ask.id, applied);
+        let has_left = ask.sent == Time::NEVER && ask.asks_origins;
+        self.holders.advance(ask.id.0, ask.address, ask.table);
+        for ended in ask.predecessor.into_iter().chain(has_left.then_some(ask.id.1)) {
+            self.has_news_for_disk |= self.holders.leave((ask.id.0, ended), ask.address);
+        }
+    }
+
+    /// Takes an ask that this intake answers.
+    pub fn hear_request(&mut self, now: Time, ask: &OriginAsk, wants_lease: bool) {
+        let OriginAsk { id, address, sent, .. } = *ask;
+        let table = if ask.asks_origins { ask.table } else { ANY_TABLE };
+        if wants_lease {
+            self.rounds.request(now, OriginHolder { id, address, table, steps: self.full_steps() }, sent);
+        } else {
+            self.rounds.withdraw(id, sent);
+        }
+    }
+
+    pub fn grant(&self, id: HolderId) -> Option<OriginGrant> {
+        self.rounds.noted(id).map(|date| OriginGrant {
+            date,
+            term_s: self.term.as_secs() as u32,
+            predecessor: self.holders.predecessor(id),
+        })
+    }
+
+    /// Takes a message from the recovered process that holds its index.
+    pub fn hear(&mut self, now: Time, message: OriginMessage) {
+        let OriginMessage { index, incarnation, voters, knowledge, topic } = message;
+        if voters != self.voters {
+            return;
+        }
+        self.known_by.extend(knowledge.is_whole(voters).then_some((index, now)));
+        if let Some(copying) = self.copying.as_mut().filter(|_| index != self.index) {
+            copying.meet(index, (incarnation, knowledge), &mut self.rng);
+        }
+        match topic {
+            Topic::Note { round, holders } => self.note(now, index, round, holders),
+            Topic::Noted { round } => self.rounds.hear_noted(now, round, index, incarnation),
+            Topic::Fetch { pass, first } => self.send(now, index, copying::page(&self.holders, pass, first)),
+            Topic::Page { pass, first, holders, next } => {
+                if self.copying.as_mut().is_some_and(|copying| copying.take_page(index, pass, first, next)) {
+                    holders.into_iter().for_each(|holder| self.holders.merge(holder));
+                }
+            }
+            Topic::Progress { released, done, is_copying } => {
+                self.copied_by.insert(index, (!is_copying).then_some(incarnation));
+                let known = self.released.entry(index).or_default();
+                *known = released.max(*known);
+                self.count_releases(done);
+            }
+            Topic::Graces(report) => self.hear_of_graces(index, *report),
+        }
+    }
+
+    fn note(&mut self, now: Time, from: u8, round: u64, holders: Vec<OriginHolder>) {
+        if holders.iter().fold(true, |are_stored, &holder| self.holders.note(holder) & are_stored) {
+            self.send(now, from, Topic::Noted { round });
+        } else if self.unanswered.len() < MAX_UNANSWERED {
+            self.unanswered.insert((from, round), holders);
+            self.has_news_for_disk = true;
+        }
+    }
+
+    fn send(&mut self, now: Time, to: u8, topic: Topic) {
+        let Self { index, incarnation, voters, knowledge, .. } = *self;
+        let message = OriginMessage { index, incarnation, voters, knowledge, topic };
+        if to == index { self.hear(now, message) } else { self.outgoing.push((to, message)) }
+    }
+
+    /// With the index that each is for.
+    pub fn take_messages(&mut self) -> Vec<(u8, OriginMessage)> {
+        std::mem::take(&mut self.outgoing)
+    }
+
+    /// Call it only while the intake is recovered.
+    pub fn tick(&mut self, now: Time, outlook: &Outlook) {
+        if outlook.voters != self.voters {
+            self.follow_voters(outlook.voters);
+        }
+        if self.step_began < outlook.step_horizon {
+            self.step_began = now;
+            self.holders.end_step();
+            self.has_news_for_disk |= self.holders.step.is_multiple_of(STEPS_BETWEEN_WRITES);
+        }
+        if outlook.confirmed_as_of.is_some() {
+            self.unknown_until.get_or_insert(self.holders.step + u64::from(self.full_steps()));
+        }
+        let mut topics = self.rounds.tick(now, outlook, &mut self.rng);
+        self.known_by.retain(|_, heard| now - *heard < INTAKE_DOWN_AFTER);
+        let may_copy = self.restore_noticed == Time::ZERO || self.restore_noticed < outlook.lease_horizon;
+        if !self.knows_all() && may_copy {
+            let copying = self.copying.get_or_insert_default();
+            topics.extend(copying.take_fetches(now));
+            if copying.suffices(self.voters, (self.index, self.knowledge))
+                || self.unknown_until.is_some_and(|step| step <= self.holders.step)
+            {
+                self.know_all();
+            }
+        }
+        if self.release(outlook.table_done) || self.next_progress <= now {
+            self.next_progress = now + ORIGIN_PROGRESS_INTERVAL;
+            let others = (0..MAX_INTAKES as u8).filter(|&it| self.voters.contains(it) && it != self.index);
+            let is_copying = !self.has_stored_voters[0]
+                || self.holders.step < self.copies_until && self.is_copying(others);
+            let progress = Topic::Progress { released: self.own_release(), done: self.done, is_copying };
+            topics.extend(outlook.processes.keys().map(|&index| (index, progress.clone())));
+        }
+        topics.into_iter().for_each(|(to, topic)| self.send(now, to, topic));
+    }
+
+    fn own_release(&self) -> u64 {
+        self.released.get(&self.index).copied().unwrap_or(0)
+    }
+
+    /// Returns whether it has released a later version. A lease that is noted afterwards is adopted by a confirmed edge,
+    /// which has every version that is done.
+    fn release(&mut self, table_done: u64) -> bool {
+        let before = self.own_release();
+        let least =
+            |least: u64, holder: OriginHolder| Some(least.min(holder.table)).filter(|&it| it > before);
+        let may_rise = self.knows_all() && table_done > before;
+        let released = may_rise.then(|| self.holders.all().try_fold(table_done, least)).flatten();
+        self.released.extend(released.map(|version| (self.index, version)));
+        released.is_some()
+    }
+
+    /// `by_others` is what another intake has found to be done.
+    fn count_releases(&mut self, by_others: u64) {
+        let done = agreed(self.voters, self.released.iter().map(|it| (*it.0, *it.1)), by_others);
+        self.has_news_for_disk |= done > self.done;
+        self.done = self.done.max(done);
+    }
+
+    /// Call it after each tick.
+    pub fn report_graces(&mut self, now: Time, outlook: &Outlook, done: &Progress, clocks: &PeerClocks) {
+        if !self.has_graces || now < self.next_grace_report {
+            return;
+        }
+        self.next_grace_report = now + ORIGIN_PROGRESS_INTERVAL;
+        let release = |seconds| {
+            let steps = steps_in(overdue_after(self.term) * 11 / 9 + grace_wait(seconds));
+            if self.knows_all() {
+                self.holders.applied(done.clone(), steps, self.full_steps())
+            } else {
+                Progress::default()
+            }
+        };
+        let outwaited = RUNGS_S.map(|seconds| self.graces.outwaited(now, seconds, clocks));
+        let topic = Topic::Graces(Box::new(GraceReport { released: RUNGS_S.map(release), outwaited }));
+        outlook.processes.keys().for_each(|&index| self.send(now, index, topic.clone()));
+    }
+
+    fn hear_of_graces(&mut self, from: u8, report: GraceReport) {
+        self.graces_released.insert(from, report.released);
+        for (rung, outwaited) in report.outwaited.iter().enumerate() {
+            self.graces.outwaited[rung].raise_to(outwaited);
+            let words = || self.graces_released.iter().map(|(&index, rungs)| (index, &rungs[rung]));
+            let released = &mut self.graces.released[rung];
+            released.table = agreed(self.voters, words().map(|it| (it.0, it.1.table)), released.table);
+            for stream in 0..self.graces_released[&from][rung].positions.len() {
+                let words = words().map(|it| (it.0, it.1.positions[stream]));
+                released.positions[stream] = agreed(self.voters, words, released.positions[stream]);
+            }
+        }
+    }
+
+    /// No edge asks an origin by an earlier version of the table, or ever will again.
+    pub fn done(&self) -> u64 {
+        self.done
+    }
+
+    /// Those that this intake waits for before it releases the version.
+    pub fn lacking(&self, version: u64) -> impl Iterator<Item = OriginHolder> {
+        self.holders.all().filter(move |holder| holder.table < version)
+    }
+
+    /// Whether it has yet to read the leases of one of these intakes, and needs to.
+    pub fn is_copying(&self, mut others: impl Iterator<Item = u8>) -> bool {
+        self.copying.as_ref().is_some_and(|copying| others.any(|index| !copying.has_read(index)))
+    }
+
+    /// Whether that process has read all that it can, and has these voters in its file.
+    pub fn has_copied(&self, index: u8, incarnation: u64) -> bool {
+        self.copied_by.get(&index) == Some(&Some(incarnation))
+    }
+
+    /// About how long the version can take to be done. Others that lack leases are taken to have the whole wait before them.
+    pub fn longest_wait(&self, version: u64) -> Duration {
+        let unknown = match self.knows_all() {
+            true if self.voters.are_most(self.known_by.keys().copied()) => 0,
+            true => self.full_steps(),
+            false => {
+                self.unknown_until.map_or(self.full_steps(), |it| it.saturating_sub(self.holders.step) as u32)
+            }
+        };
+        ORIGIN_STEP * self.lacking(version).map(|holder| holder.steps).fold(unknown, u32::max)
+    }
+
+    /// What to write in place of the file, if that is due. Call [`Self::handle_written`] once it is synced.
+    pub fn take_write(&mut self, now: Time) -> Option<StoredOriginLeases> {
+        if !self.has_news_for_disk || now < self.next_write || self.step_began == Time::NEVER {
+            return None;
+        }
+        (self.has_news_for_disk, self.next_write) = (false, Time::NEVER);
+        self.last_write += 1;
+        self.has_stored_voters[1] = true;
+        let recent = steps_in(2 * renewal_interval(self.term)).into();
+        let holders = self.holders.begin_write(recent, self.full_steps());
+        let Self { network, voters, is_restored, knowledge, done, last_write: writes, .. } = *self;
+        Some(StoredOriginLeases {
+            network,
+            voters,
+            is_restored,
+            knowledge,
+            done,
+            holders,
+            writes,
+            predates_leases: false,
+        })
+    }
+
+    pub fn handle_written(&mut self, now: Time) {
+        debug_assert_eq!(self.next_write, Time::NEVER, "no write was under way");
+        self.next_write = now + ORIGIN_WRITE_SPACING * self.holders.count() as u32;
+        self.has_stored_voters[0] = self.has_stored_voters[1];
+        self.holders.end_write();
+        for ((from, round), holders) in std::mem::take(&mut self.unanswered) {
+            self.note(now, from, round, holders);
+        }
+    }
+}
+
+/// The most that a majority has reached by these words, or else `least`.
+fn agreed<T: Ord + Copy>(voters: Voters, words: impl Iterator<Item = (u8, T)> + Clone, least: T) -> T {
+    let reaching = |value| words.clone().filter(move |it| it.1 >= value).map(|it| it.0);
+    words.clone().map(|it| it.1).filter(|&value| voters.are_most(reaching(value))).fold(least, T::max)
+}
+
+fn steps_in(time: Duration) -> u32 {
+    time.as_millis().div_ceil(ORIGIN_STEP.as_millis()) as u32
+}

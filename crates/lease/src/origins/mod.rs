@@ -1,0 +1,30 @@
+//! Origin leases: why no edge asks a former origin once a change of origin is done.
+//!
+//! An edge that is not confirmed serves nothing from cache, but goes on asking the origins in its table. It may do so only
+//! on a second lease, which lasts an hour. These invariants make that safe:
+//!
+//! 1. A lease is granted only once a majority of intakes has *noted* it on disk, and is adopted only by a confirmed edge.
+//! 2. An intake *releases* a version of the table once no edge without it can be confirmed, and each lease that it has
+//!    noted has run out, or its holder has the version or has said goodbye.
+//! 3. An intake releases nothing until it knows every lease that its index has noted. It proves its file, or copies the
+//!    others', or else waits until they have run out.
+//!
+//! Any two majorities meet, so a version that a majority has released is *done*: no edge asks an origin by an earlier one.
+//!
+//! An unconfirmed cache serves stale only on such a lease too, so agents hold them as well. Purges are released in the same
+//! way: see [`crate::lease::Graces`].
+//!
+//! Waits are counted in *steps*, each of which must pass on a peer's clock too.
+
+mod copying;
+mod holders;
+mod leases;
+mod outlook;
+mod own;
+mod rounds;
+mod stored;
+
+pub use leases::{OriginAsk, OriginLeases};
+pub use outlook::Outlook;
+pub use own::OriginLease;
+pub use stored::{EARLIER_RELEASE, StoredOriginLeases};

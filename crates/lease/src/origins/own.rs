@@ -1,0 +1,59 @@
+//! An edge's side of its origin lease.
+
+use std::time::Duration;
+
+use larkspur_base::timing::ORIGIN_ROUND_TIMEOUT;
+use larkspur_types::{STALENESS_BOUND, Time};
+use larkspur_wire::OriginGrant;
+
+pub(super) fn renewal_interval(term: Duration) -> Duration {
+    (term / 60).max(ORIGIN_ROUND_TIMEOUT)
+}
+
+/// How long a lease lasts from its date. An edge that is cut off just before a renewal still has the whole term.
+pub(super) fn length(term: Duration) -> Duration {
+    term + renewal_interval(term)
+}
+
+/// How long after its date an edge that stays confirmed has surely renewed a lease, or else has lost its confirmation.
+pub(super) fn overdue_after(term: Duration) -> Duration {
+    renewal_interval(term) + STALENESS_BOUND
+}
+
+#[derive(Default)]
+pub struct OriginLease {
+    /// Whether its cache asks the origins in the table.
+    pub asks_origins: bool,
+    /// Only a later grant is adopted.
+    date: Time,
+    renewal: Time,
+    /// From the last grant. Asks pass it on, as a goodbye for that process.
+    pub predecessor: Option<u64>,
+}
+
+impl OriginLease {
+    pub fn is_due(&self, now: Time) -> bool {
+        self.renewal <= now
+    }
+
+    /// Whether it needs one, and has had none since it started or gave one up.
+    pub fn is_awaited(&self) -> bool {
+        self.asks_origins && self.renewal == Time::ZERO
+    }
+
+    /// Returns when the lease is overdue and ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
+    /// that an intake released before it noted the lease.
+    pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<(Time, Time)> {
+        let OriginGrant { date, term_s, predecessor } = grant;
+        let term = Duration::from_secs(term_s.into());
+        (self.date < date && date <= now).then(|| {
+            (self.date, self.renewal, self.predecessor) = (date, date + renewal_interval(term), predecessor);
+            (date + overdue_after(term), date + length(term))
+        })
+    }
+
+    /// Gives up the lease, and every grant that is dated up to now.
+    pub fn void(&mut self, now: Time) {
+        (self.date, self.renewal) = (self.date.max(now), Time::ZERO);
+    }
+}

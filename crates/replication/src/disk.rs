@@ -1,0 +1,179 @@
+//! What an intake asks of its disk. The log is a bag of frames, in any order, plus the latest marks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_base::{InNetwork, NetworkId, Roster};
+use larkspur_frame::Frame;
+use larkspur_streams::StoredStream;
+use larkspur_types::position::{PerIntake, Position, Positions, widen};
+use larkspur_types::span::{Span, SpanSet};
+use larkspur_wire::{ClockReading, Fence, Homes};
+use serde::{Deserialize, Serialize};
+
+use crate::mileage::Mileages;
+
+/// What an intake must remember of its network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredNetworkMarks", into = "StoredNetworkMarks")]
+pub struct NetworkMarks {
+    pub id: NetworkId,
+    /// The table's next version lies above so many leaps, since operators have given up missing intakes.
+    pub leaps: u32,
+    pub homes: Homes,
+}
+
+/// Releases up to 0.4.0 kept an era's number in the place of the leaps, and their versions leapt with it. Below that
+/// they kept its name, and then a flag. Neither is read.
+#[derive(Serialize, Deserialize)]
+struct StoredNetworkMarks(InNetwork, bool, Homes);
+
+impl From<StoredNetworkMarks> for NetworkMarks {
+    fn from(StoredNetworkMarks(InNetwork(id, word), _, homes): StoredNetworkMarks) -> Self {
+        Self { id, leaps: (word >> 32) as u32, homes }
+    }
+}
+
+impl From<NetworkMarks> for StoredNetworkMarks {
+    fn from(NetworkMarks { id, leaps, homes }: NetworkMarks) -> Self {
+        Self(InNetwork(id, u64::from(leaps) << 32), false, homes)
+    }
+}
+
+/// The small state that is saved whole. The latest copy replaces earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    #[serde(with = "without_branches")]
+    pub fences: PerIntake<Fence>,
+    /// Lets a restarted intake's stream go on from where its clock would be.
+    pub clocks: PerIntake<ClockReading>,
+    /// Frames up to here are past retention. They count as held, and a reader is told that they are gone.
+    pub discarded: Positions,
+    /// Format 1 of the log has no place for these here, so each has a record of its own.
+    #[serde(skip)]
+    pub network: NetworkMarks,
+    /// When this disk last voted, by the wall clock since 1970. It tells how much an old copy is likely to have forgotten.
+    #[serde(skip)]
+    pub voted_at: Option<Duration>,
+    /// The log may hold frames of another branch than its fences name, so the intake sweeps before it votes again.
+    #[serde(skip)]
+    pub owes_sweep: bool,
+    #[serde(skip)]
+    pub mileages: Mileages,
+    /// Absent until the intake has recovered under its config's, or has been shown another.
+    #[serde(skip)]
+    pub roster: Option<Arc<Roster>>,
+    /// Every repeat that was asked for up to here is done. It is empty in a log from before there were repeats.
+    #[serde(skip)]
+    pub repeated: Positions,
+    /// But for those in these spans of these streams, which sweeps have covered.
+    #[serde(skip)]
+    pub swept: Vec<(u8, Span)>,
+    /// The intake is in no working majority, so its log must not age: a frame that expired before a majority had it
+    /// would cost every edge its cache. It is not stored.
+    #[serde(skip)]
+    pub is_cut_off: bool,
+}
+
+impl Marks {
+    pub fn empty(intakes: usize) -> Self {
+        Self {
+            fences: (0..intakes).map(|_| Fence::default()).collect(),
+            clocks: (0..intakes).map(|_| ClockReading::default()).collect(),
+            discarded: Positions::zero(intakes),
+            network: NetworkMarks::default(),
+            voted_at: None,
+            owes_sweep: false,
+            mileages: Mileages::default(),
+            roster: None,
+            repeated: Positions::default(),
+            swept: Vec::new(),
+            is_cut_off: false,
+        }
+    }
+
+    pub fn resize(&mut self, intakes: usize) {
+        self.fences.truncate(intakes);
+        self.clocks.truncate(intakes);
+        widen(&mut self.fences, intakes, Fence::default);
+        widen(&mut self.clocks, intakes, ClockReading::default);
+        self.discarded = (0..intakes).map(|stream| self.discarded[stream]).collect();
+    }
+}
+
+/// One group commit. An intake has at most one in progress.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub frames: Vec<Frame>,
+    /// Present when they changed, and about once a second for the clocks.
+    pub marks: Option<Marks>,
+}
+
+/// What a log held when it was opened, all of it synced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    pub marks: Marks,
+    /// For each stream: everything through `marks.discarded`, and the span of each intact frame.
+    pub held: Vec<SpanSet>,
+    /// The last frame of each span of `held`, unless that is discarded.
+    pub ends: Vec<Frame>,
+    /// The furthest that each stream may ever have been held without a gap. Beyond `held` after damage.
+    pub once_held: Positions,
+    /// How long ago the marks' clocks were read, by the wall clock. Zero if that is not known.
+    pub marks_age: Duration,
+}
+
+impl Stored {
+    pub fn empty(intakes: usize) -> Self {
+        Self {
+            marks: Marks::empty(intakes),
+            held: vec![SpanSet::default(); intakes],
+            ends: Vec::new(),
+            once_held: Positions::zero(intakes),
+            marks_age: Duration::ZERO,
+        }
+    }
+
+    pub fn streams(&self) -> Vec<StoredStream> {
+        let ends = |stream| self.ends.iter().filter(move |end| usize::from(end.stream) == stream);
+        let of_stream = |(stream, held): (usize, &SpanSet)| StoredStream {
+            held: held.clone(),
+            ends: ends(stream).map(|end| end.borrowed().tip()).collect(),
+            clock: self.marks.clocks[stream],
+            clock_age: self.marks_age,
+            fence: self.marks.fences[stream],
+        };
+        self.held.iter().enumerate().map(of_stream).collect()
+    }
+
+    /// Whether it holds no frame, and has no sign of having held one of any network. Damage alone is no such sign, or
+    /// a log that was damaged before it joined one would be taken for a log of the network that has no identity.
+    pub fn is_blank(&self) -> bool {
+        let lost = self.once_held.iter().copied().filter(|_| self.marks.network.id.is_named());
+        let mut ends = self.held.iter().map(SpanSet::highest).chain(lost).chain(self.marks.mileages.counts);
+        ends.all(|end| end == Position(0))
+    }
+}
+
+/// Asks for every stored frame whose own span overlaps `span`, which lies within one chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Read {
+    pub stream: u8,
+    pub span: Span,
+}
+
+/// Format 1 of the log has no place for a branch beside its fence.
+mod without_branches {
+    use larkspur_types::position::PerIntake;
+    use larkspur_wire::{Branch, Fence};
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(fences: &PerIntake<Fence>, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(fences.iter().map(|fence| (fence.epoch, fence.claimant)))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<PerIntake<Fence>, D::Error> {
+        let fence = |(epoch, claimant)| Fence { epoch, claimant, branch: Branch::default() };
+        Ok(PerIntake::deserialize(deserializer)?.into_iter().map(fence).collect())
+    }
+}

@@ -1,0 +1,219 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use larkspur_base::timing::{INTAKE_DOWN_AFTER, SAVE_TIMEOUT};
+use larkspur_credentials::MacKey;
+use larkspur_frame::trailer::Link;
+use larkspur_frame::{Frame, MAX_FRAME_PURGES, Payload};
+use larkspur_streams::Stream;
+use larkspur_types::position::Position;
+use larkspur_types::{Purge, Time};
+use larkspur_wire::{ClockReading, Context};
+
+use crate::request::{Outcome, PurgeId, Refusal};
+
+/// About a second of the fastest load.
+pub(super) const MAX_UNSAVED_PURGES: usize = 1 << 20;
+/// After a frame with fewer, the whole spacing would gather little, and the farthest cities have no time to spare.
+const BUSY_FRAME_PURGES: usize = 4;
+
+struct Unsaved {
+    ticket: u64,
+    id: PurgeId,
+    purges: usize,
+    deadline: Time,
+}
+
+/// Writes one epoch of an intake's own stream, and holds each request until its frames are saved.
+pub(super) struct Framer {
+    stream: u8,
+    opening: Position,
+    branch: u16,
+    key: MacKey,
+    /// Of each frame from `saved` on, which a later one may follow.
+    links: VecDeque<Link>,
+    /// The stream's clock at the time of opening. From there it runs with the local clock.
+    clock_start: (u64, Time),
+    /// The position that the next frame will have.
+    next: Position,
+    /// Purges wait here even when they would fill a frame, so that a flood crosses each link in trains.
+    open: Vec<u8>,
+    sealed: Vec<Frame>,
+    spacing: Duration,
+    next_seal: Time,
+    last_sealed: Time,
+    /// No frame beyond this has been acknowledged.
+    saved: Position,
+    /// The last frame that wrote others off. A log may lack those, so no later frame may follow one of them.
+    written_off: Position,
+    unsaved: VecDeque<Unsaved>,
+    unsaved_purges: usize,
+}
+
+impl Framer {
+    /// Opens the epoch with a frame that covers everything above what recovery has copied. If that may pass over
+    /// acknowledged purges, the same frame `sweeps`, so that no edge takes the one without the other.
+    pub fn open(now: Time, stream: u8, own: &Stream, epoch: u32, sweeps: bool, cx: &Context) -> Self {
+        let opening = Position::new(epoch, 0);
+        let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
+        let start_us = own.clock.estimate(now).micros;
+        let mut framer = Self {
+            stream,
+            opening,
+            branch: own.fence.branch.name as u16,
+            key: own
+                .tag_key(epoch, cx.intake_keys().expect("an intake has the intake key").shared())
+                .into_owned(),
+            links: VecDeque::new(),
+            clock_start: (start_us, now),
+            next: opening,
+            open: Vec::new(),
+            sealed: Vec::new(),
+            spacing: Duration::from_micros(cx.tuning().frame_spacing_us),
+            next_seal: now,
+            last_sealed: now,
+            saved: opening,
+            written_off: opening,
+            unsaved: VecDeque::new(),
+            unsaved_purges: 0,
+        };
+        let sweep = Purge::CHECK_ALL.to_bytes();
+        framer.seal(now, skipped, own.proof.end().map(|end| end.link), if sweeps { &sweep } else { &[] });
+        framer
+    }
+
+    /// Until the opening is saved, a later epoch might not know of this one, and use its positions again.
+    pub fn is_open(&self, saved: Position) -> bool {
+        saved >= self.opening
+    }
+
+    pub fn unsaved_purges(&self) -> usize {
+        self.unsaved_purges
+    }
+
+    pub fn clock(&self, now: Time) -> ClockReading {
+        let (start_us, started) = self.clock_start;
+        let micros = start_us.saturating_add((now - started).as_micros() as u64);
+        ClockReading { epoch: self.opening.epoch(), micros }
+    }
+
+    pub fn saved(&self) -> Position {
+        self.saved
+    }
+
+    pub fn next_position(&self) -> Position {
+        self.next
+    }
+
+    pub fn add(&mut self, now: Time, ticket: u64, purges: &[Purge]) -> Result<(), Refusal> {
+        if self.unsaved_purges + purges.len() > MAX_UNSAVED_PURGES {
+            return Err(Refusal::Overloaded);
+        }
+        let id = self.append(purges);
+        self.hold(now, ticket, id, purges.len());
+        Ok(())
+    }
+
+    /// Takes purges that nobody waits for. There is at least one.
+    pub fn append(&mut self, purges: &[Purge]) -> PurgeId {
+        let first = self.open.len() / Purge::BYTES;
+        self.open.extend(purges.iter().flat_map(|purge| purge.to_bytes()));
+        let [first_frame, last_frame] = [first, first + purges.len() - 1].map(|it| it / MAX_FRAME_PURGES);
+        let frames = (last_frame - first_frame + 1) as u8;
+        self.id(Position(self.next.0 + last_frame as u64), frames, (first % MAX_FRAME_PURGES) as u8)
+    }
+
+    pub fn id(&self, position: Position, frames: u8, index: u8) -> PurgeId {
+        PurgeId { stream: self.stream, position, frames, index, branch: self.branch }
+    }
+
+    /// Settles the ticket once the stream is saved that far.
+    pub fn hold(&mut self, now: Time, ticket: u64, id: PurgeId, purges: usize) {
+        self.unsaved.push_back(Unsaved { ticket, id, purges, deadline: now + SAVE_TIMEOUT });
+        self.unsaved_purges += purges;
+    }
+
+    /// Whether a frame of this or an earlier epoch is saved, or may have been covered by an empty one. `None` so far.
+    pub fn outcome(&self, position: Position) -> Option<bool> {
+        (position <= self.saved.max(self.written_off)).then_some(position > self.written_off)
+    }
+
+    /// Seals them behind every purge taken so far, and returns the first one's position.
+    pub fn seal_memos(&mut self, now: Time, payloads: impl Iterator<Item = Vec<u8>>) -> Position {
+        let mut count = 0;
+        for payload in payloads {
+            self.seal_open(now);
+            self.seal(now, 0, self.links.back().copied(), &payload);
+            count += 1;
+        }
+        Position(self.next.0 - count)
+    }
+
+    fn seal_open(&mut self, now: Time) {
+        for payload in std::mem::take(&mut self.open).chunks(MAX_FRAME_PURGES * Purge::BYTES) {
+            self.seal(now, 0, self.links.back().copied(), payload);
+        }
+    }
+
+    fn seal(&mut self, now: Time, skipped: u64, follows: Option<Link>, purges: &[u8]) {
+        let stamp_us = self.clock(now).micros;
+        debug_assert_eq!(self.next.epoch(), self.opening.epoch(), "a frame lies outside its epoch");
+        debug_assert!(
+            skipped == 0 || purges.is_empty() || self.next == self.opening,
+            "a frame with publishers' purges covers other positions"
+        );
+        let bare =
+            Frame { stream: self.stream, position: self.next, skipped, stamp_us, payload: Payload(purges) };
+        let frame = bare.sealed(follows, &self.key);
+        self.links.push_back(frame.borrowed().tip().link);
+        self.sealed.push(frame);
+        (self.next, self.last_sealed) = (self.next.next(), now);
+    }
+
+    pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {
+        self.sealed.drain(..)
+    }
+
+    /// Seals the open purges if it is time, and returns when it next will be. The log has `discarded` the stream up to there.
+    pub fn poll(&mut self, now: Time, discarded: Position) -> Time {
+        if !self.open.is_empty() && self.next_seal <= now {
+            let is_quiet = self.open.len() < BUSY_FRAME_PURGES * Purge::BYTES;
+            self.next_seal = now + if is_quiet { self.spacing / 2 } else { self.spacing };
+            self.seal_open(now);
+        }
+        // Some edges have applied the frames of refused requests, so the rest must get them too, or a child could refill
+        // from a shield that lacks one. Only if the log has dropped any does an empty frame cover their positions from
+        // time to time, since every edge would be left with a gap for good.
+        if self.unsaved.is_empty()
+            && self.saved < discarded
+            && self.saved.next() < self.next
+            && now - self.last_sealed > INTAKE_DOWN_AFTER
+        {
+            self.written_off = self.next;
+            self.seal(now, self.next.0 - self.saved.next().0, self.links.front().copied(), &[]);
+        }
+        if self.open.is_empty() { Time::NEVER } else { self.next_seal }
+    }
+
+    /// Acknowledges what is saved, and refuses what has waited too long.
+    pub fn settle(&mut self, now: Time, saved: Position, settle: &mut impl FnMut(u64, Outcome)) {
+        while self.saved < saved && saved >= self.written_off && self.links.len() > 1 {
+            self.links.pop_front();
+            self.saved = self.saved.next();
+        }
+        while let Some(request) =
+            self.unsaved.pop_front_if(|request| request.id.position <= saved || request.deadline <= now)
+        {
+            self.unsaved_purges -= request.purges;
+            settle(
+                request.ticket,
+                if request.id.position <= saved { Ok(request.id) } else { Err(Refusal::NoMajority) },
+            );
+        }
+    }
+
+    pub fn close(self, refusal: Refusal, settle: &mut impl FnMut(u64, Outcome)) {
+        debug_assert!(self.sealed.is_empty(), "a sealed frame was never published");
+        self.unsaved.into_iter().for_each(|request| settle(request.ticket, Err(refusal)));
+    }
+}

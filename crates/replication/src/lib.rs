@@ -1,0 +1,610 @@
+//! Replication: why an acknowledged purge is never lost. Only intakes take part.
+//!
+//! The [`Framer`] seals requests into frames, the [`Writer`] syncs the frames of every stream, and the [`Quorum`]
+//! counts the reports in which intakes tell each other what they have synced.
+
+mod backfill;
+mod birth;
+mod claimer;
+mod copies;
+mod countdown;
+mod disk;
+mod framer;
+mod memo;
+mod mileage;
+mod networks;
+mod orphans;
+mod patience;
+mod peer_status;
+mod pending;
+mod quorum;
+mod recovery_guard;
+mod repeats;
+mod reporter;
+mod reports;
+mod request;
+mod routes;
+mod vote_record;
+mod walk;
+mod writer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_base::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
+use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId, Roster, Standing};
+use larkspur_frame::Frame;
+use larkspur_streams::Streams;
+use larkspur_table::Registers;
+use larkspur_types::position::{Position, Positions};
+use larkspur_types::span::SpanSet;
+use larkspur_types::{Purge, Time, VERSIONS_IN_A_LEAP};
+use larkspur_wire::{ChunkName, Context};
+
+use backfill::Backfill;
+use birth::Birth;
+use claimer::Claimer;
+use copies::Copies;
+use countdown::Horizon;
+pub use disk::{Batch, Marks, NetworkMarks, Read, Stored};
+use framer::Framer;
+pub use mileage::Mileages;
+use orphans::Orphans;
+use patience::{Patience, epochs_to_skip};
+pub use peer_status::PeerStatus;
+use pending::PendingQueue;
+pub use quorum::{Phase, Quorum, Recovery};
+use recovery_guard::{RecoveryGuard, avoid_forgotten_epoch};
+use repeats::Repeats;
+use reporter::Reporter;
+use request::Outcome;
+pub use request::{MAX_REQUEST_PURGES, PurgeId, Refusal};
+pub use routes::IntakeRoutes;
+use vote_record::DiskVerdict;
+pub use vote_record::VoteRecord;
+use writer::Writer;
+
+pub struct Replication {
+    index: u8,
+    /// The newest, unless that is only its config's so far. It counts in the quorum once it is synced.
+    roster: Option<Arc<Roster>>,
+    /// Whether the roster has no place for this process.
+    is_unlisted: bool,
+    network: NetworkId,
+    /// See [`NetworkMarks::leaps`].
+    leaps: u32,
+    birth: Birth,
+    /// Whether a later network has taken the place of its own.
+    is_outlived: bool,
+    quorum: Quorum,
+    claimer: Claimer,
+    mileages: Mileages,
+    writer: Writer,
+    reporter: Reporter,
+    /// Present while this process holds a recovered epoch.
+    framer: Option<Framer>,
+    pending: PendingQueue,
+    guard: RecoveryGuard,
+    patience: Patience,
+    /// See [`Marks::voted_at`].
+    voted_at: Option<Duration>,
+    /// As last handed to the host.
+    vote_record: Option<VoteRecord>,
+    /// The epoch that it last claimed by a skip, and the one before.
+    skip: (u32, u32),
+    orphans: Orphans,
+    pub repeats: Repeats,
+    backfill: Backfill,
+    copies: Copies,
+    /// How far its own stream is saved, and whether a majority is in touch. Each request needs both, so they are
+    /// kept from the last count of votes.
+    saved: Position,
+    has_majority: bool,
+    /// When votes were last counted, if a majority was then heard.
+    majority_heard: Option<Time>,
+    /// After a split or a freeze it takes its majority for granted, until peers have had time to answer.
+    silence_excused_until: Time,
+    /// Whether a request may wait for a majority. Until an intake has first been ready it refuses at once,
+    /// since another will be quicker, unless it is the only one.
+    holds_requests: bool,
+    /// The highest version of the table that any node has shown it.
+    shown_version: u64,
+    /// Whether only that keeps it from going on with the intakes that have answered.
+    is_held_back: bool,
+    announced_state: Option<IntakeState>,
+}
+
+impl Replication {
+    /// `table` is what the table's own store holds, and its network unless it is empty.
+    pub fn new(
+        now: Time,
+        own: IntakeConfig,
+        config: &Config,
+        stored: Stored,
+        (table, tables_network): (Registers, Option<NetworkId>),
+    ) -> Self {
+        let NetworkMarks { id, leaps, homes } = stored.marks.network;
+        // Damage can cost the log its record of the network.
+        let logs_network = Some(id).filter(|it| it.is_named() && !stored.is_blank());
+        let (marks, intakes) = ((stored.marks.fences.clone(), homes), stored.held.len());
+        let synced = stored.held.iter().map(SpanSet::prefix).collect();
+        let mut mileages = stored.marks.mileages;
+        mileages.check_table(own.index, table.committed.version);
+        let mut quorum =
+            Quorum::new(own.index, config.roster.voters(), config.incarnation, marks, (synced, table));
+        quorum.set_outdated(mileages.is_outdated(own.index));
+        quorum.owes_sweep = stored.marks.owes_sweep;
+        if own.trust_disks {
+            quorum.trust_disks();
+        }
+        Self {
+            index: own.index,
+            network: logs_network.or(tables_network).unwrap_or_default(),
+            leaps,
+            roster: stored.marks.roster.clone().filter(|roster| roster.voters() == config.roster.voters()),
+            is_unlisted: false,
+            birth: Birth::new(now, own, stored.is_blank(), tables_network),
+            is_outlived: false,
+            quorum,
+            mileages,
+            claimer: Claimer::default(),
+            guard: RecoveryGuard::new(now, own.index, &stored),
+            patience: Patience::default(),
+            // This start's claim pays for half a second of the next skip, even if the process never votes.
+            voted_at: stored.marks.voted_at.map(|at| at + Duration::from_millis(500)),
+            vote_record: None,
+            skip: (0, 0),
+            orphans: Orphans::default(),
+            repeats: Repeats::new(&stored),
+            writer: Writer::new(stored, now),
+            reporter: Reporter::new(own.index, intakes),
+            framer: None,
+            pending: PendingQueue::default(),
+            backfill: Backfill::new(intakes),
+            copies: Copies::new(now),
+            saved: Position(0),
+            has_majority: false,
+            majority_heard: None,
+            silence_excused_until: Time::ZERO,
+            holds_requests: config.present_intakes().count() == 1,
+            shown_version: 0,
+            is_held_back: false,
+            announced_state: None,
+        }
+    }
+
+    pub fn index(&self) -> u8 {
+        self.index
+    }
+
+    pub fn quorum(&self) -> &Quorum {
+        &self.quorum
+    }
+
+    pub fn follow_roster(&mut self, config: &Config) {
+        let (roster, intakes) = (&config.roster, config.roster.members.len());
+        // The first is kept too, since the config may be given an `index` in its place.
+        let is_tried = self.has_ever_recovered() && !roster.is_unknown();
+        if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
+            self.roster = Some(Arc::new(roster.clone()));
+        }
+        self.is_unlisted = roster.standing_of(self.index, &config.city.name) == Standing::Removed;
+        self.quorum.widen(intakes);
+        self.writer.widen(intakes);
+        self.reporter.widen(intakes);
+        self.backfill.widen(intakes);
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    pub fn leaps(&self) -> u32 {
+        self.leaps
+    }
+
+    /// How many epochs it passed over to claim the present one.
+    pub fn skipped_epochs(&self) -> u32 {
+        let (to, from) = self.skip;
+        if to == self.quorum.epoch() { to - from } else { 0 }
+    }
+
+    /// Takes the last process's record, before any input.
+    pub fn recall_votes(&mut self, record: VoteRecord) {
+        match record.judge(&self.quorum, self.network, self.mileages.of(self.index)) {
+            DiskVerdict::Unbroken => self.quorum.prove(record.is_verified),
+            DiskVerdict::Unproven => {}
+            DiskVerdict::Outdated => {
+                self.mileages.outdate(self.index);
+                self.quorum.set_outdated(true);
+            }
+        }
+        self.vote_record = Some(record);
+    }
+
+    /// Call it before anything is acknowledged or reported.
+    pub fn record_votes(&mut self, origin_writes: u64, store: impl FnOnce(Option<&VoteRecord>)) {
+        // A failed disk casts no more votes, so its record still holds.
+        let record =
+            VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index), origin_writes);
+        if record != self.vote_record && !self.has_failed() {
+            store(record.as_ref());
+            self.vote_record = record;
+        }
+    }
+
+    pub fn trust_disks(&mut self) {
+        self.quorum.trust_disks();
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.quorum.phase() == Phase::Recovered
+    }
+
+    /// On this disk, as far as anyone knows.
+    pub fn has_ever_recovered(&self) -> bool {
+        !self.mileages.is_outdated(self.index)
+    }
+
+    /// Whether it may have lost a change to the table that some node has had. Its own could then take a revoked token.
+    pub fn lacks_table(&self) -> bool {
+        let is_verified = self.quorum.proof() == Some(true) || self.quorum.trusts_disks();
+        !is_verified && self.shown_version > self.quorum.synced_version()
+    }
+
+    pub fn is_held_elsewhere(&self) -> bool {
+        self.claimer.is_held_elsewhere()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.quorum.phase() == Phase::DiskFailed
+    }
+
+    pub fn has_majority(&self) -> bool {
+        self.has_majority
+    }
+
+    /// Whether so much waits for the disk that no more frames may be taken, from publishers or peers.
+    pub fn is_full(&self) -> bool {
+        self.writer.is_full()
+    }
+
+    pub fn unsaved_purges(&self) -> usize {
+        self.framer.as_ref().map_or(0, Framer::unsaved_purges)
+    }
+
+    pub fn discarded(&self) -> &Positions {
+        self.writer.discarded()
+    }
+
+    pub fn spare_frames(&self, now: Time) -> Positions {
+        self.copies.spare(now, self.index, self.quorum.voters())
+    }
+
+    pub fn state(&self) -> IntakeState {
+        let is_open = self.framer.as_ref().is_some_and(|framer| framer.is_open(self.saved));
+        match self.quorum.phase() {
+            _ if self.is_outlived => IntakeState::Outlived,
+            _ if self.quorum.is_stuck => IntakeState::DiskFailed,
+            Phase::DiskFailed => IntakeState::DiskFailed,
+            _ if self.is_unlisted => IntakeState::Unlisted,
+            Phase::Recovered if self.lacks_table() => IntakeState::LacksTable,
+            Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
+            Phase::Recovered => IntakeState::NoMajority,
+            Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
+            Phase::Recovering if self.is_held_back => IntakeState::LacksTable,
+            Phase::Recovering => IntakeState::AwaitingPeers,
+            Phase::Superseded if self.claimer.is_replaced() => IntakeState::Replaced,
+            Phase::Superseded => IntakeState::AwaitingPeers,
+        }
+    }
+
+    pub fn announce(&mut self, now: Time, events: &mut Events) {
+        let state = self.state();
+        self.holds_requests |= state == IntakeState::Accepting;
+        if self.announced_state.replace(state) != Some(state) {
+            events.emit(now, Event::IntakeStateChanged { state });
+        }
+    }
+
+    pub fn submit(
+        &mut self,
+        now: Time,
+        ticket: u64,
+        purges: &[Purge],
+        settle: &mut impl FnMut(u64, Outcome),
+    ) {
+        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
+            settle(ticket, Err(Refusal::BadSize));
+        } else if self.is_decided() || !self.pending.push(now, ticket, purges) {
+            self.take(now, ticket, purges, settle);
+        }
+    }
+
+    /// Takes or refuses the pending requests that need wait no longer.
+    pub fn release_pending(&mut self, now: Time, settle: &mut impl FnMut(u64, Outcome)) {
+        while let Some(request) = self.pending.pop(now, self.is_decided()) {
+            self.take(now, request.ticket, &request.purges, settle);
+        }
+    }
+
+    /// Whether a request would gain nothing by waiting.
+    fn is_decided(&self) -> bool {
+        !self.holds_requests
+            || matches!(
+                self.state(),
+                IntakeState::Accepting
+                    | IntakeState::LacksTable
+                    | IntakeState::Replaced
+                    | IntakeState::Outlived
+                    | IntakeState::Unlisted
+                    | IntakeState::DiskFailed
+            )
+    }
+
+    fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], settle: &mut impl FnMut(u64, Outcome)) {
+        let taken = self
+            .check_open()
+            .and_then(|()| self.framer.as_mut().ok_or(Refusal::Recovering)?.add(now, ticket, purges));
+        if let Err(refusal) = taken {
+            settle(ticket, Err(refusal));
+        }
+    }
+
+    /// The memos follow the purges in one epoch, so their being saved and done speaks for the purges too.
+    pub fn submit_twice(&mut self, ticket: u64, purges: &[Purge], after_s: u16) -> Result<(), Refusal> {
+        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
+            return Err(Refusal::BadSize);
+        }
+        self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering))?.append(purges);
+        self.repeats.submit(ticket, purges, after_s);
+        Ok(())
+    }
+
+    fn check_open(&self) -> Result<(), Refusal> {
+        match self.state() {
+            IntakeState::Accepting if self.writer.is_full() => Err(Refusal::Overloaded),
+            IntakeState::Accepting => Ok(()),
+            IntakeState::DiskFailed => Err(Refusal::DiskFailed),
+            IntakeState::NoMajority => Err(Refusal::NoMajority),
+            _ => Err(Refusal::Recovering),
+        }
+    }
+
+    pub fn tick_repeats(
+        &mut self,
+        now: Time,
+        horizon: Horizon,
+        done: &Positions,
+        settle: &mut impl FnMut(u64, Outcome),
+    ) {
+        self.repeats.review(now, self.quorum.synced(), done);
+        match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {
+            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, self.writer.discarded(), horizon),
+            Err(refusal) => self.repeats.refuse(refusal, settle),
+        }
+    }
+
+    /// Closes an epoch that this process has lost, and opens one once it has recovered. Returns the one opened.
+    pub fn review_epoch(
+        &mut self,
+        now: Time,
+        streams: &Streams,
+        cx: &Context,
+        settle: &mut impl FnMut(u64, Outcome),
+    ) -> Option<(u32, Recovery)> {
+        let phase = self.quorum.phase();
+        if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
+            let has_failed = self.state() == IntakeState::DiskFailed;
+            let refusal = if has_failed { Refusal::DiskFailed } else { Refusal::Recovering };
+            framer.close(refusal, settle);
+            self.repeats.refuse(refusal, settle);
+        }
+        let may_open = phase == Phase::Recovering
+            && self.guard.allows_opening(now, &self.quorum)
+            && self.patience.allows_opening(now, &self.quorum);
+        let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
+        if let Some(recovery) = recovery {
+            let (own, epoch) = (streams.get(self.index), self.quorum.epoch());
+            self.mileages.count_write(self.index, epoch);
+            self.framer = Some(Framer::open(now, self.index, own, epoch, recovery == Recovery::Sweeping, cx));
+        }
+        if self.quorum.review_standing() {
+            let passed = self.quorum.synced_version() / VERSIONS_IN_A_LEAP;
+            self.leaps = self.leaps.max(passed as u32).saturating_add(1);
+        }
+        debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
+        recovery.map(|recovery| (self.quorum.epoch(), recovery))
+    }
+
+    /// Seals the open frame if it is time, and returns when it next will be.
+    pub fn seal(&mut self, now: Time) -> Time {
+        let discarded = self.writer.discarded()[usize::from(self.index)];
+        self.framer.as_mut().map_or(Time::NEVER, |framer| framer.poll(now, discarded))
+    }
+
+    /// The frames that were sealed since the last call. Call it after anything that takes a request or seals.
+    pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {
+        self.framer.iter_mut().flat_map(Framer::take_sealed)
+    }
+
+    /// Acknowledges what is saved, and refuses what has waited too long. That is sooner without a majority.
+    pub fn settle(&mut self, now: Time, settle: &mut impl FnMut(u64, Outcome)) {
+        if let Some(framer) = &mut self.framer {
+            let impatience = if self.has_majority { Duration::ZERO } else { SAVE_TIMEOUT - PENDING_TIMEOUT };
+            framer.settle(now + impatience, self.saved, settle);
+        }
+    }
+
+    /// Queues a frame of any stream for the disk.
+    pub fn save(&mut self, frame: Frame) {
+        self.orphans.notice(&frame, self.quorum.synced());
+        self.repeats.notice(&frame);
+        self.writer.add(frame);
+    }
+
+    /// Seals the orphans that have been read, and says which to read next.
+    pub fn adopt_orphans(&mut self) -> Option<Read> {
+        let framer = self.check_open().ok().and(self.framer.as_mut())?;
+        if let purges @ [_, ..] = &self.orphans.take_purges()[..] {
+            framer.append(purges);
+        }
+        self.orphans.take_read()
+    }
+
+    /// Returns whether the read was for orphans or repeats.
+    pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
+        self.orphans.handle_read(read, frames) || self.repeats.handle_read(read, frames)
+    }
+
+    pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
+        let clocks = streams.iter().map(|(_, stream)| stream.clock.estimate(now)).collect();
+        let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
+        if self.quorum.is_voting() {
+            self.voted_at = Some(self.birth.wall_time(now));
+        }
+        let marks = Marks {
+            fences: self.quorum.fences().clone(),
+            clocks,
+            discarded: given_up.clone(),
+            network: NetworkMarks { id: self.network, leaps: self.leaps, homes: self.quorum.homes() },
+            voted_at: self.voted_at,
+            owes_sweep: self.quorum.owes_sweep,
+            mileages: self.mileages,
+            roster: self.roster.clone(),
+            repeated: self.repeats.finished().clone(),
+            swept: self.repeats.swept.clone(),
+            is_cut_off: !(self.has_majority && self.is_recovered()),
+        };
+        let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);
+        let batch = self.writer.next_batch(now, marks, is_urgent)?;
+        if batch.marks.is_some() && self.is_recovered() {
+            self.mileages.count_write(self.index, self.quorum.epoch());
+        }
+        for ((stream, &through), _) in
+            (0..).zip(given_up.iter()).zip(discarded.iter()).filter(|((_, new), old)| new > old)
+        {
+            events.emit(now, Event::FramesGivenUp { stream, through });
+        }
+        Some(batch)
+    }
+
+    pub fn handle_synced(&mut self, now: Time, discarded: &Positions) {
+        self.quorum.is_stuck = false;
+        let (marks, synced) = self.writer.handle_synced(discarded);
+        debug_assert!(synced.covers(self.quorum.synced()), "a vote was taken back");
+        debug_assert!(
+            marks.0.iter().zip(self.quorum.synced_fences()).all(|(new, old)| new.epoch >= old.epoch),
+            "a fence fell"
+        );
+        self.reporter.synced(self.quorum.synced(), &synced);
+        self.quorum.handle_synced(marks, synced);
+        if let Some(voters) =
+            self.writer.roster().map(Roster::voters).filter(|&it| it != self.quorum.voters())
+        {
+            self.quorum.set_voters(voters);
+            self.reporter.hurry();
+        }
+        self.count_votes(now);
+    }
+
+    pub fn handle_table_synced(&mut self, registers: Registers) {
+        self.mileages.note_table(registers.committed.version);
+        self.quorum.handle_table_synced(registers);
+        self.reporter.hurry();
+    }
+
+    pub fn handle_disk_full(&mut self) {
+        self.quorum.is_stuck = true;
+    }
+
+    pub fn handle_disk_failure(&mut self) {
+        self.quorum.fail();
+    }
+
+    /// The log lacks part of a chunk that it should hold.
+    pub fn notice_damage(&mut self, now: Time, name: ChunkName, streams: &Streams) {
+        self.backfill.notice_damage(now, name, streams);
+    }
+
+    fn count_votes(&mut self, now: Time) {
+        self.saved = self.quorum.saved()[usize::from(self.index)];
+        let is_heard = self.quorum.hears_majority(now);
+        if self.majority_heard.map_or(is_heard, |counted| now - counted > FROZEN_AFTER) {
+            self.silence_excused_until = now + PENDING_TIMEOUT;
+        }
+        self.majority_heard = is_heard.then_some(now);
+        self.has_majority = now < self.silence_excused_until || self.quorum.has_majority(now);
+    }
+
+    /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.
+    /// `shown_version` is the highest version of the table that an edge or its own log has shown it.
+    pub fn tick(&mut self, now: Time, streams: &mut Streams, shown_version: u64, rng: &mut fastrand::Rng) {
+        self.shown_version = self.shown_version.max(shown_version);
+        avoid_forgotten_epoch(streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
+        self.is_held_back = self.lacks_table() && self.quorum.basis_after_skip(|_| true).is_some();
+        if self.patience.has_run_out(now, &self.quorum, self.lacks_table()) {
+            let (from, wall_time) = (self.quorum.epoch(), self.birth.wall_time(now));
+            // The skip is saved with its time, so the next one covers only what follows.
+            let age = self.voted_at.replace(wall_time).and_then(|at| wall_time.checked_sub(at));
+            self.quorum.skip_epochs(epochs_to_skip(age));
+            self.skip = (self.quorum.epoch(), from);
+        }
+        if !self.is_unlisted && !self.is_outside() {
+            self.claimer.tick(now, &mut self.quorum, rng);
+        }
+        self.show_fences(streams);
+        self.count_votes(now);
+        if let Some(framer) = &self.framer {
+            streams.set_own_clock(now, self.index, framer.clock(now));
+            streams.keep_unsaved(self.index, framer.saved());
+        }
+    }
+
+    /// Tells the streams which frames to take. Its own takes any epoch, since a forgotten one must be heard of.
+    pub fn show_fences(&self, streams: &mut Streams) {
+        let mut fences = self.quorum.fences().clone();
+        fences[usize::from(self.index)].epoch = Position::LAST_EPOCH;
+        streams.set_fences(&fences);
+    }
+
+    /// What the log should come to hold: all that this intake or a peer that is in touch has synced.
+    pub fn backfill_goal(&self, now: Time) -> Positions {
+        let mut goal = self.quorum.synced().clone();
+        self.quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
+        goal
+    }
+
+    /// The part of what this log has `discarded` that no other log can supply.
+    pub fn dropped_everywhere(&self, now: Time, discarded: &Positions) -> Positions {
+        backfill::dropped_everywhere(now, &self.quorum, discarded)
+    }
+
+    /// Rewrites each damaged chunk for which a peer has sent a `replacement`, and gives up the frames that no log has.
+    /// The log has been short of its goal for `behind_for`.
+    pub fn backfill(
+        &mut self,
+        now: Time,
+        behind_for: Duration,
+        replacement: impl Fn(ChunkName) -> Option<Vec<Frame>>,
+    ) {
+        self.backfill.give_up_discarded(now, &self.quorum, behind_for);
+        self.backfill.mend_damage(now, &self.quorum, replacement, &mut self.writer);
+        if let Some(lost) = self.guard.beyond_mending(now, &self.quorum) {
+            self.backfill.give_up(&lost);
+        }
+    }
+
+    /// A peer that does not answer counts as near, so that nothing is slowed for it.
+    pub fn pace_commits(&mut self, now: Time, routes: &impl IntakeRoutes) {
+        let round_trip = |index| routes.round_trip(now, index).unwrap_or_default();
+        let mut round_trips: Vec<_> = routes.others().map(round_trip).chain([Duration::ZERO]).collect();
+        round_trips.sort_unstable();
+        self.writer.pace(round_trips[round_trips.len() / 2]);
+    }
+
+    /// When a report or a commit is next due.
+    pub fn due(&self) -> Time {
+        self.reporter.due().min(self.writer.due())
+    }
+}

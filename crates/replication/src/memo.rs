@@ -1,0 +1,113 @@
+//! The memos in a frame. They are stored, in postcard, so only new variants may be added.
+
+use std::ops::RangeInclusive;
+
+use larkspur_frame::{Frame, MAX_FRAME_PURGES, MEMOS_MARK};
+use larkspur_types::Purge;
+use larkspur_types::position::{Position, Positions};
+use larkspur_types::span::Span;
+use serde::{Deserialize, Serialize};
+
+use crate::request::PurgeId;
+
+/// So many fit a frame, beside its mark and the head of a [`Memo::Copied`].
+pub(super) const MAX_MEMO_PURGES: usize = MAX_FRAME_PURGES - 4;
+
+/// Each but a request states a fact, and so holds even if its frame is never saved.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Memo {
+    Padding,
+    /// A publisher wants these purges again, so long after this frame.
+    Again {
+        after_s: u16,
+        purges: Vec<[u8; Purge::BYTES]>,
+    },
+    /// That request's purges have been sent again, and a majority has saved them, by this position of this stream.
+    Repeated {
+        request: MemoId,
+        at: Position,
+    },
+    /// So much time has passed since this position of this stream, beyond what its other memos count.
+    Waited {
+        since: Position,
+        seconds: u16,
+    },
+    /// A request that still waits, and that a log has dropped.
+    Copied {
+        request: MemoId,
+        after_s: u16,
+        purges: Vec<[u8; Purge::BYTES]>,
+    },
+}
+
+/// Where a memo lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct MemoId {
+    pub stream: u8,
+    pub position: Position,
+    pub index: u8,
+}
+
+impl MemoId {
+    pub fn all_through(stream: u8, position: Position) -> RangeInclusive<Self> {
+        Self { stream, position: Position(0), index: 0 }..=Self { stream, position, index: u8::MAX }
+    }
+
+    /// A request of several memos fills a frame with each but the last.
+    pub fn all_of(id: PurgeId) -> RangeInclusive<Self> {
+        let PurgeId { stream, position, index, .. } = id;
+        let earlier = (id.frames & !PurgeId::TWICE).saturating_sub(1);
+        let first = Self { stream, position: Position(position.0.saturating_sub(earlier.into())), index };
+        first..=Self { position, ..first }
+    }
+
+    pub fn is_within(&self, positions: &Positions) -> bool {
+        self.position <= positions[usize::from(self.stream)]
+    }
+
+    pub fn is_among(&self, spans: &[(u8, Span)]) -> bool {
+        let own = Span::at(self.position);
+        spans.iter().any(|&(stream, span)| stream == self.stream && span.intersection(own).is_some())
+    }
+}
+
+impl Memo {
+    pub fn all_in(frame: &Frame) -> impl Iterator<Item = (MemoId, Self)> {
+        let mut rest = frame.memos().unwrap_or_default();
+        (0..u8::MAX).map_while(move |index| {
+            let memo;
+            (memo, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some((MemoId { stream: frame.stream, position: frame.position, index }, memo))
+        })
+    }
+}
+
+/// The payloads of frames of memos that have yet to be sealed.
+#[derive(Default)]
+pub(super) struct Memos {
+    payloads: Vec<Vec<u8>>,
+    in_last: u8,
+}
+
+impl Memos {
+    /// Returns which of the frames it is in, and its index there.
+    pub fn push(&mut self, memo: &Memo) -> (u64, u8) {
+        let bytes = postcard::to_extend(memo, Vec::new()).expect("a Vec takes any write");
+        if self.payloads.last().is_none_or(|last| last.len() + bytes.len() > MAX_FRAME_PURGES * Purge::BYTES)
+        {
+            self.payloads.push(MEMOS_MARK.into());
+            self.in_last = 0;
+        }
+        let last = self.payloads.len() - 1;
+        self.payloads[last].extend(bytes);
+        self.in_last += 1;
+        (last as u64, self.in_last - 1)
+    }
+
+    pub fn take(&mut self) -> impl Iterator<Item = Vec<u8>> {
+        self.payloads.drain(..).map(|mut payload| {
+            payload.resize(payload.len().next_multiple_of(Purge::BYTES), 0);
+            payload
+        })
+    }
+}

@@ -1,0 +1,138 @@
+//! Which network an intake is in. Only one with a blank log ever moves to another.
+
+use std::net::SocketAddr;
+
+use larkspur_base::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
+use larkspur_base::{Config, Network, NetworkId, Voters};
+use larkspur_streams::Streams;
+use larkspur_types::position::{MAX_INTAKES, Position};
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+use larkspur_wire::{Blank, Body, Context, MAX_TRANSIT_CITIES, Nonce, Outbox, Report};
+
+use crate::Replication;
+use crate::birth::Stage;
+use crate::quorum::Phase;
+
+impl Replication {
+    pub fn is_outside(&self) -> bool {
+        self.birth.stage == Stage::Outside
+    }
+
+    /// Whether it has nothing that could be mistaken for a part of another network.
+    pub fn is_blank(&self, streams: &Streams, has_table: bool) -> bool {
+        self.is_outside()
+            || self.quorum.phase() != Phase::Recovered
+                && self.guard.held_nothing()
+                && (self.birth.has_table() || !has_table)
+                && streams.iter().all(|(_, stream)| stream.held.highest() == Position(0))
+    }
+
+    /// Whether a blank intake should move to the network of a peer's report. Of two that are both blank so far, the later stays.
+    pub fn should_join(&self, now: Time, network: NetworkId, report: &Report, cx: &Context) -> bool {
+        let is_in_use = report.synced.iter().any(|&position| position > Position(0));
+        // A late report may be from a network that is lost, and whose epochs would then be used again.
+        let is_recent = |nonce: Nonce| cx.has_sent(now, nonce) && now - nonce.sent < INTAKE_DOWN_AFTER;
+        report.greeting.is_some_and(is_recent)
+            && self.is_meant_for_it(report, cx.config())
+            && self.birth.suits_table(network)
+            && (self.is_outside() || is_in_use || network > self.network)
+    }
+
+    /// Takes a report from another network, whose sender may want to join this one or be wanted in that.
+    pub fn hear_outsider(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) {
+        if self.is_meant_for_it(report, config) && report.index != self.index {
+            self.birth.note_outsider(now, report.index, report.nonce);
+            // Its config may have another address for the sender, which must hear its nonce.
+            if self.is_outside() {
+                self.reporter.notice_stranger(report.index, from);
+            }
+        }
+    }
+
+    pub fn enter_network(&mut self, network: NetworkId) {
+        self.birth.stage = Stage::Joining;
+        self.network = network;
+        self.quorum.enter_network();
+        self.claimer = Default::default();
+    }
+
+    /// The identity of a new network, if this intake should begin one now.
+    pub fn draw_network(&self, now: Time, rng: &mut fastrand::Rng) -> Option<NetworkId> {
+        self.birth.draw(now, self.quorum.voters(), rng).filter(|_| !self.is_unlisted)
+    }
+
+    /// Whether every lease from before this process has run out.
+    pub fn has_outwaited_leases(&self, now: Time) -> bool {
+        now - self.birth.started > lease_wait(STALENESS_BOUND)
+    }
+
+    /// Whether another intake waits to begin a network with these voters.
+    pub fn has_blank_peer(&self, voters: Voters) -> bool {
+        (0..MAX_INTAKES as u8).any(|index| self.birth.heard(index, voters).is_some())
+    }
+
+    pub fn put_off_birth(&mut self, now: Time) {
+        self.birth.not_before = now + INTAKE_DOWN_AFTER;
+    }
+
+    pub fn hear_blank(&mut self, now: Time, from: SocketAddr, blank: Blank) {
+        if blank.receiver == self.index && blank.index != self.index {
+            let waited = self.birth.hear(now, blank);
+            if usize::from(blank.index) < self.quorum.fences().len() {
+                self.reporter.notice_stranger(blank.index, from);
+                // One report would have let it in. No route leads to it, since it answers no ask.
+                if waited > INTAKE_UNHEARD_AFTER && !self.is_outside() {
+                    self.reporter.notice_overdue(now, blank.index);
+                }
+            }
+        }
+    }
+
+    pub fn note_go_between(&mut self, address: SocketAddr, theirs: NetworkId) {
+        self.birth.go_between = Some((address, theirs));
+    }
+
+    pub fn note_shown_index(&mut self, index: u8) {
+        self.birth.shown_index = Some(index);
+    }
+
+    pub fn shown_index(&self) -> Option<u8> {
+        self.birth.shown_index.filter(|_| self.is_outside() && !self.birth.has_table())
+    }
+
+    /// An intake that is outside knows no routes. If it is left waiting, it has a node that does pass its word on.
+    pub(super) fn send_blank_round(
+        &self,
+        now: Time,
+        blank: Blank,
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) {
+        let Some((relay, theirs)) =
+            self.birth.go_between.filter(|_| now - self.birth.started > INTAKE_UNHEARD_AFTER)
+        else {
+            return;
+        };
+        let forward = Body::Forward { intake: blank.receiver, hops_left: MAX_TRANSIT_CITIES as u8 };
+        let message = outbox.encode(&Body::Blank(blank), &[]).to_vec();
+        let own = std::mem::replace(&mut outbox.network, theirs);
+        outbox.send_with_tail(relay, &forward, &message, network);
+        outbox.network = own;
+    }
+
+    /// Whether a proof of this network would tell it anything.
+    pub fn is_later(&self, network: NetworkId) -> bool {
+        let is_free = self.is_outside() && self.birth.suits_table(network);
+        if is_free { self.birth.is_news(network) } else { network > self.network }
+    }
+
+    /// Takes the proof of a later network. If that is at work, edges have gone or will go to it, so whatever this one
+    /// acknowledged would not reach them.
+    pub fn hear_of_later(&mut self, network: NetworkId, is_at_work: bool, is_blank: bool) {
+        self.birth.hear_of(network);
+        if is_at_work && !(is_blank && self.birth.suits_table(network)) {
+            self.is_outlived = true;
+            self.quorum.fail();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What a set of answers lets a starting intake do.
+//!
+//! An intake's disk may be an old copy, and then a majority that has it can lack what an earlier majority saved. So a
+//! disk counts in full only if it is *proven* by the record of its votes, or has been filled from peers that count.
+//!
+//! - A purge only removes copies, so a *sweep* stands in for any that is lost: every edge checks each copy once.
+//! - Nothing stands in for a change to the table. So only a *verified* intake votes on it, which is one that is sure to
+//!   hold every change that its index has ever voted for.
+
+use larkspur_wire::Home;
+
+use super::{Answer, Basis, Phase, Quorum};
+
+impl Quorum {
+    pub(super) fn basis<'a>(&self, answers: impl Iterator<Item = (u8, &'a Answer)> + Clone) -> Option<Basis> {
+        let those = |counts: fn(&Answer) -> bool| answers.clone().filter(move |(_, answer)| counts(answer));
+        let are_most = |counts| those(counts).count() >= self.voters.majority();
+        let is_at_home = |index: u8| self.homes[usize::from(index)] != Home::IN_DOUBT;
+        let make_majority = |counts| {
+            let peers = those(counts).map(|(index, _)| index).filter(|&index| is_at_home(index));
+            is_at_home(self.index()) && self.makes_majority(peers)
+        };
+        let is_everyone =
+            answers.clone().count() + self.voters.among([self.index()]) == self.voters.count().max(1);
+        if is_everyone || are_most(|answer| answer.recovered && answer.disk.is_verified) {
+            Some(Basis::Verified)
+        } else if self.is_proven && make_majority(|answer| answer.recovered || answer.disk.is_proven) {
+            Some(Basis::Proven)
+        } else if are_most(|answer| answer.recovered) {
+            Some(Basis::Recovered)
+        } else {
+            let is_sound = !self.is_outdated && make_majority(|answer| !answer.disk.is_outdated);
+            (is_sound || self.has_operators_word(answers)).then_some(Basis::Bare)
+        }
+    }
+
+    pub(super) fn has_operators_word<'a>(&self, answers: impl Iterator<Item = (u8, &'a Answer)>) -> bool {
+        self.trusts_disks && self.makes_majority(answers.map(|(index, _)| index))
+    }
+
+    /// The answers whose frames and registers this intake has synced too.
+    pub(super) fn met(&self) -> impl Iterator<Item = (u8, &Answer)> + Clone {
+        (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)))
+    }
+
+    /// The same once it has copied all that it was told of.
+    pub(super) fn answers(&self) -> impl Iterator<Item = (u8, &Answer)> + Clone {
+        let peers = (0..).zip(&self.peers);
+        peers.filter_map(|(index, peer)| Some((index, peer.unmet.as_ref().or(peer.met.as_ref())?)))
+    }
+
+    /// Whether it lacks nothing but the frames that it is copying.
+    pub fn has_enough_answers(&self) -> bool {
+        self.basis(self.answers()).is_some_and(|basis| basis.knows_every_epoch() || self.has_skipped)
+    }
+
+    pub fn has_only_bare_majority(&self) -> bool {
+        self.basis(self.met()) == Some(Basis::Bare)
+    }
+
+    /// What the answers of these peers would let it recover on, if that needs [`Self::skip_epochs`] first.
+    pub(crate) fn basis_after_skip(&self, is_present: impl Fn(u8) -> bool) -> Option<Basis> {
+        let basis = self.basis(self.answers().filter(|&(index, _)| is_present(index)))?;
+        (self.phase == Phase::Recovering && !self.has_skipped && !self.has_enough_answers()).then_some(basis)
+    }
+}

@@ -1,0 +1,73 @@
+//! Proves that a restarted intake's disk is unbroken.
+//!
+//! The host keeps the record where it outlives the process, but neither the boot nor a copy of the disk can bring an
+//! old one back. It is written before any vote leaves the process. So a disk that holds all of it has forgotten nothing.
+
+use larkspur_base::NetworkId;
+use larkspur_table::Registers;
+use larkspur_types::position::{PerIntake, Position, Positions};
+use larkspur_wire::Fence;
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::Quorum;
+
+/// All that an intake has told its peers about its disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VoteRecord {
+    network: NetworkId,
+    /// It counts the writes of the marks, and so stands for the roster and the homes.
+    mileage: Position,
+    fences: PerIntake<Fence>,
+    synced: Positions,
+    table: Registers,
+    pub(super) is_verified: bool,
+    /// It stands for the origin leases that it has noted, which have a file of their own.
+    pub origin_writes: u64,
+}
+
+/// What a record shows of a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DiskVerdict {
+    Unbroken,
+    /// Its log is damaged, or the record is of another network.
+    Unproven,
+    /// It is an old copy, or has lost changes to the table.
+    Outdated,
+}
+
+impl VoteRecord {
+    /// `None` while no peer counts on its disk. A record of such a disk would prove it at the next start.
+    pub(super) fn of(
+        quorum: &Quorum,
+        network: NetworkId,
+        mileage: Position,
+        origin_writes: u64,
+    ) -> Option<Self> {
+        let (fences, synced) = (quorum.synced_fences().clone(), quorum.synced().clone());
+        Some(Self {
+            network,
+            mileage,
+            fences,
+            synced,
+            table: quorum.synced_table(),
+            is_verified: quorum.proof()?,
+            origin_writes,
+        })
+    }
+
+    /// Takes a starting intake's state. The disk may be ahead, if the last process died just after a sync.
+    pub(super) fn judge(&self, quorum: &Quorum, network: NetworkId, mileage: Position) -> DiskVerdict {
+        let fences = quorum.synced_fences();
+        let has_fences = fences.len() >= self.fences.len()
+            && fences.iter().zip(&self.fences).all(|(held, told)| held.epoch >= told.epoch);
+        if network != self.network {
+            DiskVerdict::Unproven
+        } else if mileage < self.mileage || !quorum.synced_table().covers(&self.table) {
+            DiskVerdict::Outdated
+        } else if has_fences && quorum.synced().covers(&self.synced) && !quorum.is_outdated() {
+            DiskVerdict::Unbroken
+        } else {
+            DiskVerdict::Unproven
+        }
+    }
+}

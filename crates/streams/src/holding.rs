@@ -1,0 +1,107 @@
+//! What an edge has applied of one stream, in terms that no liar can make two edges mistake for the same.
+//!
+//! Positions will not do, since a false frame may stand in a true one's place. But a link names a frame and all that
+//! it follows. So whoever has applied everything up to the end of each of another's runs has all that the other has.
+
+use arrayvec::ArrayVec;
+use larkspur_frame::trailer::{Link, Tip};
+use larkspur_types::position::Position;
+use larkspur_types::span::Span;
+
+use crate::proof::Proof;
+
+pub const MAX_LINKED_RUNS: usize = 4;
+/// Bounds the work for each frame during a catch-up.
+const MAX_FRAMES_READ: usize = 2048;
+
+/// Frames that have been applied, each of which names the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkedRun {
+    /// The position before its first frame. `None` if it stands for every frame up to its last.
+    pub after: Option<Position>,
+    pub through: Position,
+    /// Of its last frame, if that is known.
+    pub link: Option<Link>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Holding<'a> {
+    pub(super) proof: &'a Proof,
+    /// The chunk worker may apply frames up to here before the proof shows them.
+    pub(super) applying: Position,
+    pub(super) branches: u32,
+    pub(super) named_epoch: u32,
+}
+
+impl Holding<'_> {
+    pub fn leased(self, branches: u32, demand: Position) -> Self {
+        Self { branches, named_epoch: demand.epoch(), ..self }
+    }
+
+    /// The name that the edge's last lease gave to the streams' branches.
+    pub fn branches(self) -> u32 {
+        self.branches
+    }
+
+    /// While this stays the same, so does everything below.
+    pub fn edition(self) -> (u64, Position, u32) {
+        (self.proof.edition(), self.applying, self.named_epoch)
+    }
+
+    /// Whether the position is known to lie on those branches. A later epoch may have begun another.
+    pub fn is_named(self, position: Position) -> bool {
+        position.epoch() <= self.named_epoch
+    }
+
+    /// Every true frame up to here has been applied or skipped.
+    pub fn proven(self) -> Position {
+        self.proof.proven().prefix()
+    }
+
+    /// The frames that go on from there without a gap, newest first.
+    pub fn chain(self) -> impl Iterator<Item = Tip> {
+        let before = move |&tip: &Tip| self.proof.before(tip);
+        std::iter::successors(self.proof.claim(), before).take_while(move |tip| tip.position > self.proven())
+    }
+
+    /// Between them they have every true frame that has been applied, but for those that will be applied again.
+    pub fn runs(self) -> ArrayVec<LinkedRun, MAX_LINKED_RUNS> {
+        match self.proof.only_tip() {
+            _ if self.applying > self.proven() => [self.all()].into_iter().collect(),
+            Some(tip) => {
+                [LinkedRun { after: None, through: tip.position, link: Some(tip.link) }].into_iter().collect()
+            }
+            None => self.broken_runs().unwrap_or_else(|| [self.all()].into_iter().collect()),
+        }
+    }
+
+    /// `None` if they are too many or too long.
+    fn broken_runs(self) -> Option<ArrayVec<LinkedRun, MAX_LINKED_RUNS>> {
+        let highest = self.proof.proven().highest();
+        let proven = LinkedRun { after: None, through: highest, link: self.proof.link_at_end(highest) };
+        let as_run = |(span, tip, follows): (Span, Tip, _)| {
+            (LinkedRun { after: Some(span.after), through: span.through, link: Some(tip.link) }, follows)
+        };
+        let doubted = self.proof.doubted().rev().map(as_run).take_while(|(run, _)| run.through > highest);
+        let (mut runs, mut named) = (ArrayVec::<LinkedRun, _>::new(), None);
+        for (read, (run, follows)) in doubted.chain([(proven, None)]).enumerate() {
+            match runs.last_mut() {
+                _ if read == MAX_FRAMES_READ => return None,
+                Some(last) if last.after == Some(run.through) && named.is_some() && named == run.link => {
+                    last.after = run.after;
+                }
+                _ => runs.try_push(run).ok()?,
+            }
+            named = follows;
+        }
+        Some(runs)
+    }
+
+    fn all(self) -> LinkedRun {
+        LinkedRun {
+            after: None,
+            through: self.proof.last_doubted().max(self.proof.proven().highest()).max(self.applying),
+            link: None,
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! What a node knows of every stream: which frames it holds, which of them are true, the recent ones, and their dates.
+
+mod clock;
+mod dates;
+mod history;
+mod holding;
+mod marks;
+mod pool;
+mod proof;
+mod runs;
+mod start;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod witness;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_base::timing::{CLOCK_LEAP, FRAME_SHARED_WITHIN};
+use larkspur_frame::FrameRef;
+use larkspur_frame::trailer::Tip;
+use larkspur_types::Time;
+use larkspur_types::position::{PerIntake, Position, Positions};
+use larkspur_wire::{ClockReading, Digest, StreamDigest, StreamTime, Vouch};
+
+pub use dates::Dates;
+use history::History;
+pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
+pub use pool::PayloadPool;
+pub use runs::{Dater, Run};
+pub use start::{Bookmark, Held, Landmark, Resumption, Start};
+pub use stream::{Arrival, Check, StoredStream, Stream, Via};
+
+const MAX_HISTORY_BYTES: usize = 32 << 20;
+
+pub struct Streams {
+    streams: Vec<Stream>,
+    pool: Option<Arc<dyn PayloadPool>>,
+    ends_noted: Time,
+}
+
+impl Streams {
+    pub fn new(stored: Vec<StoredStream>, now: Time) -> Self {
+        let streams = stored.into_iter().map(|stored| Stream::new(now, stored));
+        Self { streams: streams.collect(), pool: None, ends_noted: Time::ZERO }
+    }
+
+    /// Makes room for intakes that have been added.
+    pub fn widen(&mut self, now: Time, intakes: usize) {
+        let added = self.streams.len()..intakes;
+        self.streams.extend(added.map(|_| Stream::new(now, StoredStream::default())));
+    }
+
+    pub fn share_payloads(&mut self, pool: Arc<dyn PayloadPool>) {
+        self.pool = Some(pool);
+    }
+
+    pub fn count(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn get(&self, stream: u8) -> &Stream {
+        &self.streams[usize::from(stream)]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u8, &Stream)> {
+        (0..).zip(&self.streams)
+    }
+
+    pub fn holding(&self, stream: u8, applying: Position) -> Holding<'_> {
+        Holding { proof: &self.get(stream).proof, applying, branches: 0, named_epoch: 0 }
+    }
+
+    /// How far each stream is proven without a gap.
+    pub fn prefixes(&self) -> Positions {
+        self.streams.iter().map(|stream| stream.proof.proven().prefix()).collect()
+    }
+
+    pub fn covers(&self, positions: &Positions) -> bool {
+        debug_assert!(positions.len() <= self.count(), "a demand names an unknown stream");
+        let mut pairs = self.streams.iter().zip(positions.iter());
+        pairs.all(|(stream, &position)| stream.proof.proven().prefix() >= position)
+    }
+
+    /// `None` if the frame is not new, or is false.
+    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via, check: Check) -> Option<Arrival> {
+        self.streams[usize::from(frame.stream)].accept(now, frame, via, check, self.pool.as_deref())
+    }
+
+    /// Returns false if its frames must be offered one by one.
+    pub fn accept_run(&mut self, now: Time, stream: u8, run: Run) -> bool {
+        self.streams[usize::from(stream)].accept_run(now, run)
+    }
+
+    /// Counts everything up to these positions as proven, without having it.
+    pub fn skip_to(&mut self, positions: &Positions) {
+        for (stream, &through) in self.streams.iter_mut().zip(positions.iter()) {
+            stream.skip(through);
+        }
+    }
+
+    /// Skips to where a peer said that the streams stood. If that proves false, the frames are read after all.
+    pub fn presume(&mut self, now: Time, tips: &[Option<Tip>]) {
+        for (stream, tip) in self.streams.iter_mut().zip(tips) {
+            if let &Some(tip) = tip {
+                stream.presume(now, tip);
+            }
+        }
+    }
+
+    /// Takes the frames that a peer names for a new edge, only to pass them on.
+    pub fn hear_starts(&mut self, digest: &Digest) {
+        for (stream, theirs) in self.streams.iter_mut().zip(digest) {
+            stream.told_start = theirs.start.or(stream.told_start);
+        }
+    }
+
+    /// For an intake that holds these positions.
+    pub fn vouch(&self, now: Time, positions: &Positions) -> Vouch {
+        Vouch(self.streams.iter().zip(positions.iter()).map(|(stream, &at)| stream.vouch(now, at)).collect())
+    }
+
+    /// Takes what an intake said after this edge `asked`.
+    pub fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &Vouch) {
+        for (stream, vouch) in self.streams.iter_mut().zip(&vouch.0) {
+            stream.hear_vouch(asked, now, vouch);
+        }
+    }
+
+    pub fn awaits_clock(&mut self, now: Time, frame: FrameRef<'_>) -> bool {
+        self.streams[usize::from(frame.stream)].awaits_clock(now, frame)
+    }
+
+    /// If frames that an edge has yet to prove can never be proven, how far it must skip.
+    pub fn unprovable(&self) -> Option<Positions> {
+        let ends = || self.streams.iter().map(|stream| stream.proof.unprovable());
+        ends().any(|end| end.is_some()).then(|| ends().map(Option::unwrap_or_default).collect())
+    }
+
+    pub fn is_wary(&self, now: Time) -> bool {
+        self.streams.iter().any(|stream| stream.proof.is_wary(now))
+    }
+
+    pub fn false_frames(&self) -> u64 {
+        self.streams.iter().map(|stream| stream.proof.false_frames()).sum()
+    }
+
+    /// Whether most streams' clocks have leapt ahead of this node's since it last heard of them. One that does may
+    /// be at fault itself.
+    pub fn shows_lost_time(&self, now: Time, vouch: &Vouch) -> bool {
+        let known = || {
+            self.streams
+                .iter()
+                .zip(&vouch.0)
+                .filter(|(stream, vouch)| stream.clock.is_known() && vouch.guessed_ms.is_some())
+        };
+        let leapt = known()
+            .filter(|(stream, vouch)| stream.clock.lead_of(now, vouch.clock) > CLOCK_LEAP + vouch.guessed());
+        2 * leapt.count() > known().count()
+    }
+
+    pub fn set_own_clock(&mut self, now: Time, stream: u8, reading: ClockReading) {
+        self.streams[usize::from(stream)].clock.hear_writer(now, now, reading);
+    }
+
+    /// For an intake's own stream. After a split its next purges wait for the frames above `saved`, and a pull from
+    /// the history brings those sooner than a chunk from the log.
+    pub fn keep_unsaved(&mut self, stream: u8, saved: Position) {
+        self.streams[usize::from(stream)].kept_above = saved;
+    }
+
+    /// Takes the estimates that another intake made after this one `asked`. It `writes` a stream once it has recovered.
+    pub fn hear_clocks(&mut self, asked: Time, now: Time, times: &[StreamTime], writes: Option<u8>) {
+        for ((index, stream), &time) in (0..).zip(&mut self.streams).zip(times) {
+            if writes == Some(index) {
+                stream.clock.hear_writer(asked, now, time.estimate);
+            } else {
+                stream.clock.hear_peer(asked, now, writes, time);
+            }
+        }
+    }
+
+    pub fn clocks(&self, now: Time) -> PerIntake<StreamTime> {
+        self.streams.iter().map(|stream| stream.clock.time(now)).collect()
+    }
+
+    pub fn digest(&self, now: Time) -> Digest {
+        self.streams
+            .iter()
+            .map(|stream| StreamDigest::new(stream.offered(now), stream.history.floor()))
+            .collect()
+    }
+
+    /// The node was in touch with a majority `as_of` then, so what it held a while before has been saved.
+    pub fn hear_confirmation(&mut self, now: Time, as_of: Time) {
+        if as_of > self.ends_noted + FRAME_SHARED_WITHIN {
+            self.ends_noted = now;
+            self.streams.iter_mut().for_each(Stream::note_end);
+        }
+    }
+
+    /// The same for the sender of `theirs`, which may need to know where to start.
+    pub fn digest_for(&self, now: Time, theirs: &Digest) -> Digest {
+        let mut digest = self.digest(now);
+        for ((own, theirs), stream) in digest.iter_mut().zip(theirs).zip(&self.streams) {
+            if theirs.prefix == Position(0) {
+                // The asker tests the link for itself, so the word that this node started on will do.
+                own.start = stream.start().or_else(|| stream.proof.presumed()).or(stream.told_start);
+            }
+        }
+        digest
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.history_bytes() + self.streams.iter().map(|stream| stream.proof.bytes()).sum::<usize>()
+    }
+
+    fn history_bytes(&self) -> usize {
+        self.streams.iter().map(|stream| stream.history.bytes()).sum()
+    }
+
+    pub fn trim_history(&mut self, now: Time, keep: Duration) {
+        for stream in &mut self.streams {
+            stream.trim_history(now, keep);
+        }
+        while self.history_bytes() > MAX_HISTORY_BYTES {
+            let histories = self.streams.iter_mut().map(|stream| &mut stream.history);
+            histories.max_by_key(|history| history.bytes()).map(History::drop_oldest);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+use std::any::Any;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_frame::FrameRef;
+
+/// Lets edges in one process keep one copy of each payload between them. A simulator of a large fleet needs it.
+pub trait PayloadPool: Send + Sync {
+    /// Returns the same bytes as the frame has.
+    fn share(&self, frame: FrameRef<'_>) -> Arc<[u8]>;
+
+    /// Returns the page of history that another edge has offered under this number, or else this one.
+    fn share_page(
+        &self,
+        stream: u8,
+        number: u64,
+        page: Arc<dyn Any + Send + Sync>,
+    ) -> Arc<dyn Any + Send + Sync>;
+
+    /// Returns the same bytes.
+    fn share_chunk(&self, chunk: Bytes) -> Bytes;
+}

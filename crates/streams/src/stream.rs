@@ -1,0 +1,308 @@
+//! One stream, as one node knows it.
+
+mod lineage;
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use larkspur_base::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR};
+use larkspur_credentials::MacKey;
+use larkspur_frame::trailer::Tip;
+use larkspur_frame::{Frame, FrameRef};
+use larkspur_types::Time;
+use larkspur_types::position::Position;
+use larkspur_types::span::{Span, SpanSet};
+use larkspur_wire::{CHUNK_FRAMES, ClockReading, Fence, StreamVouch};
+
+use crate::clock::StreamClock;
+use crate::dates::{Dates, Mentions};
+use crate::history::History;
+use crate::pool::PayloadPool;
+use crate::proof::{Proof, Reception};
+use crate::runs::{Dater, Run};
+use crate::witness::Witness;
+
+/// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
+const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
+
+/// Past this many holes a frame that would make another is ignored, to be fetched again later.
+pub(super) const MAX_HOLES: usize = 1 << 16;
+
+#[derive(Default)]
+struct Lineage {
+    /// Where an earlier process's bookmark was resumed.
+    witness: Option<(Position, Witness)>,
+    /// The last junction could not be checked. An intake that is only behind soon names one that can.
+    is_in_doubt: bool,
+    /// The first and the last of an unbroken series of vouches that have left it so.
+    doubts: Option<(Time, Time)>,
+    has_forked: bool,
+    /// It has read on past a junction that it could not check.
+    needs_sweep: bool,
+}
+
+pub struct Stream {
+    /// What has come, proven or not. Repair and catch-up fill its gaps. It shrinks when a frame proves false.
+    pub held: SpanSet,
+    pub proof: Proof,
+    pub history: History,
+    pub clock: StreamClock,
+    lineage: Lineage,
+    /// An intake takes no frame by its tag beyond this, or of another branch.
+    pub fence: Fence,
+    mentions: Mentions,
+    last_vouched: Time,
+    /// The proven end as of an earlier confirmation, and of one before that.
+    noted_end: Option<Tip>,
+    shared_end: Option<Tip>,
+    /// Where a peer said that a new edge may start. A bookmark has no links, so a resumed edge can name no other frame.
+    pub(super) told_start: Option<Tip>,
+    /// Frames above this stay in the history however old they are.
+    pub(super) kept_above: Position,
+}
+
+/// What an intake's log holds of one stream at a start. An edge starts with the default, which is nothing.
+#[derive(Clone, Default)]
+pub struct StoredStream {
+    pub held: SpanSet,
+    /// The last frame of each span of `held`, unless the log has discarded that frame.
+    pub ends: Vec<Tip>,
+    /// What the stream's clock showed `clock_age` ago.
+    pub clock: ClockReading,
+    pub clock_age: Duration,
+    pub fence: Fence,
+}
+
+/// A frame that the node did not hold before.
+pub struct Arrival {
+    pub frame: Frame,
+    pub dates: Dates,
+    /// Other nodes are likely to lack it still.
+    pub is_fresh: bool,
+    /// Positions that it has just shown to be missing.
+    pub overtook: Span,
+}
+
+/// How a frame came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Via {
+    Push,
+    Repair,
+    /// An intake takes a chunk only under another intake's MAC.
+    Chunk,
+}
+
+/// How a node tells whether a frame is true.
+#[derive(Clone, Copy)]
+pub enum Check<'a> {
+    /// An edge finds out later, by the links.
+    Links,
+    /// An intake looks at the tag.
+    Tag(&'a MacKey),
+    /// The same, but a wrong tag need be no lie, since it may be under an earlier intake key.
+    OldTag(&'a MacKey),
+    /// An intake has made it, or has it under another's MAC.
+    Done,
+}
+
+impl Stream {
+    pub(super) fn new(now: Time, StoredStream { held, ends, clock, clock_age, fence }: StoredStream) -> Self {
+        let mut history = History::default();
+        history.raise_floor(held.highest());
+        Self {
+            held: held.clone(),
+            proof: Proof::of_log(held, ends.into_iter()),
+            history,
+            clock: StreamClock::restored(now, clock, clock_age),
+            lineage: Lineage::default(),
+            fence,
+            mentions: Mentions::default(),
+            last_vouched: now,
+            noted_end: None,
+            shared_end: None,
+            told_start: None,
+            kept_above: Position(u64::MAX),
+        }
+    }
+
+    /// The key of an epoch's tags, if that epoch is of the present branch or the one before.
+    pub fn tag_key<'a>(&self, epoch: u32, shared: &'a MacKey) -> Cow<'a, MacKey> {
+        let branch = self.fence.branch;
+        match if epoch < branch.since { branch.parent } else { branch.name } {
+            0 => Cow::Borrowed(shared),
+            name => Cow::Owned(shared.child("branch", &name)),
+        }
+    }
+
+    /// What it tells its peers that it has.
+    pub(super) fn offered(&self, now: Time) -> &SpanSet {
+        if self.proof.is_wary(now) || self.proof.has_strays() { self.proof.proven() } else { &self.held }
+    }
+
+    /// What it gives a peer that asks for this span.
+    pub fn repairs(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
+        let is_given = |frame: &&Frame| !self.proof.has_strays() || frame.position <= self.proof.vouched();
+        self.history.overlapping(span).filter(is_given)
+    }
+
+    pub(super) fn note_end(&mut self) {
+        self.shared_end = std::mem::replace(&mut self.noted_end, self.proof.end());
+    }
+
+    /// Where a new edge may start. The last frames before a split may never be saved, and no later one would name them.
+    pub(super) fn start(&self) -> Option<Tip> {
+        self.shared_end.or(self.proof.end())
+    }
+
+    /// Whether the frame has purges of unknown age, which the next vouch can date. Applied now, they would drop every
+    /// body up to now. Or they only seem late, to a clock that has gained since the last vouch, and would drop too few.
+    /// An intake that has vouched for the frame has already told all that it knows of the clock.
+    pub fn awaits_clock(&mut self, now: Time, frame: FrameRef<'_>) -> bool {
+        let is_doubtful = |age| age > DATING_MARGIN && now - self.last_vouched > CLOCK_TRUSTED_FOR;
+        (self.clock.age(now, frame.position.epoch(), frame.stamp_us).is_none_or(is_doubtful)
+            || self.clock.is_outrun(now, frame.stamp_us))
+            && frame.purges().len() > 0
+            && frame.position > self.proof.vouched()
+    }
+
+    pub(super) fn accept(
+        &mut self,
+        now: Time,
+        frame: FrameRef<'_>,
+        via: Via,
+        check: Check,
+        pool: Option<&dyn PayloadPool>,
+    ) -> Option<Arrival> {
+        let span = frame.span();
+        if self.proof.proven().contains(span) {
+            return None;
+        }
+        let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us);
+        // Only fresh frames are pushed, so the sender's judgement stands in for a clock that is unknown.
+        let is_fresh = age.map_or(via == Via::Push, |age| age < FRAME_FRESH_FOR);
+        // A late frame may be part of a run in doubt, so it cannot be told from a rival. It is fetched again if need be.
+        let is_kept = || self.history.get(frame.position).is_some_and(|kept| kept.borrowed() == frame);
+        if self.held.contains(span) && (!is_fresh || is_kept()) {
+            return None;
+        }
+        let overtook = Span { after: self.held.highest(), through: span.after };
+        if !overtook.is_empty() && self.held.above().len() >= MAX_HOLES {
+            return None;
+        }
+        let (tip, epoch) = (frame.tip(), frame.position.epoch());
+        let came = self.proof.first_came(tip).unwrap_or(now);
+        let dates = self.mentions.date(now, frame, age.unwrap_or_default(), came);
+        let reception = match check {
+            Check::Links => self.proof.receive(now, frame, tip, is_fresh, via == Via::Chunk),
+            Check::Tag(_) | Check::OldTag(_) if epoch > self.fence.epoch => Reception::Refused,
+            Check::Tag(key) | Check::OldTag(key) if !frame.is_authentic(&self.tag_key(epoch, key)) => {
+                let is_lie = matches!(check, Check::Tag(_)) && epoch >= self.fence.branch.since;
+                self.proof.notice_lies(now, is_lie.into());
+                Reception::Refused
+            }
+            Check::Tag(_) | Check::OldTag(_) | Check::Done => {
+                self.proof.add_proven(span.after, tip);
+                Reception::New
+            }
+        };
+        if reception != Reception::Refused {
+            self.held.insert(span);
+        }
+        self.follow_proof();
+        if reception == Reception::Refused {
+            return None;
+        }
+        let frame = pool.map_or_else(|| frame.owned(), |pool| frame.with(pool.share(frame)));
+        if is_fresh || self.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
+            self.history.insert(frame.clone(), tip.link, pool);
+        } else {
+            self.history.raise_floor(frame.position);
+        }
+        (reception == Reception::New).then_some(Arrival { frame, dates, is_fresh, overtook })
+    }
+
+    /// For an edge's chunk worker.
+    pub fn dater(&self, after: Position) -> Dater {
+        let through = Position(self.proof.vouched().0.saturating_sub(CHUNK_FRAMES));
+        let strays = self.proof.stray_positions();
+        Dater { clock: self.clock.clone(), mentions: self.mentions.clone(), strays, after, through }
+    }
+
+    pub(super) fn accept_run(&mut self, now: Time, run: Run) -> bool {
+        let is_new = self.held.within(run.span()).next().is_none() && self.held.above().len() < MAX_HOLES;
+        let is_taken = is_new && self.proof.receive_run(now, run) == Reception::New;
+        if is_taken {
+            self.held.insert(run.span());
+            self.history.raise_floor(run.tip.position);
+        }
+        self.follow_proof();
+        is_taken
+    }
+
+    fn follow_proof(&mut self) {
+        self.check_junctions();
+        let forgotten = self.proof.take_forgotten();
+        if forgotten.iter().any(|&(_, span)| !self.proof.proven().contains(span)) {
+            self.held = self.proof.held();
+        }
+        for (tip, _) in forgotten {
+            self.history.remove(tip);
+        }
+    }
+
+    /// Counts everything up to `through` as proven, without having it.
+    pub(super) fn skip(&mut self, through: Position) {
+        self.held.insert(Span { after: Position(0), through });
+        self.history.raise_floor(through);
+        self.proof.skip(through);
+        self.follow_proof();
+    }
+
+    /// The same, but only until the links show whether there was such a frame.
+    pub(super) fn presume(&mut self, now: Time, tip: Tip) {
+        self.proof.presume(now, tip);
+        self.held = self.proof.held();
+        self.history.raise_floor(tip.position);
+    }
+
+    /// For an intake that holds `position`. If it has let that frame go, it names a later one.
+    pub(super) fn vouch(&self, now: Time, position: Position) -> StreamVouch {
+        let kept = self.history.link(position).map(|link| Tip { position, link });
+        let tip = kept.or(self.proof.end().filter(|end| end.position >= position));
+        StreamVouch {
+            position: tip.map_or(position, |tip| tip.position),
+            link: tip.map(|tip| tip.link),
+            clock: self.clock.estimate(now),
+            guessed_ms: self.clock.guessed_ms(now),
+        }
+    }
+
+    pub(super) fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &StreamVouch) {
+        // For a silent stream the edge's own estimate is as good, and rests on one clock fewer.
+        if vouch.guessed_ms.is_some() || vouch.clock.epoch > self.clock.estimate(now).epoch {
+            self.clock.follow(asked, now, vouch.clock, vouch.guessed());
+        }
+        self.mentions.hear(asked, now, vouch);
+        self.last_vouched = now;
+        if let Some(link) = vouch.link {
+            self.proof.hear_vouch(now, Tip { position: vouch.position, link });
+            self.follow_proof();
+        }
+        self.weigh_doubt(now, vouch.position);
+        self.mentions.forget_through(self.proof.proven().prefix());
+    }
+
+    pub(super) fn trim_history(&mut self, now: Time, keep: Duration) {
+        let newest_us = self.history.newest().map_or(0, |frame| frame.stamp_us);
+        let clock_us = if self.clock.is_known() { self.clock.estimate(now).micros } else { newest_us };
+        let expired_us = clock_us.saturating_sub(keep.as_micros() as u64);
+        while self.history.len() > ALWAYS_KEPT_FRAMES
+            && self
+                .history
+                .oldest()
+                .is_some_and(|frame| frame.stamp_us < expired_us && frame.position <= self.kept_above)
+        {
+            self.history.drop_oldest();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Whether what an edge holds of a stream is of the history that the intakes have now.
+//!
+//! An intake on an old disk can use positions again, so having come as far as a grant demands proves nothing. Links
+//! do. The links from each vouch lead back to a position that the edge already holds, the *junction*, and the edge takes
+//! a lease only while it has the same frame there.
+
+use larkspur_base::timing::WORD_TRUSTED_FOR;
+use larkspur_types::position::Position;
+use larkspur_types::span::Span;
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+use larkspur_wire::Fence;
+
+use super::Stream;
+use crate::Streams;
+use crate::proof::Junction;
+use crate::witness::Witness;
+
+impl Stream {
+    pub(super) fn check_junctions(&mut self) {
+        for Junction { tip, own, is_covered } in self.proof.take_junctions() {
+            let lineage = &mut self.lineage;
+            let witness = lineage.witness.filter(|&(position, _)| position == tip.position).map(|it| it.1);
+            match own.map(Witness::of).or(witness) {
+                Some(own) if own != Witness::of(tip.link) => lineage.has_forked = true,
+                // The history may have a liar's frame, so it can only bear the junction out.
+                None if self.history.link(tip.position) != Some(tip.link)
+                    && !self.proof.has_lately_proven(tip)
+                    && tip.position != self.proof.skipped() =>
+                {
+                    lineage.is_in_doubt = !is_covered;
+                    lineage.needs_sweep |= is_covered;
+                }
+                _ => lineage.is_in_doubt = false,
+            }
+        }
+    }
+
+    /// Call it once a vouch for `position` has been heard.
+    pub(super) fn weigh_doubt(&mut self, now: Time, position: Position) {
+        let lineage = &mut self.lineage;
+        // Logs that have discarded the frame can name no link, and are too old to have begun again.
+        lineage.is_in_doubt &= position != self.proof.proven().prefix();
+        let stays = lineage.is_in_doubt && self.proof.proven().contains(Span::at(position))
+            || self.proof.is_contested();
+        let series = lineage.doubts.filter(|&(_, last)| now - last < WORD_TRUSTED_FOR);
+        let since = series.map_or(now, |(first, _)| first);
+        lineage.doubts = stays.then_some((since, now));
+        // An intake that is cut off repeats its last vouch for as long as a lease lasts.
+        lineage.has_forked |= stays && now - since > lease_wait(STALENESS_BOUND);
+    }
+
+    fn resume(&mut self, position: Position, witness: Option<Witness>) {
+        self.lineage.witness = witness.map(|witness| (position, witness));
+        let pushed = self.history.link(position).filter(|_| self.proof.proven().contains(Span::at(position)));
+        self.lineage.has_forked |= pushed.zip(witness).is_some_and(|(link, it)| Witness::of(link) != it);
+        self.skip(position);
+    }
+}
+
+impl Streams {
+    /// For an intake, which goes by branches in place of links.
+    pub fn set_fences(&mut self, fences: &[Fence]) {
+        self.streams.iter_mut().zip(fences).for_each(|(stream, &fence)| stream.fence = fence);
+    }
+
+    /// Counts as proven what an earlier process had proven, whose last frames these `witnesses` name.
+    pub fn resume(&mut self, positions: &[Position], witnesses: &[Option<Witness>]) {
+        for ((stream, &position), &witness) in self.streams.iter_mut().zip(positions).zip(witnesses) {
+            stream.resume(position, witness);
+        }
+    }
+
+    /// Whether an edge's positions are known to mean what the intakes mean by them.
+    pub fn is_of_one_history(&self) -> bool {
+        let mut lineages = self.streams.iter().map(|stream| &stream.lineage);
+        !lineages.any(|it| it.is_in_doubt || it.has_forked || it.needs_sweep)
+    }
+
+    /// Whether they are known not to. The edge has then taken true frames for duplicates.
+    pub fn has_forked(&self) -> bool {
+        self.streams.iter().any(|stream| stream.lineage.has_forked)
+    }
+
+    /// Whether the edge must check each copy once. Most likely it only held frames that died with their intake.
+    pub fn take_sweep(&mut self) -> bool {
+        self.streams.iter_mut().fold(false, |any, it| any | std::mem::take(&mut it.lineage.needs_sweep))
+    }
+}

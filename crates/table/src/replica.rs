@@ -1,0 +1,308 @@
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_base::timing::LONGEST_ROUND_TRIP_ALLOWANCE;
+use larkspur_base::{Config, Roster, Source};
+use larkspur_credentials::{IntakeKeys, Mac, PublicKey};
+use larkspur_transport::{Fetch, Piece, Received};
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+
+use crate::entry::{Base, TableContent, TableEntry};
+use crate::fetcher::Fetcher;
+use crate::history::History;
+use crate::parcel::{Outgoing, Parcel, TableParcel, TableRequest};
+use crate::proof::is_foreign;
+use crate::rules::{Ballot, Revision};
+use crate::server::Server;
+use crate::slices::pushed;
+
+/// What a host must apply to the table that it has in force.
+#[derive(Clone, Debug)]
+pub struct TableUpdate {
+    /// At least one, in order. Only the first can be a snapshot.
+    pub entries: Vec<TableEntry>,
+    /// Whether the host must hand back the whole of the resulting table.
+    pub wants_snapshot: bool,
+}
+
+/// A node's copy of the table. It fetches what it lacks, serves what it has, and hands it to the host.
+///
+/// An edge holds only what intakes have signed, so it cannot make snapshots. It fetches those too.
+pub struct Replica {
+    intake_keys: Option<IntakeKeys>,
+    intakes_public_key: PublicKey,
+    /// Of the network that it is in.
+    pub line: u64,
+    pub(super) history: History,
+    /// Neither the host nor an edge is shown a later version. An edge only ever hears of released ones.
+    released: u64,
+    announced: Revision,
+    installed: Revision,
+    installing: Option<Revision>,
+    /// Versions, and when they were installed, until they have been held for a whole lease.
+    young: VecDeque<(u64, Time)>,
+    aged: u64,
+    fetcher: Fetcher,
+    /// Apart from the other, so that no change waits behind a snapshot that only saves memory.
+    snapshot_fetcher: Fetcher,
+    server: Server,
+}
+
+impl Replica {
+    pub fn new(config: &Config) -> Self {
+        let (credentials, seed) = (&config.credentials, config.incarnation);
+        // It is the protocol's thread that sends and fetches, so every node keeps to an intake's rate.
+        let mbit_s = config.tuning.catch_up_root_mbit_s;
+        let is_intake = credentials.intake().is_some();
+        Self {
+            intake_keys: credentials.intake().cloned(),
+            intakes_public_key: credentials.intakes_public_key(),
+            line: 0,
+            history: History::default(),
+            released: if is_intake { 0 } else { u64::MAX },
+            announced: Revision::default(),
+            installed: Revision::default(),
+            installing: None,
+            young: VecDeque::new(),
+            aged: 0,
+            fetcher: Fetcher::new(is_intake, mbit_s, seed),
+            snapshot_fetcher: Fetcher::for_snapshots(mbit_s, !seed),
+            server: Server::new(mbit_s),
+        }
+    }
+
+    /// For an edge. If it `drops_signatures`, it fetches the entries again before it serves any. Its table stays in force.
+    pub fn set_intakes_key(&mut self, key: PublicKey, drops_signatures: bool) {
+        self.intakes_public_key = key;
+        if drops_signatures {
+            self.history = History::default();
+        }
+    }
+
+    /// The version that the host has in force.
+    pub fn installed(&self) -> u64 {
+        self.installed.version
+    }
+
+    pub fn is_installing(&self) -> bool {
+        self.installing.is_some()
+    }
+
+    /// The newest version that was in force here so long ago that, by this node's clock, no lease is older.
+    pub fn aged(&self) -> u64 {
+        self.aged
+    }
+
+    /// The version that edges can fetch from here. Each begins with a snapshot, so there is none before the first.
+    pub fn offered(&self) -> u64 {
+        self.history.snapshot().map_or(0, |_| self.history.newest().version.min(self.released))
+    }
+
+    /// Shows an intake that the version on offer was once released.
+    pub fn voucher(&self) -> Option<Mac> {
+        Some(self.history.newest_through(self.offered())?.proof?.voucher)
+    }
+
+    /// The newest that has been chosen, as far as an intake's table knows.
+    pub fn roster(&self) -> Option<&Arc<Roster>> {
+        self.history.roster()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.history.bytes() + self.fetcher.bytes() + self.snapshot_fetcher.bytes()
+    }
+
+    pub(super) fn release(&mut self, version: u64) {
+        self.released = self.released.max(version);
+    }
+
+    /// Fetches from a node that holds `version`, or a proposal for the change after it.
+    pub fn follow(&mut self, source: Source, version: u64) {
+        self.fetcher.follow(source, version);
+    }
+
+    /// Names a node that may hold `version`, in case the one that is followed has no room.
+    pub fn suggest(&mut self, source: Source, version: u64) {
+        self.fetcher.suggest(source, version);
+    }
+
+    /// Returns the bytes of a small parcel, and begins to fetch a larger one.
+    pub fn handle_parcel(&mut self, parcel: Received<TableParcel>) -> Option<Bytes> {
+        match self.only_compacts(parcel.header.parcel) {
+            true => self.snapshot_fetcher.handle_parcel(parcel, self.snapshot_revision()),
+            false => self.fetcher.handle_parcel(parcel, self.history.newest()),
+        }
+    }
+
+    /// Returns the parcel that this piece completes.
+    pub fn handle_piece(&mut self, piece: Received<Piece>) -> Option<(TableParcel, Bytes)> {
+        self.fetcher.handle_piece(piece).or_else(|| self.snapshot_fetcher.handle_piece(piece))
+    }
+
+    fn only_compacts(&self, parcel: Parcel) -> bool {
+        self.intake_keys.is_none()
+            && matches!(parcel.base, Base::Nothing { .. })
+            && parcel.through <= self.history.newest()
+    }
+
+    /// An edge takes in a whole parcel. Returns false if it is forged.
+    pub fn take_signed(&mut self, now: Time, from: SocketAddr, parcel: Parcel, bytes: Bytes) -> bool {
+        let (newest, only_compacts) = (self.history.newest(), self.only_compacts(parcel));
+        let fetcher = if only_compacts { &mut self.snapshot_fetcher } else { &mut self.fetcher };
+        let Some(entries) = TableEntry::decode_signed(bytes, self.intakes_public_key) else {
+            fetcher.distrust(from);
+            return false;
+        };
+        if only_compacts {
+            fetcher.reached(u64::MAX);
+            if let Some(snapshot) = entries.into_iter().find(TableEntry::is_snapshot) {
+                self.history.compact(now, snapshot);
+            }
+            return true;
+        }
+        self.history.extend(entries);
+        fetcher.reached(self.history.newest().version);
+        // A source that has no newer snapshot yet is asked again at the next change.
+        if self.history.wants_snapshot() {
+            let source = Source { address: from, round_trip: LONGEST_ROUND_TRIP_ALLOWANCE };
+            self.snapshot_fetcher.follow(source, newest.version);
+        }
+        true
+    }
+
+    /// Takes a snapshot and changes whose signatures have been checked, unless it holds newer ones.
+    pub fn share(&mut self, entries: &[TableEntry]) {
+        let mut history = History::default();
+        history.extend(entries.to_vec());
+        if history.newest() >= self.history.newest() {
+            self.history = history;
+            self.fetcher.reached(self.history.newest().version);
+        }
+    }
+
+    fn snapshot_revision(&self) -> Revision {
+        self.history.snapshot().map(|snapshot| snapshot.revision).unwrap_or_default()
+    }
+
+    /// An intake takes in a whole parcel of chosen entries. A proposal is returned instead.
+    pub fn take_chosen(&mut self, announced: TableParcel, bytes: Bytes) -> Option<(Ballot, TableEntry)> {
+        let mut entries = TableEntry::decode_all(bytes)?;
+        let proposal = announced.ballot.and_then(|ballot| Some((ballot, entries.pop()?)));
+        if announced.ballot.is_none() {
+            self.history.extend(entries);
+        }
+        self.fetcher.reached(self.history.newest().version);
+        proposal
+    }
+
+    pub fn hides_loss_of(&self, version: u64) -> bool {
+        self.history.hides_loss_of(version)
+    }
+
+    /// Whether the voucher is for a table that a restore replaced. None is, until the network is known.
+    pub fn has_replaced(&self, voucher: &Mac) -> bool {
+        is_foreign(voucher, self.line)
+    }
+
+    /// Whether that version is of a table that a restore replaced, and no skip is known to have reported it.
+    pub fn owes_report_of(&self, version: u64, voucher: &Mac) -> bool {
+        self.has_replaced(voucher) && !self.history.has_reported_loss_of(version)
+    }
+
+    /// The answer to a request. Only intakes are given secrets, unreleased versions and `proposal`.
+    pub fn answer(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        request: TableRequest,
+        proposal: Option<(Ballot, &TableEntry)>,
+    ) -> Option<(TableParcel, Vec<u8>)> {
+        self.sign();
+        match proposal.filter(|(_, entry)| request.wants_secrets && entry.follows(request.held)) {
+            Some((ballot, entry)) => self.server.answer(now, from, true, &[entry], Some(ballot)),
+            None => {
+                let entries = if request.wants_secrets {
+                    self.history.between(request.held, u64::MAX)
+                } else if request.wants_snapshot {
+                    let is_wanted = |snapshot: &&TableEntry| {
+                        snapshot.revision > request.held && snapshot.version() <= self.released
+                    };
+                    self.history.snapshot().into_iter().filter(is_wanted).collect()
+                } else {
+                    self.history.for_edge(request.held, self.offered())
+                };
+                self.server.answer(now, from, request.wants_secrets, &entries, None)
+            }
+        }
+    }
+
+    pub fn handle_fetch(&mut self, now: Time, from: SocketAddr, fetch: Fetch<Parcel>) {
+        self.server.handle_fetch(now, from, fetch);
+    }
+
+    fn sign(&mut self) {
+        if let Some(keys) = &self.intake_keys {
+            self.history.sign(self.line, keys);
+        }
+    }
+
+    /// Sends what is due, and returns when to call again.
+    pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, Outgoing)) -> Time {
+        self.history.expire(now);
+        while let Some((version, _)) =
+            self.young.pop_front_if(|&mut (_, at)| now - at > lease_wait(STALENESS_BOUND))
+        {
+            self.aged = version;
+        }
+        let due = self.fetcher.poll(now, self.history.newest(), &mut send);
+        let snapshot_due = self.snapshot_fetcher.poll(now, self.snapshot_revision(), &mut send);
+        due.min(snapshot_due).min(self.server.poll(now, &mut send))
+    }
+
+    /// Newly released changes, unless they are large. Pushing that saves each hop a wait and a round trip.
+    pub fn take_news(&mut self) -> Vec<(TableParcel, Vec<u8>)> {
+        if self.announced.version >= self.offered() {
+            return Vec::new();
+        }
+        self.sign();
+        let entries = self.history.for_edge(self.announced, self.released);
+        self.announced = entries.last().map_or(self.announced, |last| last.revision);
+        pushed(&entries, None)
+    }
+
+    /// What the host should install next. There is one update at a time.
+    pub fn take_update(&mut self) -> Option<TableUpdate> {
+        if self.installing.is_some() || self.installed >= self.history.newest() {
+            return None;
+        }
+        let entries: Vec<_> =
+            self.history.between(self.installed, self.released).into_iter().cloned().collect();
+        let revision = entries.last()?.revision;
+        debug_assert!(
+            revision > self.installed && revision.version <= self.released,
+            "an update is old or unreleased"
+        );
+        self.installing = Some(revision);
+        let wants_snapshot = self.intake_keys.is_some() && self.history.wants_snapshot();
+        Some(TableUpdate { entries, wants_snapshot })
+    }
+
+    /// Returns the version that is now in force.
+    pub fn handle_installed(
+        &mut self,
+        now: Time,
+        snapshot: Option<TableContent>,
+        rng: &mut fastrand::Rng,
+    ) -> Option<u64> {
+        let revision = self.installing.take()?;
+        self.installed = revision;
+        self.young.push_back((revision.version, now));
+        if let Some(content) = snapshot {
+            let snapshot = TableEntry::new(Base::Nothing { edition: rng.u64(..) }, revision, content);
+            self.history.compact(now, TableEntry { roster: self.history.roster().cloned(), ..snapshot });
+        }
+        Some(revision.version)
+    }
+}

@@ -1,0 +1,91 @@
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use larkspur_base::{Config, Counters, Events, Roster, Tuning};
+use larkspur_credentials::{EdgeId, EdgeKeys, IntakeKeys, MacKey};
+use larkspur_types::Time;
+
+use crate::exchange::Nonce;
+use crate::outbox::Outbox;
+
+/// What every part of a node is lent: who the node is, and where its output goes. It holds no protocol state.
+pub struct Context {
+    config: Config,
+    /// As of the table that an intake has in force.
+    pub revoked: BTreeSet<EdgeId>,
+    pub rng: fastrand::Rng,
+    pub outbox: Outbox,
+    pub counters: Counters,
+    pub events: Events,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Self {
+        Self {
+            rng: fastrand::Rng::with_seed(config.incarnation),
+            outbox: Outbox::new(config.address).proving_with(config.credentials.intake().cloned()),
+            counters: Counters::default(),
+            events: Events::new(config.incarnation),
+            revoked: BTreeSet::new(),
+            config,
+        }
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.config.tuning
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.config.address
+    }
+
+    pub fn incarnation(&self) -> u64 {
+        self.config.incarnation
+    }
+
+    /// They can be replaced while the edge runs.
+    pub fn edge_keys(&self) -> Option<&EdgeKeys> {
+        self.config.credentials.edge()
+    }
+
+    pub fn set_edge_keys(&mut self, keys: EdgeKeys) {
+        self.config.credentials = larkspur_credentials::Credentials::Edge(keys);
+    }
+
+    /// For an edge, on an intake's own word. An intake keeps the roster's addresses, since homes go by them.
+    pub fn move_intake(&mut self, index: u8, address: SocketAddr) {
+        self.config.intakes[usize::from(index)] = address;
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.config.roster
+    }
+
+    /// Returns the indexes whose addresses it has set.
+    pub fn follow_roster(&mut self, roster: Roster) -> Vec<u8> {
+        self.config.follow(roster)
+    }
+
+    pub fn intake_keys(&self) -> Option<&IntakeKeys> {
+        self.config.credentials.intake()
+    }
+
+    /// The key that this intake shares with an edge, unless the edge is revoked.
+    pub fn key_of(&self, edge: EdgeId) -> Option<MacKey> {
+        let keys = self.intake_keys().filter(|_| !self.revoked.contains(&edge))?;
+        Some(keys.enrol(edge).key)
+    }
+
+    pub fn nonce(&self, now: Time) -> Nonce {
+        Nonce { incarnation: self.incarnation(), sent: now }
+    }
+
+    /// Whether this process can have made the nonce by now.
+    pub fn has_sent(&self, now: Time, nonce: Nonce) -> bool {
+        nonce.incarnation == self.incarnation() && nonce.sent <= now
+    }
+}

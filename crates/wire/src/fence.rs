@@ -1,0 +1,65 @@
+//! What intakes know of each index's epochs.
+//!
+//! An intake that goes on without the missing ones cannot know which epochs its disk has forgotten, and may use one
+//! again. So each skip begins a *branch* with a random name, and two intakes can tell whether they have the same past.
+
+use larkspur_types::position::Position;
+use serde::{Deserialize, Serialize};
+
+/// The newest epoch that an intake is known to have claimed. It doubles as that intake's crash count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    pub epoch: u32,
+    /// The process that claimed it, or `None` if several did.
+    pub claimant: Option<u64>,
+    pub branch: Branch,
+}
+
+/// An index's epochs from its last skip on. It is all zeros until the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Branch {
+    pub since: u32,
+    pub name: u32,
+    /// The name of the branch that it left. One that ends a fork has its own name here.
+    pub parent: u32,
+}
+
+impl Branch {
+    /// The branch that this process begins by a skip to `since`.
+    pub fn skip(self, since: u32, incarnation: u64) -> Self {
+        Self { since, name: name(since, incarnation), parent: self.name }
+    }
+}
+
+fn name(since: u32, seed: u64) -> u32 {
+    let hash = larkspur_credentials::digest(&[&since.to_le_bytes(), &seed.to_le_bytes()]);
+    u32::from_le_bytes(*hash.first_chunk().expect("a name is shorter than a hash"))
+}
+
+impl Fence {
+    /// One name for the branches of all streams. Under one name, a position stands for one frame.
+    pub fn branches(fences: &[Self]) -> u32 {
+        fences.iter().fold(0, |all, fence| all.wrapping_add(fence.branch.name))
+    }
+
+    /// Whether every position up to the `earlier` fence is sure to mean the same under this one.
+    pub fn continues(self, earlier: Self) -> bool {
+        let is_child = self.branch.parent == earlier.branch.name && self.branch.since > earlier.epoch;
+        self.branch == earlier.branch || is_child || earlier.epoch == 0
+    }
+
+    pub fn merged(self, other: Self) -> Self {
+        let (low, high) = if self.epoch <= other.epoch { (self, other) } else { (other, self) };
+        if low.branch != high.branch && high.branch.since <= low.epoch {
+            // Both may have used the same epochs, so neither goes on.
+            let since = high.epoch.saturating_add(1).min(Position::LAST_EPOCH);
+            let name = name(since, (low.branch.name ^ high.branch.name).into());
+            Self { epoch: since, claimant: None, branch: Branch { since, name, parent: name } }
+        } else if low.epoch == high.epoch && low.claimant != high.claimant {
+            // Neither claimant gets the epoch, so no order of merging can let each win a majority.
+            Self { claimant: None, ..high }
+        } else {
+            high
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What intakes tell each other of origin leases, and what they store.
+
+mod knowledge;
+mod rungs;
+
+use std::net::SocketAddr;
+
+use larkspur_base::Voters;
+use larkspur_credentials::EdgeId;
+use larkspur_types::Time;
+use serde::{Deserialize, Serialize};
+
+pub use knowledge::{Knowledge, Recall};
+pub use rungs::{GraceReport, RUNGS_S, Rungs};
+
+/// So many fit a datagram.
+pub const HOLDERS_IN_A_MESSAGE: usize = 20;
+
+/// An agent's version, since its cache has origins of its own.
+pub const ANY_TABLE: u64 = u64::MAX - 1;
+
+/// An edge, and the incarnation of one of its processes.
+pub type HolderId = (EdgeId, u64);
+
+/// A process that may hold an origin lease.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OriginHolder {
+    pub id: HolderId,
+    pub address: SocketAddr,
+    /// It asks no origin by an earlier version of the table. It is `u64::MAX` once the process has said goodbye.
+    pub table: u64,
+    /// Its lease has run out once so many steps have ended. The first may end at any moment.
+    pub steps: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OriginMessage {
+    pub index: u8,
+    pub incarnation: u64,
+    /// It counts only at an intake that has the same.
+    pub voters: Voters,
+    pub knowledge: Knowledge,
+    pub topic: Topic,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Topic {
+    /// These processes are about to get leases.
+    Note {
+        round: u64,
+        holders: Vec<OriginHolder>,
+    },
+    /// The sender's disk has them.
+    Noted {
+        round: u64,
+    },
+    Fetch {
+        pass: u64,
+        first: HolderId,
+    },
+    /// The holders from `first` up to `next`, or to the end of their lane.
+    Page {
+        pass: u64,
+        first: HolderId,
+        holders: Vec<OriginHolder>,
+        next: Option<HolderId>,
+    },
+    /// Versions of the table: the one that the sender has released, and the one that a majority has.
+    Progress {
+        released: u64,
+        done: u64,
+        /// Whether it has yet to read the leases of a voter, or to store its voters.
+        is_copying: bool,
+    },
+    Graces(Box<GraceReport>),
+}
+
+/// A majority of intakes has noted the lease on disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OriginGrant {
+    /// When the edge sent the ask for it.
+    pub date: Time,
+    pub term_s: u32,
+    /// Another process that has had a lease at the same address. It has ended, since the one that hears this runs there.
+    pub predecessor: Option<u64>,
+}
+
+#[cfg(test)]
+impl OriginMessage {
+    /// For the golden bytes.
+    pub fn example(address: SocketAddr) -> Self {
+        let holders = vec![OriginHolder { id: (EdgeId(5), 6), address, table: 21, steps: 560 }];
+        let topic = Topic::Page { pass: 7, first: (EdgeId(4), 0), holders, next: Some((EdgeId(8), 9)) };
+        let voters = Voters::new(3, 4, 0..3);
+        Self { index: 1, incarnation: 2, voters, knowledge: Knowledge::default().whole(voters), topic }
+    }
+}

@@ -1,0 +1,84 @@
+use std::net::SocketAddr;
+
+use larkspur_base::{MAX_WHOLE_BYTES, Network, NetworkId, PATIENT_MARK};
+use larkspur_credentials::IntakeKeys;
+
+use crate::envelope::{CHUNK_MARK, Envelope};
+use crate::intakes_only::prove;
+use crate::message::Body;
+use crate::packer::FramePacker;
+
+/// Encodes a node's messages in one reused buffer.
+pub struct Outbox {
+    from: SocketAddr,
+    /// The node's, which every message carries.
+    pub network: NetworkId,
+    intake_keys: Option<IntakeKeys>,
+    bytes: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn new(from: SocketAddr) -> Self {
+        Self {
+            from,
+            network: NetworkId::default(),
+            intake_keys: None,
+            bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES),
+        }
+    }
+
+    pub fn proving_with(self, intake_keys: Option<IntakeKeys>) -> Self {
+        Self { intake_keys, ..self }
+    }
+
+    pub fn encode(&mut self, body: &Body, tail: &[u8]) -> &[u8] {
+        // No purge waits for these, and no route is chosen by their times.
+        let is_patient = matches!(
+            body,
+            Body::LeaseAsk(_) | Body::LeaseAsks(_) | Body::LeaseGrants(_) | Body::LeaseGrant(_)
+        );
+        self.encode_as(is_patient, body, tail)
+    }
+
+    /// A patient message may wait for its receiver's next beat.
+    pub fn encode_as(&mut self, is_patient: bool, body: &Body, tail: &[u8]) -> &[u8] {
+        self.bytes.clear();
+        Envelope { from: self.from, network: self.network, body, appended: &[], tail }
+            .encode(&mut self.bytes);
+        if let Some(keys) = self.intake_keys.as_ref().filter(|_| body.is_between_intakes()) {
+            prove(&mut self.bytes, keys);
+        }
+        if body.is_about_chunks() {
+            self.bytes[0] = CHUNK_MARK;
+        } else if is_patient {
+            self.bytes[0] = PATIENT_MARK;
+        }
+        &self.bytes
+    }
+
+    pub fn send(&mut self, to: SocketAddr, body: &Body, network: &mut impl Network) {
+        self.send_with_tail(to, body, &[], network);
+    }
+
+    /// Returns the message's size.
+    pub fn send_with_tail(
+        &mut self,
+        to: SocketAddr,
+        body: &Body,
+        tail: &[u8],
+        network: &mut impl Network,
+    ) -> usize {
+        let message = self.encode(body, tail);
+        network.send(&[to], message);
+        message.len()
+    }
+
+    pub fn pack<'a, N: Network>(
+        &'a mut self,
+        to: &'a [SocketAddr],
+        body: &Body,
+        network: &'a mut N,
+    ) -> FramePacker<'a, N> {
+        FramePacker::new(self.encode(body, &[]), to, network)
+    }
+}

@@ -1,0 +1,104 @@
+//! What an intake tells the others of the servers that ask it. It has checked their asks, so they need not.
+
+use std::time::Duration;
+
+use larkspur_base::{MAX_CITY_NAME_BYTES, NetworkId};
+use larkspur_credentials::EdgeId;
+use larkspur_types::Time;
+use larkspur_types::position::Progress;
+use serde::{Deserialize, Serialize};
+
+use crate::exchange::Nonce;
+use crate::lease::{About, LeaseAsk, in_datagrams};
+use crate::short_lease::Alias;
+
+/// One ask that said who its edge is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub edge: EdgeId,
+    pub nonce: Nonce,
+    pub dated: Time,
+    /// The one that `progress` is counted in.
+    pub network: NetworkId,
+    pub progress: Progress,
+    pub about: About,
+}
+
+impl Sighting {
+    pub fn of(ask: &LeaseAsk) -> Option<Self> {
+        let about = About::clone(ask.about.as_ref()?);
+        Some(Self {
+            edge: ask.edge,
+            nonce: ask.nonce,
+            dated: ask.dated,
+            network: ask.network,
+            progress: ask.progress.clone(),
+            about,
+        })
+    }
+}
+
+/// Any other ask. It says that the edge is still there, and lets an intake to which the edge turns date its first grant.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Glimpse {
+    pub alias: Alias,
+    /// Half of its ID. A thief can choose its alias, but not that.
+    #[serde(with = "postcard::fixint::le")]
+    edge: u32,
+    /// Rounded down.
+    sent_ms: u64,
+}
+
+impl Glimpse {
+    pub fn new(edge: EdgeId, nonce: Nonce) -> Self {
+        Self {
+            alias: Alias::of(nonce.incarnation),
+            edge: edge.0 as u32,
+            sent_ms: (nonce.sent - Time::ZERO).as_millis() as u64,
+        }
+    }
+
+    pub fn sent(&self) -> Time {
+        Time::ZERO + Duration::from_millis(self.sent_ms)
+    }
+
+    pub fn is_of(&self, edge: EdgeId) -> bool {
+        self.edge == edge.0 as u32
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FleetNews {
+    Sighting(Box<Sighting>),
+    /// All have come this far, by their own word. It has a bit for each stream in which the sender could not check that.
+    Glimpses(Box<Progress>, u16, Vec<Glimpse>),
+    /// The sender does not know this process, so whoever answers it should call for a full ask.
+    Stranger(Alias),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Sightings {
+    /// How many servers the sender knows to be live and obeying purges.
+    pub sound_servers: u32,
+    /// Names the branches on which the servers' positions lie.
+    pub branches: u32,
+    pub news: Vec<FleetNews>,
+}
+
+impl Sightings {
+    /// Each fits a datagram.
+    pub fn pack(news: Vec<FleetNews>, sound_servers: u32, branches: u32) -> impl Iterator<Item = Self> {
+        let runs = in_datagrams(news, &(sound_servers, branches)).into_iter().filter(|news| !news.is_empty());
+        runs.map(move |news| Self { sound_servers, branches, news })
+    }
+
+    pub(super) fn fits(&self, intakes: usize) -> bool {
+        self.news.iter().all(|news| match news {
+            FleetNews::Sighting(it) => {
+                it.progress.positions.len() == intakes && it.about.city.name.len() <= MAX_CITY_NAME_BYTES
+            }
+            FleetNews::Glimpses(progress, ..) => progress.positions.len() == intakes,
+            FleetNews::Stranger(_) => true,
+        })
+    }
+}

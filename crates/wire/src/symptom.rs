@@ -1,0 +1,53 @@
+//! What can be wrong on a server although the protocol does its part. Each edge tells every intake its own.
+
+use serde::{Deserialize, Serialize};
+
+/// Each value is its bit on the wire, where one that a release does not know is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Symptom {
+    /// Nothing listens where Varnish or nginx did, or it is frozen.
+    CacheDown = 1,
+    /// The cache serves some readers without asking the gate, or may.
+    CacheUnguarded = 2,
+    /// Confirmations have lately come too seldom for some publisher's own bound.
+    BoundMissed = 4,
+    /// Copies have lately been fetched again because the gate had no room for the purges since.
+    GateShort = 8,
+}
+
+impl Symptom {
+    pub const ALL: [Self; 4] = [Self::CacheDown, Self::CacheUnguarded, Self::BoundMissed, Self::GateShort];
+
+    /// Whether the server should be sent no readers.
+    pub fn stops_service(self) -> bool {
+        matches!(self, Self::CacheDown | Self::CacheUnguarded)
+    }
+
+    pub fn is_in(self, health: u16) -> bool {
+        health & self as u16 != 0
+    }
+
+    pub fn all_in(health: u16) -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().filter(move |symptom| symptom.is_in(health))
+    }
+
+    /// As in `/status`, `/readyz` and the metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::CacheDown => "cache_down",
+            Self::CacheUnguarded => "cache_unguarded",
+            Self::BoundMissed => "bound_missed",
+            Self::GateShort => "gate_short",
+        }
+    }
+
+    pub fn meaning(self) -> &'static str {
+        match self {
+            Self::CacheDown => "the cache is down or frozen",
+            Self::CacheUnguarded => "the cache does not consult the gate, so purges do not reach it",
+            Self::BoundMissed => "a publisher's own bound is being missed, so its reads go to the origin",
+            Self::GateShort => "the gate is short of memory, so old copies are fetched again",
+        }
+    }
+}
