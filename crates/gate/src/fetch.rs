@@ -66,8 +66,8 @@ impl Fetch {
             let was_in_flight = state.end_fetch(began, fetch_number);
             pages.filter(|_| was_in_flight)
         };
-        for (purge, issued_by) in overtaking(pages.as_deref().unwrap_or_default(), began, &keys) {
-            gate.tables().record_if_indexed(&[purge], issued_by, issued_by);
+        for (purge, (drop_by, heard_by)) in overtaking(pages.as_deref().unwrap_or_default(), began, &keys) {
+            gate.tables().record_if_indexed(&[purge], drop_by, heard_by);
         }
         let revalidated = |old: &Stamp| Fetched { validated: began, ..old.fetched };
         // A 304 may drop the very tag that was purged, and must not bring a dead body back.

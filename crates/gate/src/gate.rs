@@ -56,12 +56,8 @@ impl State {
 
     /// Keeps the purges for the fetches in flight that they may have overtaken.
     fn remember(&mut self, purges: &[Purge], drop_by: Time, heard_by: Time) {
-        let Some(oldest) = self.oldest_fetch() else { return };
-        if oldest <= drop_by {
-            self.recent.remember(purges.iter().copied(), drop_by);
-        }
-        if oldest <= heard_by && drop_by < heard_by {
-            self.recent.remember(purges.iter().map(|purge| Purge::new(purge.fingerprint(), true)), heard_by);
+        if self.oldest_fetch().is_some_and(|oldest| oldest <= drop_by.max(heard_by)) {
+            self.recent.remember(purges.iter().copied(), (drop_by, drop_by.max(heard_by)));
         }
     }
 
@@ -237,7 +233,8 @@ impl Gate {
                 .and(state.recent.since(remembered_from))?;
             drop(state);
             let purges = overtaking(&pages, remembered_from, &[key]).into_iter();
-            Some(purges.map(|(purge, date)| Purged::by(purge, date)).fold(Purged::default(), Purged::and))
+            let dates = purges.map(|(purge, (drop_by, heard_by))| Purged::by(purge, drop_by, heard_by));
+            Some(dates.fold(Purged::default(), Purged::and))
         };
         for keys in keys.chunks(KEYS_PER_LOCK) {
             let editor = self.tables().edit();

@@ -299,10 +299,7 @@ impl<'a> Index<'a> {
         for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
             let group = self.group(Address::of(purge.fingerprint()).group(groups));
             let Some((seat, _)) = group.find(purge.fingerprint()) else { continue };
-            group.slot(seat).record(purge, drop_by);
-            if drop_by < heard_by {
-                group.slot(seat).record_arrival(purge, heard_by);
-            }
+            group.slot(seat).record(purge, drop_by, heard_by);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_types::{Fingerprint, Purge, Time};
 
@@ -11,12 +12,39 @@ pub const MAX_RECENT_BYTES: usize = 10 << 20;
 
 const PAGE_PURGES: usize = 1024;
 
+/// A frame's `drop_by` and `heard_by`. The second is no earlier than the first.
+type Span = (Time, Time);
+
+#[derive(Clone, Copy)]
+struct Frame {
+    heard_by: Time,
+    /// How many nanoseconds earlier `drop_by` is, times [`PAGE_PURGES`], plus where its purges start.
+    lateness_and_start: u64,
+}
+
+impl Frame {
+    const STARTS: u64 = PAGE_PURGES as u64;
+
+    /// One that is over 200 days late counts as less late, which is safe.
+    fn new((drop_by, heard_by): Span, start: usize) -> Self {
+        let lateness = (heard_by.as_nanos() - drop_by.as_nanos()).min(u64::MAX / Self::STARTS);
+        Self { heard_by, lateness_and_start: lateness * Self::STARTS + start as u64 }
+    }
+
+    fn span(&self) -> Span {
+        (self.heard_by - Duration::from_nanos(self.lateness_and_start / Self::STARTS), self.heard_by)
+    }
+
+    fn start(&self) -> usize {
+        (self.lateness_and_start % Self::STARTS) as usize
+    }
+}
+
 /// Purges in order of arrival, which is not the order of their times.
 #[derive(Clone, Default)]
 pub(crate) struct Page {
     purges: Vec<Purge>,
-    /// Each frame's time, and where its purges start.
-    frames: Vec<(Time, usize)>,
+    frames: Vec<Frame>,
     latest: Time,
 }
 
@@ -26,24 +54,23 @@ impl Page {
     }
 
     /// The frames that could have overtaken a fetch begun at `began`.
-    fn frames_since(&self, began: Time) -> impl Iterator<Item = (Time, &[Purge])> {
-        let ends = self.frames.iter().skip(1).map(|&(_, start)| start).chain([self.purges.len()]);
-        let frames =
-            self.frames.iter().zip(ends).map(|(&(time, start), end)| (time, &self.purges[start..end]));
-        frames.filter(move |&(issued_by, _)| issued_by >= began)
+    fn frames_since(&self, began: Time) -> impl Iterator<Item = (Span, &[Purge])> {
+        let ends = self.frames.iter().skip(1).map(Frame::start).chain([self.purges.len()]);
+        let frames = self.frames.iter().zip(ends).filter(move |(frame, _)| frame.heard_by >= began);
+        frames.map(|(frame, end)| (frame.span(), &self.purges[frame.start()..end]))
     }
 }
 
 /// The purges of these keys, which are in order, that could have overtaken a fetch begun at `began`.
-pub(crate) fn overtaking(pages: &[Arc<Page>], began: Time, keys: &[Fingerprint]) -> Vec<(Purge, Time)> {
+pub(crate) fn overtaking(pages: &[Arc<Page>], began: Time, keys: &[Fingerprint]) -> Vec<(Purge, Span)> {
     // Nearly every purge is for something else, and one look in this table turns it away.
     const BUCKETS: usize = 1024;
     let bucket = |key: Fingerprint| (key.to_bits() >> 1) as usize % BUCKETS;
     let (mut may_match, mut found) = ([false; BUCKETS], Vec::new());
     keys.iter().for_each(|&key| may_match[bucket(key)] = true);
-    for (issued_by, purges) in pages.iter().flat_map(|page| page.frames_since(began)) {
+    for (span, purges) in pages.iter().flat_map(|page| page.frames_since(began)) {
         for &purge in purges.iter().filter(|purge| may_match[bucket(purge.fingerprint())]) {
-            found.extend(keys.binary_search(&purge.fingerprint()).map(|_| (purge, issued_by)));
+            found.extend(keys.binary_search(&purge.fingerprint()).map(|_| (purge, span)));
         }
     }
     found
@@ -63,7 +90,7 @@ impl Recent {
         self.bytes
     }
 
-    pub fn remember(&mut self, purges: impl Iterator<Item = Purge>, issued_by: Time) {
+    pub fn remember(&mut self, purges: impl Iterator<Item = Purge>, span @ (_, heard_by): Span) {
         let mut purges = purges.peekable();
         while purges.peek().is_some() {
             let mut shared = match self.pages.pop_back_if(|page| page.purges.len() < PAGE_PURGES) {
@@ -74,11 +101,11 @@ impl Recent {
                 None => Arc::default(),
             };
             let page = Arc::make_mut(&mut shared);
-            if page.frames.last().is_none_or(|&(time, _)| time != issued_by) {
-                page.frames.push((issued_by, page.purges.len()));
+            if page.frames.last().is_none_or(|last| last.span() != span) {
+                page.frames.push(Frame::new(span, page.purges.len()));
             }
             page.purges.extend(purges.by_ref().take(PAGE_PURGES - page.purges.len()));
-            page.latest = page.latest.max(issued_by);
+            page.latest = page.latest.max(heard_by);
             if page.purges.len() == PAGE_PURGES {
                 page.purges.shrink_to_fit();
                 page.frames.shrink_to_fit();

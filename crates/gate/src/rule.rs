@@ -50,12 +50,15 @@ pub struct Purged {
 }
 
 impl Purged {
-    pub fn by(purge: Purge, issued_by: Time) -> Self {
-        let before = issued_by + Duration::from_nanos(1);
+    /// One purge, with the dates of [`crate::Gate::apply_late`]. A late one is also soft at its arrival.
+    #[inline]
+    pub fn by(purge: Purge, drop_by: Time, heard_by: Time) -> Self {
+        let [before, heard_before] = [drop_by, heard_by].map(|date| date + Duration::from_nanos(1));
+        let arrival = if drop_by < heard_by { heard_before } else { Time::ZERO };
         if purge.is_soft() {
-            Self { soft_before: before, ..Self::default() }
+            Self { soft_before: before.max(arrival), ..Self::default() }
         } else {
-            Self { hard_before: before, is_dated: true, ..Self::default() }
+            Self { hard_before: before, soft_before: arrival, is_dated: true }
         }
     }
 

@@ -120,35 +120,37 @@ impl Slot<'_> {
     }
 
     /// Purges arrive in any order, and an old one must not undo a newer.
-    pub fn record(self, purge: Purge, issued_by: Time) {
-        let ([_, hard, soft, _], purged) = (self.words, Purged::by(purge, issued_by));
-        let before = purged.last().as_nanos();
-        if !purge.is_soft() {
-            hard.fetch_or(1, Release);
-            hard.fetch_max(hard_word(purged.hard_before, true), Release);
-            return;
+    pub fn record(self, purge: Purge, drop_by: Time, heard_by: Time) {
+        let Purged { hard_before, soft_before, .. } = Purged::by(purge, drop_by, heard_by);
+        if purge.is_soft() {
+            // Its run, and so any grace, begins at its own date.
+            self.record_soft(Purged::by(purge, drop_by, drop_by).soft_before);
+        } else {
+            self.words[1].fetch_or(1, Release);
+            self.words[1].fetch_max(hard_word(hard_before, true), Release);
+            if soft_before == Time::ZERO {
+                return;
+            }
+            // A hard purge's arrival belongs to no run, since no grace may count from it.
+            self.change_run(|run| SoftRun { before: run.before.max(soft_before), ..run });
         }
+        self.record_soft(soft_before);
+    }
+
+    fn record_soft(self, before: Time) {
+        let soft = &self.words[2];
         _ = soft.fetch_update(AcqRel, Acquire, |last| {
-            (last != before).then(|| {
+            (last != before.as_nanos()).then(|| {
                 // The date is read again, since a new run must begin after every purge that another thread has added.
-                let add =
-                    |word| SoftRun::from_word(word).with(Time::from_nanos(soft.load(Acquire)), purged.last());
-                _ = self.earlier_soft.fetch_update(AcqRel, Acquire, |word| Some(add(word).to_word()));
-                last.max(before)
+                self.change_run(|run| run.with(Time::from_nanos(soft.load(Acquire)), before));
+                last.max(before.as_nanos())
             })
         });
     }
 
-    /// A late purge is soft at its arrival. A hard one's belongs to no run, since no grace may count from it.
-    pub fn record_arrival(self, purge: Purge, heard_by: Time) {
-        let check = Purge::new(purge.fingerprint(), true);
-        if !purge.is_soft() {
-            _ = self.earlier_soft.fetch_update(AcqRel, Acquire, |word| {
-                let run = SoftRun::from_word(word);
-                Some(SoftRun { before: run.before.max(Purged::by(check, heard_by).last()), ..run }.to_word())
-            });
-        }
-        self.record(check, heard_by);
+    fn change_run(self, change: impl Fn(SoftRun) -> SoftRun) {
+        let changed = |word| Some(change(SoftRun::from_word(word)).to_word());
+        _ = self.earlier_soft.fetch_update(AcqRel, Acquire, changed);
     }
 
     /// No earlier than the last soft date but one.

@@ -12,12 +12,18 @@ fn at(seconds: u64) -> Time {
     Time::ZERO + Duration::from_secs(seconds)
 }
 
-/// The copy is from 3 s, and the lease ends at 9.13 s.
-fn site() -> (Gate, Stamp) {
+/// The lease ends at 9.13 s.
+fn empty_site() -> Gate {
     let gate = Gate::new();
     set(&gate, 100, false, 1);
     gate.confirm(at(2));
     gate.tables().lapses().set_origin_lease(at(1000), at(1000));
+    gate
+}
+
+/// The copy is from 3 s.
+fn site() -> (Gate, Stamp) {
+    let gate = empty_site();
     let copy = gate.begin_fetch(at(3), [URL, PUBLISHER]).finish([], None);
     (gate, copy)
 }
@@ -178,14 +184,15 @@ fn a_higher_setting_does_not_reach_an_unconfirmed_gate() {
 /// Such a copy is only checked, as after a soft purge. But it may be older than the purge, whose receipt waits for no grace.
 #[test]
 fn a_copy_from_between_the_dates_of_a_late_hard_purge_has_no_grace() {
-    for is_in_flight in [false, true] {
-        let (gate, _) = site();
-        let fetch = gate.begin_fetch(at(5), [URL, PUBLISHER]);
+    for (is_in_flight, is_tag) in [(false, false), (true, false), (false, true), (true, true)] {
+        let gate = empty_site();
+        // A fetch learns a tag only from its reply, so the index may lack it until then.
+        let fetch = gate.begin_fetch(at(5), [PUBLISHER].into_iter().chain((!is_tag).then_some(URL)));
         let purge = || gate.apply_late([Purge::new(URL, false)], at(4), at(6));
         if is_in_flight {
             purge();
         }
-        let between = fetch.finish([], None);
+        let between = fetch.finish([URL], None);
         if !is_in_flight {
             purge();
         }

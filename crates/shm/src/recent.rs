@@ -78,10 +78,8 @@ impl Ring {
             for number in at..trailer {
                 let purge = Purge::from_bytes(self.word(number).load(Acquire).to_le_bytes());
                 if purge.fingerprint() == key {
-                    purged = purged.and(Purged::by(purge, Time::from_nanos(drop_by)));
-                    if drop_by < heard_by {
-                        purged = purged.and(Purged::by(Purge::new(key, true), Time::from_nanos(heard_by)));
-                    }
+                    let [drop_by, heard_by] = [drop_by, heard_by].map(Time::from_nanos);
+                    purged = purged.and(Purged::by(purge, drop_by, heard_by));
                 }
             }
         }

@@ -223,7 +223,7 @@ impl Stamp {
 
     fn unindexed(&self, region: &Region, key: Fingerprint, rounded: Purged, is_wanted: bool) -> Purged {
         if self.has_short_keys && key == shortened(key) {
-            return Purged::by(Purge::new(key, false), Time::NEVER);
+            return Purged::by(Purge::new(key, false), Time::NEVER, Time::NEVER);
         }
         if is_wanted {
             region.inbox().post(Errand::Index(key));
