@@ -113,7 +113,12 @@ class Site(unittest.TestCase):
         }.items():
             (self.folder / name).write_text(text)
         rule = f"map / http://127.0.0.1:{origin.server_port}/"
-        config = traffic_server.Config(rule, {"cache.dir.sync_frequency": 1}, "stats_over_http.so")
+        syncs = {
+            "cache.dir.sync_frequency": 1,
+            "diags.debug.enabled": 1,
+            "diags.debug.tags": "cache_dir_sync",
+        }
+        config = traffic_server.Config(rule, syncs)
         if self.cache == "trafficserver":
             config.write(self.folder / "cache", self.folder / "run" / "gate", self.port)
         subprocess.run([LARKSPUR, "node", "enrol", "agent"], cwd=self.folder, check=True, capture_output=True)
@@ -187,14 +192,12 @@ class Site(unittest.TestCase):
         """However it is stopped, Traffic Server forgets what it has stored since it last saved its directory."""
 
         def syncs() -> int:
-            figures = json.loads(send(self.port, "GET", "/_stats", {}).body)["global"]
-            return int(figures["proxy.process.cache.sync.count"])
+            return (self.folder / "cache.log").read_bytes().count(b"sync done")
 
-        # It saves only after a change, and may have begun to already.
-        for _ in range(2 if self.cache == "trafficserver" else 0):
-            before = syncs()
-            self.pages(str(uuid.uuid4()), 1)
-            eventually("the directory is saved", lambda count: syncs() > count, before)
+        if self.cache == "trafficserver":
+            # One may have begun already.
+            wanted = syncs() + 2
+            eventually("the directory is saved", lambda: syncs() >= wanted)
 
     def shut_down(self, how: signal.Signals = signal.SIGTERM) -> None:
         if how == signal.SIGTERM:
@@ -291,6 +294,9 @@ class Site(unittest.TestCase):
         command = [str(LARKSPUR), "publisher", "--file", f"{self.folder}/publishers.jsonl", "--no-wait"]
         subprocess.check_output([*command, *arguments], stderr=subprocess.STDOUT)
 
+    def add_publisher(self, name: str, *hosts: str) -> None:
+        self.publisher("add", name, "--origin", "http://127.0.0.1:1", *(f"--host={host}" for host in hosts))
+
 
 class AgentRestarts(Site):
     def test_an_agent_that_stops_or_is_killed_keeps_every_unpurged_copy(self) -> None:
@@ -327,6 +333,24 @@ class AgentRestarts(Site):
         self.start_agent()
         self.await_agent()
         self.assertEqual((self.stale(changed), self.hits(kept)), ([], len(kept)))
+
+    def test_a_publisher_that_came_and_went_while_the_agent_was_away_leaves_no_copy(self) -> None:
+        hosts = ["brief.example", "x.wild.example", "nobody.example", HOSTS[0]]
+        before, during = self.pages("before", 3), self.pages("during", 3)
+        for host in hosts:
+            self.read(before, host)
+        self.stop("agent", signal.SIGTERM)
+        self.add_publisher("brief", hosts[0], "*.wild.example")
+        for host in hosts:
+            self.read(during, host)
+        self.publisher("remove", "brief")
+        self.start_agent()
+        self.await_agent()
+        self.assertEqual([self.hits(before + during, host) for host in hosts], [0, 0, 6, 6])
+        self.stop("agent", signal.SIGTERM)
+        self.start_agent()
+        self.await_agent()
+        self.assertEqual([self.hits(before + during, host) for host in hosts], [6] * 4)
 
     def test_a_dead_cache_holds_up_no_receipt_and_one_without_the_module_every_one(self) -> None:
         def await_servers(**wanted: int) -> None:
@@ -538,9 +562,22 @@ class Reboots(AgentRestarts):
         self.shut_down()
         self.publisher("set", "p1", "--origin", "http://127.0.0.1:2")
         self.publisher("set", "p0", "--host", HOSTS[0])
-        self.publisher("add", "p2", "--host", HOSTS[1], "--origin", "http://127.0.0.1:1")
+        self.add_publisher("p2", HOSTS[1])
         self.boot()
         self.assertEqual([self.hits(paths, host) for host in HOSTS], [len(paths), 0, 0])
+
+    def test_a_publisher_that_came_and_went_since_the_checkpoint_leaves_no_copy(self) -> None:
+        paths = self.pages("brief")
+        self.await_checkpoint()
+        saved = self.checkpoint.read_bytes()
+        self.add_publisher("brief", "brief.example")
+        eventually("the agent has it", lambda: "larkspur_publishers_version 2.0" in self.metrics())
+        self.read(paths, "brief.example")
+        self.publisher("remove", "brief")
+        self.shut_down()
+        self.checkpoint.write_bytes(saved)
+        self.boot()
+        self.assertEqual([self.hits(paths, "brief.example"), self.hits(paths)], [0, len(paths)])
 
     def test_a_network_that_has_begun_again_is_not_taken_for_the_old_one(self) -> None:
         # Each purge takes a position. The bookmark's witness is the first frame of all, or one that the new network

@@ -35,11 +35,15 @@ pub fn digest(fingerprinter: &Fingerprinter, parts: &[&str]) -> u64 {
     fingerprinter.publisher(&format!("\n{}", parts.join("\n"))).everything().to_bits()
 }
 
-/// Each host with its name in the table. An earlier release could store one with a final dot, which no reader
-/// can ask for, and which would be taken here for another publisher's.
+/// An earlier release could store a name with a final dot, which no reader can ask for, and which would be taken here
+/// for another publisher's.
+fn host_named(name: &str) -> Option<Host> {
+    Host::parse_pattern(name).ok().filter(|host| host.as_str() == name)
+}
+
+/// Each host with its name in the table.
 fn hosts_of(publisher: &Publisher) -> impl Iterator<Item = (&String, Host)> {
-    let parsed = publisher.hosts.iter().filter_map(|name| Some((name, Host::parse_pattern(name).ok()?)));
-    parsed.filter(|(name, host)| host.as_str() == *name)
+    publisher.hosts.iter().filter_map(|name| Some((name, host_named(name)?)))
 }
 
 impl Shared {
@@ -63,10 +67,10 @@ impl Shared {
     }
 
     fn follow(&self, old: &Publishers, new: &Publishers, now: Time) {
-        for (name, host) in old.unshared_with(new).flat_map(|it| hosts_of(it)) {
-            if new.listed(name).is_none() {
-                self.writer.lock().remove_host(&host);
-            }
+        // In the versions that the gate has missed or lost, a host may have gained a publisher and lost it again.
+        let followed = self.writer.lock().table_version();
+        for host in new.unlisted_since(old, followed).filter_map(host_named) {
+            self.writer.lock().remove_host(&host);
         }
         for publisher in new.unshared_with(old) {
             let bound_since =

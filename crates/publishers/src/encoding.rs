@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::append;
+use crate::former::UnlistedHost;
 use crate::items::{
     Origins, Public, PublicField, Secret, fill_in, operator_of, public_of, secret_of, token_from,
 };
@@ -120,7 +121,10 @@ impl Publishers {
         let (entries, provenance) = (self.entries(), &self.provenance);
         let publishers = entries.iter().map(|entry| public_of(&entry.publisher, Some(self.dates(entry))));
         let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
-        let public = compressed(part(publishers.chain(edges).chain(self.drains.iter().map(Public::Drain))));
+        let drains = self.drains.iter().map(Public::Drain);
+        let unlisted = self.unlisted.sorted();
+        let unlisted = unlisted.iter().map(|it| Public::UnlistedHost { name: &it.name, version: it.version });
+        let public = compressed(part(publishers.chain(edges).chain(drains).chain(unlisted)));
         if self.is_public {
             return Encoded { public, secret: Vec::new() };
         }
@@ -154,7 +158,7 @@ impl Publishers {
 fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let public = decompressed(public)?;
     let (mut snapshot, mut origins) = (Snapshot::default(), Origins::default());
-    let Snapshot { content, dates, provenance, audit, rerouted, former_graces } = &mut snapshot;
+    let Snapshot { content, dates, provenance, audit, rerouted, former_graces, unlisted } = &mut snapshot;
     for item in items(&public)? {
         match item? {
             Public::Publisher { id, hosts, origin, fields } => {
@@ -171,6 +175,9 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             Public::Removed(id) => content.updates.push((id.into(), None)),
             Public::RevokedEdge(name) => content.revoked_edges.extend([name]),
             Public::Drain(drain) => content.drains.push(drain),
+            Public::UnlistedHost { name, version } => {
+                _ = unlisted.replace(UnlistedHost { name: name.into(), version })
+            }
         }
     }
     let mut publishers = content.updates.iter_mut().flat_map(|(_, publisher)| publisher).map(Arc::make_mut);

@@ -1,5 +1,7 @@
 //! What the table keeps of publishers, hosts and settings that have been given up.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::TokenHash;
@@ -27,6 +29,13 @@ pub(crate) struct FormerHost {
     pub origin: Option<u64>,
 }
 
+/// A name or wildcard, and the last version that took it out of the table. Unlike a [`FormerHost`], edges have it too.
+#[derive(Clone)]
+pub(crate) struct UnlistedHost {
+    pub name: Arc<str>,
+    pub version: u64,
+}
+
 /// An edge whose table is from before `version` may serve one of a publisher's hosts stale for so long. It is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FormerGrace {
@@ -49,6 +58,14 @@ impl Keyed for FormerPublisher {
 }
 
 impl Keyed for FormerHost {
+    type Key = str;
+
+    fn key(&self) -> &str {
+        &self.name
+    }
+}
+
+impl Keyed for UnlistedHost {
     type Key = str;
 
     fn key(&self) -> &str {

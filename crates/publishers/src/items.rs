@@ -46,6 +46,8 @@ pub enum Public<'a> {
     Removed(&'a str),
     RevokedEdge(&'a str),
     Drain(larkspur_types::Drain),
+    // In snapshots.
+    UnlistedHost { name: &'a str, version: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

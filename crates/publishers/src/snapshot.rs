@@ -6,8 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 
 use crate::audit::AuditLog;
+use crate::former::UnlistedHost;
 use crate::items::Dates;
 use crate::provenance::Provenance;
+use crate::shards::Shards;
 use crate::{Change, Entry, FormerGrace, Publishers};
 
 #[derive(Default)]
@@ -20,17 +22,25 @@ pub(crate) struct Snapshot {
     pub audit: Arc<AuditLog>,
     pub rerouted: BTreeMap<String, u64>,
     pub former_graces: BTreeMap<String, Vec<FormerGrace>>,
+    pub unlisted: Shards<UnlistedHost>,
 }
 
 impl Snapshot {
     pub fn into_table(self, version: u64, is_public: bool) -> Result<Publishers> {
-        let Self { mut content, dates, mut provenance, audit, rerouted, former_graces } = self;
+        let Self { mut content, dates, mut provenance, audit, rerouted, former_graces, unlisted } = self;
         let publishers = std::mem::take(&mut content.updates);
         ensure!(publishers.len() == dates.len(), "the snapshot's publishers are damaged");
         provenance.descent = content.descent.unwrap_or_default();
         let (rerouted, former_graces) = (Arc::new(rerouted), Arc::new(former_graces));
-        let empty =
-            Publishers { is_public, provenance, audit, rerouted, former_graces, ..Publishers::default() };
+        let empty = Publishers {
+            is_public,
+            provenance,
+            audit,
+            rerouted,
+            former_graces,
+            unlisted,
+            ..Publishers::default()
+        };
         let mut table = empty.updated(version, &content)?;
         for ((_, publisher), Dates { generations, since, bound_since }) in publishers.into_iter().zip(dates) {
             let publisher = publisher.context("a snapshot removes a publisher")?;

@@ -9,7 +9,7 @@ use larkspur_keys::Host;
 
 use crate::audit::{AuditEntry, AuditLog};
 use crate::checksum::checksum;
-use crate::former::{FormerHost, FormerPublisher};
+use crate::former::{FormerHost, FormerPublisher, UnlistedHost};
 use crate::items::{measure, operator_of};
 use crate::provenance::Provenance;
 use crate::shards::{Keyed, Shards};
@@ -39,6 +39,7 @@ pub struct Publishers {
     pub(crate) audit: Arc<AuditLog>,
     pub(crate) former_publishers: Shards<FormerPublisher>,
     pub(crate) former_hosts: Shards<FormerHost>,
+    pub(crate) unlisted: Shards<UnlistedHost>,
     /// See [`Self::rerouted_at`].
     pub(crate) rerouted: Arc<BTreeMap<String, u64>>,
     pub(crate) former_graces: Arc<BTreeMap<String, Vec<FormerGrace>>>,
@@ -183,6 +184,13 @@ impl Publishers {
         self.ids.unshared(&other.ids).map(|entry| &entry.publisher)
     }
 
+    /// Each name that is not listed, but is in `old` or was in any version from `version` on. Some may come twice.
+    pub fn unlisted_since<'a>(&'a self, old: &'a Self, version: u64) -> impl Iterator<Item = &'a str> {
+        let noted = self.unlisted.unshared(&old.unlisted).filter(move |host| host.version > version);
+        let names = old.hosts.unshared(&self.hosts).map(Keyed::key).chain(noted.map(Keyed::key));
+        names.filter(|name| self.listed(name).is_none())
+    }
+
     /// What turns `old` into this table: removals, and then the rest in the order of addition.
     pub fn updates_since(&self, old: &Self) -> Vec<Update> {
         let differs = |entry: &&Entry| old.by_id(entry.key()) != Some(&entry.publisher);
@@ -259,7 +267,7 @@ impl Publishers {
         }
         let former_hosts =
             change.updates.iter().filter_map(|(id, _)| self.by_id(id)).flat_map(|old| &old.hosts);
-        former_hosts.for_each(|host| next.hand_to_wildcard(host));
+        former_hosts.for_each(|host| next.note_if_unlisted(host));
         next.revoked_edges.extend(change.revoked_edges.names());
         change.drains.iter().for_each(|drain| Arc::make_mut(&mut next.drains).set(drain));
         change.revoked.iter().for_each(|&token| next.revoke(token));
@@ -271,8 +279,13 @@ impl Publishers {
 
     /// A host that is no longer listed falls to the wildcard over it. Edges may still hold copies from that
     /// wildcard's last turn, which missed the purges in between, so the wildcard starts a new generation.
-    fn hand_to_wildcard(&mut self, host: &str) {
-        let Some(wildcard) = self.wildcard_over(host).filter(|_| self.listed(host).is_none()) else { return };
+    /// With no wildcard it has no generation, and only the note tells a guarded cache that it has had a publisher.
+    fn note_if_unlisted(&mut self, host: &str) {
+        if self.listed(host).is_some() {
+            return;
+        }
+        self.unlisted.replace(UnlistedHost { name: host.into(), version: self.version });
+        let Some(wildcard) = self.wildcard_over(host) else { return };
         let wildcard = HostEntry { generation: self.version, ..wildcard.clone() };
         let entry = self.ids.remove(&wildcard.publisher.id).expect("every host has a publisher");
         self.ids.insert(Entry { since: self.version, ..entry });

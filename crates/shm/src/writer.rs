@@ -183,11 +183,13 @@ impl Writer {
         true
     }
 
+    /// Kills its copies and fetches, even if the gate never knew that it had an owner.
     pub fn remove_host(&mut self, host: &Host) {
         let tenure = self.region.tenure_key(host);
         self.waiting.remove(&tenure);
-        if let Some(entry) = self.region.hosts().find(tenure) {
-            entry.free(|| end_tenure(&self.purger, tenure));
+        match self.region.hosts().find(tenure) {
+            Some(entry) => entry.free(|| end_tenure(&self.purger, tenure)),
+            None => end_tenure(&self.purger, tenure),
         }
     }
 

@@ -1,5 +1,7 @@
 //! An ID or a host that passes to a new publisher.
 
+use std::collections::BTreeSet;
+
 use larkspur_keys::Host;
 use larkspur_publishers::{Operation, Publisher, Publishers, PublishersFile, TokenHash};
 
@@ -58,5 +60,23 @@ fn every_former_owner_of_a_host_outlasts_any_number_of_changes_and_a_restore() {
     let host = Host::parse_pattern("x.shop.example").unwrap();
     for table in [Network::founded_on(&network.pull()).intake, network.intake] {
         assert_eq!(["a", "b", "c", "d"].map(|id| table.may_have_had(id, &host)), [true, true, true, false]);
+    }
+}
+
+#[test]
+fn an_edge_that_skips_versions_learns_which_hosts_came_and_went_in_them() {
+    let mut network = Network::with(&["early", "kept", "left"]);
+    network.run(&[remove("early")]).unwrap();
+    let old = network.edge.clone();
+    network.run(&[add_again("brief"), add_again("back")]).unwrap();
+    network.run(&[remove("brief"), remove("back"), remove("left")]).unwrap();
+    network.run(&[add_again("back")]).unwrap();
+    network.reload();
+    let copied = Publishers::from_snapshot(5, &network.intake.snapshot().public, &[]).unwrap();
+    for (new, known) in [(&network.edge, &old), (&copied, &old), (&copied, &Publishers::default())] {
+        assert_eq!(
+            BTreeSet::from_iter(new.unlisted_since(known, old.version())),
+            ["brief.example", "left.example"].into()
+        );
     }
 }
