@@ -32,6 +32,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A city with an intake is slow on two megabits](an-intake-on-two-megabits.md)
 - [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
 - [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
+- [A copy outlived a publisher that the cache never heard of](a-publisher-that-came-and-went.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
 - [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
 - [A cut copy of the file kept the whole one out](a-cut-copy-spoilt-the-whole-one.md)
@@ -70,7 +71,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A late edit for a former customer reached the next one with its ID](late-edit-after-a-hand-over-in-one-version.md)
 - [A late goodbye ended its process's successor](a-late-goodbye-ended-a-successor.md)
 - [A late grant ended a lease](a-late-grant-ended-a-lease.md)
+- [A late hard purge of a tag left a fetch in flight a grace](a-late-purge-of-a-tag-left-a-grace.md)
 - [A late report led a restore back into the lost network](a-late-report-undid-a-restore.md)
+- [A lost gate dropped bodies that no purge matched](a-boot-without-a-checkpoint.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
 - [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
 - [A machine that woke from a freeze trusted its old lease](frozen-intake-takes-a-revoked-token.md)

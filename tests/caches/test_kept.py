@@ -98,6 +98,25 @@ class UnconfirmedReboots(Unconfirmed):
         self.reboot()
         self.assert_kept()
 
+    def test_a_reboot_keeps_a_body_that_was_fetched_since_the_checkpoint(self) -> None:
+        self.paths = self.pages("new", 5)
+        self.reboot()
+        self.assert_kept()
+
+    def test_boots_that_can_save_no_checkpoint_keep_each_others_bodies_and_none_that_is_purged(self) -> None:
+        self.checkpoint.with_suffix(".larkspur-draft").mkdir()
+        self.reboot()
+        eventually("no checkpoint can be saved", lambda: self.details()["checkpoint_error"])
+        self.paths += self.pages("new", 5)
+        [purged] = self.pages("purged", 1)
+        # Its ETag stays, so a 304 would keep the old body.
+        PAGES[purged].headers["ETag"] = '"1"'
+        self.change([purged])
+        self.stop("agent", signal.SIGKILL)
+        self.reboot()
+        self.assert_kept()
+        self.assertEqual(self.stale([purged]), [])
+
 
 class Varnish(OriginErrors):
     cache = "varnish"

@@ -358,7 +358,10 @@ impl<'a> Ledger<'a> {
             return self.header.editions[number].store(edition, Release);
         }
         let taken = pages.buckets.iter().map(|it| entries(&read(it)).filter(|&entry| entry != 0).count());
-        self.header.entries[number].store(taken.sum::<usize>() as u64, Release);
+        // New purges go to a new period. In the last, they would round its dates past the copies since the checkpoint.
+        let used = pages.periods.iter().rposition(|date| time(date) != Time::ZERO).map_or(0, |last| last + 1);
+        let count = taken.sum::<usize>().max((used * pages.capacity()).div_ceil(PERIODS));
+        self.header.entries[number].store(count as u64, Release);
         self.header.current.store(number as u64 + 1, Release);
     }
 }

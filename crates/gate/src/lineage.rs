@@ -3,6 +3,9 @@
 //! A gate that is rebuilt from a checkpoint begins a new epoch, and its time goes on from where the checkpoint ended. A
 //! copy of an earlier epoch counts as no newer than that epoch's checkpoint, and every purge that is applied afterwards
 //! counts as later.
+//!
+//! An epoch also shows which checkpoint it grew from. So one that ended before any checkpoint named it, as on a full
+//! disk, counts as part of its parent after that checkpoint.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicU64;
@@ -15,7 +18,7 @@ const ANCESTORS: usize = 64;
 
 #[repr(C)]
 pub struct Lineage {
-    /// Drawn at random, so that gates which grew from one checkpoint never take each other's later stamps.
+    /// At least half of it is random, so that gates which grew from one checkpoint never go by each other's times.
     epoch: AtomicU64,
     /// The gate's time less the machine's, modulo 2^64.
     offset: AtomicU64,
@@ -28,6 +31,12 @@ pub struct Lineage {
 /// Never zero. The standard library seeds this hasher from the kernel.
 pub fn random() -> u64 {
     RandomState::new().hash_one(0).max(1)
+}
+
+/// The high half of each epoch that grows from the checkpoint which `parent` began at `until`. Stamps store it.
+#[inline]
+fn family(parent: u64, until: Time) -> u64 {
+    (parent ^ until.as_nanos()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32
 }
 
 impl Lineage {
@@ -71,7 +80,9 @@ impl Lineage {
     #[inline]
     pub fn end_of(&self, epoch: u64) -> Option<Time> {
         let present = self.epoch();
-        let earlier = || self.ancestors(present).find(|&(known, _)| known == epoch).map(|(_, until)| until);
+        // The newest come first, so an epoch that has a checkpoint is found before its parent.
+        let is_match = |&(known, until): &(u64, Time)| known == epoch || family(known, until) == epoch >> 32;
+        let earlier = || self.ancestors(present).find(is_match).map(|(_, until)| until);
         if epoch == present { Some(Time::NEVER) } else { earlier() }
     }
 
@@ -86,6 +97,9 @@ impl Lineage {
         for (words, &(epoch, until)) in self.ancestors.iter().zip(ancestors) {
             words[0].store(epoch, Relaxed);
             words[1].store(until.as_nanos(), Relaxed);
+        }
+        if let Some(&(parent, until)) = ancestors.first() {
+            self.epoch.store((family(parent, until) << 32 | random() >> 32).max(1), SeqCst);
         }
         self.heir.store(self.epoch(), Relaxed);
         self.offset.store(now.as_nanos().wrapping_sub(reading.as_nanos()), Relaxed);

@@ -146,6 +146,30 @@ fn so_does_one_from_another_gate_that_grew_from_the_same_checkpoint() {
 }
 
 #[test]
+fn boots_that_left_no_checkpoint_lose_only_the_copies_that_purges_match() {
+    let mut machine = Machine::new(ROOMY);
+    machine.save();
+    let mut boots = Vec::new();
+    for boot in 0..3 {
+        machine = machine.reboot();
+        let tags = ["kept", "hard", "soft"].map(|kind| format!("{kind}-{boot}"));
+        boots.push(tags.each_ref().map(|tag| machine.fill(tag)));
+        machine.purge(&tags[1], false);
+        machine.purge(&tags[2], true);
+    }
+    for _ in 0..3 {
+        machine = machine.reboot();
+        for copies in &boots {
+            let verdicts = copies.each_ref().map(|copy| machine.verdict(copy));
+            assert_eq!(verdicts, [Verdict::Serve, Verdict::Refetch, SOFT_PURGED]);
+        }
+        machine.save();
+    }
+    machine.site.agent.invalidate_all();
+    assert_eq!(machine.verdict(&boots[0][0]), Verdict::Refetch);
+}
+
+#[test]
 fn a_host_that_changed_or_left_meanwhile_loses_its_copies() {
     let changes: [fn(&mut Writer); 3] = [
         |agent| assert!(agent.set_owner(&host(), keys("other"), 1)),
