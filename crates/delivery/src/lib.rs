@@ -3,7 +3,7 @@
 //! - [`Overlay`] chooses who feeds whom between cities, and [`Membership`] does so inside one.
 //! - [`Multicast`] pushes new frames along those links, and pulls the ones that were lost.
 //! - A [`courier`] carries many edges' asks for leases to an intake in one datagram, and hands out the grants.
-//! - [`Meter`] and [`Capacity`] slow the intakes down when the push begins to queue.
+//! - [`Meter`] and [`PushCapacity`] slow the intakes down when the push begins to queue.
 //!
 //! Invariant: this crate can lose, delay, repeat or misdirect messages, as the network itself can, and nothing more.
 //! It is lent the streams only to read, and does not depend on the crates that acknowledge purges or grant leases. Nor
@@ -14,5 +14,5 @@ mod contact;
 pub mod courier;
 mod multicast;
 
-pub use backpressure::{Capacity, Meter};
-pub use multicast::{Membership, Multicast, Overlay, Role, Turn, forward, send_to_intake};
+pub use backpressure::{Meter, PushCapacity};
+pub use multicast::{DueAsk, Membership, Multicast, Overlay, Role, forward, send_to_intake};

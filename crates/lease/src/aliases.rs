@@ -8,10 +8,10 @@ use larkspur_types::{STALENESS_BOUND, Time};
 use larkspur_wire::{Alias, Glimpse, Nonce, ShortAsk};
 use rustc_hash::FxHashMap;
 
-use crate::granter::Asker;
+use crate::granter::EdgeProcess;
 
-pub struct Acquaintance {
-    pub asker: Asker,
+pub struct AliasEntry {
+    pub asker: EdgeProcess,
     pub key: ShortKey,
     /// Its clock in the last ask that came here or to another intake, and when that was heard of.
     sent: Time,
@@ -24,7 +24,7 @@ pub struct Acquaintance {
     pub is_wanted: bool,
 }
 
-impl Acquaintance {
+impl AliasEntry {
     /// Whether the other intakes have yet to hear of it in this period.
     pub fn take_turn(&mut self, period: Option<u64>) -> bool {
         period.is_some_and(|period| std::mem::replace(&mut self.shared_in, period) != period)
@@ -37,7 +37,7 @@ impl Acquaintance {
 
 pub enum Recognition<'a> {
     /// The ask is authentic, and the entry now has its nonce.
-    Authentic(&'a mut Acquaintance),
+    Authentic(&'a mut AliasEntry),
     Repeated,
     /// No process is known by its alias.
     Stranger,
@@ -47,31 +47,24 @@ pub enum Recognition<'a> {
 
 /// Each list is almost always of one process.
 #[derive(Default)]
-pub struct Aliases(FxHashMap<Alias, Vec<Acquaintance>>);
+pub struct Aliases(FxHashMap<Alias, Vec<AliasEntry>>);
 
 impl Aliases {
     /// Takes a process's newest full ask, which is authentic.
-    pub fn learn(&mut self, now: Time, asker: Asker, sent: Time, key: ShortKey) {
+    pub fn learn(&mut self, now: Time, asker: EdgeProcess, sent: Time, key: ShortKey) {
         self.forget(asker);
-        let entry = Acquaintance {
-            asker,
-            key,
-            sent,
-            heard: now,
-            checked: Time::NEVER,
-            shared_in: 0,
-            is_wanted: false,
-        };
+        let entry =
+            AliasEntry { asker, key, sent, heard: now, checked: Time::NEVER, shared_in: 0, is_wanted: false };
         self.0.entry(Alias::of(asker.incarnation)).or_insert_with(|| Vec::with_capacity(1)).push(entry);
     }
 
-    pub fn forget(&mut self, asker: Asker) {
+    pub fn forget(&mut self, asker: EdgeProcess) {
         if let Some(entries) = self.0.get_mut(&Alias::of(asker.incarnation)) {
             entries.retain(|entry| entry.asker != asker);
         }
     }
 
-    fn named(&mut self, alias: Alias) -> impl Iterator<Item = &mut Acquaintance> {
+    fn named(&mut self, alias: Alias) -> impl Iterator<Item = &mut AliasEntry> {
         self.0.get_mut(&alias).into_iter().flatten()
     }
 
@@ -92,14 +85,14 @@ impl Aliases {
     }
 
     /// Whom another intake has heard.
-    pub fn identify(&mut self, now: Time, glimpse: Glimpse) -> Option<Asker> {
+    pub fn identify(&mut self, now: Time, glimpse: Glimpse) -> Option<EdgeProcess> {
         let entry = self.named(glimpse.alias).find(|entry| glimpse.is_of(entry.asker.edge))?;
         (entry.sent, entry.heard) = (glimpse.sent().max(entry.sent), now);
         Some(entry.asker)
     }
 
     /// Takes a process's newest ask, which is full but does not say who it is.
-    pub fn hear(&mut self, now: Time, asker: Asker, sent: Time) -> Option<&mut Acquaintance> {
+    pub fn hear(&mut self, now: Time, asker: EdgeProcess, sent: Time) -> Option<&mut AliasEntry> {
         let entry = self.named(Alias::of(asker.incarnation)).find(|entry| entry.asker == asker)?;
         (entry.sent, entry.heard) = (sent, now);
         Some(entry)
@@ -109,7 +102,7 @@ impl Aliases {
         self.named(alias).for_each(|entry| entry.is_wanted = true);
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(&Acquaintance) -> bool) {
+    pub fn retain(&mut self, is_kept: impl Fn(&AliasEntry) -> bool) {
         self.0.retain(|_, entries| {
             entries.retain(&is_kept);
             !entries.is_empty()
@@ -133,7 +126,7 @@ mod tests {
         let key = |edge| ShortKey::of(&MacKey::new(&[edge as u8; 32]));
         let nonce = Nonce { incarnation: 7, sent: Time::from_nanos(5_000_000) };
         for edge in [1, 2] {
-            aliases.learn(now, Asker { edge: EdgeId(edge), incarnation: 7 }, Time::ZERO, key(edge));
+            aliases.learn(now, EdgeProcess { edge: EdgeId(edge), incarnation: 7 }, Time::ZERO, key(edge));
         }
         let found = [2, 1, 3].map(|edge| {
             match aliases.check(now, &subject, &ShortAsk::new(&subject, nonce, 0, &key(edge))) {

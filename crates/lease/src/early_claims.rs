@@ -5,17 +5,17 @@ use larkspur_base::timing::LEASE_OVERDUE_AFTER;
 use larkspur_streams::Streams;
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
-use larkspur_wire::Mark;
+use larkspur_wire::AppliedMark;
 
-use crate::granter::Asker;
+use crate::granter::EdgeProcess;
 
 /// Further marks wait for their edges' next asks.
 const MAX_KEPT: usize = 1024;
 
 struct Claimed {
     came: Time,
-    mark: Mark,
-    askers: Vec<Asker>,
+    mark: AppliedMark,
+    askers: Vec<EdgeProcess>,
 }
 
 #[derive(Default)]
@@ -23,14 +23,14 @@ pub struct EarlyClaims(Vec<Claimed>);
 
 impl EarlyClaims {
     /// Takes a mark from authentic asks.
-    pub fn keep(&mut self, now: Time, mark: &Mark, askers: Vec<Asker>) {
+    pub fn keep(&mut self, now: Time, mark: &AppliedMark, askers: Vec<EdgeProcess>) {
         if self.0.len() < MAX_KEPT && !askers.is_empty() {
             self.0.push(Claimed { came: now, mark: mark.clone(), askers });
         }
     }
 
     /// Passes on the progress that has since been shown to be true.
-    pub fn review(&mut self, now: Time, streams: &Streams, mut record: impl FnMut(Asker, &Progress)) {
+    pub fn review(&mut self, now: Time, streams: &Streams, mut record: impl FnMut(EdgeProcess, &Progress)) {
         self.0.retain(|Claimed { came, mark, askers }| {
             let mut progress = Progress::zero(streams.count());
             let waits = streams.credit(&mut progress.positions, mark) && now - *came < LEASE_OVERDUE_AFTER;

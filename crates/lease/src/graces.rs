@@ -74,7 +74,7 @@ impl Graces {
     }
 
     /// What has been done for longer than this grace.
-    pub fn outwaited(&self, now: Time, seconds: u32, clocks: &PeerClocks) -> Progress {
+    pub(crate) fn outwaited(&self, now: Time, seconds: u32, clocks: &PeerClocks) -> Progress {
         let mut outwaited = on_rung(&self.outwaited, seconds);
         self.older_than(now, grace_wait(seconds), clocks).inspect(|sample| outwaited.raise_to(&sample.done));
         outwaited

@@ -10,7 +10,7 @@ use larkspur_types::position::Progress;
 use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
-use crate::holders::LeaseTable;
+use crate::holders::Leaseholders;
 
 /// Enough for a confirmation that takes most of a second. Beyond that every other one is dropped.
 const MAX_ARRIVALS: usize = 32;
@@ -19,34 +19,34 @@ const MAX_PROCESSES: usize = 32;
 
 /// One process of one edge. Only that edge's key can speak for it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Asker {
+pub struct EdgeProcess {
     pub edge: EdgeId,
     pub incarnation: u64,
 }
 
 #[derive(Clone, Copy)]
-struct Arrival {
+struct AskTimes {
     /// On the edge's clock.
     sent: Time,
     /// On the intake's.
     came: Time,
 }
 
-struct Process {
+struct AskHistory {
     incarnation: u64,
     /// Never empty, and rising in both times.
-    arrivals: VecDeque<Arrival>,
+    arrivals: VecDeque<AskTimes>,
     /// The latest date that it has said its lease has.
     dated: Time,
 }
 
-impl Process {
-    fn newest(&self) -> Arrival {
+impl AskHistory {
+    fn newest(&self) -> AskTimes {
         self.arrivals[self.arrivals.len() - 1]
     }
 
     /// The last ask that came before `as_of`. Earlier ones are of no further use.
-    fn last_before(&mut self, as_of: Time) -> Option<Arrival> {
+    fn last_before(&mut self, as_of: Time) -> Option<AskTimes> {
         let last = self.arrivals.partition_point(|arrival| arrival.came < as_of).checked_sub(1)?;
         self.arrivals.drain(..last);
         Some(self.arrivals[0])
@@ -54,30 +54,30 @@ impl Process {
 }
 
 pub struct Granter {
-    processes: FxHashMap<EdgeId, Vec<Process>>,
-    holders: LeaseTable<Asker>,
+    processes: FxHashMap<EdgeId, Vec<AskHistory>>,
+    holders: Leaseholders<EdgeProcess>,
 }
 
 impl Granter {
     pub fn new(intakes: usize) -> Self {
-        Self { processes: FxHashMap::default(), holders: LeaseTable::new(intakes) }
+        Self { processes: FxHashMap::default(), holders: Leaseholders::new(intakes) }
     }
 
     /// Whether this was the last ask to come. Couriers repeat most of them.
-    pub fn has_heard(&self, asker: Asker, sent: Time) -> bool {
+    pub fn has_heard(&self, asker: EdgeProcess, sent: Time) -> bool {
         let mut processes = self.processes.get(&asker.edge).into_iter().flatten();
         processes.any(|process| process.incarnation == asker.incarnation && process.newest().sent == sent)
     }
 
-    pub fn has_left(&self, asker: Asker) -> bool {
+    pub fn has_left(&self, asker: EdgeProcess) -> bool {
         let mut processes = self.processes.get(&asker.edge).into_iter().flatten();
         processes.any(|process| process.incarnation == asker.incarnation && process.dated == Time::NEVER)
     }
 
     /// Takes an authentic ask, in which the asker says what it has applied and how its lease is `dated`.
-    pub fn hear(&mut self, now: Time, asker: Asker, sent: Time, progress: &Progress, dated: Time) {
+    pub fn hear(&mut self, now: Time, asker: EdgeProcess, sent: Time, progress: &Progress, dated: Time) {
         self.holders.hear(&asker, now, progress, dated);
-        let arrival = Arrival { sent, came: now };
+        let arrival = AskTimes { sent, came: now };
         let processes = self.processes.entry(asker.edge).or_default();
         if let Some(process) = processes.iter_mut().find(|it| it.incarnation == asker.incarnation) {
             process.dated = process.dated.max(dated);
@@ -89,22 +89,22 @@ impl Granter {
                 process.arrivals.push_back(arrival);
             }
         } else if processes.len() < MAX_PROCESSES {
-            processes.push(Process { incarnation: asker.incarnation, arrivals: [arrival].into(), dated });
+            processes.push(AskHistory { incarnation: asker.incarnation, arrivals: [arrival].into(), dated });
         }
     }
 
     /// Takes the word of a later process of the same edge that this one serves no more. It counts as a goodbye.
-    pub fn end(&mut self, now: Time, asker: Asker) {
+    pub fn end(&mut self, now: Time, asker: EdgeProcess) {
         self.hear(now, asker, Time::NEVER, &Progress::default(), Time::NEVER);
     }
 
-    /// As [`LeaseTable::in_touch`].
+    /// As [`Leaseholders::in_touch`].
     pub fn in_touch(&self, own: Progress, since: Time) -> Option<Progress> {
         self.holders.in_touch(own, since)
     }
 
     /// The asker has applied this much, by an ask that has been heard.
-    pub fn record(&mut self, asker: Asker, progress: &Progress) {
+    pub fn record(&mut self, asker: EdgeProcess, progress: &Progress) {
         self.holders.record(&asker, progress);
     }
 
@@ -117,7 +117,7 @@ impl Granter {
     }
 
     /// Grants a lease on the confirmation that began at `as_of`, if that would renew the asker's. Returns its date.
-    pub fn grant(&mut self, asker: Asker, progress: &Progress, as_of: Time) -> Option<Time> {
+    pub fn grant(&mut self, asker: EdgeProcess, progress: &Progress, as_of: Time) -> Option<Time> {
         let processes = self.processes.get_mut(&asker.edge)?;
         let process = processes.iter_mut().find(|process| process.incarnation == asker.incarnation)?;
         let arrival = process.last_before(as_of).filter(|arrival| arrival.sent > process.dated)?;
@@ -157,7 +157,7 @@ mod tests {
     use super::*;
     use larkspur_types::position::Position;
 
-    const ASKER: Asker = Asker { edge: EdgeId(1), incarnation: 7 };
+    const ASKER: EdgeProcess = EdgeProcess { edge: EdgeId(1), incarnation: 7 };
 
     fn at(seconds: u64) -> Time {
         Time::ZERO + Duration::from_secs(seconds)
@@ -207,7 +207,7 @@ mod tests {
     #[test]
     fn one_edge_cannot_speak_for_another() {
         let mut granter = with_holder();
-        granter.hear(at(102), Asker { edge: EdgeId(2), ..ASKER }, at(502), &through(9), Time::NEVER);
+        granter.hear(at(102), EdgeProcess { edge: EdgeId(2), ..ASKER }, at(502), &through(9), Time::NEVER);
         assert_eq!(granter.progress(through(9)), through(3));
     }
 
@@ -226,8 +226,8 @@ mod tests {
             granter.grant(asker, &through(0), at(101)).is_some()
         };
         let granted =
-            (0..1000).filter(|&incarnation| is_granted(&mut granter, Asker { incarnation, ..ASKER }));
+            (0..1000).filter(|&incarnation| is_granted(&mut granter, EdgeProcess { incarnation, ..ASKER }));
         assert_eq!(granted.count(), MAX_PROCESSES);
-        assert!(is_granted(&mut granter, Asker { edge: EdgeId(2), ..ASKER }));
+        assert!(is_granted(&mut granter, EdgeProcess { edge: EdgeId(2), ..ASKER }));
     }
 }

@@ -6,7 +6,7 @@ use larkspur_types::Time;
 use larkspur_types::position::{Position, Progress};
 use rustc_hash::FxHashMap;
 
-struct Holder {
+struct Leaseholder {
     progress: Progress,
     /// Its lease began before this time, on the intake's clock.
     began_by: Time,
@@ -17,13 +17,13 @@ struct Holder {
 }
 
 /// Everyone who may be serving on a lease that rests on this intake.
-pub(crate) struct LeaseTable<Name> {
-    holders: FxHashMap<Name, Holder>,
+pub(crate) struct Leaseholders<Name> {
+    holders: FxHashMap<Name, Leaseholder>,
     /// What all leaseholders have applied. It need not fall for a new one, whose grant demands it.
     reported: Progress,
 }
 
-impl<Name: Hash + Eq> LeaseTable<Name> {
+impl<Name: Hash + Eq> Leaseholders<Name> {
     pub fn new(intakes: usize) -> Self {
         Self { holders: FxHashMap::default(), reported: Progress::zero(intakes) }
     }
@@ -42,7 +42,7 @@ impl<Name: Hash + Eq> LeaseTable<Name> {
 
     /// Starts or renews a lease.
     pub fn enrol(&mut self, name: Name, began_by: Time, date: Time) {
-        let newcomer = || Holder { progress: Progress::default(), began_by, date, heard: began_by };
+        let newcomer = || Leaseholder { progress: Progress::default(), began_by, date, heard: began_by };
         let holder = self.holders.entry(name).or_insert_with(newcomer);
         holder.began_by = holder.began_by.max(began_by);
         holder.date = holder.date.max(date);

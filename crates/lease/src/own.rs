@@ -8,7 +8,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 const MAX_PENDING: usize = 16;
 
 /// Whoever has come as far as `demand` has every purge and every version that was acknowledged before `as_of`.
-pub struct Offer {
+pub struct LeaseOffer {
     pub demand: Progress,
     pub as_of: Time,
     /// Names the branches on which the demand's positions lie.
@@ -17,9 +17,9 @@ pub struct Offer {
 
 #[derive(Default)]
 pub struct Lease {
-    adopted: Option<Offer>,
+    adopted: Option<LeaseOffer>,
     /// Those that wait for frames or for the table.
-    pending: Vec<Offer>,
+    pending: Vec<LeaseOffer>,
     /// Only a later offer is ever adopted. Intakes count on that when they stop waiting for an edge.
     dated: Time,
 }
@@ -34,12 +34,12 @@ impl Lease {
     }
 
     /// What the lease rests on, unless it has run out.
-    pub fn valid(&self, now: Time) -> Option<&Offer> {
+    pub fn valid(&self, now: Time) -> Option<&LeaseOffer> {
         self.adopted.as_ref().filter(|adopted| now - adopted.as_of < lease_term(STALENESS_BOUND))
     }
 
     /// The same, even if it has run out.
-    pub fn last(&self) -> Option<&Offer> {
+    pub fn last(&self) -> Option<&LeaseOffer> {
         self.adopted.as_ref()
     }
 
@@ -61,7 +61,7 @@ impl Lease {
                 let gap = |&index: &usize| self.pending[index + 1].as_of - self.pending[index - 1].as_of;
                 self.pending.remove((1..MAX_PENDING - 1).min_by_key(gap).unwrap_or(1));
             }
-            self.pending.push(Offer { demand, as_of, branches });
+            self.pending.push(LeaseOffer { demand, as_of, branches });
         }
     }
 

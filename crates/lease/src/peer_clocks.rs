@@ -21,38 +21,43 @@ const MAX_PEERS: usize = MAX_INTAKES + 3;
 
 /// The peer made the reading between the two local times.
 #[derive(Clone, Copy)]
-struct Exchange {
+struct ClockExchange {
     asked: Time,
     reading: Time,
     heard: Time,
 }
 
 #[derive(Clone, Copy)]
-struct Sample {
+struct ClockSample {
     asked: Time,
     /// Grows by what peers' clocks have shown. Only differences mean anything.
     shown: Duration,
     heard: Time,
 }
 
-struct Peer {
+struct PeerClock {
     incarnation: u64,
     address: SocketAddr,
     /// Never empty, and rising. Those from before this peer was first asked are inherited from another.
-    samples: VecDeque<Sample>,
+    samples: VecDeque<ClockSample>,
     /// Its clock in the newest sample.
     reading: Time,
     /// The sample since which it has gained the most on the local clock.
-    anchor: Sample,
-    compared_from: Exchange,
+    anchor: ClockSample,
+    compared_from: ClockExchange,
     disagreement: Option<(Time, i64)>,
 }
 
-impl Peer {
-    fn new(incarnation: u64, address: SocketAddr, first: Exchange, mut samples: VecDeque<Sample>) -> Self {
+impl PeerClock {
+    fn new(
+        incarnation: u64,
+        address: SocketAddr,
+        first: ClockExchange,
+        mut samples: VecDeque<ClockSample>,
+    ) -> Self {
         // No clock was watched in between, so that time counts for nothing.
         let shown = samples.back().map_or(Duration::ZERO, |last| last.shown);
-        let anchor = Sample { asked: first.asked, shown, heard: first.heard };
+        let anchor = ClockSample { asked: first.asked, shown, heard: first.heard };
         samples.push_back(anchor);
         Self {
             incarnation,
@@ -65,11 +70,11 @@ impl Peer {
         }
     }
 
-    fn newest(&self) -> Sample {
+    fn newest(&self) -> ClockSample {
         self.samples[self.samples.len() - 1]
     }
 
-    fn heard_before(&self, time: Time) -> impl DoubleEndedIterator<Item = Sample> {
+    fn heard_before(&self, time: Time) -> impl DoubleEndedIterator<Item = ClockSample> {
         self.samples.range(..self.samples.partition_point(|sample| sample.heard < time)).copied()
     }
 
@@ -80,7 +85,7 @@ impl Peer {
         Some(self.samples[earlier.checked_sub(1)?].asked)
     }
 
-    fn remember(&mut self, Exchange { asked, reading, heard }: Exchange) {
+    fn remember(&mut self, ClockExchange { asked, reading, heard }: ClockExchange) {
         let newest = self.newest();
         if asked - newest.asked < PEER_CLOCK_RESOLUTION || reading <= self.reading {
             return;
@@ -89,19 +94,19 @@ impl Peer {
         // would show the whole wait.
         let most = self.anchor.shown + (heard - self.anchor.asked);
         let shown = (newest.shown + (reading - self.reading)).min(most).max(newest.shown);
-        self.samples.push_back(Sample { asked, shown, heard });
+        self.samples.push_back(ClockSample { asked, shown, heard });
         if shown < self.anchor.shown + (asked - self.anchor.asked) {
             self.anchor = self.newest();
         }
         self.reading = reading;
-        let is_old = |old: &Sample| (asked - old.asked).min(shown - old.shown) > STALENESS_BOUND;
+        let is_old = |old: &ClockSample| (asked - old.asked).min(shown - old.shown) > STALENESS_BOUND;
         while self.samples.len() > MAX_SAMPLES || self.samples.get(1).is_some_and(is_old) {
             self.samples.pop_front();
         }
     }
 
     /// Returns whether the clocks have moved apart by more than drift and the round trips can explain.
-    fn compare(&mut self, sample: Exchange) -> bool {
+    fn compare(&mut self, sample: ClockExchange) -> bool {
         let from = self.compared_from;
         if sample.reading < from.reading {
             return false;
@@ -124,21 +129,21 @@ impl Peer {
 /// An edge only tells when intakes' clocks disagree with its own.
 #[derive(Default)]
 pub struct PeerClocks {
-    peers: Vec<Peer>,
+    peers: Vec<PeerClock>,
 }
 
 impl PeerClocks {
     /// Takes a reading that the peer made between `asked` and `now`. Returns whether the clocks disagree.
     pub fn hear(&mut self, now: Time, asked: Time, address: SocketAddr, clock: Nonce) -> bool {
-        let exchange = Exchange { asked, reading: clock.sent, heard: now };
+        let exchange = ClockExchange { asked, reading: clock.sent, heard: now };
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.incarnation == clock.incarnation) {
             peer.remember(exchange);
             return peer.compare(exchange);
         }
         // More edges may ask than there is room for, and each change of peer loses a little of a wait.
-        let is_live = |peer: &Peer| now - peer.newest().heard <= PEER_CLOCK_REPLACED_AFTER;
+        let is_live = |peer: &PeerClock| now - peer.newest().heard <= PEER_CLOCK_REPLACED_AFTER;
         if self.peers.len() < MAX_PEERS || !self.peers.iter().all(is_live) {
-            let newcomer = Peer::new(clock.incarnation, address, exchange, self.samples_before(asked));
+            let newcomer = PeerClock::new(clock.incarnation, address, exchange, self.samples_before(asked));
             self.peers.sort_by_key(|peer| Reverse(peer.newest().heard));
             self.peers.truncate(MAX_PEERS - 1);
             self.peers.push(newcomer);
@@ -147,9 +152,9 @@ impl PeerClocks {
     }
 
     /// Those of the peer that was last heard before then. With them a wait outlives the clock on which it began.
-    fn samples_before(&self, time: Time) -> VecDeque<Sample> {
+    fn samples_before(&self, time: Time) -> VecDeque<ClockSample> {
         let last_heard =
-            |peer: &&Peer| (peer.heard_before(time).next_back().map(|it| it.heard), peer.incarnation);
+            |peer: &&PeerClock| (peer.heard_before(time).next_back().map(|it| it.heard), peer.incarnation);
         self.peers
             .iter()
             .max_by_key(last_heard)
@@ -167,8 +172,8 @@ impl PeerClocks {
 
     /// How much time has passed since a local one, on this node's clock and on a peer's too. It counts no further back
     /// than [`STALENESS_BOUND`].
-    pub fn shown_since(&self, now: Time, since: Time) -> Duration {
-        let shown = |peer: &Peer| {
+    pub(crate) fn shown_since(&self, now: Time, since: Time) -> Duration {
+        let shown = |peer: &PeerClock| {
             let first = peer.samples.get(peer.samples.partition_point(|sample| sample.asked < since))?;
             Some(peer.newest().shown - first.shown)
         };
@@ -176,7 +181,7 @@ impl PeerClocks {
     }
 
     pub fn disagreements(&self, now: Time) -> Vec<ClockDisagreement> {
-        let recent = |peer: &Peer| {
+        let recent = |peer: &PeerClock| {
             let (_, gained_ms) = peer.disagreement.filter(|&(seen, _)| now - seen < PEER_CLOCK_COMPARISON)?;
             Some(ClockDisagreement { peer: peer.address, gained_ms })
         };

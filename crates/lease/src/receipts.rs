@@ -19,7 +19,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::Report;
 use rustc_hash::FxHashMap;
 
-use super::holders::LeaseTable;
+use super::holders::Leaseholders;
 use super::{PeerClocks, Quorum};
 
 /// No moment expires while no peer's clock is heard. Forgetting one only leaves its purges to a later one.
@@ -38,7 +38,7 @@ pub struct Terms {
 }
 
 /// What was first seen to be saved at one time.
-struct Moment {
+struct SavedProgress {
     at: Time,
     saved: Progress,
     /// No purge in `saved` was authorised under a later version. That version was on a majority before the
@@ -53,7 +53,7 @@ pub(crate) fn circle_of(incarnations: impl Iterator<Item = u64>) -> u64 {
 
 pub struct Receipts {
     /// The intakes whose asks this one has answered.
-    askers: LeaseTable<u64>,
+    askers: Leaseholders<u64>,
     /// The progress that each of them has itself reported.
     reported: FxHashMap<u64, Progress>,
     incarnation: u64,
@@ -71,7 +71,7 @@ pub struct Receipts {
     progress: Progress,
     settled: Progress,
     /// What was saved when, as far back as a lease could reach.
-    timeline: VecDeque<Moment>,
+    timeline: VecDeque<SavedProgress>,
     /// The highest version that any edge has held for a whole lease, and the highest that a second one has.
     aged_at_one: Option<(u64, EdgeId)>,
     aged_at_two: u64,
@@ -83,7 +83,7 @@ impl Receipts {
     pub fn new(incarnation: u64, intakes: usize) -> Self {
         let zero = Progress::zero(intakes);
         Self {
-            askers: LeaseTable::new(intakes),
+            askers: Leaseholders::new(intakes),
             reported: FxHashMap::default(),
             incarnation,
             took_over: Some(Time::NEVER),
@@ -203,7 +203,7 @@ impl Receipts {
         if self.timeline.back().is_none_or(|last| !last.saved.covers(&saved)) {
             let newest_version = votes.iter().map(|vote| vote.committed.version).max().unwrap_or(0);
             self.timeline.drain(..self.timeline.len().saturating_sub(MAX_MOMENTS));
-            self.timeline.push_back(Moment { at: now, saved, newest_version });
+            self.timeline.push_back(SavedProgress { at: now, saved, newest_version });
         }
         while let Some(moment) = self
             .timeline

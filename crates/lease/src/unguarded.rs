@@ -6,22 +6,22 @@
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use rustc_hash::FxHashMap;
 
-use crate::granter::Asker;
+use crate::granter::EdgeProcess;
 
 /// Each with when it last said so.
 #[derive(Default)]
-pub struct Unguarded(FxHashMap<Asker, Time>);
+pub struct Unguarded(FxHashMap<EdgeProcess, Time>);
 
 impl Unguarded {
     /// Takes a process's newest ask. Returns whether that ends its hold.
-    pub fn hear(&mut self, now: Time, asker: Asker, is_unguarded: bool) -> bool {
+    pub fn hear(&mut self, now: Time, asker: EdgeProcess, is_unguarded: bool) -> bool {
         if is_unguarded {
             self.0.insert(asker, now);
         }
         !is_unguarded && self.0.remove(&asker).is_some()
     }
 
-    pub fn holds(&self, asker: Asker) -> bool {
+    pub fn holds(&self, asker: EdgeProcess) -> bool {
         self.0.contains_key(&asker)
     }
 

@@ -25,7 +25,7 @@ use self::hearing::Hearing;
 use self::lag::Lag;
 use crate::status::{CityStatus, Receipt, ServerState, ServerStatus};
 
-struct Server {
+struct KnownServer {
     /// Of its newest ask that was heard of.
     nonce: Nonce,
     /// When it sent `about`, on its own clock.
@@ -39,7 +39,7 @@ struct Server {
     claims_unguarded: bool,
 }
 
-impl Server {
+impl KnownServer {
     fn is_live(&self, now: Time) -> bool {
         now - self.heard < SERVER_SILENT_AFTER
     }
@@ -95,8 +95,8 @@ pub(crate) struct InTouch {
 
 /// Never empty.
 #[derive(Default)]
-struct City {
-    servers: FxHashMap<EdgeId, Server>,
+struct KnownCity {
+    servers: FxHashMap<EdgeId, KnownServer>,
     /// When any of them was last heard.
     heard: Time,
     /// All were live and confirmed at the last count, so a receipt that is done need not look at each.
@@ -105,7 +105,7 @@ struct City {
 
 #[derive(Default)]
 pub(crate) struct Fleet {
-    cities: BTreeMap<String, City>,
+    cities: BTreeMap<String, KnownCity>,
     homes: FxHashMap<EdgeId, String>,
     hearing: Hearing,
     /// When this process first had a majority, through which it hears of every server.
@@ -142,7 +142,7 @@ impl Fleet {
         self.insert(
             now,
             edge,
-            Server { nonce, described: nonce.sent, heard, lag, progress, about, name, claims_unguarded },
+            KnownServer { nonce, described: nonce.sent, heard, lag, progress, about, name, claims_unguarded },
         );
     }
 
@@ -162,7 +162,7 @@ impl Fleet {
 
     pub fn silent(&self, now: Time) -> Vec<SilentServer> {
         let silent = self.cities.values().flat_map(|city| &city.servers).filter(|(_, it)| !it.is_live(now));
-        let last_word = |(&edge, it): (_, &Server)| {
+        let last_word = |(&edge, it): (_, &KnownServer)| {
             let (progress, about) = (it.progress.clone(), it.about.clone());
             SilentServer { edge, nonce: it.nonce, silence: now - it.heard, progress, about }
         };
@@ -176,14 +176,15 @@ impl Fleet {
                 let (name, heard, described) =
                     (about.true_name(edge).map(String::from), now - silence, nonce.sent);
                 let (lag, claims_unguarded) = (None, false);
-                let server = Server { nonce, described, heard, lag, progress, about, name, claims_unguarded };
+                let server =
+                    KnownServer { nonce, described, heard, lag, progress, about, name, claims_unguarded };
                 self.insert(now, edge, server);
                 self.recalled += 1;
             }
         }
     }
 
-    fn insert(&mut self, now: Time, edge: EdgeId, server: Server) {
+    fn insert(&mut self, now: Time, edge: EdgeId, server: KnownServer) {
         let home = &server.about.city.name;
         if self.homes.get(&edge) != Some(home) {
             self.remove(edge);
@@ -245,7 +246,7 @@ impl Fleet {
         self.homes.len()
     }
 
-    fn server(&self, edge: EdgeId) -> Option<&Server> {
+    fn server(&self, edge: EdgeId) -> Option<&KnownServer> {
         self.cities.get(self.homes.get(&edge)?)?.servers.get(&edge)
     }
 
@@ -280,7 +281,7 @@ impl Fleet {
             let sound = city.servers.values().filter(|server| server.is_live(now) && server.obeys()).count();
             city.is_sound = sound == city.servers.len();
             self.sound_servers += sound as u32;
-            let is_gone = |server: &Server| {
+            let is_gone = |server: &KnownServer| {
                 city.heard - server.heard > SERVER_FORGOTTEN_AFTER
                     || now - server.heard > CITY_FORGOTTEN_AFTER
             };
@@ -300,7 +301,7 @@ impl Fleet {
     pub fn receipt(&self, now: Time, id: PurgeId, done: bool, receipts: &Receipts) -> Receipt {
         let (is_done_for_all, version) = (id.is_within(&receipts.done().positions), receipts.version_for(id));
         // Servers' words travel more slowly than `done`, which proves that every confirmed one has applied it.
-        let has_applied = |server: &&Server| {
+        let has_applied = |server: &&KnownServer| {
             let has_said_so = id.is_within(&server.progress.positions) && server.progress.table >= version;
             server.obeys() && (has_said_so || is_done_for_all && server.is_live(now))
         };
@@ -313,7 +314,7 @@ impl Fleet {
             };
             receipt.applied += applied;
             if applied < servers {
-                let is_pending = |server: &&Server| !done || server.is_unguarded(now);
+                let is_pending = |server: &&KnownServer| !done || server.is_unguarded(now);
                 let pending =
                     city.servers.values().filter(|it| !has_applied(it)).filter(is_pending).count() as u32;
                 receipt.pending += pending;
@@ -337,7 +338,7 @@ impl Fleet {
 
     /// Those of the first city whose name comes after this one.
     pub fn servers_after(&self, now: Time, city: Option<&str>, receipts: &Receipts) -> Vec<ServerStatus> {
-        let status = |server: &Server| ServerStatus {
+        let status = |server: &KnownServer| ServerStatus {
             name: server.name(),
             city: server.about.city.name.clone(),
             address: server.about.address,
@@ -354,7 +355,7 @@ impl Fleet {
     }
 }
 
-impl City {
+impl KnownCity {
     /// A city that has fallen silent is shown as it was when last heard.
     fn status(&self, now: Time, name: &str, receipts: &Receipts, drains: &Drains) -> CityStatus {
         // An unguarded cache holds every receipt, so draining must not hide it.
@@ -367,11 +368,11 @@ impl City {
                 && (server.about.is_confirmed || !server.is_live(self.heard))
         });
         let confirmed = || live().filter(|server| server.about.is_confirmed);
-        let lag = |server: &Server| {
+        let lag = |server: &KnownServer| {
             receipts.lag(if server.is_live(now) { server.heard } else { now }, &server.progress.positions)
         };
         // A version that is done is in force on every confirmed server, though its word may be on the way.
-        let version = |server: &Server| match server.about.is_confirmed && server.is_live(now) {
+        let version = |server: &KnownServer| match server.about.is_confirmed && server.is_live(now) {
             true => server.progress.table.max(receipts.done().table),
             false => server.progress.table,
         };
@@ -384,7 +385,12 @@ impl City {
         }
         CityStatus {
             symptoms,
-            unguarded: self.servers.values().filter(|it| it.is_unguarded(now)).map(Server::name).collect(),
+            unguarded: self
+                .servers
+                .values()
+                .filter(|it| it.is_unguarded(now))
+                .map(KnownServer::name)
+                .collect(),
             silent: in_service
                 .iter()
                 .filter(|it| !it.is_live(now))

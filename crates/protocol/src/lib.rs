@@ -43,7 +43,7 @@ pub use larkspur_transport as bulk;
 pub use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use larkspur_types::span::{Span, SpanSet};
 pub use larkspur_wire::{
-    Branch, CHUNK_FRAMES, ClockReading, Fence, FormerTable, Home, Homes, Sender, Symptom, message_kind,
+    Branch, CHUNK_FRAMES, ClockReading, Fence, FormerTable, Home, Homes, ReportSource, Symptom, message_kind,
 };
 
 pub use catch_up::{Brief, ChunkWorker, Note};

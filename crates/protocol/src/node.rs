@@ -20,11 +20,11 @@ use larkspur_table::{Replica, TableContent};
 use larkspur_types::position::Progress;
 use larkspur_types::{STALENESS_BOUND, Time};
 use larkspur_wire::{
-    Answer, Ask, Body, Context, Digest, Message, Nonce, OverlayRole, Placement, Profile, Pulse, Seats,
-    Undecodable, proven_tail,
+    Body, Context, Digest, GossipAnswer, GossipAsk, Message, Nonce, OverlayRole, Placement, Profile, Pulse,
+    Seats, Undecodable, proven_tail,
 };
 
-use crate::catch_up::{CatchUp, Delivery, Note};
+use crate::catch_up::{ArrivedChunk, CatchUp, Note};
 use crate::host::TableHost;
 use crate::status::NodeStatus;
 
@@ -202,7 +202,7 @@ impl Node {
         }
     }
 
-    fn accept_chunk(&mut self, now: Time, Delivery { chunk, runs, mut has_rest, .. }: Delivery) {
+    fn accept_chunk(&mut self, now: Time, ArrivedChunk { chunk, runs, mut has_rest, .. }: ArrivedChunk) {
         for run in runs {
             if self.streams.accept_run(now, chunk.stream, run) {
                 self.cx.counters.frames_caught_up += run.span().len();
@@ -223,8 +223,8 @@ impl Node {
     }
 
     /// An ask that says only what this node holds, for the caller to add to.
-    pub fn plain_ask(&self, now: Time) -> Ask {
-        Ask {
+    pub fn plain_ask(&self, now: Time) -> GossipAsk {
+        GossipAsk {
             nonce: self.cx.nonce(now),
             digest: self.streams.digest(now),
             table: self.table.offered(),
@@ -237,7 +237,7 @@ impl Node {
         }
     }
 
-    pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
+    pub fn send_ask(&mut self, to: SocketAddr, mut ask: GossipAsk, network: &mut impl Network) {
         ask.table_voucher = ask.profile.as_ref().and_then(|_| self.table.voucher());
         if let Some(subscription) = &mut ask.subscribe {
             self.multicast.complete(to, subscription);
@@ -255,14 +255,14 @@ impl Node {
         &mut self,
         now: Time,
         from: SocketAddr,
-        ask: &Ask,
+        ask: &GossipAsk,
         overlay: Option<(&Overlay, Profile)>,
         placement: Option<Placement>,
         network: &mut impl Network,
     ) {
         self.multicast.hear_ask(now, from, ask);
         let (overlay, profile) = overlay.unzip();
-        let answer = Answer {
+        let answer = GossipAnswer {
             nonce: ask.nonce,
             pulse: Pulse::at(now),
             digest: self.streams.digest_for(now, &ask.digest),

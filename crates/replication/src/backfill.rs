@@ -10,7 +10,7 @@ use larkspur_types::position::{Position, Positions};
 use larkspur_wire::ChunkName;
 
 use crate::quorum::Quorum;
-use crate::writer::Writer;
+use crate::writer::GroupCommit;
 
 const MAX_DAMAGED_CHUNKS: usize = 1024;
 
@@ -89,7 +89,7 @@ impl Backfill {
         now: Time,
         quorum: &Quorum,
         replacement: impl Fn(ChunkName) -> Option<Vec<Frame>>,
-        writer: &mut Writer,
+        writer: &mut GroupCommit,
     ) {
         let can_ask_around = quorum.makes_majority(quorum.in_touch(now).map(|report| report.index));
         self.damaged.retain_mut(|damaged| {

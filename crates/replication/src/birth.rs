@@ -13,7 +13,7 @@ use larkspur_types::position::MAX_INTAKES;
 use larkspur_wire::{Blank, Nonce};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Stage {
+pub(super) enum BirthStage {
     Outside,
     /// Others would join on its reports, so it sends none until the epochs that it has heard of are on its disk.
     Joining,
@@ -21,7 +21,7 @@ pub(super) enum Stage {
 }
 
 pub(super) struct Birth {
-    pub stage: Stage,
+    pub stage: BirthStage,
     own: IntakeConfig,
     pub started: Time,
     pub not_before: Time,
@@ -41,7 +41,7 @@ pub(super) struct Birth {
 
 impl Birth {
     pub fn new(now: Time, own: IntakeConfig, is_blank: bool, table: Option<NetworkId>) -> Self {
-        let stage = if is_blank { Stage::Outside } else { Stage::Inside };
+        let stage = if is_blank { BirthStage::Outside } else { BirthStage::Inside };
         Self {
             stage,
             own,
@@ -117,7 +117,7 @@ impl Birth {
         };
         let peers = || self.peers.iter().flatten().filter(is_peer).map(|(blank, _)| blank);
         let needed = if self.own.trust_disks { voters.majority() } else { voters.count() };
-        let is_due = self.stage == Stage::Outside
+        let is_due = self.stage == BirthStage::Outside
             && now >= self.not_before
             && voters.contains(self.own.index)
             && peers().all(|blank| blank.index > self.own.index)

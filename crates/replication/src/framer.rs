@@ -10,7 +10,7 @@ use larkspur_types::position::Position;
 use larkspur_types::{Purge, Time};
 use larkspur_wire::{ClockReading, Context};
 
-use crate::request::{Outcome, PurgeId, Refusal};
+use crate::request::{PurgeId, Refusal, SaveResult};
 
 /// About a second of the fastest load.
 pub(super) const MAX_UNSAVED_PURGES: usize = 1 << 20;
@@ -196,7 +196,7 @@ impl Framer {
     }
 
     /// Acknowledges what is saved, and refuses what has waited too long.
-    pub fn settle(&mut self, now: Time, saved: Position, settle: &mut impl FnMut(u64, Outcome)) {
+    pub fn settle(&mut self, now: Time, saved: Position, settle: &mut impl FnMut(u64, SaveResult)) {
         while self.saved < saved && saved >= self.written_off && self.links.len() > 1 {
             self.links.pop_front();
             self.saved = self.saved.next();
@@ -212,7 +212,7 @@ impl Framer {
         }
     }
 
-    pub fn close(self, refusal: Refusal, settle: &mut impl FnMut(u64, Outcome)) {
+    pub fn close(self, refusal: Refusal, settle: &mut impl FnMut(u64, SaveResult)) {
         debug_assert!(self.sealed.is_empty(), "a sealed frame was never published");
         self.unsaved.into_iter().for_each(|request| settle(request.ticket, Err(refusal)));
     }

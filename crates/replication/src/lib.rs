@@ -1,6 +1,6 @@
 //! Replication: why an acknowledged purge is never lost. Only intakes take part.
 //!
-//! The [`Framer`] seals requests into frames, the [`Writer`] syncs the frames of every stream, and the [`Quorum`]
+//! The [`Framer`] seals requests into frames, the [`GroupCommit`] syncs the frames of every stream, and the [`Quorum`]
 //! counts the reports in which intakes tell each other what they have synced.
 
 mod backfill;
@@ -57,12 +57,12 @@ pub use quorum::{Phase, Quorum, Recovery};
 use recovery_guard::{RecoveryGuard, avoid_forgotten_epoch};
 use repeats::Repeats;
 use reporter::Reporter;
-use request::Outcome;
+use request::SaveResult;
 pub use request::{MAX_REQUEST_PURGES, PurgeId, Refusal};
 pub use routes::IntakeRoutes;
 use vote_record::DiskVerdict;
 pub use vote_record::VoteRecord;
-use writer::Writer;
+use writer::GroupCommit;
 
 pub struct Replication {
     index: u8,
@@ -79,7 +79,7 @@ pub struct Replication {
     quorum: Quorum,
     claimer: Claimer,
     mileages: Mileages,
-    writer: Writer,
+    writer: GroupCommit,
     reporter: Reporter,
     /// Present while this process holds a recovered epoch.
     framer: Option<Framer>,
@@ -156,7 +156,7 @@ impl Replication {
             skip: (0, 0),
             orphans: Orphans::default(),
             repeats: Repeats::new(&stored),
-            writer: Writer::new(stored, now),
+            writer: GroupCommit::new(stored, now),
             reporter: Reporter::new(own.index, intakes),
             framer: None,
             pending: PendingQueue::default(),
@@ -312,7 +312,7 @@ impl Replication {
         now: Time,
         ticket: u64,
         purges: &[Purge],
-        settle: &mut impl FnMut(u64, Outcome),
+        settle: &mut impl FnMut(u64, SaveResult),
     ) {
         if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
             settle(ticket, Err(Refusal::BadSize));
@@ -322,7 +322,7 @@ impl Replication {
     }
 
     /// Takes or refuses the pending requests that need wait no longer.
-    pub fn release_pending(&mut self, now: Time, settle: &mut impl FnMut(u64, Outcome)) {
+    pub fn release_pending(&mut self, now: Time, settle: &mut impl FnMut(u64, SaveResult)) {
         while let Some(request) = self.pending.pop(now, self.is_decided()) {
             self.take(now, request.ticket, &request.purges, settle);
         }
@@ -342,7 +342,7 @@ impl Replication {
             )
     }
 
-    fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], settle: &mut impl FnMut(u64, Outcome)) {
+    fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], settle: &mut impl FnMut(u64, SaveResult)) {
         let taken = self
             .check_open()
             .and_then(|()| self.framer.as_mut().ok_or(Refusal::Recovering)?.add(now, ticket, purges));
@@ -376,7 +376,7 @@ impl Replication {
         now: Time,
         horizon: Horizon,
         done: &Positions,
-        settle: &mut impl FnMut(u64, Outcome),
+        settle: &mut impl FnMut(u64, SaveResult),
     ) {
         self.repeats.review(now, self.quorum.synced(), done);
         match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {
@@ -391,7 +391,7 @@ impl Replication {
         now: Time,
         streams: &Streams,
         cx: &Context,
-        settle: &mut impl FnMut(u64, Outcome),
+        settle: &mut impl FnMut(u64, SaveResult),
     ) -> Option<(u32, Recovery)> {
         let phase = self.quorum.phase();
         if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
@@ -429,7 +429,7 @@ impl Replication {
     }
 
     /// Acknowledges what is saved, and refuses what has waited too long. That is sooner without a majority.
-    pub fn settle(&mut self, now: Time, settle: &mut impl FnMut(u64, Outcome)) {
+    pub fn settle(&mut self, now: Time, settle: &mut impl FnMut(u64, SaveResult)) {
         if let Some(framer) = &mut self.framer {
             let impatience = if self.has_majority { Duration::ZERO } else { SAVE_TIMEOUT - PENDING_TIMEOUT };
             framer.settle(now + impatience, self.saved, settle);

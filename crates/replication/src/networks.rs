@@ -10,12 +10,12 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::{Blank, Body, Context, MAX_TRANSIT_CITIES, Nonce, Outbox, Report};
 
 use crate::Replication;
-use crate::birth::Stage;
+use crate::birth::BirthStage;
 use crate::quorum::Phase;
 
 impl Replication {
     pub fn is_outside(&self) -> bool {
-        self.birth.stage == Stage::Outside
+        self.birth.stage == BirthStage::Outside
     }
 
     /// Whether it has nothing that could be mistaken for a part of another network.
@@ -50,7 +50,7 @@ impl Replication {
     }
 
     pub fn enter_network(&mut self, network: NetworkId) {
-        self.birth.stage = Stage::Joining;
+        self.birth.stage = BirthStage::Joining;
         self.network = network;
         self.quorum.enter_network();
         self.claimer = Default::default();

@@ -5,7 +5,7 @@ use larkspur_types::{Purge, Time};
 
 use crate::framer::MAX_UNSAVED_PURGES;
 
-pub(super) struct Request {
+pub(super) struct PendingRequest {
     pub ticket: u64,
     pub purges: Vec<Purge>,
     deadline: Time,
@@ -15,7 +15,7 @@ pub(super) struct Request {
 /// a round trip after publishers can reach it.
 #[derive(Default)]
 pub(super) struct PendingQueue {
-    requests: VecDeque<Request>,
+    requests: VecDeque<PendingRequest>,
     purges: usize,
 }
 
@@ -25,7 +25,7 @@ impl PendingQueue {
         let has_room = self.purges + purges.len() <= MAX_UNSAVED_PURGES;
         if has_room {
             self.purges += purges.len();
-            self.requests.push_back(Request {
+            self.requests.push_back(PendingRequest {
                 ticket,
                 purges: purges.to_vec(),
                 deadline: now + PENDING_TIMEOUT,
@@ -35,7 +35,7 @@ impl PendingQueue {
     }
 
     /// The oldest request, if it has waited long enough or need wait no longer.
-    pub fn pop(&mut self, now: Time, is_decided: bool) -> Option<Request> {
+    pub fn pop(&mut self, now: Time, is_decided: bool) -> Option<PendingRequest> {
         let request = self.requests.pop_front_if(|request| is_decided || request.deadline <= now)?;
         self.purges -= request.purges.len();
         Some(request)

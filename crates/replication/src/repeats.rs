@@ -21,7 +21,7 @@ use crate::disk::{Read, Stored};
 use crate::framer::Framer;
 use crate::memo::{MAX_MEMO_PURGES, Memo, MemoId, Memos};
 use crate::quorum::Quorum;
-use crate::request::{Outcome, PurgeId, Refusal};
+use crate::request::{PurgeId, Refusal, SaveResult};
 use crate::walk::Walk;
 
 /// 100,000 a second, so that what fell due in an outage does not crowd out fresh purges.
@@ -31,7 +31,7 @@ const MAX_PAST: usize = 12_000;
 /// So many fit a record of the log.
 const MAX_SWEPT: usize = 64;
 
-struct Request {
+struct RepeatRequest {
     purges: Box<[[u8; Purge::BYTES]]>,
     after_s: u16,
     /// The request itself, or its latest copy.
@@ -48,7 +48,7 @@ pub struct Repeats {
     /// reads the memo of its repeat, in whichever stream that is.
     later: VecDeque<Positions>,
     next_review: Time,
-    waiting: BTreeMap<MemoId, Request>,
+    waiting: BTreeMap<MemoId, RepeatRequest>,
     /// Each waiting request that the log has dropped within this, or that a sweep has covered, has a later copy.
     copied: Option<Positions>,
     /// A request in these may be known only to intakes that are away, so no receipt covers its repeat.
@@ -117,10 +117,10 @@ impl Repeats {
                 _ if id.is_within(&self.finished) => {}
                 Memo::Padding => {}
                 Memo::Again { after_s, purges } => {
-                    self.add(id, Request { purges: purges.into(), after_s, memo: id })
+                    self.add(id, RepeatRequest { purges: purges.into(), after_s, memo: id })
                 }
                 Memo::Copied { request, after_s, purges } => {
-                    self.add(request, Request { purges: purges.into(), after_s, memo: id })
+                    self.add(request, RepeatRequest { purges: purges.into(), after_s, memo: id })
                 }
                 Memo::Repeated { request, at } => {
                     self.repeated.entry(request).or_insert(MemoId { position: at, ..id });
@@ -130,7 +130,7 @@ impl Repeats {
         }
     }
 
-    fn add(&mut self, id: MemoId, request: Request) {
+    fn add(&mut self, id: MemoId, request: RepeatRequest) {
         let after_s = request.after_s;
         let is_finished = id.is_within(&self.finished) && !id.is_among(&self.swept);
         if !is_finished && self.waiting.insert(id, request).is_none() {
@@ -148,7 +148,7 @@ impl Repeats {
     }
 
     /// For a tick at which the intake takes no purges.
-    pub(super) fn refuse(&mut self, refusal: Refusal, settle: &mut impl FnMut(u64, Outcome)) {
+    pub(super) fn refuse(&mut self, refusal: Refusal, settle: &mut impl FnMut(u64, SaveResult)) {
         (self.unsealed, self.abreast_since, self.stretch) = Default::default();
         self.tickets.drain(..).for_each(|(ticket, ..)| settle(ticket, Err(refusal)));
     }
@@ -220,7 +220,7 @@ impl Repeats {
             return;
         }
         let mut room = PURGES_PER_TICK;
-        for (&request, Request { purges, after_s, memo }) in &mut self.waiting {
+        for (&request, RepeatRequest { purges, after_s, memo }) in &mut self.waiting {
             let is_dropped = memo.is_within(discarded) || memo.is_among(&self.swept);
             if is_dropped && !self.repeated.contains_key(&request) {
                 let Some(left) = room.checked_sub(purges.len()) else { return };

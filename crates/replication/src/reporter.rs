@@ -5,7 +5,7 @@ use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Positions, widen};
 
 #[derive(Default)]
-struct Link {
+struct ReportTimer {
     last_sent: Time,
     has_news: bool,
     detour_until: Time,
@@ -16,16 +16,16 @@ struct Link {
 /// Decides when each other intake is sent a report: promptly when it is a new vote for that intake's stream.
 pub(super) struct Reporter {
     own: u8,
-    links: PerIntake<Link>,
+    links: PerIntake<ReportTimer>,
 }
 
 impl Reporter {
     pub fn new(own: u8, intakes: usize) -> Self {
-        Self { own, links: (0..intakes).map(|_| Link::default()).collect() }
+        Self { own, links: (0..intakes).map(|_| ReportTimer::default()).collect() }
     }
 
     pub fn widen(&mut self, intakes: usize) {
-        widen(&mut self.links, intakes, Link::default);
+        widen(&mut self.links, intakes, ReportTimer::default);
     }
 
     pub fn synced(&mut self, before: &Positions, after: &Positions) {
@@ -54,7 +54,7 @@ impl Reporter {
         now < self.links[usize::from(index)].detour_until
     }
 
-    fn others(&self) -> impl Iterator<Item = (u8, &Link)> {
+    fn others(&self) -> impl Iterator<Item = (u8, &ReportTimer)> {
         (0..).zip(&self.links).filter(|&(index, _)| index != self.own)
     }
 
@@ -71,7 +71,7 @@ impl Reporter {
     }
 }
 
-impl Link {
+impl ReportTimer {
     /// A lost vote is not repeated early. The next report holds it too, and other intakes' votes may do instead.
     fn due(&self) -> Time {
         if self.has_news {

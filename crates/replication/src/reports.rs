@@ -7,10 +7,10 @@ use larkspur_base::{Config, Member, Network};
 use larkspur_streams::Streams;
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
-use larkspur_wire::{Body, Context, Report, Sender};
+use larkspur_wire::{Body, Context, Report, ReportSource};
 
 use crate::Replication;
-use crate::birth::Stage;
+use crate::birth::BirthStage;
 use crate::peer_status::PeerStatus;
 use crate::routes::IntakeRoutes;
 
@@ -24,7 +24,7 @@ impl Replication {
             return false;
         }
         let sender =
-            Sender { address: from, is_configured: config.intakes[usize::from(report.index)] == from };
+            ReportSource { address: from, is_configured: config.intakes[usize::from(report.index)] == from };
         let is_newest = self.quorum.hear(now, report, sender);
         self.copies.hear(now, report.index, &report.synced);
         if is_newest && report.recovered {
@@ -81,11 +81,11 @@ impl Replication {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        if self.birth.stage == Stage::Joining && self.quorum.synced_fences() == self.quorum.fences() {
-            self.birth.stage = Stage::Inside;
+        if self.birth.stage == BirthStage::Joining && self.quorum.synced_fences() == self.quorum.fences() {
+            self.birth.stage = BirthStage::Inside;
         }
         while let Some((index, stranger)) = self.reporter.take_turn(now) {
-            if !cx.roster().has(index) || self.birth.stage == Stage::Joining {
+            if !cx.roster().has(index) || self.birth.stage == BirthStage::Joining {
                 continue;
             }
             if self.is_outside() {

@@ -4,7 +4,7 @@ use larkspur_types::position::{Position, Positions};
 
 pub const MAX_REQUEST_PURGES: usize = 10_000;
 
-pub(crate) type Outcome = Result<PurgeId, Refusal>;
+pub(crate) type SaveResult = Result<PurgeId, Refusal>;
 
 /// Names an acknowledged request: where its purges lie in a stream. The default has none, and so is always done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]

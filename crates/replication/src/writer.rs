@@ -19,7 +19,7 @@ fn weight(frame: &Frame) -> usize {
 }
 
 /// Gathers frames and marks into one group commit at a time, and knows what is synced.
-pub(super) struct Writer {
+pub(super) struct GroupCommit {
     unwritten: Vec<Frame>,
     unwritten_bytes: usize,
     /// The spans of the commit in progress.
@@ -34,7 +34,7 @@ pub(super) struct Writer {
     synced_mileages: Mileages,
 }
 
-impl Writer {
+impl GroupCommit {
     pub fn new(stored: Stored, now: Time) -> Self {
         Self {
             unwritten: Vec::new(),
@@ -140,7 +140,7 @@ mod tests {
     fn commits(round_trip_ms: u64) -> usize {
         let stored = Stored::empty(1);
         let marks = stored.marks.clone();
-        let mut writer = Writer::new(stored, Time::ZERO);
+        let mut writer = GroupCommit::new(stored, Time::ZERO);
         writer.pace(Duration::from_millis(round_trip_ms));
         let commits = (0..1000).filter(|&ms| {
             let now = Time::ZERO + Duration::from_millis(ms);

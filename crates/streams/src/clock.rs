@@ -17,9 +17,9 @@ pub(super) fn most_drift(span: Duration) -> Duration {
 #[derive(Clone, Default)]
 pub struct StreamClock {
     /// `None` until an intake has told of the clock.
-    offset: Option<Offset>,
+    offset: Option<ClockOffset>,
     epoch: u32,
-    witness: Witness,
+    witness: ClockAuthority,
     /// When a stamp last showed that the estimate is behind.
     outrun_at: Option<Time>,
     /// At an intake, the latest reading that the stream's own gave.
@@ -29,7 +29,7 @@ pub struct StreamClock {
 }
 
 #[derive(Clone, Copy)]
-struct Offset {
+struct ClockOffset {
     /// The local clock less the stream's.
     micros: i64,
     as_of: Time,
@@ -37,7 +37,7 @@ struct Offset {
 
 /// Whose word an intake's estimate rests on, from the weakest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Witness {
+enum ClockAuthority {
     /// Its own disk and wall clock.
     #[default]
     Disk,
@@ -48,19 +48,21 @@ enum Witness {
 
 impl StreamClock {
     /// Starts from an estimate that was stored `age` ago.
-    pub fn restored(now: Time, stored: ClockReading, age: Duration) -> Self {
+    pub(crate) fn restored(now: Time, stored: ClockReading, age: Duration) -> Self {
         let stream_us = stored.micros.saturating_add(age.as_micros() as u64);
-        let offset = (stored.epoch > 0).then_some(Offset { micros: offset_us(now, stream_us), as_of: now });
+        let offset =
+            (stored.epoch > 0).then_some(ClockOffset { micros: offset_us(now, stream_us), as_of: now });
         Self { offset, epoch: stored.epoch, ..Self::default() }
     }
 
-    pub fn is_known(&self) -> bool {
+    pub(crate) fn is_known(&self) -> bool {
         self.offset.is_some()
     }
 
     /// How far an intake's estimate lies beyond the last reading, if it has lately had one from the stream's own.
-    pub fn guessed_ms(&self, now: Time) -> Option<u16> {
-        self.offset.filter(|it| self.witness == Witness::Writer && now - it.as_of < INTAKE_UNHEARD_AFTER)?;
+    pub(crate) fn guessed_ms(&self, now: Time) -> Option<u16> {
+        self.offset
+            .filter(|it| self.witness == ClockAuthority::Writer && now - it.as_of < INTAKE_UNHEARD_AFTER)?;
         self.estimate(now).micros.saturating_sub(self.told_us).div_ceil(1000).try_into().ok()
     }
 
@@ -71,7 +73,7 @@ impl StreamClock {
     }
 
     pub fn time(&self, now: Time) -> StreamTime {
-        StreamTime { estimate: self.estimate(now), is_from_disk: self.witness == Witness::Disk }
+        StreamTime { estimate: self.estimate(now), is_from_disk: self.witness == ClockAuthority::Disk }
     }
 
     /// About how long ago a frame with this stamp was sealed, if that is known. An epoch's clock starts afresh when no
@@ -85,8 +87,8 @@ impl StreamClock {
 
     /// Whether this stamp, or another since the last reading, lies in the future of an estimate that has long had none.
     /// No stamp is proven, so it moves nothing.
-    pub fn is_outrun(&mut self, now: Time, stamp_us: u64) -> bool {
-        let Some(Offset { as_of, .. }) = self.offset else { return false };
+    pub(crate) fn is_outrun(&mut self, now: Time, stamp_us: u64) -> bool {
+        let Some(ClockOffset { as_of, .. }) = self.offset else { return false };
         let lead = Duration::from_micros(stamp_us.saturating_sub(self.estimate(now).micros));
         if now - as_of > CLOCK_TRUSTED_FOR && lead > DATING_MARGIN + most_drift(now - as_of) {
             self.outrun_at = Some(now);
@@ -95,7 +97,7 @@ impl StreamClock {
     }
 
     /// How far a reading that has already been made lies ahead of the estimate.
-    pub fn lead_of(&self, now: Time, reading: ClockReading) -> Duration {
+    pub(crate) fn lead_of(&self, now: Time, reading: ClockReading) -> Duration {
         Duration::from_micros(reading.micros.saturating_sub(self.estimate(now).micros))
     }
 
@@ -114,26 +116,26 @@ impl StreamClock {
     }
 
     /// For an intake that hears from the stream's own.
-    pub fn hear_writer(&mut self, asked: Time, now: Time, reading: ClockReading) {
+    pub(crate) fn hear_writer(&mut self, asked: Time, now: Time, reading: ClockReading) {
         if reading.epoch >= self.epoch {
             self.follow(asked, now, reading, Duration::ZERO);
-            (self.witness, self.told_us) = (Witness::Writer, reading.micros);
+            (self.witness, self.told_us) = (ClockAuthority::Writer, reading.micros);
         }
     }
 
     /// For an intake that hears another's estimate, which counts unless its own rests on better. It goes by the median
     /// peer, so one wrong clock moves nothing, and of two by the one that is behind. Starting peers count as one.
-    pub fn hear_peer(&mut self, asked: Time, now: Time, peer: Option<u8>, time: StreamTime) {
-        let witness = if time.is_from_disk { Witness::Disk } else { Witness::Peer };
+    pub(crate) fn hear_peer(&mut self, asked: Time, now: Time, peer: Option<u8>, time: StreamTime) {
+        let witness = if time.is_from_disk { ClockAuthority::Disk } else { ClockAuthority::Peer };
         let (theirs, own) = ((time.estimate.epoch, witness), (self.epoch, self.witness));
         if theirs < own {
             return;
         }
         self.correct(asked, now, time.estimate, Duration::ZERO);
         self.witness = witness;
-        if witness == Witness::Peer {
+        if witness == ClockAuthority::Peer {
             self.peers.entry(peer).or_default().correct(asked, now, time.estimate, Duration::ZERO);
-            let is_fresh = |offset: Offset| now - offset.as_of < INTAKE_UNHEARD_AFTER;
+            let is_fresh = |offset: ClockOffset| now - offset.as_of < INTAKE_UNHEARD_AFTER;
             self.peers.retain(|_, clock| clock.epoch == self.epoch && clock.offset.is_some_and(is_fresh));
             let mut offsets = Vec::from_iter(self.peers.values().filter_map(|clock| clock.offset));
             offsets.sort_by_key(|offset| offset.micros);
@@ -152,7 +154,7 @@ impl StreamClock {
             (offset_us(asked, reading.micros), offset_us(now + guessed, reading.micros));
         let standing = self.offset.filter(|offset| reading.epoch == self.epoch && offset.micros >= least_us);
         let micros = standing.map_or(most_us, |offset| offset.micros.min(most_us));
-        self.offset = Some(Offset { micros, as_of: now });
+        self.offset = Some(ClockOffset { micros, as_of: now });
         self.epoch = reading.epoch;
     }
 }

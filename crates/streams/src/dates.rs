@@ -38,9 +38,9 @@ impl Dates {
 #[derive(Clone, Default)]
 pub(crate) struct Mentions {
     named: VecDeque<Mention>,
-    last_reading: Option<Reading>,
+    last_reading: Option<TimedReading>,
     /// The latest grantor's estimate, while the stream's own intake is silent.
-    stand_in: Option<Reading>,
+    stand_in: Option<TimedReading>,
 }
 
 /// An intake first named this position at `heard`, so its frame and all before it existed by then.
@@ -48,17 +48,17 @@ pub(crate) struct Mentions {
 struct Mention {
     position: Position,
     heard: Time,
-    reading_before: Option<Reading>,
+    reading_before: Option<TimedReading>,
 }
 
 /// The stream's own intake read `clock` no sooner than `at`, on the edge's clock.
 #[derive(Clone, Copy)]
-struct Reading {
+struct TimedReading {
     at: Time,
     clock: ClockReading,
 }
 
-impl Reading {
+impl TimedReading {
     /// `None` if the grantor has not heard the stream's own intake lately.
     fn of(asked: Time, vouch: &StreamVouch) -> Option<Self> {
         let micros = vouch.clock.micros.saturating_sub(1000 * u64::from(vouch.guessed_ms?));
@@ -97,9 +97,10 @@ impl Mentions {
             self.named.push_back(Mention { position: vouch.position, heard: now, reading_before });
         }
         if self.stand_in.is_none_or(|last| last.at <= asked) {
-            self.stand_in = vouch.guessed_ms.is_none().then_some(Reading { at: asked, clock: vouch.clock });
+            self.stand_in =
+                vouch.guessed_ms.is_none().then_some(TimedReading { at: asked, clock: vouch.clock });
         }
-        if let Some(reading) = Reading::of(asked, vouch) {
+        if let Some(reading) = TimedReading::of(asked, vouch) {
             self.last_reading = Some(self.last_reading.map_or(reading, |last| last.then(reading)));
         }
     }

@@ -16,9 +16,9 @@ const FRAME_OVERHEAD_BYTES: usize = 48;
 
 /// It has holes where frames are missing. Of rivals it shows the latest to come.
 #[derive(Default)]
-pub struct History {
+pub struct FrameHistory {
     /// In order, and none is empty.
-    pages: VecDeque<Page>,
+    pages: VecDeque<HistoryPage>,
     /// The other rivals. One takes its place again when the one that is shown proves false.
     displaced: BTreeMap<Tip, Kept>,
     /// Frames up to here may have been let go.
@@ -27,7 +27,7 @@ pub struct History {
     frame_bytes: usize,
 }
 
-struct Page {
+struct HistoryPage {
     number: u64,
     /// A bit for each frame that is shown. A page that is shared may have others.
     shown: u32,
@@ -50,7 +50,7 @@ impl Kept {
     }
 }
 
-impl Page {
+impl HistoryPage {
     fn get(&self, slot: usize) -> Option<&Kept> {
         if self.shown >> slot & 1 == 1 { self.frames.0[slot].as_ref() } else { None }
     }
@@ -65,7 +65,7 @@ fn locate(position: Position) -> (u64, usize) {
     (position.0 / PAGE_FRAMES as u64, position.0 as usize % PAGE_FRAMES)
 }
 
-impl History {
+impl FrameHistory {
     pub fn floor(&self) -> Position {
         self.floor
     }
@@ -85,7 +85,7 @@ impl History {
         FRAME_HEADER_BYTES + (self.frame_bytes / self.shown.max(1)).saturating_sub(FRAME_OVERHEAD_BYTES)
     }
 
-    pub fn oldest(&self) -> Option<&Frame> {
+    pub(crate) fn oldest(&self) -> Option<&Frame> {
         self.pages.front()?.frames().next()
     }
 
@@ -109,10 +109,10 @@ impl History {
         }
     }
 
-    fn show(&mut self, kept: Kept) -> &mut Page {
+    fn show(&mut self, kept: Kept) -> &mut HistoryPage {
         let (number, slot) = locate(kept.frame.position);
         let index = self.find(number).unwrap_or_else(|index| {
-            self.pages.insert(index, Page { number, shown: 0, frames: Arc::default() });
+            self.pages.insert(index, HistoryPage { number, shown: 0, frames: Arc::default() });
             index
         });
         let page = &mut self.pages[index];
@@ -148,11 +148,11 @@ impl History {
         }
     }
 
-    pub fn raise_floor(&mut self, position: Position) {
+    pub(crate) fn raise_floor(&mut self, position: Position) {
         self.floor = self.floor.max(position);
     }
 
-    pub fn drop_oldest(&mut self) {
+    pub(crate) fn drop_oldest(&mut self) {
         let Some(position) = self.oldest().map(|frame| frame.position) else { return };
         let rivals = self.displaced.extract_if(Tip::all_at(position), |_, _| true);
         self.frame_bytes -= rivals.map(|(_, rival)| rival.bytes()).sum::<usize>();
@@ -193,13 +193,13 @@ impl History {
     pub fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
         let page_of = |position| self.find(locate(position).0).unwrap_or_else(|next| next);
         // Only positions are in order. A frame that opens an epoch can reach back past others.
-        let later = self.pages.range(page_of(span.through)..).flat_map(Page::frames);
+        let later = self.pages.range(page_of(span.through)..).flat_map(HistoryPage::frames);
         let later = later.filter(|frame| frame.position >= span.through && frame.position > span.after);
         let reaching = later.take_while(|frame| frame.span().after < span.through).last();
         let wanted = span.after.next()..reaching.map_or(span.through, |frame| frame.position.next());
         let (first, last) = (page_of(wanted.start), page_of(wanted.end));
         let pages = self.pages.range(first..(last + 1).clamp(first, self.pages.len()));
-        pages.flat_map(Page::frames).filter(move |frame| wanted.contains(&frame.position))
+        pages.flat_map(HistoryPage::frames).filter(move |frame| wanted.contains(&frame.position))
     }
 }
 
@@ -230,7 +230,7 @@ mod tests {
     fn it_holds_what_a_map_would_whether_or_not_its_pages_are_shared() {
         let (mut random, shared) = (fastrand::Rng::with_seed(1), Pool::default());
         for pool in [None, Some(&shared as &dyn PayloadPool)] {
-            let (mut history, mut map) = (History::default(), BTreeMap::new());
+            let (mut history, mut map) = (FrameHistory::default(), BTreeMap::new());
             for stamp_us in 0..20_000 {
                 let (position, link) = (Position(1 + stamp_us / 20 + random.u64(..200)), Link::default());
                 match random.u8(..25) {
@@ -256,7 +256,7 @@ mod tests {
 
     #[test]
     fn a_later_frame_that_writes_off_a_span_brings_none_of_those_between() {
-        let mut history = History::default();
+        let mut history = FrameHistory::default();
         for (position, skipped) in [(1, 0), (2, 0), (3, 0), (4, 0), (100, 98), (101, 0), (102, 0), (200, 97)]
         {
             let position = Position(position);

@@ -25,11 +25,11 @@ use larkspur_types::position::{PerIntake, Position, Positions};
 use larkspur_wire::{ClockReading, Digest, StreamDigest, StreamTime, Vouch};
 
 pub use dates::Dates;
-use history::History;
+use history::FrameHistory;
 pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
 pub use pool::PayloadPool;
-pub use runs::{Dater, Run};
-pub use start::{Bookmark, Held, Landmark, Resumption, Start};
+pub use runs::{AppliedRun, Dater};
+pub use start::{Bookmark, HeldPrefixes, Landmark, Resumption, Start};
 pub use stream::{Arrival, Check, StoredStream, Stream, Via};
 
 const MAX_HISTORY_BYTES: usize = 32 << 20;
@@ -89,7 +89,7 @@ impl Streams {
     }
 
     /// Returns false if its frames must be offered one by one.
-    pub fn accept_run(&mut self, now: Time, stream: u8, run: Run) -> bool {
+    pub fn accept_run(&mut self, now: Time, stream: u8, run: AppliedRun) -> bool {
         self.streams[usize::from(stream)].accept_run(now, run)
     }
 
@@ -226,7 +226,7 @@ impl Streams {
         }
         while self.history_bytes() > MAX_HISTORY_BYTES {
             let histories = self.streams.iter_mut().map(|stream| &mut stream.history);
-            histories.max_by_key(|history| history.bytes()).map(History::drop_oldest);
+            histories.max_by_key(|history| history.bytes()).map(FrameHistory::drop_oldest);
         }
     }
 }

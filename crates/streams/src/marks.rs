@@ -2,7 +2,7 @@
 
 use larkspur_frame::trailer::{Link, Tip};
 use larkspur_types::position::{Position, Positions};
-use larkspur_wire::Mark;
+use larkspur_wire::AppliedMark;
 
 use crate::Streams;
 use crate::stream::Stream;
@@ -20,7 +20,7 @@ impl Stream {
 
 impl Streams {
     /// How far the edge has come, if nobody has lied to it.
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> AppliedMark {
         let end = |Stream { proof, .. }: &Stream| match proof.claim().or_else(|| proof.end()) {
             Some(tip) => (tip.position, Some(tip.link)),
             None => (proof.proven().prefix(), None),
@@ -29,13 +29,13 @@ impl Streams {
     }
 
     /// Whether the edge may give another's mark as its own.
-    pub fn has_reached(&self, mark: &Mark) -> bool {
+    pub fn has_reached(&self, mark: &AppliedMark) -> bool {
         self.streams.iter().zip(mark).all(|(stream, &(position, link))| stream.has_reached(position, link))
     }
 
     /// For an intake: raises an edge's progress by as much of its mark as is true. Returns whether that may grow once
     /// the intake has more frames.
-    pub fn credit(&self, progress: &mut Positions, mark: &Mark) -> bool {
+    pub fn credit(&self, progress: &mut Positions, mark: &AppliedMark) -> bool {
         let mut is_early = false;
         for ((stream, credited), &(position, link)) in self.streams.iter().zip(progress.iter_mut()).zip(mark)
         {

@@ -20,7 +20,7 @@ use larkspur_types::position::Position;
 use larkspur_types::span::{Span, SpanSet};
 use larkspur_wire::CHUNK_FRAMES;
 
-use crate::runs::Run;
+use crate::runs::AppliedRun;
 
 /// Past this many, frames in doubt are forgotten and fetched again, and further wanted ones are not remembered.
 const MAX_UNSETTLED: usize = 1 << 15;
@@ -97,7 +97,7 @@ pub(crate) struct Junction {
 
 impl Proof {
     /// For what an intake's own log holds, whose spans end in these frames.
-    pub fn of_log(held: SpanSet, ends: impl Iterator<Item = Tip>) -> Self {
+    pub(crate) fn of_log(held: SpanSet, ends: impl Iterator<Item = Tip>) -> Self {
         Self { proven: held, ends: ends.map(|end| (end.position, end.link)).collect(), ..Self::default() }
     }
 
@@ -301,7 +301,11 @@ impl Proof {
         self.doubt(doubted, tip, !is_fresh && frame.skipped == 0, is_in_chunk)
     }
 
-    pub(super) fn receive_run(&mut self, now: Time, Run { after, follows, tip, .. }: Run) -> Reception {
+    pub(super) fn receive_run(
+        &mut self,
+        now: Time,
+        AppliedRun { after, follows, tip, .. }: AppliedRun,
+    ) -> Reception {
         debug_assert!(tip.position <= self.vouched, "a later vouch could name a frame inside the run");
         self.doubt(Doubted { after, follows, came: now, is_sweep: false }, tip, true, true)
     }

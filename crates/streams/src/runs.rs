@@ -35,14 +35,14 @@ impl Dater {
 
 /// Frames of one chunk that have been applied, each of which names the one before.
 #[derive(Clone, Copy)]
-pub struct Run {
+pub struct AppliedRun {
     pub(super) after: Position,
     pub(super) follows: Option<Link>,
     pub(super) tip: Tip,
     pub purges: u64,
 }
 
-impl Run {
+impl AppliedRun {
     pub fn span(&self) -> Span {
         Span { after: self.after, through: self.tip.position }
     }

@@ -82,12 +82,12 @@ impl Bookmark {
 
 /// What an edge held at one moment.
 #[derive(Clone)]
-pub struct Held {
+pub struct HeldPrefixes {
     pub positions: Positions,
     pub witnesses: PerIntake<Option<Witness>>,
 }
 
-impl Held {
+impl HeldPrefixes {
     pub fn of(streams: &Streams) -> Self {
         let witnesses = streams.iter().map(|(_, stream)| Some(Witness::of(stream.proof.end()?.link)));
         Self { positions: streams.prefixes(), witnesses: witnesses.collect() }
@@ -97,15 +97,15 @@ impl Held {
 /// Finds what an edge held before its newest confirmation began.
 #[derive(Default)]
 pub struct Landmark {
-    pub passed: Option<Held>,
-    next: Option<(Time, Held)>,
+    pub passed: Option<HeldPrefixes>,
+    next: Option<(Time, HeldPrefixes)>,
     was_confirmed: bool,
 }
 
 impl Landmark {
     pub fn of(bookmark: Option<&Bookmark>) -> Self {
-        let passed =
-            bookmark.map(|it| Held { positions: it.landmark.clone(), witnesses: it.witnesses.clone() });
+        let passed = bookmark
+            .map(|it| HeldPrefixes { positions: it.landmark.clone(), witnesses: it.witnesses.clone() });
         Self { passed, next: None, was_confirmed: bookmark.is_some() }
     }
 
@@ -124,7 +124,7 @@ impl Landmark {
         if let Some((_, held)) = self.next.take_if(|(noted, _)| *noted < as_of) {
             self.passed = Some(held);
         }
-        self.next.get_or_insert_with(|| (now, Held::of(streams)));
+        self.next.get_or_insert_with(|| (now, HeldPrefixes::of(streams)));
     }
 }
 

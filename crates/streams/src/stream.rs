@@ -16,10 +16,10 @@ use larkspur_wire::{CHUNK_FRAMES, ClockReading, Fence, StreamVouch};
 
 use crate::clock::StreamClock;
 use crate::dates::{Dates, Mentions};
-use crate::history::History;
+use crate::history::FrameHistory;
 use crate::pool::PayloadPool;
 use crate::proof::{Proof, Reception};
-use crate::runs::{Dater, Run};
+use crate::runs::{AppliedRun, Dater};
 use crate::witness::Witness;
 
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
@@ -29,7 +29,7 @@ const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 pub(super) const MAX_HOLES: usize = 1 << 16;
 
 #[derive(Default)]
-struct Lineage {
+struct ForkCheck {
     /// Where an earlier process's bookmark was resumed.
     witness: Option<(Position, Witness)>,
     /// The last junction could not be checked. An intake that is only behind soon names one that can.
@@ -45,9 +45,9 @@ pub struct Stream {
     /// What has come, proven or not. Repair and catch-up fill its gaps. It shrinks when a frame proves false.
     pub held: SpanSet,
     pub proof: Proof,
-    pub history: History,
+    pub history: FrameHistory,
     pub clock: StreamClock,
-    lineage: Lineage,
+    lineage: ForkCheck,
     /// An intake takes no frame by its tag beyond this, or of another branch.
     pub fence: Fence,
     mentions: Mentions,
@@ -107,14 +107,14 @@ pub enum Check<'a> {
 
 impl Stream {
     pub(super) fn new(now: Time, StoredStream { held, ends, clock, clock_age, fence }: StoredStream) -> Self {
-        let mut history = History::default();
+        let mut history = FrameHistory::default();
         history.raise_floor(held.highest());
         Self {
             held: held.clone(),
             proof: Proof::of_log(held, ends.into_iter()),
             history,
             clock: StreamClock::restored(now, clock, clock_age),
-            lineage: Lineage::default(),
+            lineage: ForkCheck::default(),
             fence,
             mentions: Mentions::default(),
             last_vouched: now,
@@ -228,7 +228,7 @@ impl Stream {
         Dater { clock: self.clock.clone(), mentions: self.mentions.clone(), strays, after, through }
     }
 
-    pub(super) fn accept_run(&mut self, now: Time, run: Run) -> bool {
+    pub(super) fn accept_run(&mut self, now: Time, run: AppliedRun) -> bool {
         let is_new = self.held.within(run.span()).next().is_none() && self.held.above().len() < MAX_HOLES;
         let is_taken = is_new && self.proof.receive_run(now, run) == Reception::New;
         if is_taken {

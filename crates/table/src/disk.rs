@@ -6,7 +6,7 @@ use larkspur_base::{NetworkId, Roster};
 use rustc_hash::FxHashMap;
 
 use crate::entry::{Base, TableEntry};
-use crate::history::History;
+use crate::history::TableLog;
 use crate::rules::{Registers, Revision};
 
 /// No entry begins with it.
@@ -25,7 +25,7 @@ pub struct TableBatch {
 #[derive(Clone, Debug, Default)]
 pub struct StoredTable {
     pub(super) registers: Registers,
-    pub(super) history: History,
+    pub(super) history: TableLog,
     pub(super) accepted: Option<TableEntry>,
     done: u64,
     network: NetworkId,
@@ -67,7 +67,7 @@ impl StoredTable {
             run.push(entry);
         }
         run.reverse();
-        let mut history = History::default();
+        let mut history = TableLog::default();
         history.extend(run);
         (history.newest() == registers.committed).then_some(Self {
             registers,
@@ -104,7 +104,7 @@ impl StoredTable {
 }
 
 /// Writes what has changed, one record at a time, and knows what is synced.
-pub(super) struct Recorder {
+pub(super) struct TableRecorder {
     /// As last handed to the disk.
     written: Registers,
     written_snapshot: Option<Base>,
@@ -113,7 +113,7 @@ pub(super) struct Recorder {
     is_writing: bool,
 }
 
-impl Recorder {
+impl TableRecorder {
     pub fn new(stored: &StoredTable) -> Self {
         Self {
             written: stored.registers,
@@ -135,7 +135,7 @@ impl Recorder {
     pub fn next_batch(
         &mut self,
         registers: Registers,
-        history: &History,
+        history: &TableLog,
         accepted: Option<&TableEntry>,
         done: u64,
         network: NetworkId,

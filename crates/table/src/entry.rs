@@ -7,7 +7,7 @@ use larkspur_base::Roster;
 use larkspur_credentials::{IntakeKeys, PublicKey, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::proof::Proof;
+use crate::proof::EntryProof;
 use crate::rules::Revision;
 
 /// The most that a change can hold, in both parts together. A host keeps its snapshots below half as much again.
@@ -50,7 +50,7 @@ pub struct TableEntry {
     /// The roster that this change makes, or for a snapshot the newest. Edges get it by another way.
     pub(crate) roster: Option<Arc<Roster>>,
     /// Every entry that an edge holds or is sent has one.
-    pub(crate) proof: Option<Proof>,
+    pub(crate) proof: Option<EntryProof>,
 }
 
 impl TableEntry {
@@ -73,7 +73,7 @@ impl TableEntry {
     pub(crate) fn encoded_bytes(&self, with_secret: bool) -> usize {
         match with_secret {
             true => HEADER_BYTES + self.encoded_roster().len() + self.content.bytes(),
-            false => HEADER_BYTES + self.content.public.len() + Proof::BYTES,
+            false => HEADER_BYTES + self.content.public.len() + EntryProof::BYTES,
         }
     }
 
@@ -112,17 +112,17 @@ impl TableEntry {
     }
 
     fn public_digest(&self) -> [u8; 32] {
-        digest(&[&self.header(Proof::BYTES), &self.content.public])
+        digest(&[&self.header(EntryProof::BYTES), &self.content.public])
     }
 
     pub(super) fn sign(&mut self, line: u64, keys: &IntakeKeys) {
-        self.proof = Some(Proof::new(self.version(), line, self.public_digest(), keys));
+        self.proof = Some(EntryProof::new(self.version(), line, self.public_digest(), keys));
     }
 
     /// Reads what was encoded for an edge, provided that an intake has signed every entry.
     pub(super) fn decode_signed(bytes: Bytes, intakes: PublicKey) -> Option<Vec<Self>> {
         let check = |mut entry: Self| {
-            let proof = Proof::from_bytes(&std::mem::take(&mut entry.content.secret))?;
+            let proof = EntryProof::from_bytes(&std::mem::take(&mut entry.content.secret))?;
             proof.covers(entry.public_digest(), intakes).then_some(Self {
                 proof: Some(proof),
                 roster: None,

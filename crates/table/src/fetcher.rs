@@ -5,36 +5,36 @@ use larkspur_base::Source;
 use larkspur_transport::{Downloads, MOST_PROBES, Piece, Received, patience};
 use larkspur_types::Time;
 
-use crate::parcel::{LIMITS, Outgoing, Parcel, TableParcel, TableRequest};
+use crate::parcel::{LIMITS, Parcel, TableMessage, TableParcel, TableRequest};
 use crate::rules::Revision;
 use crate::slices::Slices;
 
 /// A node that has said that it holds more.
 #[derive(Clone, Copy)]
-struct Lead {
+struct Supplier {
     source: Source,
     version: u64,
 }
 
-enum Stage {
+enum FetchStage {
     Due,
     Asked(Time),
     Fetching(TableParcel),
 }
 
-struct Session {
-    lead: Lead,
-    stage: Stage,
+struct FetchSession {
+    lead: Supplier,
+    stage: FetchStage,
     silences: u8,
 }
 
-impl Session {
-    fn new(lead: Lead) -> Self {
-        Self { lead, stage: Stage::Due, silences: 0 }
+impl FetchSession {
+    fn new(lead: Supplier) -> Self {
+        Self { lead, stage: FetchStage::Due, silences: 0 }
     }
 
     fn gives_up_at(&self) -> Time {
-        let Stage::Asked(asked) = self.stage else { return Time::NEVER };
+        let FetchStage::Asked(asked) = self.stage else { return Time::NEVER };
         // The source may have to sign or gather the parcel first.
         asked + patience(self.lead.source.round_trip, self.silences + 2)
     }
@@ -44,9 +44,9 @@ impl Session {
 pub(super) struct Fetcher {
     wants_secrets: bool,
     wants_snapshot: bool,
-    session: Option<Session>,
+    session: Option<FetchSession>,
     /// Whom to turn to if the source is silent.
-    spare: Option<Lead>,
+    spare: Option<Supplier>,
     downloads: Downloads<Parcel>,
     slices: Slices,
 }
@@ -73,17 +73,17 @@ impl Fetcher {
     }
 
     pub fn follow(&mut self, source: Source, version: u64) {
-        let lead = Lead { source, version };
+        let lead = Supplier { source, version };
         match &mut self.session {
-            None => self.session = Some(Session::new(lead)),
+            None => self.session = Some(FetchSession::new(lead)),
             Some(session) if session.lead.source.address == source.address => session.lead = lead,
             // One that cannot hear this node shows a round trip as long as its deafness, and would be waited for
             // accordingly. So until a source answers, any that is sure to answer sooner takes its place.
             Some(session)
-                if !matches!(session.stage, Stage::Fetching(_))
+                if !matches!(session.stage, FetchStage::Fetching(_))
                     && 2 * source.round_trip < session.lead.source.round_trip =>
             {
-                *session = Session::new(lead)
+                *session = FetchSession::new(lead)
             }
             Some(_) => self.spare = Some(lead),
         }
@@ -91,7 +91,7 @@ impl Fetcher {
 
     /// Names a node that may hold `version`, to turn to if none other is known to.
     pub fn suggest(&mut self, source: Source, version: u64) {
-        self.spare.get_or_insert(Lead { source, version });
+        self.spare.get_or_insert(Supplier { source, version });
     }
 
     /// Stops asking those who are known to hold no more than `version`.
@@ -103,11 +103,11 @@ impl Fetcher {
     /// Turns away from a source that has sent what no intake signed.
     pub fn distrust(&mut self, source: SocketAddr) {
         if self.session_with(source).is_some() {
-            self.session = self.spare.take().map(Session::new);
+            self.session = self.spare.take().map(FetchSession::new);
         }
     }
 
-    fn session_with(&mut self, source: SocketAddr) -> Option<&mut Session> {
+    fn session_with(&mut self, source: SocketAddr) -> Option<&mut FetchSession> {
         self.session.as_mut().filter(|session| session.lead.source.address == source)
     }
 
@@ -121,15 +121,16 @@ impl Fetcher {
         if !parcel.is_small() && !bytes.is_empty() {
             return self.slices.take(parcel, bytes);
         }
-        let session = self.session_with(from).filter(|session| !matches!(session.stage, Stage::Fetching(_)));
+        let session =
+            self.session_with(from).filter(|session| !matches!(session.stage, FetchStage::Fetching(_)));
         if parcel.is_small() {
             if let Some(session) = session {
-                session.stage = Stage::Due;
+                session.stage = FetchStage::Due;
             }
             return Some(Bytes::copy_from_slice(bytes));
         }
         let session = session?;
-        session.stage = Stage::Fetching(announced);
+        session.stage = FetchStage::Fetching(announced);
         let round_trip = session.lead.source.round_trip;
         self.downloads.retain(|&unfinished| unfinished == parcel);
         self.downloads.begin(came, parcel, from, round_trip, (parcel.bytes as usize).min(LIMITS.blob_bytes));
@@ -140,7 +141,7 @@ impl Fetcher {
     pub fn handle_piece(&mut self, piece: Received<Piece>) -> Option<(TableParcel, Bytes)> {
         let (_, blob) = self.downloads.handle_piece(piece)?;
         let session = self.session_with(piece.from)?;
-        let Stage::Fetching(announced) = std::mem::replace(&mut session.stage, Stage::Due) else {
+        let FetchStage::Fetching(announced) = std::mem::replace(&mut session.stage, FetchStage::Due) else {
             return None;
         };
         match blob {
@@ -151,33 +152,38 @@ impl Fetcher {
     }
 
     /// Sends what is due, and returns when to call again.
-    pub fn poll(&mut self, now: Time, held: Revision, send: &mut impl FnMut(SocketAddr, Outgoing)) -> Time {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        held: Revision,
+        send: &mut impl FnMut(SocketAddr, TableMessage),
+    ) -> Time {
         if let Some(session) = &mut self.session
-            && matches!(session.stage, Stage::Fetching(announced) if !announced.parcel.is_of_use(held))
+            && matches!(session.stage, FetchStage::Fetching(announced) if !announced.parcel.is_of_use(held))
         {
-            session.stage = Stage::Due;
+            session.stage = FetchStage::Due;
         }
         self.downloads.retain(|parcel| self.session.is_some() && parcel.is_of_use(held));
-        let downloads_due = self.downloads.poll(now, |to, fetch| send(to, Outgoing::Fetch(fetch)));
+        let downloads_due = self.downloads.poll(now, |to, fetch| send(to, TableMessage::Fetch(fetch)));
         let is_overdue = self.session.as_ref().is_some_and(|session| session.gives_up_at() <= now);
         if self.downloads.take_given_up().is_some() || is_overdue {
             self.handle_silence();
         }
         let Some(session) = &mut self.session else { return downloads_due };
-        if matches!(session.stage, Stage::Due) {
-            session.stage = Stage::Asked(now);
+        if matches!(session.stage, FetchStage::Due) {
+            session.stage = FetchStage::Asked(now);
             let request =
                 TableRequest { held, wants_secrets: self.wants_secrets, wants_snapshot: self.wants_snapshot };
-            send(session.lead.source.address, Outgoing::Request(request));
+            send(session.lead.source.address, TableMessage::Request(request));
         }
         downloads_due.min(session.gives_up_at())
     }
 
     fn handle_silence(&mut self) {
         if let Some(spare) = self.spare.take() {
-            self.session = Some(Session::new(spare));
+            self.session = Some(FetchSession::new(spare));
         } else if let Some(session) = &mut self.session {
-            session.stage = Stage::Due;
+            session.stage = FetchStage::Due;
             session.silences += 1;
             self.session.take_if(|session| session.silences >= MOST_PROBES);
         }

@@ -16,7 +16,7 @@ const SMALL_BYTES: usize = 64 << 10;
 
 /// The chosen table as a node holds it: a snapshot, and a run of changes that reaches back at least to it.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct History {
+pub(crate) struct TableLog {
     snapshot: Option<TableEntry>,
     changes: VecDeque<TableEntry>,
     trim_at: Option<Time>,
@@ -24,7 +24,7 @@ pub(crate) struct History {
     roster: Option<Arc<Roster>>,
 }
 
-impl History {
+impl TableLog {
     pub fn newest(&self) -> Revision {
         self.changes.back().or(self.snapshot.as_ref()).map(|entry| entry.revision).unwrap_or_default()
     }

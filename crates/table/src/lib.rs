@@ -19,7 +19,7 @@ mod voter;
 pub use disk::{StoredTable, TableBatch};
 pub use entry::{Base, MAX_TABLE_BYTES, TableContent, TableEntry};
 pub use offers::{MAX_OFFER_BYTES, Offers};
-pub use parcel::{Outgoing, Parcel, TableParcel, TablePiece, TableRequest};
+pub use parcel::{Parcel, TableMessage, TableParcel, TablePiece, TableRequest};
 pub use proof::is_vouched_for;
 pub use proposer::TableRefusal;
 pub use replica::{Replica, TableUpdate};

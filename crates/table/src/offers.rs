@@ -16,7 +16,7 @@ const MAX_REPEATED: usize = 16;
 /// An offer is one datagram.
 pub const MAX_OFFER_BYTES: usize = LIMITS.piece_bytes;
 
-struct Offer {
+struct OfferedEdit {
     edit: Bytes,
     until: Time,
     /// For one of this intake's own: the version that was in force here when it was made.
@@ -25,7 +25,7 @@ struct Offer {
 
 /// Oldest first.
 #[derive(Default)]
-pub struct Offers(Vec<Offer>);
+pub struct Offers(Vec<OfferedEdit>);
 
 impl Offers {
     /// Returns whether it was taken. When there are too many the oldest goes, as the likeliest to be made already.
@@ -33,7 +33,11 @@ impl Offers {
         let is_new = edit.len() <= MAX_OFFER_BYTES && self.0.iter().all(|offer| offer.edit != edit);
         if is_new {
             self.0.drain(..self.0.len().saturating_sub(MAX_OFFERS - 1));
-            self.0.push(Offer { edit: Bytes::copy_from_slice(edit), until: now + CHANGE_DUE_AFTER, made_at });
+            self.0.push(OfferedEdit {
+                edit: Bytes::copy_from_slice(edit),
+                until: now + CHANGE_DUE_AFTER,
+                made_at,
+            });
         }
         is_new
     }
@@ -47,7 +51,7 @@ impl Offers {
 
     /// Those that may go with `change`. A large change takes none, since the host would have to read it.
     pub fn to_go_with(&self, now: Time, change: &TableContent) -> Vec<Bytes> {
-        let fits = |offer: &&Offer| now < offer.until && change.bytes() <= MAX_CARRIER_BYTES;
+        let fits = |offer: &&OfferedEdit| now < offer.until && change.bytes() <= MAX_CARRIER_BYTES;
         self.0.iter().filter(fits).map(|offer| offer.edit.clone()).collect()
     }
 }

@@ -47,7 +47,7 @@ pub struct TablePiece {
 }
 
 /// What a replica has to send.
-pub enum Outgoing<'a> {
+pub enum TableMessage<'a> {
     Request(TableRequest),
     Fetch(&'a Fetch<Parcel>),
     Piece(TablePiece, &'a [u8]),
@@ -60,16 +60,16 @@ impl Parcel {
         Some(Self { base, through, has_secrets, bytes: bytes.try_into().ok()? })
     }
 
-    pub fn is_small(&self) -> bool {
+    pub(crate) fn is_small(&self) -> bool {
         self.bytes as usize <= LIMITS.piece_bytes
     }
 
-    pub fn is_of_use(&self, held: Revision) -> bool {
+    pub(crate) fn is_of_use(&self, held: Revision) -> bool {
         self.through > held && !matches!(self.base, Base::Revision(base) if base != held)
     }
 
     /// Its bytes, in parts that share the memory of the entries that it was made of.
-    pub fn parts(&self, entries: &[&TableEntry]) -> Vec<Bytes> {
+    pub(crate) fn parts(&self, entries: &[&TableEntry]) -> Vec<Bytes> {
         entries.iter().flat_map(|entry| entry.encode(self.has_secrets)).collect()
     }
 }

@@ -9,14 +9,14 @@ const LINE_BYTES: usize = 3;
 
 /// Intakes make it again after each start, so it is never on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Proof {
+pub(crate) struct EntryProof {
     /// Lets an edge show an intake that has lost its disk how far the versions had come. It begins with the
     /// network's line, unless that is zero, as in release 0.3.0.
     pub voucher: Mac,
     signature: Signature,
 }
 
-impl Proof {
+impl EntryProof {
     pub const BYTES: usize = size_of::<Mac>() + size_of::<Signature>();
 
     /// `digest` covers all of the entry that an edge is sent.
@@ -72,7 +72,7 @@ mod tests {
     fn a_voucher_cannot_be_passed_off_as_another_lines() {
         let (keys, line) = (IntakeKeys::new(&[7; 32]), 0x2a_0b0c);
         let [unnamed, own, other] =
-            [0, line, line + 1].map(|line| Proof::new(5, line, [0; 32], &keys).voucher);
+            [0, line, line + 1].map(|line| EntryProof::new(5, line, [0; 32], &keys).voucher);
         assert_eq!([unnamed, own, other].map(|it| is_foreign(&it, line)), [true, false, true]);
         for voucher in [unnamed, own, other] {
             assert!(is_vouched_for(5, &voucher, &keys) && !is_vouched_for(6, &voucher, &keys));

@@ -34,9 +34,9 @@ pub enum TableRefusal {
 }
 
 /// A proposal's ticket, and its version or why it has none.
-pub(crate) type Settled = (u64, Result<u64, TableRefusal>);
+pub(crate) type ProposalOutcome = (u64, Result<u64, TableRefusal>);
 
-struct Request {
+struct PendingChange {
     ticket: u64,
     base: u64,
     content: TableContent,
@@ -47,7 +47,7 @@ struct Request {
 
 #[derive(Default)]
 pub(super) struct Proposer {
-    request: Option<Request>,
+    request: Option<PendingChange>,
     quiet_until: Time,
     /// How many changes in a row have come before the host's.
     losses: u64,
@@ -75,7 +75,7 @@ impl Proposer {
         }
         let deadline = now + PROPOSAL_TIMEOUT + Duration::from_secs(content.bytes() as u64 >> 20);
         self.idle_at = None;
-        self.request = Some(Request { ticket, base, content, deadline, sent: None });
+        self.request = Some(PendingChange { ticket, base, content, deadline, sent: None });
         Ok(())
     }
 
@@ -105,7 +105,7 @@ impl Proposer {
     /// A host whose change has lost will offer it again, so the intake bids while the winner's is being saved.
     /// The one that has lost most often bids highest, and nobody starves. `round` is the winner's.
     pub fn notice_commit(&mut self, chosen: Revision, round: u64) {
-        let has_lost = |request: &Request| request.sent.is_none_or(|(_, revision)| revision != chosen);
+        let has_lost = |request: &PendingChange| request.sent.is_none_or(|(_, revision)| revision != chosen);
         let has_lost = self.request.as_ref().is_some_and(has_lost);
         self.losses += u64::from(has_lost);
         self.next_round = has_lost.then(|| round.saturating_add(self.losses));
@@ -125,7 +125,7 @@ impl Proposer {
         self.next_round.take()
     }
 
-    pub fn settle(&mut self, now: Time, replica: &Replica) -> Option<Settled> {
+    pub fn settle(&mut self, now: Time, replica: &Replica) -> Option<ProposalOutcome> {
         let request = self.request.as_ref()?;
         if replica.installed() > request.base {
             let outcome = request.sent.map_or(Err(TableRefusal::Conflict), |(base, revision)| {
@@ -148,7 +148,7 @@ impl Proposer {
         }
     }
 
-    pub fn give_up(&mut self) -> Option<Settled> {
+    pub fn give_up(&mut self) -> Option<ProposalOutcome> {
         let request = self.request.take()?;
         let refusal = if request.sent.is_some() { TableRefusal::Unknown } else { TableRefusal::Unavailable };
         Some((request.ticket, Err(refusal)))

@@ -11,11 +11,11 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use crate::entry::{Base, TableContent, TableEntry};
 use crate::fetcher::Fetcher;
-use crate::history::History;
-use crate::parcel::{Outgoing, Parcel, TableParcel, TableRequest};
+use crate::history::TableLog;
+use crate::parcel::{Parcel, TableMessage, TableParcel, TableRequest};
 use crate::proof::is_foreign;
 use crate::rules::{Ballot, Revision};
-use crate::server::Server;
+use crate::server::ParcelServer;
 use crate::slices::pushed;
 
 /// What a host must apply to the table that it has in force.
@@ -35,7 +35,7 @@ pub struct Replica {
     intakes_public_key: PublicKey,
     /// Of the network that it is in.
     pub line: u64,
-    pub(super) history: History,
+    pub(super) history: TableLog,
     /// Neither the host nor an edge is shown a later version. An edge only ever hears of released ones.
     released: u64,
     announced: Revision,
@@ -47,7 +47,7 @@ pub struct Replica {
     fetcher: Fetcher,
     /// Apart from the other, so that no change waits behind a snapshot that only saves memory.
     snapshot_fetcher: Fetcher,
-    server: Server,
+    server: ParcelServer,
 }
 
 impl Replica {
@@ -60,7 +60,7 @@ impl Replica {
             intake_keys: credentials.intake().cloned(),
             intakes_public_key: credentials.intakes_public_key(),
             line: 0,
-            history: History::default(),
+            history: TableLog::default(),
             released: if is_intake { 0 } else { u64::MAX },
             announced: Revision::default(),
             installed: Revision::default(),
@@ -69,7 +69,7 @@ impl Replica {
             aged: 0,
             fetcher: Fetcher::new(is_intake, mbit_s, seed),
             snapshot_fetcher: Fetcher::for_snapshots(mbit_s, !seed),
-            server: Server::new(mbit_s),
+            server: ParcelServer::new(mbit_s),
         }
     }
 
@@ -77,7 +77,7 @@ impl Replica {
     pub fn set_intakes_key(&mut self, key: PublicKey, drops_signatures: bool) {
         self.intakes_public_key = key;
         if drops_signatures {
-            self.history = History::default();
+            self.history = TableLog::default();
         }
     }
 
@@ -174,7 +174,7 @@ impl Replica {
 
     /// Takes a snapshot and changes whose signatures have been checked, unless it holds newer ones.
     pub fn share(&mut self, entries: &[TableEntry]) {
-        let mut history = History::default();
+        let mut history = TableLog::default();
         history.extend(entries.to_vec());
         if history.newest() >= self.history.newest() {
             self.history = history;
@@ -249,7 +249,7 @@ impl Replica {
     }
 
     /// Sends what is due, and returns when to call again.
-    pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, Outgoing)) -> Time {
+    pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, TableMessage)) -> Time {
         self.history.expire(now);
         while let Some((version, _)) =
             self.young.pop_front_if(|&mut (_, at)| now - at > lease_wait(STALENESS_BOUND))

@@ -42,7 +42,7 @@ pub struct Registers {
 }
 
 impl Registers {
-    pub fn holds_all_of(&self, other: &Self) -> bool {
+    pub(crate) fn holds_all_of(&self, other: &Self) -> bool {
         (self.committed, self.accepted) >= (other.committed, other.accepted)
     }
 
@@ -86,7 +86,7 @@ impl Registers {
     }
 
     /// It does nothing if a higher ballot has been heard of.
-    pub fn bid_in(&mut self, round: u64, intake: u8, epoch: u32) {
+    pub(crate) fn bid_in(&mut self, round: u64, intake: u8, epoch: u32) {
         self.promised = self.promised.max(Ballot { round, intake, epoch });
     }
 

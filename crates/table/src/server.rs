@@ -5,7 +5,7 @@ use larkspur_transport::{Content, Fetch, MOST_WAITING, PIECES_IN_A_FETCH, Stock,
 use larkspur_types::Time;
 
 use crate::entry::TableEntry;
-use crate::parcel::{LIMITS, Outgoing, Parcel, TableParcel, TablePiece};
+use crate::parcel::{LIMITS, Parcel, TableMessage, TableParcel, TablePiece};
 use crate::rules::Ballot;
 
 /// Further readers of large parcels get no reply, and turn to another node. So a large table spreads through
@@ -17,7 +17,7 @@ fn is_large(parcel: Parcel) -> bool {
     parcel.bytes as usize > PIECES_IN_A_FETCH * LIMITS.piece_bytes
 }
 
-struct Offer {
+struct ServedParcel {
     reader: SocketAddr,
     parcel: Parcel,
     content: Content,
@@ -25,12 +25,12 @@ struct Offer {
 }
 
 /// Answers requests for the table's content.
-pub(super) struct Server {
-    offers: Vec<Offer>,
+pub(super) struct ParcelServer {
+    offers: Vec<ServedParcel>,
     uploads: Uploads<Parcel>,
 }
 
-impl Server {
+impl ParcelServer {
     pub fn new(mbit_s: u32) -> Self {
         Self { offers: Vec::new(), uploads: Uploads::new(LIMITS.piece_bytes, mbit_s) }
     }
@@ -49,7 +49,7 @@ impl Server {
         if parcel.is_small() {
             return Some((announcement, parcel.parts(entries).concat()));
         }
-        let is_reading = |offer: &&Offer| {
+        let is_reading = |offer: &&ServedParcel| {
             offer.reader != reader
                 && is_large(offer.parcel)
                 && now - offer.last_used < SOURCE_SILENT_AFTER / 2
@@ -62,7 +62,7 @@ impl Server {
             self.offers.iter().find(|offer| offer.parcel == parcel).map(|offer| offer.content.clone());
         let content = known.unwrap_or_else(|| Content::new(parcel.parts(entries)));
         self.offers.retain(|offer| (offer.reader, offer.parcel) != (reader, parcel));
-        self.offers.push(Offer { reader, parcel, content, last_used: now });
+        self.offers.push(ServedParcel { reader, parcel, content, last_used: now });
         Some((announcement, Vec::new()))
     }
 
@@ -76,14 +76,14 @@ impl Server {
     }
 
     /// Returns when to call again.
-    pub fn poll(&mut self, now: Time, send: &mut impl FnMut(SocketAddr, Outgoing)) -> Time {
+    pub fn poll(&mut self, now: Time, send: &mut impl FnMut(SocketAddr, TableMessage)) -> Time {
         self.offers.retain(|offer| now - offer.last_used < 4 * SOURCE_SILENT_AFTER);
         let find = |parcel: &Parcel| {
             let offer = self.offers.iter().find(|offer| offer.parcel == *parcel);
             offer.map_or(Stock::Missing, |offer| Stock::Ready(offer.content.clone()))
         };
         self.uploads.poll(now, find, |reader, parcel, piece, bytes| {
-            send(reader, Outgoing::Piece(TablePiece { has_secrets: parcel.has_secrets, piece }, bytes));
+            send(reader, TableMessage::Piece(TablePiece { has_secrets: parcel.has_secrets, piece }, bytes));
         })
     }
 }

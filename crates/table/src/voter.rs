@@ -7,10 +7,10 @@ use larkspur_base::{NetworkId, Roster, Voters};
 use larkspur_credentials::Mac;
 use larkspur_types::{Time, VERSIONS_IN_A_LEAP, next_version, version_past_replaced};
 
-use crate::disk::{Recorder, StoredTable, TableBatch};
+use crate::disk::{StoredTable, TableBatch, TableRecorder};
 use crate::entry::{Base, TableContent, TableEntry};
 use crate::parcel::TableParcel;
-use crate::proposer::{Proposer, Settled, TableRefusal};
+use crate::proposer::{ProposalOutcome, Proposer, TableRefusal};
 use crate::replica::Replica;
 use crate::rules::{Ballot, Proposal, Registers, Revision};
 use crate::slices::pushed;
@@ -44,7 +44,7 @@ pub struct Voter {
     registers: Registers,
     /// The content of `registers.accepted`, and since when it has been held.
     accepted: Option<(TableEntry, Time)>,
-    recorder: Recorder,
+    recorder: TableRecorder,
     proposer: Proposer,
     /// The highest version of this table that any edge has claimed, and when. It is above all that the intakes hold only
     /// if more of their disks were lost than the rules allow for. Edges would ignore the versions up to it.
@@ -60,7 +60,7 @@ pub struct Voter {
 
 impl Voter {
     pub fn new(now: Time, stored: StoredTable, replica: &mut Replica, rng: fastrand::Rng) -> Self {
-        let recorder = Recorder::new(&stored);
+        let recorder = TableRecorder::new(&stored);
         replica.history = stored.history;
         Self {
             registers: stored.registers,
@@ -97,7 +97,7 @@ impl Voter {
         self.proposer.submit(now, ticket, base, change)
     }
 
-    pub fn give_up(&mut self) -> Option<Settled> {
+    pub fn give_up(&mut self) -> Option<ProposalOutcome> {
         self.proposer.give_up()
     }
 
@@ -251,7 +251,7 @@ impl Voter {
     }
 
     /// Ends the host's proposal, if its outcome is known or its time is up.
-    pub fn settle(&mut self, now: Time, replica: &Replica) -> Option<Settled> {
+    pub fn settle(&mut self, now: Time, replica: &Replica) -> Option<ProposalOutcome> {
         self.proposer.settle(now, replica)
     }
 

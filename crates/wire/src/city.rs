@@ -33,7 +33,7 @@ pub const LINE: usize = 6;
 pub const NEIGHBOURS: usize = 5;
 
 /// A feeder or an intake at each of the nearest sites.
-pub type Neighbours = ArrayVec<SocketAddr, NEIGHBOURS>;
+pub type NearestSites = ArrayVec<SocketAddr, NEIGHBOURS>;
 
 /// What an edge tells a head from which it wants a place.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ pub struct CityView {
     /// A member in another part of the tree. It is sent lone frames, and asked for what the parents do not bring.
     pub peer: SocketAddr,
     /// Where a new feeder starts to look for routes.
-    pub neighbours: Neighbours,
+    pub neighbours: NearestSites,
     /// For a member whose parents are the feeders: the other city from which to pull each stream if both fall silent.
     pub stand_ins: PerIntake<Option<SocketAddr>>,
 }

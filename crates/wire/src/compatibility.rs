@@ -23,7 +23,7 @@ use crate::ask_batch::{AskBatch, PackedAsks};
 use crate::city::{CityId, CityView, Join, MemberReport, Placement};
 use crate::digest::{Digest, StreamDigest};
 use crate::envelope::{Envelope, Undecodable};
-use crate::exchange::{Answer, Ask, Nonce, Pulse};
+use crate::exchange::{GossipAnswer, GossipAsk, Nonce, Pulse};
 use crate::fence::Fence;
 use crate::home::Home;
 use crate::lease::{
@@ -36,7 +36,7 @@ use crate::overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
 use crate::short_lease::{Alias, ShortAsk, ShortGrant};
 use crate::sightings::{FleetNews, Glimpse, Sighting, Sightings};
 use crate::subscription::Way;
-use crate::vouch::{ClockReading, Mark, StreamTime, StreamVouch, Vouch};
+use crate::vouch::{AppliedMark, ClockReading, StreamTime, StreamVouch, Vouch};
 
 /// One message on each line, for a network of two intakes. Once released, lines are only ever added.
 const GOLDEN: &str = include_str!("golden.txt");
@@ -110,7 +110,7 @@ fn spacing() -> Spacing {
 }
 
 fn ask() -> Body {
-    Body::Ask(Box::new(Ask {
+    Body::Ask(Box::new(GossipAsk {
         roster: 6,
         nonce: NONCE,
         digest: digest(),
@@ -138,7 +138,7 @@ fn ask() -> Body {
 }
 
 fn answer(placement: Placement) -> Body {
-    Body::Answer(Box::new(Answer {
+    Body::Answer(Box::new(GossipAnswer {
         nonce: ECHO,
         pulse: Pulse::at(NONCE.sent),
         digest: digest(),
@@ -213,7 +213,7 @@ fn edge_key() -> MacKey {
     IntakeKeys::new(&[7; 32]).enrol(EdgeId(5)).key
 }
 
-fn mark() -> Mark {
+fn mark() -> AppliedMark {
     [(Position(33), Some(LINK)), (Position(31), None)].into_iter().collect()
 }
 

@@ -18,7 +18,7 @@ pub struct Nonce {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Ask {
+pub struct GossipAsk {
     pub nonce: Nonce,
     pub digest: Digest,
     /// The version of the table that can be fetched from the sender.
@@ -47,7 +47,7 @@ impl Pulse {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Answer {
+pub struct GossipAnswer {
     pub nonce: Nonce,
     pub pulse: Pulse,
     pub digest: Digest,
@@ -56,13 +56,13 @@ pub struct Answer {
     pub placement: Option<Placement>,
 }
 
-impl Ask {
+impl GossipAsk {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
     }
 }
 
-impl Answer {
+impl GossipAnswer {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))

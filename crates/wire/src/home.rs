@@ -17,7 +17,7 @@ pub struct Home(u32);
 
 /// Where a report came from.
 #[derive(Clone, Copy)]
-pub struct Sender {
+pub struct ReportSource {
     pub address: SocketAddr,
     /// Whether that is the configured address of the index that it speaks for.
     pub is_configured: bool,
@@ -38,7 +38,7 @@ impl Home {
     }
 
     /// Takes a report from the process that holds the index. Only a recovered one settles where its home is.
-    pub fn hear(&mut self, sender: Sender, is_recovered: bool) {
+    pub fn hear(&mut self, sender: ReportSource, is_recovered: bool) {
         let home = if sender.is_configured { Self::default() } else { Self::at(sender.address) };
         if is_recovered {
             *self = home;

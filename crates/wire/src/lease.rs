@@ -19,7 +19,7 @@ use crate::origins::OriginGrant;
 use crate::overlay::MAX_TRANSIT_CITIES;
 use crate::short_lease::{Alias, ShortAsk, ShortGrant};
 use crate::symptom::Symptom;
-use crate::vouch::{Mark, Vouch};
+use crate::vouch::{AppliedMark, Vouch};
 
 /// The nodes that a batch has passed, apart from the last. Its answer retraces them.
 pub type Trail = ArrayVec<SocketAddr, { MAX_TRANSIT_CITIES + 2 }>;
@@ -33,7 +33,7 @@ pub struct LeaseAsk {
     /// Its proven prefixes, and its table.
     pub progress: Progress,
     /// How far it has come beyond those. An edge with no lease leaves it out, since no receipt waits for that.
-    pub mark: Option<Mark>,
+    pub mark: Option<AppliedMark>,
     /// From its last lease. Its positions count only at an intake that has the same.
     pub branches: u32,
     /// The date of the edge's lease. It will never take one that is dated earlier.
@@ -234,7 +234,7 @@ impl CarriedGrant {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RollCall {
     pub round: u8,
-    pub mark: Mark,
+    pub mark: AppliedMark,
     /// From the last lease of the courier, and of each member that gives the mark as its own.
     pub branches: u32,
     pub table: u64,

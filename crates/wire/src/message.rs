@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_base::{NetworkId, RosterProof, Voters};
-use larkspur_table::{Outgoing, Parcel, Registers, TableParcel, TablePiece, TableRequest};
+use larkspur_table::{Parcel, Registers, TableMessage, TableParcel, TablePiece, TableRequest};
 use larkspur_transport::Fetch;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 use larkspur_types::span::Span;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::ask_batch::AskBatch;
 use crate::city::Join;
 use crate::envelope::{Envelope, Undecodable};
-use crate::exchange::{Answer, Ask, Nonce};
+use crate::exchange::{GossipAnswer, GossipAsk, Nonce};
 use crate::fence::Fence;
 use crate::home::Home;
 use crate::lease::{Consignment, GrantBatch, Handout};
@@ -31,8 +31,8 @@ pub enum Body {
     /// A batch of whole frames follows.
     Repair,
     Pull(Pull),
-    Ask(Box<Ask>),
-    Answer(Box<Answer>),
+    Ask(Box<GossipAsk>),
+    Answer(Box<GossipAnswer>),
     /// A new edge looks for its city's head.
     Join(Join),
     /// Names the head, which may be the joiner itself.
@@ -184,11 +184,11 @@ pub fn message_kind(message: &[u8]) -> Option<&'static str> {
 
 impl Body {
     /// With its tail.
-    pub fn of_table(outgoing: Outgoing<'_>) -> (Self, &[u8]) {
+    pub fn of_table(outgoing: TableMessage<'_>) -> (Self, &[u8]) {
         match outgoing {
-            Outgoing::Request(request) => (Self::TableRequest(Box::new(request)), &[]),
-            Outgoing::Fetch(fetch) => (Self::TableFetch(Box::new(fetch.clone())), &[]),
-            Outgoing::Piece(piece, bytes) => (Self::TablePiece(piece), bytes),
+            TableMessage::Request(request) => (Self::TableRequest(Box::new(request)), &[]),
+            TableMessage::Fetch(fetch) => (Self::TableFetch(Box::new(fetch.clone())), &[]),
+            TableMessage::Piece(piece, bytes) => (Self::TablePiece(piece), bytes),
         }
     }
 

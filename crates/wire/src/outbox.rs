@@ -27,7 +27,7 @@ impl Outbox {
         }
     }
 
-    pub fn proving_with(self, intake_keys: Option<IntakeKeys>) -> Self {
+    pub(crate) fn proving_with(self, intake_keys: Option<IntakeKeys>) -> Self {
         Self { intake_keys, ..self }
     }
 

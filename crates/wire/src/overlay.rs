@@ -15,7 +15,7 @@ pub const MAX_SITES: usize = 1024;
 
 /// A place in the overlay: a city's feeders or its intake, whichever processes those are at present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Site {
+pub struct OverlaySite {
     pub city: CityId,
     pub is_intake: bool,
 }
@@ -95,8 +95,8 @@ impl Profile {
             && self.intake().is_none_or(|index| usize::from(index) < intakes)
     }
 
-    pub fn site(&self) -> Site {
-        Site { city: self.city, is_intake: self.intake().is_some() }
+    pub fn site(&self) -> OverlaySite {
+        OverlaySite { city: self.city, is_intake: self.intake().is_some() }
     }
 
     pub fn intake(&self) -> Option<u8> {

@@ -41,7 +41,7 @@ impl ShortTime {
     }
 }
 
-/// An edge's word that it had reached a [`Mark`](super::vouch::Mark) at a time on its clock.
+/// An edge's word that it had reached a [`AppliedMark`](super::vouch::AppliedMark) at a time on its clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ShortAsk {
     pub alias: Alias,

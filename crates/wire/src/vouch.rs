@@ -43,7 +43,7 @@ pub struct StreamTime {
 
 /// For each stream, a position through which an edge has applied every frame. If a link is given, that counts only
 /// where the intake's own frame has the same, since the edge may not have proven it yet.
-pub type Mark = PerIntake<(Position, Option<Link>)>;
+pub type AppliedMark = PerIntake<(Position, Option<Link>)>;
 
 /// About what a stream's clock once showed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ pub mod shields;
 mod state;
 mod stream;
 
-use larkspur_protocol::{Fence, Home, Homes, PerIntake, Position, Positions, Sender, Voters};
+use larkspur_protocol::{Fence, Home, Homes, PerIntake, Position, Positions, ReportSource, Voters};
 
 pub use bounds::{Bounds, Disk, Rule};
 pub use invariants::*;

@@ -7,13 +7,13 @@ use larkspur_wire::{Nonce, Report};
 use crate::bounds::MAX_DELAYED;
 use crate::process::{self, Process};
 use crate::stream::{self, Frames, opening_of};
-use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, Sender, State, first_voters};
+use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, ReportSource, State, first_voters};
 
 fn widen(position: stream::Position) -> Position {
     Position::new((position / opening_of(1)).into(), (position % opening_of(1)).into())
 }
 
-type Message = (Report, Sender);
+type Message = (Report, ReportSource);
 
 fn deliver(now: Time, (report, sender): &Message, to: &mut Quorum) {
     to.hear(now, report, *sender);

@@ -8,7 +8,7 @@ use larkspur_wire::DiskStanding;
 
 use crate::bounds::{Bounds, MAX_SEATS, Rule};
 use crate::stream::{Frames, Position, Prefixes, Stream, covers, opening_of};
-use crate::{Home, Homes, Sender};
+use crate::{Home, Homes, ReportSource};
 
 type Moment = Frames;
 
@@ -129,8 +129,8 @@ pub struct Process {
 }
 
 /// The first machines have the configured addresses, and each replacement has a new one.
-pub fn sender(machine: usize, seat: usize) -> Sender {
-    Sender { address: ([127, 0, 0, 1], machine as u16).into(), is_configured: machine == seat }
+pub fn sender(machine: usize, seat: usize) -> ReportSource {
+    ReportSource { address: ([127, 0, 0, 1], machine as u16).into(), is_configured: machine == seat }
 }
 
 impl Process {

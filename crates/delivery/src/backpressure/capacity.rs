@@ -18,7 +18,7 @@ const CUTS: [f64; 2] = [0.85, 0.5];
 
 /// An intake's estimate of how many purges a second the push can carry, for all streams together. All intakes
 /// hear the same reports, so they come to much the same estimate.
-pub struct Capacity {
+pub struct PushCapacity {
     own_stream: usize,
     purges_per_s: u32,
     /// What each stream has brought lately. It falls slowly, or all intakes would fill the same lull at once.
@@ -30,7 +30,7 @@ pub struct Capacity {
     last_cut: Time,
 }
 
-impl Capacity {
+impl PushCapacity {
     pub fn new(own_stream: u8, intakes: usize) -> Self {
         Self {
             own_stream: own_stream.into(),
@@ -96,7 +96,7 @@ mod tests {
 
     /// After intervals with these rates, in each of which so many of ten heads have reported a queue twice.
     fn allowance(complaints: u16, purges_per_s: &[u32]) -> u32 {
-        let mut capacity = Capacity::new(0, 1);
+        let mut capacity = PushCapacity::new(0, 1);
         for &rate in purges_per_s {
             for port in (0..complaints).chain(0..complaints) {
                 capacity.hear(([127, 0, 0, 1], port).into(), QUEUEING_SEVERE);

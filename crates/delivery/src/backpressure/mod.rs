@@ -1,12 +1,12 @@
 //! Back-pressure: how fast an intake may take purges, so that no queue builds in the push.
 //!
 //! Each node's [`Meter`] shows how much every stream brings and how long it has queued. Heads send the delays to
-//! the intakes, and each intake's [`Capacity`] follows them. No promise of safety rests on it.
+//! the intakes, and each intake's [`PushCapacity`] follows them. No promise of safety rests on it.
 
 mod capacity;
 mod meter;
 
-pub use capacity::Capacity;
+pub use capacity::PushCapacity;
 pub use meter::Meter;
 
 /// The network is never held below this many purges a second, so nothing is reported below it either. It is a

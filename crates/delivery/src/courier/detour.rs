@@ -6,15 +6,20 @@ use larkspur_base::Network;
 use larkspur_types::Time;
 use larkspur_wire::{AskBatch, Body, Context, GrantBatch};
 
-use super::ways::Way;
+use super::paths::IntakePath;
 use crate::multicast::{Membership, Overlay};
 
 /// A detour goes up the route of the intake's own stream, which only feeders know.
-pub(super) fn first_hop(now: Time, way: Way, city: &Membership, cx: &mut Context) -> Option<SocketAddr> {
-    let address = cx.roster().has(way.intake).then(|| intake_address(way.intake, city.overlay(), cx))?;
+pub(super) fn first_hop(
+    now: Time,
+    path: IntakePath,
+    city: &Membership,
+    cx: &mut Context,
+) -> Option<SocketAddr> {
+    let address = cx.roster().has(path.intake).then(|| intake_address(path.intake, city.overlay(), cx))?;
     match city.overlay() {
-        _ if !way.is_detour => Some(address),
-        Some(overlay) => overlay.upstream(now, way.intake).filter(|&next| next != address),
+        _ if !path.is_detour => Some(address),
+        Some(overlay) => overlay.upstream(now, path.intake).filter(|&next| next != address),
         None => cx.rng.choice(city.feeders()).copied().filter(|_| city.is_courier()),
     }
 }

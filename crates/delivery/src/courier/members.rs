@@ -11,7 +11,7 @@ use larkspur_wire::{Alias, CarriedGrant, Confirmation, Consignment, Handout, Pol
 /// Of members, and of asks that wait. Further ones are dropped, and their edges turn elsewhere.
 pub(super) const MAX_CARRIED: usize = 1 << 12;
 
-struct Member {
+struct SquadMember {
     address: SocketAddr,
     /// When its last ask came.
     heard: Time,
@@ -26,7 +26,7 @@ struct Member {
     is_stranger: bool,
 }
 
-impl Member {
+impl SquadMember {
     fn handout(&self, now: Time, poll: Poll) -> (SocketAddr, Handout) {
         let grant = self.grant.as_ref().map(|(it, grant)| (Confirmation::clone(it), grant.clone()));
         let was_heard = now - self.heard <= LEASE_RENEWAL_INTERVAL + TICK;
@@ -39,7 +39,7 @@ impl Member {
 
 #[derive(Default)]
 pub(super) struct Members {
-    all: BTreeMap<Alias, Member>,
+    all: BTreeMap<Alias, SquadMember>,
 }
 
 impl Members {
@@ -67,7 +67,7 @@ impl Members {
         if ask.is_goodbye() {
             self.all.remove(&ask.alias());
         } else if self.all.len() < MAX_CARRIED {
-            let member = self.all.entry(ask.alias()).or_insert(Member {
+            let member = self.all.entry(ask.alias()).or_insert(SquadMember {
                 address,
                 heard: now,
                 granted: Time::ZERO,

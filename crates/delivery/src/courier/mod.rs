@@ -9,8 +9,8 @@
 
 mod detour;
 mod members;
+mod paths;
 mod schedule;
-mod ways;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -21,15 +21,15 @@ use larkspur_base::{Event, Network};
 use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 use larkspur_wire::{
-    AskBatch, Body, CarriedAsk, Consignment, Context, GrantBatch, Handout, Mark, PackedAsks, Probe, RollCall,
-    Trail,
+    AppliedMark, AskBatch, Body, CarriedAsk, Consignment, Context, GrantBatch, Handout, PackedAsks, Probe,
+    RollCall, Trail,
 };
 
 use crate::multicast::Membership;
 pub use detour::{intake_address, pass_down, pass_up};
 use members::{MAX_CARRIED, Members};
+use paths::{IntakePath, IntakePaths};
 pub use schedule::{OpenPoll, Schedule};
-use ways::{Way, Ways};
 
 /// A goodbye gets no answer, so it is simply said several times. Losing every copy delays all receipts by a lease.
 /// At 10% loss, four copies would allow that in one of three restarts of 4,000 servers.
@@ -44,7 +44,7 @@ const MAX_SENDS: usize = 4;
 const ROUNDS_KEPT: usize = 8;
 
 /// An ask that the intake has yet to answer.
-struct Parcel {
+struct UnansweredAsk {
     ask: CarriedAsk,
     /// An edge that asks unbidden repeats itself.
     is_repeated: bool,
@@ -54,7 +54,7 @@ struct Parcel {
 
 /// How far the courier's own edge has come.
 pub struct OwnProgress {
-    pub mark: Mark,
+    pub mark: AppliedMark,
     pub branches: u32,
     pub table: u64,
     pub is_far_behind: bool,
@@ -63,9 +63,9 @@ pub struct OwnProgress {
 pub struct Courier {
     members: Members,
     /// Answers that wait for the rest of their round. A receipt needs them all, and one batch costs less than several.
-    gathered: Vec<Parcel>,
-    parcels: Vec<Parcel>,
-    ways: Ways,
+    gathered: Vec<UnansweredAsk>,
+    unanswered: Vec<UnansweredAsk>,
+    paths: IntakePaths,
     /// How often it has turned to another intake, modulo 256.
     moves: u8,
     datagrams_sent: u32,
@@ -88,8 +88,8 @@ impl Default for Courier {
         Self {
             members: Members::default(),
             gathered: Vec::new(),
-            parcels: Vec::new(),
-            ways: Ways::new(MAX_INTAKES),
+            unanswered: Vec::new(),
+            paths: IntakePaths::new(MAX_INTAKES),
             moves: 0,
             datagrams_sent: 0,
             calls: Vec::new(),
@@ -111,25 +111,26 @@ impl Courier {
         };
         self.members.hear(now, from, &consignment, is_current);
         let Consignment { ask, is_polled } = consignment;
-        let parcel = Parcel { is_repeated: is_polled || ask.is_goodbye(), ask, datagrams: ArrayVec::new() };
-        let is_copy = self.gathered.iter().chain(&self.parcels).any(|it| it.ask.is_copy_of(&parcel.ask));
-        if is_copy || self.gathered.len() + self.parcels.len() >= MAX_CARRIED {
+        let carried =
+            UnansweredAsk { is_repeated: is_polled || ask.is_goodbye(), ask, datagrams: ArrayVec::new() };
+        let is_copy = self.gathered.iter().chain(&self.unanswered).any(|it| it.ask.is_copy_of(&carried.ask));
+        if is_copy || self.gathered.len() + self.unanswered.len() >= MAX_CARRIED {
             return;
         }
         if is_current && self.next_repeat != Time::NEVER {
-            self.gathered.push(parcel);
+            self.gathered.push(carried);
             if !self.members.is_any_awaited() {
                 self.end_gathering(now);
             }
         } else {
-            self.parcels.push(parcel);
+            self.unanswered.push(carried);
             self.next_batch = self.next_batch.min(nearest_beat(now + EXCHANGE_WAIT));
         }
     }
 
     fn end_gathering(&mut self, now: Time) {
         if !self.gathered.is_empty() {
-            self.parcels.append(&mut self.gathered);
+            self.unanswered.append(&mut self.gathered);
             self.next_batch = now;
         }
         self.next_repeat = Time::NEVER;
@@ -146,20 +147,20 @@ impl Courier {
         if !city.is_courier() && self.members.is_empty() {
             return;
         }
-        let before = self.ways.chosen().map(|way| way.intake);
-        if let Some(way) = self.ways.review(now).filter(|way| Some(way.intake) != before) {
+        let before = self.paths.chosen().map(|path| path.intake);
+        if let Some(path) = self.paths.review(now).filter(|path| Some(path.intake) != before) {
             self.moves = self.moves.wrapping_add(1);
             (self.next_round, self.renewed) = (now, Time::ZERO);
-            cx.events.emit(now, Event::IntakeChosen { index: way.intake });
+            cx.events.emit(now, Event::IntakeChosen { index: path.intake });
         }
-        for way in self.ways.take_probes(now, city.is_courier()) {
-            let probe = self.probe(now, way, cx);
-            send(now, way, Some(probe), PackedAsks::default(), city, cx, network);
+        for path in self.paths.take_probes(now, city.is_courier()) {
+            let probe = self.probe(now, path, cx);
+            send(now, path, Some(probe), PackedAsks::default(), city, cx, network);
         }
     }
 
     /// After a lull, a purge need not wait for the next round.
-    pub fn notice_progress(&mut self, now: Time, mark: impl FnOnce() -> Mark) {
+    pub fn notice_progress(&mut self, now: Time, mark: impl FnOnce() -> AppliedMark) {
         if self.is_quiet && !self.members.is_empty() && self.calls.last().is_some_and(|it| it.mark != mark())
         {
             self.next_round = now;
@@ -181,7 +182,7 @@ impl Courier {
         network: &mut impl Network,
     ) -> Vec<(SocketAddr, Handout)> {
         // Repeats and early rounds only speed up receipts, and give way to the purges and to catch-up.
-        let has_room = city.is_courier() && !self.ways.is_crowded() && !is_far_behind;
+        let has_room = city.is_courier() && !self.paths.is_crowded() && !is_far_behind;
         let begins = self.next_round <= now && !self.members.is_empty();
         if begins || self.next_repeat <= now && self.repeats_left == 0 {
             self.end_gathering(now);
@@ -207,7 +208,7 @@ impl Courier {
     fn begin_round(
         &mut self,
         now: Time,
-        mark: Mark,
+        mark: AppliedMark,
         branches: u32,
         table: u64,
     ) -> Vec<(SocketAddr, Handout)> {
@@ -227,7 +228,7 @@ impl Courier {
     /// Receipts wait longest for the cities that are far from any intake, so only those need frequent rounds.
     fn interval(&self, cx: &Context) -> Duration {
         let greatest_age = Duration::from_millis(cx.tuning().progress_ms.into());
-        greatest_age.saturating_sub(self.ways.round_trip() / 2).clamp(LEASE_RETRY, LEASE_RENEWAL_INTERVAL)
+        greatest_age.saturating_sub(self.paths.round_trip() / 2).clamp(LEASE_RETRY, LEASE_RENEWAL_INTERVAL)
     }
 
     fn carry(
@@ -239,44 +240,44 @@ impl Courier {
         network: &mut impl Network,
     ) {
         self.next_batch = Time::NEVER;
-        let mut parcels = std::mem::take(&mut self.parcels);
-        let Some(way) = self.ways.chosen().filter(|_| !parcels.is_empty()) else { return };
-        self.ways.note_batch(now, way);
-        let copied = self.ways.copied(now);
-        let mut rest = &mut parcels[..];
+        let mut unanswered = std::mem::take(&mut self.unanswered);
+        let Some(path) = self.paths.chosen().filter(|_| !unanswered.is_empty()) else { return };
+        self.paths.note_batch(now, path);
+        let copied = self.paths.copied(now);
+        let mut rest = &mut unanswered[..];
         while !rest.is_empty() {
-            let (asks, count) = PackedAsks::fill(rest.iter().map(|parcel| &parcel.ask), &self.calls);
+            let (asks, count) = PackedAsks::fill(rest.iter().map(|carried| &carried.ask), &self.calls);
             let (packed, probe);
             (packed, rest) = rest.split_at_mut(count);
-            probe = self.probe(now, way, cx);
-            packed.iter_mut().for_each(|parcel| parcel.datagrams.push(probe.number));
+            probe = self.probe(now, path, cx);
+            packed.iter_mut().for_each(|carried| carried.datagrams.push(probe.number));
             if let Some(other) = copied {
                 send(now, other, None, asks.clone(), city, cx, network);
             }
-            send(now, way, Some(probe), asks, city, cx, network);
+            send(now, path, Some(probe), asks, city, cx, network);
         }
-        parcels.retain(|parcel| may_repeat && parcel.is_repeated && !parcel.datagrams.is_full());
-        if !parcels.is_empty() {
-            let is_far = self.ways.round_trip() > EXCHANGE_WAIT * MAX_SENDS as u32;
+        unanswered.retain(|carried| may_repeat && carried.is_repeated && !carried.datagrams.is_full());
+        if !unanswered.is_empty() {
+            let is_far = self.paths.round_trip() > EXCHANGE_WAIT * MAX_SENDS as u32;
             self.next_batch = nearest_beat(now + if is_far { BEAT } else { EXCHANGE_WAIT });
         }
-        self.parcels = parcels;
+        self.unanswered = unanswered;
     }
 
     /// For an edge that is stopping, and will hear no answer.
     pub fn flush(&mut self, now: Time, city: &Membership, cx: &mut Context, network: &mut impl Network) {
         self.end_gathering(now);
-        while !self.parcels.is_empty() {
+        while !self.unanswered.is_empty() {
             self.carry(now, true, city, cx, network);
         }
     }
 
-    fn probe(&mut self, now: Time, way: Way, cx: &Context) -> Probe {
+    fn probe(&mut self, now: Time, path: IntakePath, cx: &Context) -> Probe {
         self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
         Probe {
             nonce: cx.nonce(now),
-            intake: way.intake,
-            is_detour: way.is_detour,
+            intake: path.intake,
+            is_detour: path.is_detour,
             number: self.datagrams_sent,
         }
     }
@@ -286,9 +287,9 @@ impl Courier {
         if !cx.has_sent(now, batch.probe.nonce) {
             return Vec::new();
         }
-        self.ways.hear(now, &batch);
-        self.parcels.retain(|parcel| !parcel.datagrams.contains(&batch.probe.number));
-        if self.parcels.is_empty() {
+        self.paths.hear(now, &batch);
+        self.unanswered.retain(|carried| !carried.datagrams.contains(&batch.probe.number));
+        if self.unanswered.is_empty() {
             self.next_batch = Time::NEVER;
         }
         batch.strangers.iter().for_each(|&alias| self.members.hear_stranger(alias));
@@ -299,15 +300,15 @@ impl Courier {
 
 fn send(
     now: Time,
-    way: Way,
+    path: IntakePath,
     probe: Option<Probe>,
     asks: PackedAsks,
     city: &Membership,
     cx: &mut Context,
     network: &mut impl Network,
 ) {
-    if let Some(to) = detour::first_hop(now, way, city, cx) {
-        let batch = AskBatch { intake: way.intake, trail: Trail::new(), probe, asks };
+    if let Some(to) = detour::first_hop(now, path, city, cx) {
+        let batch = AskBatch { intake: path.intake, trail: Trail::new(), probe, asks };
         cx.outbox.send(to, &Body::LeaseAsks(Box::new(batch)), network);
     }
 }

@@ -74,7 +74,7 @@ impl Schedule {
 
     /// Whether the answer to an ask that was `sent` then is news. A courier could repeat an old one for ever.
     pub fn hear_answer(&mut self, sent: Time) -> bool {
-        // Its first `About` probably left before any courier had a way.
+        // Its first `About` probably left before any courier had a path.
         if self.answered.is_none() {
             self.announce();
         }

@@ -23,11 +23,11 @@ use larkspur_streams::{Arrival, Streams};
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position};
 use larkspur_types::span::{Span, SpanSet};
-use larkspur_wire::{Ask, Body, CityId, Context, Digest, Pull, Site};
+use larkspur_wire::{Body, CityId, Context, Digest, GossipAsk, OverlaySite, Pull};
 
 pub use city::Membership;
 pub use forwarding::{forward, send_to_intake};
-pub use overlay::{Overlay, Turn};
+pub use overlay::{DueAsk, Overlay};
 use responder::Responder;
 pub use role::Role;
 
@@ -38,7 +38,7 @@ pub struct Multicast {
     /// An intake sends only its own frames directly.
     is_intake: bool,
     /// The feeder or intake that last subscribed for each site and way, and until when.
-    speakers: BTreeMap<(Site, u8), (SocketAddr, Time)>,
+    speakers: BTreeMap<(OverlaySite, u8), (SocketAddr, Time)>,
     pub receiver: Receiver,
     /// For each stream, the fresh frames since the last tick, and the newest of them.
     new_frames: [(u32, Position); MAX_INTAKES],
@@ -80,7 +80,7 @@ impl Multicast {
         self.push.subscribers().collect()
     }
 
-    pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
+    pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &GossipAsk) {
         let Some(subscription) = &ask.subscribe else { return };
         let profile = ask.profile.as_ref();
         let speaks_for = profile.map(|profile| (profile.site(), profile.way().index));

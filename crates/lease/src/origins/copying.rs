@@ -6,7 +6,7 @@ use larkspur_base::Voters;
 use larkspur_base::timing::ORIGIN_FETCH_RETRY;
 use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
-use larkspur_wire::{HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, Recall, Topic};
+use larkspur_wire::{HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, OriginTopic, Recall};
 
 use super::holders::Holders;
 
@@ -17,10 +17,10 @@ fn lane((edge, _): HolderId) -> u64 {
     edge.0 >> (u64::BITS - LANE_BITS)
 }
 
-pub(super) fn page(holders: &Holders, pass: u64, first: HolderId) -> Topic {
+pub(super) fn page(holders: &Holders, pass: u64, first: HolderId) -> OriginTopic {
     let mut rest = holders.from(first).take_while(|holder| lane(holder.id) == lane(first));
     let holders = rest.by_ref().take(HOLDERS_IN_A_MESSAGE).collect();
-    Topic::Page { pass, first, holders, next: rest.next().map(|holder| holder.id) }
+    OriginTopic::Page { pass, first, holders, next: rest.next().map(|holder| holder.id) }
 }
 
 /// One reading of all of another intake's holders.
@@ -63,12 +63,12 @@ impl Copying {
     }
 
     /// The fetches that are due, and whom to send them to.
-    pub fn take_fetches(&mut self, now: Time) -> Vec<(u8, Topic)> {
+    pub fn take_fetches(&mut self, now: Time) -> Vec<(u8, OriginTopic)> {
         let mut fetches = Vec::new();
         for (&index, pass) in &mut self.passes {
             for (&first, due) in pass.lanes.iter_mut().filter(|(_, due)| **due <= now) {
                 *due = now + ORIGIN_FETCH_RETRY;
-                fetches.push((index, Topic::Fetch { pass: pass.number, first }));
+                fetches.push((index, OriginTopic::Fetch { pass: pass.number, first }));
             }
         }
         fetches

@@ -13,7 +13,7 @@ use super::stored::EARLIER_RELEASE;
 /// A goodbye is kept for so long even if its process is unknown, since it may have overtaken the note.
 const GOODBYE_STEPS: u32 = 3;
 
-struct Entry {
+struct NotedLease {
     address: SocketAddr,
     table: u64,
     /// The step at which the lease has surely run out.
@@ -30,7 +30,7 @@ struct Entry {
 
 #[derive(Default)]
 pub(super) struct Holders {
-    entries: BTreeMap<HolderId, Entry>,
+    entries: BTreeMap<HolderId, NotedLease>,
     /// How many steps have ended.
     pub step: u64,
 }
@@ -49,8 +49,8 @@ impl Holders {
         self.raise(holder);
     }
 
-    fn raise(&mut self, OriginHolder { id, address, table, steps }: OriginHolder) -> &mut Entry {
-        let new = Entry {
+    fn raise(&mut self, OriginHolder { id, address, table, steps }: OriginHolder) -> &mut NotedLease {
+        let new = NotedLease {
             address,
             table,
             ends: 0,
@@ -93,8 +93,8 @@ impl Holders {
     /// Lowers `progress` to what all have applied whose leases were renewed in the last `steps`. A lease that outlasts
     /// `full` steps is from an intake with a longer term, and counts as that much newer.
     pub fn applied(&self, mut progress: Progress, steps: u32, full: u32) -> Progress {
-        let renewed = |entry: &Entry| entry.raised.max(entry.ends.saturating_sub(full.into()));
-        let is_recent = |entry: &&Entry| self.step <= renewed(entry) + u64::from(steps);
+        let renewed = |entry: &NotedLease| entry.raised.max(entry.ends.saturating_sub(full.into()));
+        let is_recent = |entry: &&NotedLease| self.step <= renewed(entry) + u64::from(steps);
         let staying = self.entries.values().filter(|entry| entry.table != u64::MAX);
         staying.filter(is_recent).for_each(|entry| progress.lower_to(&entry.applied));
         progress
@@ -127,7 +127,7 @@ impl Holders {
     /// counts from its own start. So renewals need no write.
     pub fn begin_write(&mut self, recent: u64, full: u32) -> Vec<OriginHolder> {
         let step = self.step;
-        let store = |(&id, entry): (&HolderId, &mut Entry)| {
+        let store = |(&id, entry): (&HolderId, &mut NotedLease)| {
             let mut holder = entry.holder(id, step);
             if entry.noted.is_some_and(|noted| step - noted <= recent) {
                 holder.steps = holder.steps.max(full);
@@ -143,7 +143,7 @@ impl Holders {
     }
 }
 
-impl Entry {
+impl NotedLease {
     fn holder(&self, id: HolderId, step: u64) -> OriginHolder {
         OriginHolder { id, address: self.address, table: self.table, steps: (self.ends - step) as u32 }
     }

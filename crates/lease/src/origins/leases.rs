@@ -9,13 +9,13 @@ use larkspur_base::{NetworkId, Voters};
 use larkspur_types::position::{MAX_INTAKES, Progress};
 use larkspur_types::{Time, grace_wait};
 use larkspur_wire::{
-    ANY_TABLE, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage, RUNGS_S, Recall,
-    Rungs, Topic,
+    ANY_TABLE, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage, OriginTopic,
+    RUNGS_S, Recall, Rungs,
 };
 
 use super::copying::{self, Copying};
 use super::holders::Holders;
-use super::outlook::Outlook;
+use super::outlook::QuorumView;
 use super::own::{length, overdue_after, renewal_interval};
 use super::rounds::Rounds;
 use super::stored::StoredOriginLeases;
@@ -264,34 +264,36 @@ impl OriginLeases {
             copying.meet(index, (incarnation, knowledge), &mut self.rng);
         }
         match topic {
-            Topic::Note { round, holders } => self.note(now, index, round, holders),
-            Topic::Noted { round } => self.rounds.hear_noted(now, round, index, incarnation),
-            Topic::Fetch { pass, first } => self.send(now, index, copying::page(&self.holders, pass, first)),
-            Topic::Page { pass, first, holders, next } => {
+            OriginTopic::Note { round, holders } => self.note(now, index, round, holders),
+            OriginTopic::Noted { round } => self.rounds.hear_noted(now, round, index, incarnation),
+            OriginTopic::Fetch { pass, first } => {
+                self.send(now, index, copying::page(&self.holders, pass, first))
+            }
+            OriginTopic::Page { pass, first, holders, next } => {
                 if self.copying.as_mut().is_some_and(|copying| copying.take_page(index, pass, first, next)) {
                     holders.into_iter().for_each(|holder| self.holders.merge(holder));
                 }
             }
-            Topic::Progress { released, done, is_copying } => {
+            OriginTopic::Progress { released, done, is_copying } => {
                 self.copied_by.insert(index, (!is_copying).then_some(incarnation));
                 let known = self.released.entry(index).or_default();
                 *known = released.max(*known);
                 self.count_releases(done);
             }
-            Topic::Graces(report) => self.hear_of_graces(index, *report),
+            OriginTopic::Graces(report) => self.hear_of_graces(index, *report),
         }
     }
 
     fn note(&mut self, now: Time, from: u8, round: u64, holders: Vec<OriginHolder>) {
         if holders.iter().fold(true, |are_stored, &holder| self.holders.note(holder) & are_stored) {
-            self.send(now, from, Topic::Noted { round });
+            self.send(now, from, OriginTopic::Noted { round });
         } else if self.unanswered.len() < MAX_UNANSWERED {
             self.unanswered.insert((from, round), holders);
             self.has_news_for_disk = true;
         }
     }
 
-    fn send(&mut self, now: Time, to: u8, topic: Topic) {
+    fn send(&mut self, now: Time, to: u8, topic: OriginTopic) {
         let Self { index, incarnation, voters, knowledge, .. } = *self;
         let message = OriginMessage { index, incarnation, voters, knowledge, topic };
         if to == index { self.hear(now, message) } else { self.outgoing.push((to, message)) }
@@ -303,7 +305,7 @@ impl OriginLeases {
     }
 
     /// Call it only while the intake is recovered.
-    pub fn tick(&mut self, now: Time, outlook: &Outlook) {
+    pub fn tick(&mut self, now: Time, outlook: &QuorumView) {
         if outlook.voters != self.voters {
             self.follow_voters(outlook.voters);
         }
@@ -332,7 +334,8 @@ impl OriginLeases {
             let others = (0..MAX_INTAKES as u8).filter(|&it| self.voters.contains(it) && it != self.index);
             let is_copying = !self.has_stored_voters[0]
                 || self.holders.step < self.copies_until && self.is_copying(others);
-            let progress = Topic::Progress { released: self.own_release(), done: self.done, is_copying };
+            let progress =
+                OriginTopic::Progress { released: self.own_release(), done: self.done, is_copying };
             topics.extend(outlook.processes.keys().map(|&index| (index, progress.clone())));
         }
         topics.into_iter().for_each(|(to, topic)| self.send(now, to, topic));
@@ -362,7 +365,7 @@ impl OriginLeases {
     }
 
     /// Call it after each tick.
-    pub fn report_graces(&mut self, now: Time, outlook: &Outlook, done: &Progress, clocks: &PeerClocks) {
+    pub fn report_graces(&mut self, now: Time, outlook: &QuorumView, done: &Progress, clocks: &PeerClocks) {
         if !self.has_graces || now < self.next_grace_report {
             return;
         }
@@ -376,7 +379,7 @@ impl OriginLeases {
             }
         };
         let outwaited = RUNGS_S.map(|seconds| self.graces.outwaited(now, seconds, clocks));
-        let topic = Topic::Graces(Box::new(GraceReport { released: RUNGS_S.map(release), outwaited }));
+        let topic = OriginTopic::Graces(Box::new(GraceReport { released: RUNGS_S.map(release), outwaited }));
         outlook.processes.keys().for_each(|&index| self.send(now, index, topic.clone()));
     }
 
@@ -410,7 +413,7 @@ impl OriginLeases {
     }
 
     /// Whether that process has read all that it can, and has these voters in its file.
-    pub fn has_copied(&self, index: u8, incarnation: u64) -> bool {
+    pub(crate) fn has_copied(&self, index: u8, incarnation: u64) -> bool {
         self.copied_by.get(&index) == Some(&Some(incarnation))
     }
 

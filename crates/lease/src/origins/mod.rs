@@ -25,6 +25,6 @@ mod rounds;
 mod stored;
 
 pub use leases::{OriginAsk, OriginLeases};
-pub use outlook::Outlook;
-pub use own::OriginLease;
+pub use outlook::QuorumView;
+pub use own::OwnOriginLease;
 pub use stored::{EARLIER_RELEASE, StoredOriginLeases};

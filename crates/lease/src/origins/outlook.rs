@@ -4,7 +4,7 @@ use larkspur_base::Voters;
 use larkspur_types::Time;
 
 /// What origin leases need to know from the rest of an intake.
-pub struct Outlook {
+pub struct QuorumView {
     pub voters: Voters,
     /// The incarnation of the recovered process at each index, this intake's included.
     pub processes: BTreeMap<u8, u64>,
@@ -18,8 +18,8 @@ pub struct Outlook {
     pub lease_horizon: Time,
 }
 
-impl Outlook {
-    pub fn is_present(&self, index: u8, incarnation: u64) -> bool {
+impl QuorumView {
+    pub(crate) fn is_present(&self, index: u8, incarnation: u64) -> bool {
         self.processes.get(&index) == Some(&incarnation)
     }
 }

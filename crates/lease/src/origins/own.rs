@@ -21,7 +21,7 @@ pub(super) fn overdue_after(term: Duration) -> Duration {
 }
 
 #[derive(Default)]
-pub struct OriginLease {
+pub struct OwnOriginLease {
     /// Whether its cache asks the origins in the table.
     pub asks_origins: bool,
     /// Only a later grant is adopted.
@@ -31,7 +31,7 @@ pub struct OriginLease {
     pub predecessor: Option<u64>,
 }
 
-impl OriginLease {
+impl OwnOriginLease {
     pub fn is_due(&self, now: Time) -> bool {
         self.renewal <= now
     }

@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 
 use larkspur_base::timing::{ORIGIN_RETRY, ORIGIN_ROUND_TIMEOUT};
 use larkspur_types::Time;
-use larkspur_wire::{HOLDERS_IN_A_MESSAGE, HolderId, OriginHolder, Topic};
+use larkspur_wire::{HOLDERS_IN_A_MESSAGE, HolderId, OriginHolder, OriginTopic};
 use rustc_hash::FxHashMap;
 
-use super::outlook::Outlook;
+use super::outlook::QuorumView;
 
-struct Request {
+struct OriginLeaseRequest {
     /// When the edge asked, on its own clock.
     date: Time,
     came: Time,
     is_noted: bool,
 }
 
-struct Round {
+struct NotingRound {
     /// Each with the date of its request.
     holders: Vec<(OriginHolder, Time)>,
     began: Time,
@@ -27,10 +27,10 @@ struct Round {
 
 #[derive(Default)]
 pub(super) struct Rounds {
-    requests: FxHashMap<HolderId, Request>,
+    requests: FxHashMap<HolderId, OriginLeaseRequest>,
     /// The requests that are in no round yet.
     waiting: Vec<(OriginHolder, Time)>,
-    open: BTreeMap<u64, Round>,
+    open: BTreeMap<u64, NotingRound>,
 }
 
 impl Rounds {
@@ -38,7 +38,7 @@ impl Rounds {
     pub fn request(&mut self, now: Time, holder: OriginHolder, date: Time) {
         self.requests.entry(holder.id).or_insert_with(|| {
             self.waiting.push((holder, date));
-            Request { date, came: now, is_noted: false }
+            OriginLeaseRequest { date, came: now, is_noted: false }
         });
     }
 
@@ -64,10 +64,19 @@ impl Rounds {
     }
 
     /// Returns the notes to send, and to whom.
-    pub fn tick(&mut self, now: Time, outlook: &Outlook, rng: &mut fastrand::Rng) -> Vec<(u8, Topic)> {
+    pub fn tick(
+        &mut self,
+        now: Time,
+        outlook: &QuorumView,
+        rng: &mut fastrand::Rng,
+    ) -> Vec<(u8, OriginTopic)> {
         for holders in std::mem::take(&mut self.waiting).chunks(HOLDERS_IN_A_MESSAGE) {
-            let round =
-                Round { holders: holders.into(), began: now, next_send: now, noted_by: BTreeMap::new() };
+            let round = NotingRound {
+                holders: holders.into(),
+                began: now,
+                next_send: now,
+                noted_by: BTreeMap::new(),
+            };
             self.open.insert(rng.u64(..), round);
         }
         self.requests.retain(|_, request| now - request.came < ORIGIN_ROUND_TIMEOUT);
@@ -83,7 +92,9 @@ impl Rounds {
                 round.next_send = now + ORIGIN_RETRY;
                 let holders = || round.holders.iter().map(|&(holder, _)| holder).collect();
                 let silent = outlook.processes.keys().filter(|&&index| !round.has_answered(index, outlook));
-                notes.extend(silent.map(|&index| (index, Topic::Note { round: number, holders: holders() })));
+                notes.extend(
+                    silent.map(|&index| (index, OriginTopic::Note { round: number, holders: holders() })),
+                );
             }
             now - round.began < ORIGIN_ROUND_TIMEOUT
         });
@@ -91,14 +102,14 @@ impl Rounds {
     }
 }
 
-impl Round {
-    fn has_answered(&self, index: u8, outlook: &Outlook) -> bool {
+impl NotingRound {
+    fn has_answered(&self, index: u8, outlook: &QuorumView) -> bool {
         self.noted_by.get(&index).is_some_and(|&(incarnation, _)| outlook.is_present(index, incarnation))
     }
 
     /// An answer counts only if its process still held its index in a confirmation that began after all the answers came.
     /// So a successor that has forgotten the lease copies the others only once they have it.
-    fn is_noted(&self, outlook: &Outlook) -> bool {
+    fn is_noted(&self, outlook: &QuorumView) -> bool {
         let confirmed = self.noted_by.iter().filter(|(_, (_, heard))| Some(*heard) < outlook.confirmed_as_of);
         outlook
             .voters

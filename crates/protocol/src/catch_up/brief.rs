@@ -4,7 +4,7 @@ use larkspur_base::NetworkId;
 use larkspur_catch_up::{Account, ChunkName, View};
 use larkspur_credentials::MacKey;
 use larkspur_frame::Frame;
-use larkspur_streams::{Dater, Run};
+use larkspur_streams::{AppliedRun, Dater};
 use larkspur_types::position::Positions;
 
 use super::chunk::CheckedChunk;
@@ -13,8 +13,8 @@ use super::chunk::CheckedChunk;
 pub struct Brief(pub(super) ToWorker);
 
 pub(super) enum ToWorker {
-    /// Begins a round, which ends with a [`Tally`]. Only then does the next come, so a slow worker gets fewer.
-    Round(Box<Round>),
+    /// Begins a round, which ends with a [`WorkerTally`]. Only then does the next come, so a slow worker gets fewer.
+    Round(Box<WorkerRound>),
     /// Ends a [`FromWorker::Read`]. They are in any order.
     Frames(ChunkName, Vec<Frame>),
 }
@@ -32,19 +32,19 @@ impl Note {
 pub(super) enum FromWorker {
     /// A peer has spoken to an idle worker, which needs a view.
     Woken,
-    Tally(Tally),
+    Tally(WorkerTally),
     /// Asks for a chunk's frames, from the history or the log.
     Read(ChunkName),
     /// The log should have held it, and did not.
     Unreadable(ChunkName),
-    Delivery(Delivery),
+    Delivery(ArrivedChunk),
 }
 
 /// A chunk that has come.
-pub(crate) struct Delivery {
+pub(crate) struct ArrivedChunk {
     pub chunk: CheckedChunk,
     /// What the worker has applied of it.
-    pub runs: Vec<Run>,
+    pub runs: Vec<AppliedRun>,
     /// It has other frames that the node lacked.
     pub has_rest: bool,
     /// It replaces what the log could not read.
@@ -53,7 +53,7 @@ pub(crate) struct Delivery {
 
 /// The counts are since the last one.
 #[derive(Default)]
-pub(super) struct Tally {
+pub(super) struct WorkerTally {
     /// It wants a view for each round.
     pub is_busy: bool,
     pub state_bytes: usize,
@@ -65,7 +65,7 @@ pub(super) struct Tally {
 }
 
 /// The node as of the start of a round.
-pub(super) struct Round {
+pub(super) struct WorkerRound {
     pub network: NetworkId,
     pub view: View,
     /// One for each stream, which is present if the worker is to apply late frames itself.

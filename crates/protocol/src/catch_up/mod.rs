@@ -24,9 +24,9 @@ use larkspur_types::position::{MAX_INTAKES, Position, Positions};
 use larkspur_wire::Context;
 
 use backlog::Backlog;
-pub(crate) use brief::Delivery;
+pub(crate) use brief::ArrivedChunk;
 pub use brief::{Brief, Note};
-use brief::{FromWorker, Round, Tally, ToWorker};
+use brief::{FromWorker, ToWorker, WorkerRound, WorkerTally};
 use chunk::CheckedChunk;
 pub use worker::ChunkWorker;
 
@@ -188,7 +188,7 @@ impl CatchUp {
         note: Note,
         streams: &Streams,
         cx: &mut Context,
-    ) -> Option<Delivery> {
+    ) -> Option<ArrivedChunk> {
         match note.0 {
             FromWorker::Woken => self.is_worker_busy = true,
             _ if note.1 != cx.outbox.network => {}
@@ -203,7 +203,7 @@ impl CatchUp {
         None
     }
 
-    fn handle_tally(&mut self, now: Time, tally: Tally, cx: &mut Context) {
+    fn handle_tally(&mut self, now: Time, tally: WorkerTally, cx: &mut Context) {
         (self.awaits_tally, self.applying) = (false, self.allowed);
         (self.is_worker_busy, self.worker_bytes) = (tally.is_busy, tally.state_bytes);
         if let Some(gone) = tally.gone {
@@ -292,7 +292,7 @@ impl CatchUp {
             self.allowed[index] = dater.as_ref().map_or(Position(0), |dater| dater.through);
             self.applying[index] = self.applying[index].max(self.allowed[index]);
         }
-        let round = Round {
+        let round = WorkerRound {
             network: cx.outbox.network,
             view,
             daters,

@@ -10,12 +10,12 @@ use larkspur_base::{Config, Network};
 use larkspur_catch_up::{Chunk, Outlet, Settings, SpoolJob, Swarm};
 use larkspur_credentials::MacKey;
 use larkspur_frame::FrameRef;
-use larkspur_streams::{Dater, Dates, PayloadPool, Run};
+use larkspur_streams::{AppliedRun, Dater, Dates, PayloadPool};
 use larkspur_transport::Received;
 use larkspur_types::Time;
 use larkspur_wire::{Body, Message, Outbox, Undecodable};
 
-use super::brief::{Brief, Delivery, FromWorker, Note, Round, Tally, ToWorker};
+use super::brief::{ArrivedChunk, Brief, FromWorker, Note, ToWorker, WorkerRound, WorkerTally};
 use super::chunk::{self, CheckedChunk, LIMITS};
 
 /// Further messages for an idle worker are ignored, like lost ones.
@@ -30,25 +30,25 @@ pub struct ChunkWorker {
     /// As in the last round.
     daters: Vec<Option<Dater>>,
     key: Option<MacKey>,
-    next_round: Option<Round>,
+    next_round: Option<WorkerRound>,
     /// While it is idle its view is old, so these wait for the next.
     parked: Vec<(Time, Vec<u8>)>,
     is_busy: bool,
     last_heard: Option<Time>,
     undelivered: Vec<CheckedChunk>,
     notes: VecDeque<Note>,
-    tally: Tally,
+    tally: WorkerTally,
     outbox: Outbox,
     pool: Option<Arc<dyn PayloadPool>>,
 }
 
-struct Sender<'a, N> {
+struct WorkerOutlet<'a, N> {
     outbox: &'a mut Outbox,
     network: &'a mut N,
     piece_bytes: &'a mut u64,
 }
 
-impl<N: Network> Outlet for Sender<'_, N> {
+impl<N: Network> Outlet for WorkerOutlet<'_, N> {
     fn send(&mut self, to: SocketAddr, message: larkspur_catch_up::Message, bytes: &[u8]) {
         let sent = self.outbox.send_with_tail(to, &Body::CatchUp(message), bytes, self.network);
         *self.piece_bytes += if bytes.is_empty() { 0 } else { sent as u64 };
@@ -76,7 +76,7 @@ impl ChunkWorker {
             last_heard: None,
             undelivered: Vec::new(),
             notes: VecDeque::new(),
-            tally: Tally::default(),
+            tally: WorkerTally::default(),
             outbox: Outbox::new(config.address),
             pool: None,
         }
@@ -139,7 +139,7 @@ impl ChunkWorker {
     }
 
     fn take(&mut self, message: Received<larkspur_catch_up::Message>, network: &mut impl Network) {
-        let Tally { malformed_messages, bytes_sent, .. } = &mut self.tally;
+        let WorkerTally { malformed_messages, bytes_sent, .. } = &mut self.tally;
         let check = |name, blob| {
             let is_taken = |it: &Chunk| self.key.as_ref().is_none_or(|key| chunk::is_authentic(it, key));
             let mut chunk = chunk::received(name, blob).filter(is_taken);
@@ -149,7 +149,7 @@ impl ChunkWorker {
             }
             chunk
         };
-        let mut sender = Sender { outbox: &mut self.outbox, network, piece_bytes: bytes_sent };
+        let mut sender = WorkerOutlet { outbox: &mut self.outbox, network, piece_bytes: bytes_sent };
         self.undelivered.extend(self.swarm.handle_message(message, check, &mut sender).map(CheckedChunk));
     }
 
@@ -163,14 +163,14 @@ impl ChunkWorker {
                 match dater.as_ref().and_then(|dater| dater.date(now, frame)) {
                     Some(dates) => {
                         apply(frame, dates);
-                        Run::append(&mut runs, frame);
+                        AppliedRun::append(&mut runs, frame);
                     }
                     None => has_rest = true,
                 }
             }
             self.swarm.note_delivery(&chunk);
             let mends_log = self.swarm.mends_log(&chunk);
-            self.note(FromWorker::Delivery(Delivery { chunk, runs, has_rest, mends_log }));
+            self.note(FromWorker::Delivery(ArrivedChunk { chunk, runs, has_rest, mends_log }));
         }
     }
 
@@ -180,7 +180,7 @@ impl ChunkWorker {
             self.begin_round(now, round, network);
         }
         let mut sender =
-            Sender { outbox: &mut self.outbox, network, piece_bytes: &mut self.tally.bytes_sent };
+            WorkerOutlet { outbox: &mut self.outbox, network, piece_bytes: &mut self.tally.bytes_sent };
         let due = self.swarm.poll(now, &mut sender, |sender| flush(sender.network));
         while let Some(name) = self.swarm.take_read() {
             self.note(FromWorker::Read(name));
@@ -191,7 +191,7 @@ impl ChunkWorker {
     fn begin_round(
         &mut self,
         now: Time,
-        Round { network: id, view, daters, key }: Round,
+        WorkerRound { network: id, view, daters, key }: WorkerRound,
         network: &mut impl Network,
     ) {
         if id != self.outbox.network {
@@ -200,7 +200,7 @@ impl ChunkWorker {
         self.swarm.set_view(now, view);
         (self.outbox.network, self.daters, self.key, self.is_busy) = (id, daters, key, true);
         self.last_heard.take_if(|heard| now - *heard > 2 * SOURCE_SILENT_AFTER);
-        let tally = Tally {
+        let tally = WorkerTally {
             is_busy: self.swarm.is_busy() || self.last_heard.is_some() || !self.parked.is_empty(),
             state_bytes: self.swarm.bytes(),
             gone: self.swarm.take_gone(),

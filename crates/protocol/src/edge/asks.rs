@@ -2,18 +2,19 @@
 
 use larkspur_base::Network;
 use larkspur_base::timing::QUEUEING_TARGET;
-use larkspur_delivery::{Meter, Turn};
+use larkspur_delivery::{DueAsk, Meter};
 use larkspur_types::Time;
-use larkspur_wire::{Ask, Body};
+use larkspur_wire::{Body, GossipAsk};
 
 use super::Edge;
 
 impl Edge {
     pub(super) fn send_asks(&mut self, now: Time, network: &mut impl Network) {
         self.node.multicast.direct.receivers = self.city.direct_receivers(now);
-        for Turn { address, subscribe, wants_peers, member } in self.city.turns(now, self.node.cx.tuning()) {
+        for DueAsk { address, subscribe, wants_peers, member } in self.city.turns(now, self.node.cx.tuning())
+        {
             let profile = self.city.profile(&self.node.cx);
-            let ask = Ask { subscribe, profile, wants_peers, member, ..self.node.plain_ask(now) };
+            let ask = GossipAsk { subscribe, profile, wants_peers, member, ..self.node.plain_ask(now) };
             self.node.send_ask(address, ask, network);
         }
     }

@@ -4,7 +4,7 @@ use larkspur_base::Network;
 use larkspur_base::timing::HAND_OVER_TIMEOUT;
 use larkspur_push::Subscription;
 use larkspur_types::Time;
-use larkspur_wire::{Ask, Body};
+use larkspur_wire::{Body, GossipAsk};
 
 use super::Edge;
 
@@ -26,7 +26,8 @@ impl Edge {
     pub fn leave(mut self, network: &mut impl Network) {
         // A parent that is stopping too waits for its subscribers.
         for parent in self.city.parents() {
-            let ask = Ask { subscribe: Some(Subscription::default()), ..self.node.plain_ask(self.next_tick) };
+            let ask =
+                GossipAsk { subscribe: Some(Subscription::default()), ..self.node.plain_ask(self.next_tick) };
             self.node.send_ask(parent, ask, network);
         }
         let leave = Body::Leave { incarnation: self.node.cx.incarnation() };

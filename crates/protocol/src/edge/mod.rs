@@ -17,14 +17,14 @@ use larkspur_base::timing::{LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
 use larkspur_base::{Config, Counters, Events, Skip};
 use larkspur_delivery::courier::{Courier, Schedule};
 use larkspur_delivery::{Membership, courier, forward};
-use larkspur_lease::OriginLease;
+use larkspur_lease::OwnOriginLease;
 use larkspur_push::Source;
 use larkspur_streams::{Bookmark, Landmark, Start};
 use larkspur_table::{Parcel, TableContent, TablePiece};
 use larkspur_transport::Received;
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions};
-use larkspur_wire::{Answer, Ask, Body, Digest, Message};
+use larkspur_wire::{Body, Digest, GossipAnswer, GossipAsk, Message};
 
 use crate::catch_up::{Brief, Note, Surroundings};
 use crate::host::EdgeHost;
@@ -39,7 +39,7 @@ pub struct Edge {
     schedule: Schedule,
     remarks: Remarks,
     courier: Courier,
-    origin_lease: OriginLease,
+    origin_lease: OwnOriginLease,
     /// When it learned where the streams stand. Before that it pulls nothing.
     started: Option<Time>,
     start: Start,
@@ -71,7 +71,7 @@ impl Edge {
             schedule: Schedule::new(now),
             remarks: Remarks::default(),
             courier: Courier::default(),
-            origin_lease: OriginLease::default(),
+            origin_lease: OwnOriginLease::default(),
             started: None,
             past: Past {
                 latest: bookmark.as_ref().map(|it| it.network).unwrap_or_default(),
@@ -193,7 +193,7 @@ impl Edge {
         self.adopt_confirmation(now, host);
     }
 
-    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, host: &mut impl EdgeHost) {
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &GossipAsk, host: &mut impl EdgeHost) {
         let placement = self.city.hear_ask(now, from, ask, &mut self.node.cx);
         let overlay = self.city.overlay().zip(self.city.profile(&self.node.cx));
         self.node.answer(now, from, ask, overlay, placement, host);
@@ -201,13 +201,19 @@ impl Edge {
         // A head may ask nobody, and only an answer names the frames that it must show to new edges.
         let may_name_frames = ask.member.is_some() || ask.digest.iter().any(|it| it.prefix > Position(0));
         if self.start.is_resuming() && may_name_frames {
-            let ask = Ask { profile: self.city.profile(&self.node.cx), ..self.node.plain_ask(now) };
+            let ask = GossipAsk { profile: self.city.profile(&self.node.cx), ..self.node.plain_ask(now) };
             self.node.send_ask(from, ask, host);
         }
         self.read_offers(now, &ask.digest, ask.table, source);
     }
 
-    fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
+    fn handle_answer(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        mut answer: GossipAnswer,
+        host: &mut impl EdgeHost,
+    ) {
         if !self.node.cx.has_sent(now, answer.nonce) {
             return;
         }

@@ -3,7 +3,7 @@
 use larkspur_base::{Event, Skip};
 use larkspur_frame::{Frame, Payload};
 use larkspur_push::LONG_GAP_FRAMES;
-use larkspur_streams::{Bookmark, Dates, Held, Holding, Resumption, Start, Stream};
+use larkspur_streams::{Bookmark, Dates, HeldPrefixes, Holding, Resumption, Start, Stream};
 use larkspur_types::position::{Position, Positions};
 use larkspur_types::{Purge, Time};
 use larkspur_wire::{Digest, OverlayRole, Profile, StreamDigest};
@@ -178,8 +178,8 @@ impl Edge {
         let is_known = matches!(self.start, Start::Settled);
         is_known.then(|| {
             let positions = self.node.streams.prefixes();
-            let Held { positions: landmark, witnesses } =
-                self.landmark.passed.clone().unwrap_or_else(|| Held::of(&self.node.streams));
+            let HeldPrefixes { positions: landmark, witnesses } =
+                self.landmark.passed.clone().unwrap_or_else(|| HeldPrefixes::of(&self.node.streams));
             Bookmark { network: self.network(), positions, landmark, witnesses }
         })
     }

@@ -7,7 +7,7 @@ use larkspur_base::Network;
 use larkspur_base::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
 use larkspur_credentials::{EdgeId, MacKey, ShortKey};
 use larkspur_delivery::{courier, send_to_intake};
-use larkspur_lease::{Asker, OriginAsk, Recognition};
+use larkspur_lease::{EdgeProcess, OriginAsk, Recognition};
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions, Progress};
 use larkspur_wire::{
@@ -20,8 +20,8 @@ use super::Intake;
 use crate::fleet::SilentServer;
 use crate::status::ServerStatus;
 
-fn asker(ask: &LeaseAsk) -> Asker {
-    Asker { edge: ask.edge, incarnation: ask.nonce.incarnation }
+fn asker(ask: &LeaseAsk) -> EdgeProcess {
+    EdgeProcess { edge: ask.edge, incarnation: ask.nonce.incarnation }
 }
 
 fn origin_ask(Sighting { edge, nonce, progress, about, .. }: &Sighting) -> OriginAsk {
@@ -294,7 +294,7 @@ impl Intake {
 
     fn hear_sighting(&mut self, now: Time, sighting: Sighting) {
         if sighting.network == self.node.network() && !self.node.cx.revoked.contains(&sighting.edge) {
-            let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
+            let asker = EdgeProcess { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
             let is_unguarded = sighting.about.is_unguarded(sighting.edge);
             let progress =
                 if is_unguarded { &without_purges(&sighting.progress) } else { &sighting.progress };
@@ -348,7 +348,7 @@ impl Intake {
     fn hear_asker(
         &mut self,
         now: Time,
-        asker: Asker,
+        asker: EdgeProcess,
         (sent, dated): (Time, Time),
         progress: &Progress,
         is_unguarded: bool,
@@ -366,7 +366,7 @@ impl Intake {
             self.origins.hear_edge(&origin_ask(&sighting), &sighting.progress);
         }
         // A goodbye goes straight to each intake, and overtakes the asks that couriers still carry.
-        let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
+        let asker = EdgeProcess { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
         if sighting.dated != Time::NEVER && self.granter.has_left(asker) {
             return;
         }
@@ -376,7 +376,7 @@ impl Intake {
             self.aliases.learn(now, asker, sighting.nonce.sent, ShortKey::of(&key));
         }
         // No gate bars a cache that skips it, so that hold lasts until the new process has had time to report it.
-        let ended = sighting.about.ended.map(|incarnation| Asker { incarnation, ..asker });
+        let ended = sighting.about.ended.map(|incarnation| EdgeProcess { incarnation, ..asker });
         if let Some(ended) = ended.filter(|&ended| !self.unguarded.holds(ended)) {
             self.granter.end(now, ended);
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use larkspur_base::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
 use larkspur_delivery::courier::GOODBYES;
-use larkspur_delivery::{Capacity, Overlay, Role, Turn, courier, forward, send_to_intake};
+use larkspur_delivery::{DueAsk, Overlay, PushCapacity, Role, courier, forward, send_to_intake};
 use larkspur_frame::Frame;
 use larkspur_lease::{Aliases, EarlyClaims, Granter, OriginLeases, Receipts, Succession, Unguarded};
 use larkspur_replication::{PurgeId, Read, Recovery, Refusal, Replication, Stored, VoteRecord};
@@ -24,7 +24,7 @@ use larkspur_table::{StoredTable, TableContent, TableRefusal};
 use larkspur_transport::Received;
 use larkspur_types::position::Positions;
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_wait};
-use larkspur_wire::{Ask, Body, FleetNews, FormerTable, Message, OverlayRole, Profile, Report, Seat};
+use larkspur_wire::{Body, FleetNews, FormerTable, GossipAsk, Message, OverlayRole, Profile, Report, Seat};
 
 use crate::catch_up::{Brief, Note, Surroundings};
 use crate::fleet::{Fleet, InTouch};
@@ -56,7 +56,7 @@ pub struct Intake {
     unshared: Vec<FleetNews>,
     /// What was done when receipts were last free to go on.
     done_unheld: Positions,
-    capacity: Capacity,
+    capacity: PushCapacity,
     has_fresh_keys: bool,
     /// Whether its disk had a table, and whether the one in force was begun afresh.
     began_with_table: bool,
@@ -93,7 +93,7 @@ impl Intake {
         node.set_network(replication.network());
         node.is_outside = replication.is_outside();
         let mut intake = Self {
-            capacity: Capacity::new(own.index, intakes),
+            capacity: PushCapacity::new(own.index, intakes),
             replication,
             receipts,
             succession: None,
@@ -199,7 +199,7 @@ impl Intake {
         self.node.new_frames()
     }
 
-    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &GossipAsk, network: &mut impl Network) {
         if let Some(voucher) = ask.table_voucher {
             self.table.hear_claim(now, FormerTable { version: ask.table, voucher }, &self.node.table);
         }
@@ -495,8 +495,9 @@ impl Intake {
 
     fn send_asks(&mut self, now: Time, network: &mut impl Network) {
         let profile = self.profile();
-        for Turn { address, subscribe, wants_peers, .. } in self.overlay.turns(now, self.node.cx.tuning()) {
-            let ask = Ask { subscribe, profile: profile.clone(), wants_peers, ..self.node.plain_ask(now) };
+        for DueAsk { address, subscribe, wants_peers, .. } in self.overlay.turns(now, self.node.cx.tuning()) {
+            let ask =
+                GossipAsk { subscribe, profile: profile.clone(), wants_peers, ..self.node.plain_ask(now) };
             self.node.send_ask(address, ask, network);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_base::Network;
 use larkspur_base::timing::ORIGIN_STEP;
 use larkspur_delivery::send_to_intake;
-use larkspur_lease::{Outlook, StoredOriginLeases, Terms};
+use larkspur_lease::{QuorumView, StoredOriginLeases, Terms};
 use larkspur_types::position::Positions;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::{Body, OriginMessage};
@@ -89,7 +89,7 @@ impl Intake {
         }
         let (quorum, clocks) = (self.replication.quorum(), &self.node.clocks);
         let others = self.overlay.other_intakes().filter_map(|index| Some((index, self.process_at(index)?)));
-        let outlook = Outlook {
+        let outlook = QuorumView {
             voters: quorum.voters(),
             processes: others.chain([(quorum.index(), self.node.cx.incarnation())]).collect(),
             confirmed_as_of: quorum.confirmed_as_of(now),

@@ -50,10 +50,10 @@ impl Node {
         &mut self,
         now: Time,
         from: SocketAddr,
-        read: impl FnOnce(&mut Receiver, &mut Door) -> T,
+        read: impl FnOnce(&mut Receiver, &mut FrameSink) -> T,
     ) -> T {
         let mut receiver = std::mem::take(&mut self.multicast.receiver);
-        let result = read(&mut receiver, &mut Door { node: self, now, from });
+        let result = read(&mut receiver, &mut FrameSink { node: self, now, from });
         self.multicast.receiver = receiver;
         result
     }
@@ -118,13 +118,13 @@ impl Node {
 }
 
 /// A node, as its [`Receiver`] sees it.
-struct Door<'a> {
+struct FrameSink<'a> {
     node: &'a mut Node,
     now: Time,
     from: SocketAddr,
 }
 
-impl Holder for Door<'_> {
+impl Holder for FrameSink<'_> {
     fn streams(&self) -> usize {
         self.node.streams.count()
     }

@@ -9,11 +9,15 @@
 
 use larkspur_wire::Home;
 
-use super::{Answer, Basis, Phase, Quorum};
+use super::{Basis, PeerAnswer, Phase, Quorum};
 
 impl Quorum {
-    pub(super) fn basis<'a>(&self, answers: impl Iterator<Item = (u8, &'a Answer)> + Clone) -> Option<Basis> {
-        let those = |counts: fn(&Answer) -> bool| answers.clone().filter(move |(_, answer)| counts(answer));
+    pub(super) fn basis<'a>(
+        &self,
+        answers: impl Iterator<Item = (u8, &'a PeerAnswer)> + Clone,
+    ) -> Option<Basis> {
+        let those =
+            |counts: fn(&PeerAnswer) -> bool| answers.clone().filter(move |(_, answer)| counts(answer));
         let are_most = |counts| those(counts).count() >= self.voters.majority();
         let is_at_home = |index: u8| self.homes[usize::from(index)] != Home::IN_DOUBT;
         let make_majority = |counts| {
@@ -34,27 +38,27 @@ impl Quorum {
         }
     }
 
-    pub(super) fn has_operators_word<'a>(&self, answers: impl Iterator<Item = (u8, &'a Answer)>) -> bool {
+    pub(super) fn has_operators_word<'a>(&self, answers: impl Iterator<Item = (u8, &'a PeerAnswer)>) -> bool {
         self.trusts_disks && self.makes_majority(answers.map(|(index, _)| index))
     }
 
     /// The answers whose frames and registers this intake has synced too.
-    pub(super) fn met(&self) -> impl Iterator<Item = (u8, &Answer)> + Clone {
+    pub(super) fn met(&self) -> impl Iterator<Item = (u8, &PeerAnswer)> + Clone {
         (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)))
     }
 
     /// The same once it has copied all that it was told of.
-    pub(super) fn answers(&self) -> impl Iterator<Item = (u8, &Answer)> + Clone {
+    pub(super) fn answers(&self) -> impl Iterator<Item = (u8, &PeerAnswer)> + Clone {
         let peers = (0..).zip(&self.peers);
         peers.filter_map(|(index, peer)| Some((index, peer.unmet.as_ref().or(peer.met.as_ref())?)))
     }
 
     /// Whether it lacks nothing but the frames that it is copying.
-    pub fn has_enough_answers(&self) -> bool {
+    pub(crate) fn has_enough_answers(&self) -> bool {
         self.basis(self.answers()).is_some_and(|basis| basis.knows_every_epoch() || self.has_skipped)
     }
 
-    pub fn has_only_bare_majority(&self) -> bool {
+    pub(crate) fn has_only_bare_majority(&self) -> bool {
         self.basis(self.met()) == Some(Basis::Bare)
     }
 

@@ -17,7 +17,7 @@ use larkspur_base::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 use larkspur_table::Registers;
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions};
-use larkspur_wire::{DiskStanding, Fence, Home, Homes, Nonce, Report, Sender};
+use larkspur_wire::{DiskStanding, Fence, Home, Homes, Nonce, Report, ReportSource};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -57,7 +57,7 @@ impl Basis {
 }
 
 /// What a peer had synced at some time after this intake asked.
-struct Answer {
+struct PeerAnswer {
     asked: Time,
     recovered: bool,
     lacks_frames: bool,
@@ -67,7 +67,7 @@ struct Answer {
     table: Option<Registers>,
 }
 
-impl Answer {
+impl PeerAnswer {
     fn is_met_by(&self, synced: &Positions, table: &Registers) -> bool {
         synced.covers(&self.synced) && self.table.is_none_or(|theirs| table.covers(&theirs))
     }
@@ -75,12 +75,12 @@ impl Answer {
 
 /// What a peer has said in its newest epoch.
 #[derive(Default)]
-struct Peer {
+struct IntakePeer {
     latest: Option<(Report, Time)>,
     /// The newest answer whose frames this intake has synced too.
-    met: Option<Answer>,
+    met: Option<PeerAnswer>,
     /// An answer that waits for frames. Later ones do not displace it, or under load none would be met.
-    unmet: Option<Answer>,
+    unmet: Option<PeerAnswer>,
 }
 
 pub struct Quorum {
@@ -115,7 +115,7 @@ pub struct Quorum {
     pub owes_sweep: bool,
     synced: Positions,
     synced_table: Registers,
-    peers: Vec<Peer>,
+    peers: Vec<IntakePeer>,
 }
 
 impl Quorum {
@@ -133,7 +133,7 @@ impl Quorum {
             is_stuck: false,
             phase: Phase::Superseded,
             epoch: 0,
-            peers: fences.iter().map(|_| Peer::default()).collect(),
+            peers: fences.iter().map(|_| IntakePeer::default()).collect(),
             synced_fences: fences.clone(),
             fences,
             homes,
@@ -167,7 +167,7 @@ impl Quorum {
         }
     }
 
-    pub fn trusts_disks(&self) -> bool {
+    pub(crate) fn trusts_disks(&self) -> bool {
         self.trusts_disks
     }
 
@@ -234,7 +234,7 @@ impl Quorum {
     }
 
     /// They are on disk. Answers that were given under other voters count no longer.
-    pub fn set_voters(&mut self, voters: Voters) {
+    pub(crate) fn set_voters(&mut self, voters: Voters) {
         if std::mem::replace(&mut self.voters, voters) != voters {
             self.forget_answers();
         }
@@ -242,7 +242,7 @@ impl Quorum {
 
     /// Makes room for intakes that have been added.
     pub fn widen(&mut self, intakes: usize) {
-        self.peers.resize_with(intakes, Peer::default);
+        self.peers.resize_with(intakes, IntakePeer::default);
         for fences in [&mut self.fences, &mut self.synced_fences] {
             fences.extend((fences.len()..intakes).map(|_| Fence::default()));
         }
@@ -254,7 +254,7 @@ impl Quorum {
     }
 
     /// Whether these peers make a majority with this intake.
-    pub fn makes_majority(&self, peers: impl Iterator<Item = u8>) -> bool {
+    pub(crate) fn makes_majority(&self, peers: impl Iterator<Item = u8>) -> bool {
         self.voters.are_most(peers.chain([self.index()]))
     }
 
@@ -297,7 +297,7 @@ impl Quorum {
 
     /// Only while its log is blank.
     pub fn enter_network(&mut self) {
-        self.peers.fill_with(Peer::default);
+        self.peers.fill_with(IntakePeer::default);
         if self.phase != Phase::DiskFailed {
             self.supersede();
         }
@@ -312,7 +312,7 @@ impl Quorum {
         report.voters == self.voters && self.voters.contains(report.index)
     }
 
-    pub fn is_outdated(&self) -> bool {
+    pub(crate) fn is_outdated(&self) -> bool {
         self.is_outdated
     }
 
@@ -350,12 +350,12 @@ impl Quorum {
         }
     }
 
-    pub fn fail(&mut self) {
+    pub(crate) fn fail(&mut self) {
         self.phase = Phase::DiskFailed;
     }
 
     /// Returns whether the report is the newest word of the process that holds its index.
-    pub fn hear(&mut self, now: Time, report: &Report, sender: Sender) -> bool {
+    pub fn hear(&mut self, now: Time, report: &Report, sender: ReportSource) -> bool {
         self.merge_fences(&report.fences);
         let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
         let index = usize::from(report.index);
@@ -373,7 +373,7 @@ impl Quorum {
         let peer = &mut self.peers[index];
         match &peer.latest {
             Some((latest, _)) if latest.nonce.incarnation != report.nonce.incarnation => {
-                *peer = Peer::default()
+                *peer = IntakePeer::default()
             }
             Some((latest, _)) if latest.nonce.sent >= report.nonce.sent => return false,
             _ => {}
@@ -381,7 +381,7 @@ impl Quorum {
         peer.latest = Some((report.clone(), now));
         self.homes[index].hear(sender, report.recovered);
         if let Some(echo) = echo.filter(|_| is_answer) {
-            let answer = Answer {
+            let answer = PeerAnswer {
                 asked: echo.sent,
                 recovered: report.recovered,
                 lacks_frames: report.lacks_frames,
@@ -415,7 +415,7 @@ impl Quorum {
     }
 
     /// At most one process ever recovers in an epoch, so a recovered one holds it whoever else claimed it.
-    pub fn holds_index(&self, report: &Report) -> bool {
+    pub(crate) fn holds_index(&self, report: &Report) -> bool {
         let fence = self.fences[usize::from(report.index)];
         report.epoch == fence.epoch && (report.recovered || fence.claimant == Some(report.nonce.incarnation))
     }
@@ -427,7 +427,7 @@ impl Quorum {
             let merged = mine.merged(theirs);
             has_other_past |= !merged.continues(*mine);
             if std::mem::replace(mine, merged).epoch < merged.epoch {
-                *peer = Peer::default();
+                *peer = IntakePeer::default();
             }
         }
         self.owes_sweep |= has_other_past;
@@ -467,8 +467,8 @@ impl Quorum {
 
     /// Whether so many logs lack frames they once held that an acknowledged one may be in none. Intakes that an operator
     /// has given up will never mend this one's damage. What an empty or old disk may only have held, its sweep covers.
-    pub fn majority_lacks_frames(&self, own_lacks_frames: bool, is_damaged: bool) -> bool {
-        let lacks = |peer: &&Peer| peer.met.iter().chain(&peer.unmet).any(|answer| answer.lacks_frames);
+    pub(crate) fn majority_lacks_frames(&self, own_lacks_frames: bool, is_damaged: bool) -> bool {
+        let lacks = |peer: &&IntakePeer| peer.met.iter().chain(&peer.unmet).any(|answer| answer.lacks_frames);
         let own = self.voters.among(own_lacks_frames.then_some(self.index()));
         let missing = self.voters.count().saturating_sub(self.answers().count() + own);
         let given_up = if self.trusts_disks && is_damaged { missing } else { 0 };
@@ -519,12 +519,12 @@ impl Quorum {
     }
 
     /// Whether the report answers a recent ask, and so is not a late packet from a process long dead.
-    pub fn answers_within(&self, now: Time, report: &Report, limit: Duration) -> bool {
+    pub(crate) fn answers_within(&self, now: Time, report: &Report, limit: Duration) -> bool {
         report.echo.is_some_and(|echo| echo.incarnation == self.incarnation && now - echo.sent < limit)
     }
 
     /// Whether a majority of recovered intakes is in touch and has synced a peer's claim, so that it needs no sweep.
-    pub fn can_recover(&self, now: Time, index: u8) -> bool {
+    pub(crate) fn can_recover(&self, now: Time, index: u8) -> bool {
         let has_claim =
             |fences: &[Fence]| fences.get(usize::from(index)) == self.fences.get(usize::from(index));
         let helpers = self.in_touch(now).filter(|report| report.recovered && has_claim(&report.fences));
@@ -534,7 +534,7 @@ impl Quorum {
     }
 
     /// Whether a majority is heard, even if it has not yet shown that it hears this intake.
-    pub fn hears_majority(&self, now: Time) -> bool {
+    pub(crate) fn hears_majority(&self, now: Time) -> bool {
         let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
         let heard = latest.filter(|(report, heard)| report.recovered && now - *heard < INTAKE_UNHEARD_AFTER);
         self.makes_majority(heard.map(|(report, _)| report.index))

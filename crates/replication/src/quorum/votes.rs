@@ -31,7 +31,7 @@ impl Quorum {
 
     /// Whether this intake has synced every frame, epoch and version that a majority of any earlier voters had.
     /// Those get no more, since a majority of the present ones has answered it.
-    pub fn is_caught_up(&self, now: Time) -> bool {
+    pub(crate) fn is_caught_up(&self, now: Time) -> bool {
         self.is_verified()
             && self.confirmed_as_of(now).is_some()
             && self.synced_fences == self.fences
@@ -57,7 +57,7 @@ impl Quorum {
         self.reached_by_majority(own, self.votes().map(theirs)).unwrap_or_default()
     }
 
-    pub fn synced_table(&self) -> Registers {
+    pub(crate) fn synced_table(&self) -> Registers {
         self.synced_table
     }
 

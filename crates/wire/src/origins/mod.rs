@@ -40,11 +40,11 @@ pub struct OriginMessage {
     /// It counts only at an intake that has the same.
     pub voters: Voters,
     pub knowledge: Knowledge,
-    pub topic: Topic,
+    pub topic: OriginTopic,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Topic {
+pub enum OriginTopic {
     /// These processes are about to get leases.
     Note {
         round: u64,
@@ -88,9 +88,9 @@ pub struct OriginGrant {
 #[cfg(test)]
 impl OriginMessage {
     /// For the golden bytes.
-    pub fn example(address: SocketAddr) -> Self {
+    pub(crate) fn example(address: SocketAddr) -> Self {
         let holders = vec![OriginHolder { id: (EdgeId(5), 6), address, table: 21, steps: 560 }];
-        let topic = Topic::Page { pass: 7, first: (EdgeId(4), 0), holders, next: Some((EdgeId(8), 9)) };
+        let topic = OriginTopic::Page { pass: 7, first: (EdgeId(4), 0), holders, next: Some((EdgeId(8), 9)) };
         let voters = Voters::new(3, 4, 0..3);
         Self { index: 1, incarnation: 2, voters, knowledge: Knowledge::default().whole(voters), topic }
     }

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_credentials::EdgeId;
-use larkspur_lease::{Asker, Granter, Lease, PeerClocks};
+use larkspur_lease::{EdgeProcess, Granter, Lease, PeerClocks};
 use larkspur_protocol::Progress;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term, lease_wait};
 use larkspur_wire::{Nonce, Report};
@@ -48,8 +48,8 @@ fn nonce(name: Name, reading: Tick) -> Nonce {
     Nonce { incarnation: name.incarnation.into(), sent: time(reading) }
 }
 
-fn asker(name: Name) -> Asker {
-    Asker { edge: EdgeId(name.node.into()), incarnation: name.incarnation.into() }
+fn asker(name: Name) -> EdgeProcess {
+    EdgeProcess { edge: EdgeId(name.node.into()), incarnation: name.incarnation.into() }
 }
 
 fn positions(has_purge: bool) -> Positions {

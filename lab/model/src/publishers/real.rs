@@ -90,7 +90,7 @@ impl Seat for Real {
 
     fn hear(&mut self, now: Time, report: &Report, bounds: &Bounds) -> Option<Registers> {
         let from = SocketAddr::from(([127, 0, 0, 1], report.index.into()));
-        let sender = crate::Sender { address: from, is_configured: true };
+        let sender = crate::ReportSource { address: from, is_configured: true };
         let is_newest = if self.phase() == Phase::Recovered || bounds.has(Rule::CopyBeforeVoting) {
             self.quorum.hear(now, report, sender)
         } else {

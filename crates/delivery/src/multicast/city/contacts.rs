@@ -9,13 +9,13 @@ use larkspur_types::Time;
 use crate::contact::Contact;
 
 #[derive(Default)]
-pub(super) struct Contacts {
+pub(super) struct CityContacts {
     all: Vec<Contact>,
     /// The head, while it need be asked only at this interval.
     pub spared: Option<(SocketAddr, Duration)>,
 }
 
-impl Contacts {
+impl CityContacts {
     pub fn get(&self, address: SocketAddr) -> Option<&Contact> {
         self.all.iter().find(|contact| contact.address == address)
     }

@@ -6,14 +6,14 @@ use std::time::Duration;
 use larkspur_base::timing::{FROZEN_AFTER, LAG_AVERAGED_OVER, LONGEST_QUEUE, SUCCESSOR_KEPT_FOR};
 use larkspur_types::Time;
 
-pub(super) struct Lag {
+pub(super) struct InputLag {
     mean: Duration,
     last_tick: Time,
     /// Until then it tells no more than it did when it took a duty over.
     held: (Time, Duration),
 }
 
-impl Lag {
+impl InputLag {
     pub fn new(now: Time) -> Self {
         Self { mean: Duration::ZERO, last_tick: now, held: (now, Duration::ZERO) }
     }
@@ -52,7 +52,7 @@ mod tests {
 
     /// Each tick comes late by the next of `lates_ms`.
     fn lag_ms(lates_ms: &[u64], queue_ms: u64) -> u8 {
-        let (mut lag, mut now) = (Lag::new(Time::ZERO), Time::ZERO);
+        let (mut lag, mut now) = (InputLag::new(Time::ZERO), Time::ZERO);
         for &late_ms in lates_ms.iter().cycle().take(4000) {
             now = now + Duration::from_millis(20 + late_ms);
             lag.woke_late(Duration::from_millis(late_ms));

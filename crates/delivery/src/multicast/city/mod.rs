@@ -1,13 +1,13 @@
 //! An edge's place in its city.
 //!
-//! One of the feeders is the *head*. It keeps the [`Roster`], and gives each edge a *view* that names its parents.
+//! One of the feeders is the *head*. It keeps the [`CityTree`], and gives each edge a *view* that names its parents.
 //! No frame waits for the head: an edge goes on by its last view until it gets another, from whichever head.
 
 mod contacts;
 mod lag;
-mod roster;
 mod sources;
 mod succession;
+mod tree;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -21,20 +21,20 @@ use larkspur_wire::{CityView, Context, MemberReport, OverlayRole, Profile, Rank,
 use super::overlay::Overlay;
 use crate::contact::Contact;
 use crate::multicast::Role;
-use contacts::Contacts;
-use lag::Lag;
-use roster::{HEAD, Roster};
+use contacts::CityContacts;
+use lag::InputLag;
+use tree::{CityTree, HEAD};
 
-enum Standing {
+enum CityState {
     Joining { next_try: Time, dead_head: Option<SocketAddr> },
     Following(SocketAddr),
-    Head { term: u32, roster: Box<Roster> },
+    Head { term: u32, tree: Box<CityTree> },
 }
 
 pub struct Membership {
     address: SocketAddr,
     machine: u64,
-    standing: Standing,
+    standing: CityState,
     view: Option<CityView>,
     /// The head feeds a member for as long as that reaches none of its parents.
     stand_in: Option<SocketAddr>,
@@ -45,10 +45,10 @@ pub struct Membership {
     last_pushed: Time,
     /// Those that still push to this edge, though it wants nothing of them.
     strays: BTreeSet<SocketAddr>,
-    contacts: Contacts,
+    contacts: CityContacts,
     /// Only a feeder has one.
     overlay: Option<Box<Overlay>>,
-    lag: Lag,
+    lag: InputLag,
     is_leaving: bool,
 }
 
@@ -57,30 +57,30 @@ impl Membership {
         Self {
             address: cx.address(),
             machine: cx.config().machine,
-            standing: Standing::Joining { next_try: now, dead_head: None },
+            standing: CityState::Joining { next_try: now, dead_head: None },
             view: None,
             stand_in: None,
             parents_changed: now,
             last_pusher: None,
             last_pushed: Time::ZERO,
             strays: BTreeSet::new(),
-            contacts: Contacts::default(),
+            contacts: CityContacts::default(),
             overlay: None,
-            lag: Lag::new(now),
+            lag: InputLag::new(now),
             is_leaving: false,
         }
     }
 
     pub fn head(&self) -> Option<SocketAddr> {
         match self.standing {
-            Standing::Joining { .. } => None,
-            Standing::Following(head) => Some(head),
-            Standing::Head { .. } => Some(self.address),
+            CityState::Joining { .. } => None,
+            CityState::Following(head) => Some(head),
+            CityState::Head { .. } => Some(self.address),
         }
     }
 
     pub fn is_head(&self) -> bool {
-        self.roster().is_some()
+        self.tree().is_some()
     }
 
     pub fn is_feeder(&self) -> bool {
@@ -97,12 +97,12 @@ impl Membership {
         self.view.as_ref().map_or(&[], |view| &view.couriers)
     }
 
-    pub fn is_courier(&self) -> bool {
+    pub(crate) fn is_courier(&self) -> bool {
         self.couriers().contains(&self.address)
     }
 
     /// About how long a member waits for its next push while every stream is busy.
-    pub fn push_spacing(&self) -> Duration {
+    pub(crate) fn push_spacing(&self) -> Duration {
         let spacings = self.view.iter().flat_map(|view| &view.spacings);
         spacings.map(|spacing| spacing.duration()).min().unwrap_or_default()
     }
@@ -115,8 +115,8 @@ impl Membership {
         self.view.as_ref().map_or(&[], |view| &view.line)
     }
 
-    fn roster(&self) -> Option<&Roster> {
-        if let Standing::Head { roster, .. } = &self.standing { Some(roster) } else { None }
+    fn tree(&self) -> Option<&CityTree> {
+        if let CityState::Head { tree, .. } = &self.standing { Some(tree) } else { None }
     }
 
     /// A relay is a leaf that has subscribers, which only the push knows.
@@ -144,8 +144,8 @@ impl Membership {
     }
 
     fn rank(&self, cx: &Context) -> Option<Rank> {
-        let Standing::Head { term, roster } = &self.standing else { return None };
-        Some(Rank { has_members: roster.addresses().len() > 1, term: *term, incarnation: cx.incarnation() })
+        let CityState::Head { term, tree } = &self.standing else { return None };
+        Some(Rank { has_members: tree.addresses().len() > 1, term: *term, incarnation: cx.incarnation() })
     }
 
     /// An edge asks itself, and so sees how long datagrams wait to be read.
@@ -179,24 +179,24 @@ impl Membership {
 
     /// What the head tells the edge at `place`.
     fn view_for(&self, now: Time, place: usize) -> Option<CityView> {
-        let (Standing::Head { term, roster }, Some(overlay)) = (&self.standing, &self.overlay) else {
+        let (CityState::Head { term, tree }, Some(overlay)) = (&self.standing, &self.overlay) else {
             return None;
         };
         // A relay sends when the parent on its own way does. Its timer is only for when that one fails.
-        let stretch = if roster.is_fed_by_relays(place) { 1.5 } else { 1.0 };
+        let stretch = if tree.is_fed_by_relays(place) { 1.5 } else { 1.0 };
         let spacings = overlay.city_spacings().iter().map(|it| Spacing::new(it.duration().mul_f32(stretch)));
         let stand_in = |stream| Some(overlay.stand_in(now, stream, place % WAYS)?.address);
-        let streams = if place < WAYS || roster.is_fed_by_relays(place) { 0 } else { spacings.len() as u8 };
+        let streams = if place < WAYS || tree.is_fed_by_relays(place) { 0 } else { spacings.len() as u8 };
         Some(CityView {
             term: *term,
-            rest_ms: roster.rest(place).map(|rest| rest.as_millis() as u16),
-            parents: roster.parents(place),
-            way: roster.way(place),
+            rest_ms: tree.rest(place).map(|rest| rest.as_millis() as u16),
+            parents: tree.parents(place),
+            way: tree.way(place),
             spacings: spacings.collect(),
-            couriers: roster.couriers(place),
-            line: roster.line(),
-            is_one_machine: roster.has_feeders_on_one_machine(),
-            peer: roster.peer(place),
+            couriers: tree.couriers(place),
+            line: tree.line(),
+            is_one_machine: tree.has_feeders_on_one_machine(),
+            peer: tree.peer(place),
             neighbours: overlay.neighbours().clone(),
             stand_ins: (0..streams).map(stand_in).collect(),
         })
@@ -226,12 +226,12 @@ impl Membership {
         }
     }
 
-    /// The head takes its own view from the roster, like any other edge.
-    fn review_roster(&mut self, now: Time, cx: &mut Context) {
+    /// The head takes its own view from the tree, like any other edge.
+    fn review_tree(&mut self, now: Time, cx: &mut Context) {
         let report = self.report(now);
-        let Standing::Head { roster, .. } = &mut self.standing else { return };
-        roster.hear(self.address, report);
-        roster.review();
+        let CityState::Head { tree, .. } = &mut self.standing else { return };
+        tree.hear(self.address, report);
+        tree.review();
         if let Some(view) = self.view_for(now, HEAD) {
             self.take_view(now, view, cx);
         }
@@ -242,8 +242,8 @@ impl Membership {
     }
 
     pub fn handle_leave(&mut self, leaver: SocketAddr) {
-        if let Standing::Head { roster, .. } = &mut self.standing {
-            roster.remove(leaver);
+        if let CityState::Head { tree, .. } = &mut self.standing {
+            tree.remove(leaver);
         }
     }
 

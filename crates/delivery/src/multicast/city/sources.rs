@@ -12,8 +12,8 @@ use larkspur_push::{Direct, Feed, Need, Source, Spacing, Subscription};
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 
-use super::{Membership, Standing};
-use crate::multicast::Turn;
+use super::{CityState, Membership};
+use crate::multicast::DueAsk;
 
 const TRIES_LEFT_TO_FELLOW: u8 = 3;
 
@@ -34,7 +34,7 @@ impl Membership {
 
     /// Whether any edge or city but another feeder, which has parents of its own, relies on this edge.
     pub fn is_needed(&self, subscribers: &[SocketAddr]) -> bool {
-        self.roster().is_some_and(|roster| roster.addresses().len() > 1)
+        self.tree().is_some_and(|tree| tree.addresses().len() > 1)
             || subscribers.iter().any(|&subscriber| self.near_parents().all(|parent| parent != subscriber))
     }
 
@@ -96,7 +96,7 @@ impl Membership {
     }
 
     /// The asks that are due.
-    pub fn turns(&mut self, now: Time, tuning: &Tuning) -> Vec<Turn> {
+    pub fn turns(&mut self, now: Time, tuning: &Tuning) -> Vec<DueAsk> {
         let mut turns = self.overlay.as_mut().map(|it| it.turns(now, tuning)).unwrap_or_default();
         let heads = self.possible_heads();
         // Its own answers show how long datagrams queue for it.
@@ -108,20 +108,20 @@ impl Membership {
             (false, false) => ASK_IN_CITY,
         };
         for address in self.contacts.turns(now, &wanted, cadence) {
-            turns.push(Turn {
+            turns.push(DueAsk {
                 subscribe: self.near_subscription(address).filter(|_| tuning.push && address != self.address),
                 member: heads.contains(&address).then(|| self.report(now)),
-                ..Turn::plain(address)
+                ..DueAsk::plain(address)
             });
         }
         let strays = std::mem::take(&mut self.strays).into_iter();
-        turns.extend(strays.filter(|stray| !self.parents().contains(stray)).map(Turn::goodbye));
+        turns.extend(strays.filter(|stray| !self.parents().contains(stray)).map(DueAsk::goodbye));
         turns
     }
 
     /// The head, and while it is in doubt all who might have taken over.
     fn possible_heads(&self) -> Vec<SocketAddr> {
-        let Standing::Following(head) = self.standing else { return Vec::new() };
+        let CityState::Following(head) = self.standing else { return Vec::new() };
         let line = self.line().iter().copied().filter(|&other| other != self.address && self.doubts_head());
         line.chain([head]).collect()
     }

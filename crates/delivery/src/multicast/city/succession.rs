@@ -7,10 +7,10 @@ use std::net::SocketAddr;
 use larkspur_base::timing::{ASK_AS_FEEDER, MEMBER_SILENT_AFTER};
 use larkspur_base::{Config, Event, HeadCause, Network};
 use larkspur_types::Time;
-use larkspur_wire::{Answer, Ask, Body, CityId, Context, Join, Placement};
+use larkspur_wire::{Body, CityId, Context, GossipAnswer, GossipAsk, Join, Placement};
 
-use super::roster::Roster;
-use super::{Membership, Standing};
+use super::tree::CityTree;
+use super::{CityState, Membership};
 use crate::contact::Contact;
 
 impl Membership {
@@ -57,7 +57,7 @@ impl Membership {
     }
 
     pub(super) fn doubts_head(&self) -> bool {
-        matches!(self.standing, Standing::Following(head) if self.contacts.get(head).is_some_and(Contact::is_doubtful))
+        matches!(self.standing, CityState::Following(head) if self.contacts.get(head).is_some_and(Contact::is_doubtful))
     }
 
     /// Returns what to tell an asker that wants a place.
@@ -65,7 +65,7 @@ impl Membership {
         &mut self,
         now: Time,
         from: SocketAddr,
-        ask: &Ask,
+        ask: &GossipAsk,
         cx: &mut Context,
     ) -> Option<Placement> {
         if let Some(overlay) = &mut self.overlay {
@@ -81,8 +81,8 @@ impl Membership {
             self.take_over(now, HeadCause::HandedOver, cx);
         }
         match &mut self.standing {
-            Standing::Head { roster, .. } => {
-                let place = roster.hear(from, report)?;
+            CityState::Head { tree, .. } => {
+                let place = tree.hear(from, report)?;
                 Some(Placement::View(Box::new(self.view_for(now, place)?)))
             }
             _ => self.head().map(Placement::Redirect),
@@ -90,7 +90,7 @@ impl Membership {
     }
 
     /// Takes the placement out of the answer.
-    pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, cx: &mut Context) {
+    pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &mut GossipAnswer, cx: &mut Context) {
         if let Some(overlay) = &mut self.overlay {
             overlay.hear_answer(now, from, answer);
         }
@@ -122,20 +122,21 @@ impl Membership {
     pub fn review(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
         self.lag.tick(now, self.queue());
         match self.standing {
-            Standing::Following(head) if self.contacts.is_lost(now, head) => self.replace_head(now, head, cx),
-            Standing::Head { .. } => self.review_own_headship(now, cx),
+            CityState::Following(head) if self.contacts.is_lost(now, head) => {
+                self.replace_head(now, head, cx)
+            }
+            CityState::Head { .. } => self.review_own_headship(now, cx),
             _ => {}
         }
-        self.review_roster(now, cx);
+        self.review_tree(now, cx);
         self.review_parents(now);
         self.contacts.spared = self.spared_head();
-        if let Standing::Head { roster, .. } = &mut self.standing {
-            roster
-                .summon()
+        if let CityState::Head { tree, .. } = &mut self.standing {
+            tree.summon()
                 .into_iter()
                 .for_each(|to| cx.outbox.send(to, &Body::Welcome(self.address), network));
         }
-        if let Standing::Joining { next_try, dead_head } = &mut self.standing
+        if let CityState::Joining { next_try, dead_head } = &mut self.standing
             && *next_try <= now
         {
             *next_try = now + ASK_AS_FEEDER.interval;
@@ -155,7 +156,7 @@ impl Membership {
         if is_next && self.is_in_line() {
             self.take_over(now, HeadCause::HeadSilent, cx);
         } else if is_next || has_waited {
-            self.standing = Standing::Joining { next_try: now, dead_head: Some(head) };
+            self.standing = CityState::Joining { next_try: now, dead_head: Some(head) };
             cx.events.emit(now, Event::HeadChanged { head: None, cause: HeadCause::NoSuccessor });
         }
     }
@@ -165,24 +166,24 @@ impl Membership {
         let rival = self.overlay().and_then(|overlay| overlay.heads_of(now, city).max());
         if let Some((_, rival)) = rival.filter(|&(rank, _)| Some(rank) > self.rank(cx)) {
             self.follow(now, rival, HeadCause::Outranked, cx);
-        } else if let Some(deputy) = self.roster().and_then(Roster::better_head) {
+        } else if let Some(deputy) = self.tree().and_then(CityTree::better_head) {
             self.follow(now, deputy, HeadCause::Unfit, cx);
         }
     }
 
     fn follow(&mut self, now: Time, head: SocketAddr, cause: HeadCause, cx: &mut Context) {
-        self.standing = Standing::Following(head);
+        self.standing = CityState::Following(head);
         self.contacts.forget(head);
         cx.events.emit(now, Event::HeadChanged { head: Some(head), cause });
     }
 
-    /// The roster starts empty, and fills as members find the new head. Until then they keep their parents.
+    /// The tree starts empty, and fills as members find the new head. Until then they keep their parents.
     fn take_over(&mut self, now: Time, cause: HeadCause, cx: &mut Context) {
         let (term, way) =
             self.view.as_ref().map_or((0, 0), |view| (view.term.saturating_add(1), view.way.index));
-        self.standing = Standing::Head {
+        self.standing = CityState::Head {
             term,
-            roster: Box::new(Roster::new(self.address, self.machine, cx.tuning(), way)),
+            tree: Box::new(CityTree::new(self.address, self.machine, cx.tuning(), way)),
         };
         cx.events.emit(now, Event::HeadChanged { head: Some(self.address), cause });
         self.set_feeder(now, true, cx);
@@ -190,6 +191,6 @@ impl Membership {
         if let Some((overlay, view)) = self.overlay.as_mut().zip(self.view.as_ref()) {
             view.line.iter().for_each(|&other| overlay.relearn(now, other));
         }
-        self.review_roster(now, cx);
+        self.review_tree(now, cx);
     }
 }

@@ -16,7 +16,7 @@ const TICKS_AVERAGED: f32 = 16.0;
 const MOST_IDLE_TICKS: u32 = 40;
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Flow {
+pub(super) struct FlowWatch {
     frames_per_tick: f32,
     newest: Position,
     /// They are counted and not timed, so a stall of this node is no drought.
@@ -24,7 +24,7 @@ pub(super) struct Flow {
     ran_dry: Option<Time>,
 }
 
-impl Flow {
+impl FlowWatch {
     /// Takes how many new frames were pushed since the last tick, and returns whether the stream has just run dry.
     pub fn tick(&mut self, now: Time, (frames, newest): (u32, Position)) -> bool {
         let was_dry = self.is_dry();

@@ -12,11 +12,11 @@ use larkspur_base::timing::{
 };
 use larkspur_base::{Event, Network, Tuning};
 use larkspur_types::Time;
-use larkspur_wire::{Answer, Ask, Body, Context, OverlayMessage, OverlayRole, Profile, Way};
+use larkspur_wire::{Body, Context, GossipAnswer, GossipAsk, OverlayMessage, OverlayRole, Profile, Way};
 
 use super::link::{CAR_PADDING, MOST_CARS};
-use super::peers::Peer;
-use super::{Overlay, Turn};
+use super::peers::OverlayPeer;
+use super::{DueAsk, Overlay};
 use crate::contact::Contact;
 
 const PEERS_IN_A_LIST: usize = 32;
@@ -26,7 +26,7 @@ const RUNNERS_UP: usize = 12;
 const LINK_BYTES_FOR_AN_ASK: u32 = 16_000;
 
 impl Overlay {
-    pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
+    pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &GossipAsk) {
         let Some(profile) = &ask.profile else { return };
         self.place(now, from, profile);
         if profile.city == self.city || ask.subscribe.as_ref().is_some_and(|it| !it.is_empty()) {
@@ -49,7 +49,7 @@ impl Overlay {
         }
     }
 
-    pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
+    pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &GossipAnswer) {
         let (profile, asked) = (answer.profile.clone(), answer.nonce.sent);
         if let Some(profile) = &profile {
             self.place(now, from, profile);
@@ -171,7 +171,7 @@ impl Overlay {
     }
 
     /// The asks that are due. It is called on every tick.
-    pub fn turns(&mut self, now: Time, tuning: &Tuning) -> Vec<Turn> {
+    pub fn turns(&mut self, now: Time, tuning: &Tuning) -> Vec<DueAsk> {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         let round = Duration::from_millis(tuning.gossip_ms);
         let is_new = now - self.began < EXPLORES_FOR;
@@ -217,10 +217,10 @@ impl Overlay {
                 self.asks_sent.spend(now, 1);
                 // An intake that comes back into reach knows others that came back with it.
                 let wants_peers = if is_known { std::mem::take(&mut self.wants_list) } else { is_intake };
-                turns.push(Turn {
+                turns.push(DueAsk {
                     wants_peers,
                     subscribe: peer.subscription.clone(),
-                    ..Turn::plain(address)
+                    ..DueAsk::plain(address)
                 });
             }
         }
@@ -236,7 +236,7 @@ impl Overlay {
     fn begin_round(&mut self, now: Time, lately: Time) {
         let has_met = self.rounds.is_multiple_of(2) && self.meet_stranger(now);
         let neighbours = &self.peers.neighbours;
-        let mut peers: Vec<&mut Peer> =
+        let mut peers: Vec<&mut OverlayPeer> =
             self.peers.all.values_mut().filter(|peer| !peer.is_parent()).collect();
         peers.sort_by_key(|it| (!neighbours.contains(&it.contact.address), it.shortfall_us as u64));
         let count = peers.len().min(neighbours.len() + RUNNERS_UP);

@@ -8,7 +8,7 @@ use larkspur_push::Direct;
 use larkspur_types::Time;
 use larkspur_wire::{CityId, Join, MAX_SITES, OverlayRole, Profile};
 
-struct Head {
+struct KnownHead {
     address: SocketAddr,
     believed_until: Time,
     /// For the direct push.
@@ -17,7 +17,7 @@ struct Head {
 
 /// The last edge that was heard as each city's head, or told to be it.
 #[derive(Default)]
-pub(super) struct Heads(BTreeMap<CityId, Head>);
+pub(super) struct Heads(BTreeMap<CityId, KnownHead>);
 
 impl Heads {
     /// Returns the edge that was known as head until now, if the sender has taken its place.
@@ -29,7 +29,7 @@ impl Heads {
                 self.note(
                     now,
                     profile.city,
-                    Head { address: from, believed_until: now + HEAD_KNOWN_FOR, has_room },
+                    KnownHead { address: from, believed_until: now + HEAD_KNOWN_FOR, has_room },
                 )
             }
             _ if known == Some(from) => drop(self.0.remove(&profile.city)),
@@ -44,7 +44,7 @@ impl Heads {
             self.note(
                 now,
                 city,
-                Head { address: joiner, believed_until: now + PEER_STALE_AFTER, has_room: false },
+                KnownHead { address: joiner, believed_until: now + PEER_STALE_AFTER, has_room: false },
             );
             joiner
         })
@@ -58,7 +58,7 @@ impl Heads {
         self.0.get(&city).filter(|head| now < head.believed_until).map(|head| head.address)
     }
 
-    fn note(&mut self, now: Time, city: CityId, head: Head) {
+    fn note(&mut self, now: Time, city: CityId, head: KnownHead) {
         if self.0.len() >= MAX_SITES {
             self.0.retain(|&other, known| now < known.believed_until && other != city);
         }

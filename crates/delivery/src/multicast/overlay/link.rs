@@ -30,13 +30,13 @@ const ANSWERS_AVERAGED: f32 = 32.0;
 /// the answers is lost, and at 30% half.
 const LOSSY_SHARES: [f32; 2] = [0.4, 0.28];
 
-struct Train {
+struct PacketTrain {
     from: SocketAddr,
     asked: Time,
     cars: ArrayVec<Time, { MOST_CARS as usize }>,
 }
 
-impl Train {
+impl PacketTrain {
     /// The shortest first.
     fn gaps(&self) -> Vec<Duration> {
         let mut gaps = Vec::from_iter(self.cars.windows(2).map(|pair| pair[1] - pair[0]));
@@ -72,10 +72,10 @@ impl Train {
     }
 }
 
-pub(super) struct Link {
+pub(super) struct SiteLink {
     /// Who was asked for a train lately, and when. The latest is last.
     senders: Vec<(SocketAddr, Time)>,
-    arriving: Vec<Train>,
+    arriving: Vec<PacketTrain>,
     /// Of the last trains, the newest first.
     rates: [f32; TRAINS_KEPT],
     /// It follows the rates only in large steps, since parents are told of each.
@@ -96,7 +96,7 @@ pub(super) struct Link {
     pub is_lossy: bool,
 }
 
-impl Link {
+impl SiteLink {
     pub fn new(now: Time) -> Self {
         Self {
             senders: Vec::new(),
@@ -221,7 +221,7 @@ impl Link {
         self.next_train = (now + wait.min(TRAIN_INTERVAL / 5)).max(self.train_budget.ready_at());
         self.senders.push((sender, now));
         self.arriving.retain(|train| train.from != sender || !train.cars.is_empty());
-        self.arriving.push(Train { from: sender, asked: now, cars: ArrayVec::new() });
+        self.arriving.push(PacketTrain { from: sender, asked: now, cars: ArrayVec::new() });
         cars
     }
 

@@ -10,12 +10,12 @@ use larkspur_types::position::PerIntake;
 use larkspur_wire::{CityId, Join, NEIGHBOURS, OverlayRole, Rank};
 
 use super::Overlay;
-use super::peers::Peer;
+use super::peers::OverlayPeer;
 use crate::contact::Contact;
 
 impl Overlay {
     /// The other heads of a city.
-    pub fn heads_of(&self, now: Time, city: CityId) -> impl Iterator<Item = (Rank, SocketAddr)> {
+    pub(crate) fn heads_of(&self, now: Time, city: CityId) -> impl Iterator<Item = (Rank, SocketAddr)> {
         let heads = self.peers.live(now).filter(move |(_, profile)| profile.city == city);
         heads.filter_map(|(contact, profile)| match profile.role {
             OverlayRole::Feeder { rank, .. } => Some((rank?, contact.address)),
@@ -38,12 +38,12 @@ impl Overlay {
         rng.choose_multiple(self.peers.live(now).map(|(contact, _)| contact.address), NEIGHBOURS)
     }
 
-    pub fn known_sites(&self) -> impl Iterator<Item = SocketAddr> {
+    pub(crate) fn known_sites(&self) -> impl Iterator<Item = SocketAddr> {
         self.peers.all.values().filter(|peer| peer.profile.is_some()).map(|peer| peer.contact.address)
     }
 
     pub fn silent_intakes(&self, now: Time) -> Vec<SocketAddr> {
-        let answers = |peer: &Peer| peer.known_profile(now).is_some();
+        let answers = |peer: &OverlayPeer| peer.known_profile(now).is_some();
         let intakes = self.peers.intake_addresses().into_iter();
         intakes.filter(|address| !self.peers.all.get(address).is_some_and(answers)).collect()
     }
@@ -55,7 +55,7 @@ impl Overlay {
     }
 
     /// The next hop towards an intake, for all that cannot go there directly. It lies up the route of that intake's stream.
-    pub fn upstream(&self, now: Time, intake: u8) -> Option<SocketAddr> {
+    pub(crate) fn upstream(&self, now: Time, intake: u8) -> Option<SocketAddr> {
         // A city at the end of the longest route that is allowed has no parent, but a neighbour that has one.
         let has_route = |&&neighbour: &&SocketAddr| {
             self.reach(now, neighbour).is_some_and(|(_, it)| it.routes[usize::from(intake)].is_some())
@@ -64,7 +64,7 @@ impl Overlay {
     }
 
     /// Whether the way through [`Self::upstream`] is faster than a direct path with this round trip.
-    pub fn has_shortcut(&self, intake: u8, round_trip: Duration) -> bool {
+    pub(crate) fn has_shortcut(&self, intake: u8, round_trip: Duration) -> bool {
         let route = self.choices[usize::from(intake)][0].route();
         route.is_some_and(|route| Duration::from_micros(route.cost_us.into()) + BEAT < round_trip / 2)
     }
@@ -91,7 +91,7 @@ impl Overlay {
     }
 
     /// The best has rank zero.
-    pub fn stand_in(&self, now: Time, stream: u8, rank: usize) -> Option<Source> {
+    pub(crate) fn stand_in(&self, now: Time, stream: u8, rank: usize) -> Option<Source> {
         let ranked = self.stand_ins(now, stream);
         ranked.get(rank).or(ranked.first()).map(|it| it.0)
     }

@@ -20,13 +20,13 @@ use larkspur_base::timing::{
 use larkspur_push::{Overflow, Source, Spacing, Subscription};
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, widen};
 use larkspur_types::{Time, TokenBucket};
-use larkspur_wire::{CityId, CityView, MemberReport, Neighbours, Profile, Route, WAYS, Way};
+use larkspur_wire::{CityId, CityView, MemberReport, NearestSites, Profile, Route, WAYS, Way};
 
-use flow::Flow;
+use flow::FlowWatch;
 use heads::Heads;
-use link::Link;
-use peers::Peers;
-use routes::Choice;
+use link::SiteLink;
+use peers::OverlayPeers;
+use routes::ParentChoice;
 
 /// The most that a node sends for all who ask.
 const TRAINS_PER_S: u64 = 10;
@@ -34,20 +34,20 @@ const TRAINS_PER_S: u64 = 10;
 const INTAKES_BYTES_PER_S: u32 = 1_000_000;
 
 /// An ask that is due.
-pub struct Turn {
+pub struct DueAsk {
     pub address: SocketAddr,
     pub subscribe: Option<Subscription>,
     pub wants_peers: bool,
     pub member: Option<MemberReport>,
 }
 
-impl Turn {
-    pub fn plain(address: SocketAddr) -> Self {
+impl DueAsk {
+    pub(crate) fn plain(address: SocketAddr) -> Self {
         Self { address, subscribe: None, wants_peers: false, member: None }
     }
 
     /// It ends a subscription.
-    pub fn goodbye(address: SocketAddr) -> Self {
+    pub(crate) fn goodbye(address: SocketAddr) -> Self {
         Self { subscribe: Some(Subscription::default()), ..Self::plain(address) }
     }
 }
@@ -58,18 +58,18 @@ pub struct Overlay {
     pub own_stream: Option<u8>,
     way: Way,
     is_one_machine: bool,
-    peers: Peers,
+    peers: OverlayPeers,
     /// The city's other feeder.
     fellow: Option<SocketAddr>,
-    link: Link,
+    link: SiteLink,
     /// Of each stream. It falls slowly, since bursts come again.
     peak_purges_per_s: PerIntake<f32>,
-    flows: [Flow; MAX_INTAKES],
+    flows: [FlowWatch; MAX_INTAKES],
     /// What all streams take at present.
     pub one_way_bytes_per_s: f32,
     fan_out: u8,
     is_leaving: bool,
-    choices: PerIntake<[Choice; WAYS]>,
+    choices: PerIntake<[ParentChoice; WAYS]>,
     /// For each stream, how many of its places are taken.
     children: PerIntake<u16>,
     city_spacings: PerIntake<Spacing>,
@@ -102,9 +102,9 @@ impl Overlay {
             own_stream,
             way: Way::ONLY,
             is_one_machine: true,
-            peers: Peers::new(now, config),
+            peers: OverlayPeers::new(now, config),
             fellow: None,
-            link: Link::new(now),
+            link: SiteLink::new(now),
             peak_purges_per_s: config.intakes.iter().map(|_| 0.0).collect(),
             flows: Default::default(),
             one_way_bytes_per_s: 0.0,
@@ -142,7 +142,7 @@ impl Overlay {
     }
 
     /// Takes a feeder's place in its city. A new feeder starts from the head's neighbours.
-    pub fn follow_view(&mut self, now: Time, view: &CityView) {
+    pub(crate) fn follow_view(&mut self, now: Time, view: &CityView) {
         (self.way, self.is_one_machine) = (view.way, view.is_one_machine);
         if self.peers.neighbours.is_empty() {
             view.neighbours.iter().for_each(|&address| self.learn(now, address));
@@ -160,7 +160,7 @@ impl Overlay {
     }
 
     /// Forgets what a peer has said of itself, and asks it afresh.
-    pub fn relearn(&mut self, now: Time, address: SocketAddr) {
+    pub(crate) fn relearn(&mut self, now: Time, address: SocketAddr) {
         self.peers.all.remove(&address);
         self.learn(now, address);
     }
@@ -184,7 +184,7 @@ impl Overlay {
     }
 
     /// A peer that answers.
-    pub fn reach(&self, now: Time, address: SocketAddr) -> Option<(Source, &Profile)> {
+    pub(crate) fn reach(&self, now: Time, address: SocketAddr) -> Option<(Source, &Profile)> {
         let peer = self.peers.all.get(&address)?;
         Some((peer.contact.source(), peer.live_profile(now)?))
     }
@@ -200,11 +200,11 @@ impl Overlay {
     }
 
     /// Whether no other site has answered for long. It then lets another edge try, in case the fault is its own.
-    pub fn is_isolated(&self) -> bool {
+    pub(crate) fn is_isolated(&self) -> bool {
         TICK * self.silent_ticks > PEER_STALE_AFTER
     }
 
-    pub fn is_connected(&self) -> bool {
+    pub(crate) fn is_connected(&self) -> bool {
         self.has_heard_others && TICK * self.silent_ticks < PEER_STALE_AFTER / 2
     }
 
@@ -221,13 +221,13 @@ impl Overlay {
     }
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.
-    pub fn link_share_bytes_per_s(&self) -> Option<u32> {
+    pub(crate) fn link_share_bytes_per_s(&self) -> Option<u32> {
         self.push_bytes_per_s().map(|link| link / u32::from(self.way.of))
     }
 
     /// What is left of that share for pulls and catch-up, after gossip, leases and the push. A queue shows that something
     /// else takes a part.
-    pub fn spare_bytes_per_s(&self, push: &Overflow) -> Option<u32> {
+    pub(crate) fn spare_bytes_per_s(&self, push: &Overflow) -> Option<u32> {
         let (link, share) = (self.push_bytes_per_s()? as f32, self.link_share_bytes_per_s()? as f32);
         // The other feeder may be the one that takes a burst.
         let pushed = push.bytes_per_s.max(self.one_way_bytes_per_s * share / link);
@@ -236,7 +236,7 @@ impl Overlay {
     }
 
     /// What the site's link has for the push. An intake's reports and leases need a part of it.
-    pub fn push_bytes_per_s(&self) -> Option<u32> {
+    pub(crate) fn push_bytes_per_s(&self) -> Option<u32> {
         let link = self.link.bytes_per_s()?;
         Some(if self.has_intake() { link - (link / 2).min(INTAKES_BYTES_PER_S) } else { link })
     }
@@ -247,17 +247,17 @@ impl Overlay {
     }
 
     /// Takes what reaches this node through a link that overflows. The other feeder gets as much.
-    pub fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
+    pub(crate) fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
         self.link.hear_overflow(now, bytes_per_s * f32::from(self.way.of));
     }
 
     /// Frames have been late for some time.
-    pub fn hear_queue(&mut self, now: Time) {
+    pub(crate) fn hear_queue(&mut self, now: Time) {
         self.link.hear_queue(now);
     }
 
     /// Takes how many fresh frames each stream has brought since the last tick. If one runs dry, every peer is asked.
-    pub fn hear_frames(&mut self, now: Time, frames: [(u32, Position); MAX_INTAKES]) {
+    pub(crate) fn hear_frames(&mut self, now: Time, frames: [(u32, Position); MAX_INTAKES]) {
         for ((stream, flow), frames) in (0..).zip(&mut self.flows).zip(frames) {
             if flow.tick(now, frames) && Some(stream) != self.own_stream {
                 self.peers.all.values_mut().for_each(|peer| peer.refresh(now));
@@ -280,7 +280,7 @@ impl Overlay {
         self.link.loss_percent()
     }
 
-    pub fn neighbours(&self) -> &Neighbours {
+    pub(crate) fn neighbours(&self) -> &NearestSites {
         &self.peers.neighbours
     }
 }

@@ -21,8 +21,8 @@ use larkspur_types::position::PerIntake;
 use larkspur_wire::{Context, OverlayRole, Profile, Route, WAYS, Way};
 
 use super::Overlay;
-use super::peers::Peer;
-use super::routes::{Choice, Offer, Seeker, weight};
+use super::peers::OverlayPeer;
+use super::routes::{ParentChoice, RouteOffer, Seeker, weight};
 use crate::backpressure::LEAST_CAPACITY;
 
 /// Acknowledgements wait for an intake, so it weighs as much as this many near cities.
@@ -48,7 +48,7 @@ const PUSH_SHARE: f32 = 0.7;
 impl Overlay {
     /// The first way's is first.
     pub fn parents(&self, stream: u8) -> ArrayVec<SocketAddr, WAYS> {
-        self.choices[usize::from(stream)].iter().filter_map(Choice::address).collect()
+        self.choices[usize::from(stream)].iter().filter_map(ParentChoice::address).collect()
     }
 
     pub fn all_parents(&self) -> impl Iterator<Item = SocketAddr> {
@@ -62,8 +62,8 @@ impl Overlay {
     }
 
     fn routes(&self) -> PerIntake<Option<Route>> {
-        let route = |(stream, ways): (u8, &[Choice; WAYS])| {
-            let own = ways.iter().find_map(Choice::route).cloned();
+        let route = |(stream, ways): (u8, &[ParentChoice; WAYS])| {
+            let own = ways.iter().find_map(ParentChoice::route).cloned();
             // While a feeder seeks a parent, its fellow passes it every frame, and its children need not move.
             let borrowed = || Some(Route { is_borrowed: true, ..self.fellows_route(stream)?.clone() });
             let route =
@@ -81,13 +81,13 @@ impl Overlay {
     }
 
     /// For each stream, the time between a parent's datagrams inside this city.
-    pub fn city_spacings(&self) -> &[Spacing] {
+    pub(crate) fn city_spacings(&self) -> &[Spacing] {
         &self.city_spacings
     }
 
     /// Weighs its parents if it is time, and works out what to ask of each.
     pub fn revise(&mut self, now: Time, cx: &mut Context) {
-        let mut parents = self.choices.iter().flatten().filter_map(Choice::address);
+        let mut parents = self.choices.iter().flatten().filter_map(ParentChoice::address);
         let has_silent_parent = parents.any(|it| self.peers.all.get(&it).is_none_or(|it| it.is_silent(now)));
         if now < self.next_choice && !has_silent_parent {
             return;
@@ -228,10 +228,10 @@ impl Overlay {
                 let shortfall_us = offer.score_us - best.score_us;
                 shortfalls[*index] = Some(shortfalls[*index].map_or(shortfall_us, |it| it.min(shortfall_us)));
             }
-            let mut new = Choice { parent: best.map(|it| (it.address, seeker.route_by(it))), ..old };
+            let mut new = ParentChoice { parent: best.map(|it| (it.address, seeker.route_by(it))), ..old };
             let may_be_cut_off = |address| {
                 let has_left =
-                    |it: &Peer| it.profile.as_ref().is_none_or(|it| it.link_bytes_per_s == Some(0));
+                    |it: &OverlayPeer| it.profile.as_ref().is_none_or(|it| it.link_bytes_per_s == Some(0));
                 let peer = self.peers.all.get(&address).filter(|it| !has_left(it));
                 peer.is_some_and(|it| it.is_silent(now) || seeker.offer(it).is_none())
             };
@@ -330,9 +330,9 @@ impl Overlay {
 
     fn renew_subscriptions(&mut self, now: Time) {
         let spacings = PerIntake::from_iter((0..self.choices.len() as u8).map(|it| self.spacings(now, it)));
-        let subscription = |peer: &Peer| {
+        let subscription = |peer: &OverlayPeer| {
             let address = Some(peer.contact.address);
-            let feed = |(stream, ways): (u8, &[Choice; WAYS])| {
+            let feed = |(stream, ways): (u8, &[ParentChoice; WAYS])| {
                 let slot = ways.iter().position(|it| it.address() == address);
                 let slot = slot.or_else(|| ways.iter().position(|it| it.former == address))?;
                 let successor = ways[slot]
@@ -374,7 +374,7 @@ fn way_bytes_per_s(purges_per_s: f32) -> f32 {
 }
 
 /// A quarter of the time that is left, since the last of thousands of servers has lost a few datagrams in a row.
-fn city_spacing(choice: &Choice, tuning: &Tuning) -> Spacing {
+fn city_spacing(choice: &ParentChoice, tuning: &Tuning) -> Spacing {
     let Some(route) = choice.route() else { return Spacing::new(BEAT) };
     let left = DEADLINE.saturating_sub(Duration::from_micros(route.cost_us.into()));
     Spacing::new((left / 4).min(Duration::from_micros(tuning.city_spacing_us)).max(LEAST_SPACING))
@@ -383,17 +383,17 @@ fn city_spacing(choice: &Choice, tuning: &Tuning) -> Spacing {
 /// The offer to take now, and the peers to ask because theirs may be better.
 fn pick<'a>(
     now: Time,
-    old: &Choice,
+    old: &ParentChoice,
     is_idle: bool,
-    offers: impl Iterator<Item = &'a Offer<'a>>,
+    offers: impl Iterator<Item = &'a RouteOffer<'a>>,
     rng: &mut fastrand::Rng,
-) -> (Option<&'a Offer<'a>>, Vec<SocketAddr>) {
+) -> (Option<&'a RouteOffer<'a>>, Vec<SocketAddr>) {
     let mut offers = Vec::from_iter(offers);
     offers.retain(|offer| !offer.peer.is_silent(now));
     let find = |address| offers.iter().copied().find(|offer| Some(offer.address) == address);
     let present = find(old.address()).or_else(|| find(old.former));
-    let is_fresh = |offer: &&Offer| now - offer.peer.answered < OFFER_STANDS_FOR;
-    let has_failed = |it: &&Offer| it.is_in_doubt && (is_idle || now - it.peer.pushed > 2 * TICK);
+    let is_fresh = |offer: &&RouteOffer| now - offer.peer.answered < OFFER_STANDS_FOR;
+    let has_failed = |it: &&RouteOffer| it.is_in_doubt && (is_idle || now - it.peer.pushed > 2 * TICK);
     let sound = present.filter(|it| !has_failed(it));
     offers.retain(|it| sound.is_none_or(|present| it.beats(present) && !(it.route.is_dry && is_fresh(it))));
     offers.sort_by(|a, b| a.score_us.total_cmp(&b.score_us));
@@ -407,7 +407,7 @@ fn pick<'a>(
     };
     let far_better = offers.iter().take_while(|it| it.score_us + LARGE_GAIN_US < present.score_us).count();
     offers.truncate(far_better.clamp(OFFERS_CHECKED[0], OFFERS_CHECKED[1]));
-    let stands = |it: &&Offer| is_fresh(it) && it.peer.contact.is_current();
+    let stands = |it: &&RouteOffer| is_fresh(it) && it.peer.contact.is_current();
     let best = offers.iter().copied().find(stands).filter(|_| is_fresh(&present) && rng.f32() < MOVE_CHANCE);
     let doubted = offers.iter().copied().chain(offers.first().map(|_| present));
     (best.or(Some(present)), doubted.filter(|it| !stands(it)).map(|it| it.address).collect())

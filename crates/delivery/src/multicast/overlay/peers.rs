@@ -10,7 +10,7 @@ use larkspur_base::timing::{LONGEST_QUEUE, PEER_STALE_AFTER, TREE_OUTLASTS_SPLIT
 use larkspur_push::Subscription;
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, widen};
-use larkspur_wire::{CityId, MAX_SITES, NEIGHBOURS, Neighbours, Profile, WAYS};
+use larkspur_wire::{CityId, MAX_SITES, NEIGHBOURS, NearestSites, Profile, WAYS};
 
 use crate::contact::Contact;
 
@@ -19,7 +19,7 @@ const PEERS_KEPT: usize = 64;
 /// Further askers are answered, but not remembered.
 const MAX_PEERS: usize = WAYS * MAX_SITES;
 
-pub(super) struct Peer {
+pub(super) struct OverlayPeer {
     pub contact: Contact,
     /// Absent for a node that is not, or is no longer, a feeder or an intake.
     pub profile: Option<Profile>,
@@ -43,7 +43,7 @@ pub(super) struct Peer {
     pub shortfall_us: f32,
 }
 
-impl Peer {
+impl OverlayPeer {
     /// Its last profile, however old, unless it has stopped answering.
     pub fn known_profile(&self, now: Time) -> Option<&Profile> {
         self.profile.as_ref().filter(|_| self.contact.has_answered() && !self.contact.is_lost(now))
@@ -87,9 +87,9 @@ impl Peer {
     }
 }
 
-pub(super) struct Peers {
+pub(super) struct OverlayPeers {
     own: SocketAddr,
-    pub all: BTreeMap<SocketAddr, Peer>,
+    pub all: BTreeMap<SocketAddr, OverlayPeer>,
     /// Those that others have named, and that have yet to be asked. The newest is last.
     pub strangers: VecDeque<SocketAddr>,
     /// Each intake's address and the epoch in which it was seen there. These are never forgotten.
@@ -97,12 +97,12 @@ pub(super) struct Peers {
     /// The indexes of those that have not been removed.
     pub present: PerIntake<u8>,
     seeds: Vec<SocketAddr>,
-    pub neighbours: Neighbours,
+    pub neighbours: NearestSites,
     /// Whether the children have been told that this site is lossy.
     pub was_told_lossy: bool,
 }
 
-impl Peers {
+impl OverlayPeers {
     pub fn new(now: Time, config: &Config) -> Self {
         let mut peers = Self {
             own: config.address,
@@ -111,7 +111,7 @@ impl Peers {
             intakes: PerIntake::new(),
             present: PerIntake::new(),
             seeds: Vec::new(),
-            neighbours: Neighbours::new(),
+            neighbours: NearestSites::new(),
             was_told_lossy: false,
         };
         peers.follow_roster(now, config, &[]);
@@ -140,7 +140,7 @@ impl Peers {
     /// It is asked at the next tick.
     pub fn learn(&mut self, now: Time, address: SocketAddr) {
         if address != self.own && self.all.len() < MAX_PEERS {
-            self.all.entry(address).or_insert_with(|| Peer {
+            self.all.entry(address).or_insert_with(|| OverlayPeer {
                 contact: Contact::new(address),
                 profile: None,
                 counts_us: [false; _],
@@ -184,15 +184,16 @@ impl Peers {
     /// is gone, and any of them may be its way back.
     pub fn review(&mut self, now: Time, city: CityId, is_cut_off: bool) {
         let intakes = self.intake_addresses();
-        let is_spare = |(address, peer): &(&SocketAddr, &Peer)| {
+        let is_spare = |(address, peer): &(&SocketAddr, &OverlayPeer)| {
             let is_pinned =
                 [&intakes[..], &self.seeds, &self.neighbours].iter().any(|it| it.contains(address));
             let is_awaited =
                 !peer.contact.is_lost(now) && (peer.news_since.is_some() || !peer.contact.has_answered());
             !(is_pinned || is_awaited || peer.is_parent() || peer.is_child(now))
         };
-        let is_gone =
-            |peer: &Peer| peer.profile.is_none() || !is_cut_off && now - peer.heard > TREE_OUTLASTS_SPLIT_FOR;
+        let is_gone = |peer: &OverlayPeer| {
+            peer.profile.is_none() || !is_cut_off && now - peer.heard > TREE_OUTLASTS_SPLIT_FOR
+        };
         let spare = self.all.iter().filter(is_spare);
         let mut spare =
             Vec::from_iter(spare.map(|(&address, it)| (is_gone(it), it.shortfall_us as u64, address)));
@@ -208,7 +209,8 @@ impl Peers {
         let mut nearest = Vec::from_iter(others.map(|(contact, _)| (contact.round_trip(), contact.address)));
         nearest.sort_unstable();
         // Silent neighbours keep any spare places, or a city that was long cut off would know nobody.
-        let nearest: Neighbours = nearest.into_iter().take(NEIGHBOURS).map(|(_, address)| address).collect();
+        let nearest: NearestSites =
+            nearest.into_iter().take(NEIGHBOURS).map(|(_, address)| address).collect();
         let silent = self.neighbours.iter().filter(|address| !nearest.contains(address));
         self.neighbours = nearest.iter().chain(silent).copied().take(NEIGHBOURS).collect();
     }

@@ -10,7 +10,7 @@ use larkspur_base::timing::AIM;
 use larkspur_types::Time;
 use larkspur_wire::{CityId, Profile, Route, Way};
 
-use super::peers::Peer;
+use super::peers::OverlayPeer;
 
 /// What a hop costs beyond the wire, in batching and risk.
 const HOP_US: u32 = 1000;
@@ -36,7 +36,7 @@ const LOSSY_US: u32 = 20_000;
 
 /// How one way of a stream reaches this node.
 #[derive(Clone, Default)]
-pub(super) struct Choice {
+pub(super) struct ParentChoice {
     pub parent: Option<(SocketAddr, Route)>,
     pub since: Time,
     /// It stays subscribed until its successor has taken over. If it failed, that is when the successor's route has
@@ -44,7 +44,7 @@ pub(super) struct Choice {
     pub former: Option<SocketAddr>,
 }
 
-impl Choice {
+impl ParentChoice {
     pub fn address(&self) -> Option<SocketAddr> {
         self.parent.as_ref().map(|(address, _)| *address)
     }
@@ -70,9 +70,9 @@ pub(super) struct Seeker<'a> {
     pub beside: Option<&'a Route>,
 }
 
-pub(super) struct Offer<'a> {
+pub(super) struct RouteOffer<'a> {
     pub address: SocketAddr,
-    pub peer: &'a Peer,
+    pub peer: &'a OverlayPeer,
     pub route: &'a Route,
     /// The stream has run dry here, and the peer has not said since that it still gets it.
     pub is_in_doubt: bool,
@@ -99,7 +99,7 @@ impl Seeker<'_> {
     }
 
     /// By what the peer said last, however long ago.
-    pub fn offer<'a>(&self, peer: &'a Peer) -> Option<Offer<'a>> {
+    pub fn offer<'a>(&self, peer: &'a OverlayPeer) -> Option<RouteOffer<'a>> {
         let profile = peer.profile.as_ref().filter(|_| peer.contact.has_answered())?;
         let (route, is_in_city) = (self.usable_route(profile)?, profile.city == self.city);
         let risk_us = FRAIL_US * u32::from(profile.is_one_machine || profile.link_bytes_per_s.is_some())
@@ -130,7 +130,7 @@ impl Seeker<'_> {
             - toll_us / self.weight * (1.0 - STAYERS_SHARES[usize::from(profile.link_bytes_per_s.is_some())]);
         let is_in_doubt =
             self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
-        Some(Offer {
+        Some(RouteOffer {
             address: peer.contact.address,
             peer,
             route,
@@ -143,7 +143,7 @@ impl Seeker<'_> {
         })
     }
 
-    pub fn route_by(&self, offer: &Offer) -> Route {
+    pub fn route_by(&self, offer: &RouteOffer) -> Route {
         let mut transit = offer.route.transit.clone();
         // A stream's own city is on every route, so there is no need to name it.
         if !(offer.is_in_city && transit.is_empty()) {
@@ -159,7 +159,7 @@ impl Seeker<'_> {
     }
 }
 
-impl Offer<'_> {
+impl RouteOffer<'_> {
     /// A move must gain more than round trips vary, or noise would keep every route changing.
     pub fn beats(&self, present: &Self) -> bool {
         self.score_us < present.bar_us

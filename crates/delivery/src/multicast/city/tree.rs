@@ -37,7 +37,7 @@ const MAX_MEMBERS: usize = 8192;
 const SQUAD: usize = 48;
 pub(super) const HEAD: usize = 0;
 
-struct Entry {
+struct TreeMember {
     address: SocketAddr,
     report: MemberReport,
     /// The review from which its silence counts. Counting reviews excuses the head's own stalls.
@@ -46,12 +46,12 @@ struct Entry {
     told: Option<u64>,
 }
 
-pub(super) struct Roster {
+pub(super) struct CityTree {
     fan_out: usize,
     /// The head stays on the way that it served before it took over, since other cities rely on that.
     heads_way: usize,
     /// The tree, and then the guests.
-    entries: Vec<Entry>,
+    entries: Vec<TreeMember>,
     tree_len: usize,
     places: FxHashMap<SocketAddr, usize>,
     reviews: u64,
@@ -59,9 +59,9 @@ pub(super) struct Roster {
     most_lag_ms: u8,
 }
 
-impl Roster {
+impl CityTree {
     pub fn new(head: SocketAddr, machine: u64, tuning: &Tuning, heads_way: u8) -> Self {
-        let mut roster = Self {
+        let mut tree = Self {
             fan_out: usize::from(tuning.fan_out).max(2).next_multiple_of(WAYS),
             heads_way: heads_way.into(),
             entries: Vec::new(),
@@ -70,13 +70,13 @@ impl Roster {
             reviews: 0,
             most_lag_ms: u8::MAX - 1,
         };
-        roster.hear(head, MemberReport { machine, ..MemberReport::default() });
-        roster
+        tree.hear(head, MemberReport { machine, ..MemberReport::default() });
+        tree
     }
 
     /// Returns the member's place. A newcomer is a guest, or the last leaf.
     pub fn hear(&mut self, address: SocketAddr, report: MemberReport) -> Option<usize> {
-        let entry = Entry { address, report, awaited_from: self.reviews, told: None };
+        let entry = TreeMember { address, report, awaited_from: self.reviews, told: None };
         if let Some(&place) = self.places.get(&address) {
             self.entries[place] = entry;
         } else if self.entries.len() < MAX_MEMBERS {
@@ -158,7 +158,7 @@ impl Roster {
         let allowance_ms = LAG_ALLOWANCE.as_millis() as u8;
         self.most_lag_ms = usual_ms.saturating_mul(3).saturating_add(allowance_ms).min(u8::MAX - 1);
 
-        let is_silent = |entry: &&Entry| {
+        let is_silent = |entry: &&TreeMember| {
             TICK * self.reviews.saturating_sub(entry.awaited_from) as u32 > MEMBER_SILENT_AFTER
         };
         for address in Vec::from_iter(self.entries.iter().filter(is_silent).map(|entry| entry.address)) {
@@ -330,18 +330,18 @@ mod tests {
     }
 
     /// Edge number `n` is on machine `n / per_machine`. The head is number 0.
-    fn city(edges: u16, per_machine: u16, leavers: &[u16]) -> Roster {
-        let mut roster = Roster::new(address(0), 0, &Tuning::default(), 0);
+    fn city(edges: u16, per_machine: u16, leavers: &[u16]) -> CityTree {
+        let mut tree = CityTree::new(address(0), 0, &Tuning::default(), 0);
         for number in 1..edges {
-            roster.hear(
+            tree.hear(
                 address(number),
                 MemberReport { machine: (number / per_machine).into(), ..Default::default() },
             );
         }
-        leavers.iter().for_each(|&leaver| roster.remove(address(leaver)));
-        roster.review();
-        roster.review();
-        roster
+        leavers.iter().for_each(|&leaver| tree.remove(address(leaver)));
+        tree.review();
+        tree.review();
+        tree
     }
 
     proptest! {
@@ -351,23 +351,23 @@ mod tests {
             per_machine in prop_oneof![Just(1u16), 2..40u16],
             leavers in prop::collection::vec(0..200u16, 0..30),
         ) {
-            let roster = city(edges, per_machine, &leavers);
+            let tree = city(edges, per_machine, &leavers);
             let machine = |address: SocketAddr| address.port() / per_machine;
-            let is_spread = roster.addresses().any(|it| machine(it) != 0);
-            for (place, edge) in roster.addresses().enumerate().skip(2) {
-                let [a, b] = roster.parents(place)[..] else { panic!("{edge} has not two parents") };
-                prop_assert!(a != b && roster.places[&a] < place && roster.places[&b] < place);
+            let is_spread = tree.addresses().any(|it| machine(it) != 0);
+            for (place, edge) in tree.addresses().enumerate().skip(2) {
+                let [a, b] = tree.parents(place)[..] else { panic!("{edge} has not two parents") };
+                prop_assert!(a != b && tree.places[&a] < place && tree.places[&b] < place);
                 prop_assert!(machine(a) != machine(b) || machine(a) == machine(edge), "{edge}: {a} {b}");
             }
-            prop_assert_eq!(roster.has_feeders_on_one_machine(), !is_spread);
+            prop_assert_eq!(tree.has_feeders_on_one_machine(), !is_spread);
         }
     }
 
     #[test]
     fn a_frame_enters_a_machine_a_few_times_however_many_edges_it_runs() {
-        let roster = city(160, 20, &[]);
-        let crossings = roster.addresses().enumerate().map(|(place, edge)| {
-            roster.parents(place).iter().filter(|parent| parent.port() / 20 != edge.port() / 20).count()
+        let tree = city(160, 20, &[]);
+        let crossings = tree.addresses().enumerate().map(|(place, edge)| {
+            tree.parents(place).iter().filter(|parent| parent.port() / 20 != edge.port() / 20).count()
         });
         assert!(crossings.sum::<usize>() <= 8 * 4);
     }

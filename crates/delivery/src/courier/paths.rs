@@ -1,6 +1,6 @@
-//! Which intake a courier takes asks to, and by which way.
+//! Which intake a courier takes asks to, and by which path.
 //!
-//! Each way is a [`Contact`] whose pulse is the intake's confirmation. So one test finds a cut path, and an intake that
+//! Each path is a [`Contact`] whose pulse is the intake's confirmation. So one test finds a cut path, and an intake that
 //! has died, lost its majority, cannot sync or has a stopped clock.
 
 use std::time::Duration;
@@ -15,14 +15,14 @@ use larkspur_wire::GrantBatch;
 use crate::contact::Contact;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Way {
+pub(super) struct IntakePath {
     pub intake: u8,
     /// It leads through other cities.
     pub is_detour: bool,
 }
 
 struct Trial {
-    way: Way,
+    path: IntakePath,
     contact: Contact,
     is_poor: bool,
     /// Its round trip with no queue. It rises only slowly, in case the path has grown longer.
@@ -36,22 +36,22 @@ impl Trial {
     }
 }
 
-pub(super) struct Ways {
-    /// Each intake's direct way, and then its detour.
+pub(super) struct IntakePaths {
+    /// Each intake's direct path, and then its detour.
     trials: Vec<[Trial; 2]>,
-    chosen: Option<Way>,
+    chosen: Option<IntakePath>,
     chosen_at: Time,
-    /// When a queue last stood on the chosen way, unless that is long ago.
+    /// When a queue last stood on the chosen path, unless that is long ago.
     crowded: Option<Time>,
 }
 
-impl Ways {
+impl IntakePaths {
     pub fn new(intakes: usize) -> Self {
-        // A way's first hop is looked up for each batch.
+        // A path's first hop is looked up for each batch.
         let nowhere = (std::net::Ipv4Addr::UNSPECIFIED, 0).into();
         let trial =
-            |way| Trial { way, contact: Contact::new(nowhere), is_poor: false, unqueued: Duration::MAX };
-        let both = |intake| [false, true].map(|is_detour| trial(Way { intake, is_detour }));
+            |path| Trial { path, contact: Contact::new(nowhere), is_poor: false, unqueued: Duration::MAX };
+        let both = |intake| [false, true].map(|is_detour| trial(IntakePath { intake, is_detour }));
         Self {
             trials: (0..intakes as u8).map(both).collect(),
             chosen: None,
@@ -60,57 +60,57 @@ impl Ways {
         }
     }
 
-    pub fn chosen(&self) -> Option<Way> {
+    pub fn chosen(&self) -> Option<IntakePath> {
         self.chosen
     }
 
-    /// Of the chosen way.
+    /// Of the chosen path.
     pub fn round_trip(&self) -> Duration {
-        self.chosen.map_or(Duration::ZERO, |way| self.trial(way).contact.round_trip())
+        self.chosen.map_or(Duration::ZERO, |path| self.trial(path).contact.round_trip())
     }
 
-    /// Whether a queue has lately stood on the chosen way. It is most likely on the city's own link, so a change of way
+    /// Whether a queue has lately stood on the chosen path. It is most likely on the city's own link, so a change of path
     /// does not end it.
     pub fn is_crowded(&self) -> bool {
         self.crowded.is_some()
     }
 
     /// An intake that may soon be needed. It can date its first grants by copies of the asks.
-    pub fn copied(&self, now: Time) -> Option<Way> {
-        let late = self.chosen.filter(|&way| self.is_late(now, way))?;
-        self.best(now, |way| way.intake != late.intake)
+    pub fn copied(&self, now: Time) -> Option<IntakePath> {
+        let late = self.chosen.filter(|&path| self.is_late(now, path))?;
+        self.best(now, |path| path.intake != late.intake)
     }
 
     /// A queue explains that, and looking round would only add to it.
-    fn is_late(&self, now: Time, way: Way) -> bool {
-        self.trial(way).contact.is_overdue(now, LEASE_RETRY) && !self.is_crowded()
+    fn is_late(&self, now: Time, path: IntakePath) -> bool {
+        self.trial(path).contact.is_overdue(now, LEASE_RETRY) && !self.is_crowded()
     }
 
-    fn trial(&self, way: Way) -> &Trial {
-        &self.trials[usize::from(way.intake)][usize::from(way.is_detour)]
+    fn trial(&self, path: IntakePath) -> &Trial {
+        &self.trials[usize::from(path.intake)][usize::from(path.is_detour)]
     }
 
-    /// The nearest good way of those that are allowed.
-    fn best(&self, now: Time, is_allowed: impl Fn(Way) -> bool) -> Option<Way> {
+    /// The nearest good path of those that are allowed.
+    fn best(&self, now: Time, is_allowed: impl Fn(IntakePath) -> bool) -> Option<IntakePath> {
         let rank = |trial: &&Trial| {
-            let is_chosen = Some(trial.way) == self.chosen;
+            let is_chosen = Some(trial.path) == self.chosen;
             let distance = match is_chosen {
                 // The others only seem nearer, since they were measured before the queue.
                 true if self.is_crowded() => Duration::ZERO,
                 true => trial.unqueued,
                 false => trial.contact.round_trip() + EXCHANGE_WAIT,
             };
-            (trial.is_overdue(now), trial.is_poor, trial.way.is_detour, distance)
+            (trial.is_overdue(now), trial.is_poor, trial.path.is_detour, distance)
         };
         let is_usable = |trial: &&Trial| {
-            trial.contact.has_answered() && !trial.contact.is_lost(now) && is_allowed(trial.way)
+            trial.contact.has_answered() && !trial.contact.is_lost(now) && is_allowed(trial.path)
         };
-        self.trials.iter().flatten().filter(is_usable).min_by_key(rank).map(|trial| trial.way)
+        self.trials.iter().flatten().filter(is_usable).min_by_key(rank).map(|trial| trial.path)
     }
 
     /// Batches are probes too. Those in quick succession count as one try.
-    pub fn note_batch(&mut self, now: Time, way: Way) {
-        let trial = &mut self.trials[usize::from(way.intake)][usize::from(way.is_detour)];
+    pub fn note_batch(&mut self, now: Time, path: IntakePath) {
+        let trial = &mut self.trials[usize::from(path.intake)][usize::from(path.is_detour)];
         trial.contact.take_turn(now, Cadence { interval: LEASE_RETRY, retry: LEASE_RETRY });
     }
 
@@ -122,11 +122,11 @@ impl Ways {
     }
 
     /// Chooses afresh. Call it at each tick.
-    pub fn review(&mut self, now: Time) -> Option<Way> {
+    pub fn review(&mut self, now: Time) -> Option<IntakePath> {
         for trial in self.trials.iter_mut().flatten().filter(|trial| trial.contact.has_answered()) {
             trial.unqueued = trial.contact.round_trip().min(trial.unqueued.saturating_add(TICK / 20));
         }
-        let has_queue = |way| self.round_trip().saturating_sub(self.trial(way).unqueued) > EXCHANGE_WAIT;
+        let has_queue = |path| self.round_trip().saturating_sub(self.trial(path).unqueued) > EXCHANGE_WAIT;
         let earlier = self.crowded.filter(|&seen| now - seen < PROBE_INTERVAL);
         self.crowded = self.chosen.is_some_and(has_queue).then_some(now).or(earlier);
         let best = self.best(now, |_| true);
@@ -136,27 +136,27 @@ impl Ways {
         best
     }
 
-    /// The ways that need an empty batch. A detour is tried only while the direct way is overdue.
-    pub fn take_probes(&mut self, now: Time, is_appointed: bool) -> Vec<Way> {
+    /// The paths that need an empty batch. A detour is tried only while the direct path is overdue.
+    pub fn take_probes(&mut self, now: Time, is_appointed: bool) -> Vec<IntakePath> {
         let chosen = self.chosen;
-        // After a fault, the first way to answer need not be the best.
+        // After a fault, the first path to answer need not be the best.
         let is_calm =
-            chosen.is_some_and(|way| !self.is_late(now, way)) && now - self.chosen_at > PROBE_INTERVAL;
-        let next = chosen.and_then(|chosen| self.best(now, |way| way.intake != chosen.intake));
-        let cadence = |way| match is_calm {
+            chosen.is_some_and(|path| !self.is_late(now, path)) && now - self.chosen_at > PROBE_INTERVAL;
+        let next = chosen.and_then(|chosen| self.best(now, |path| path.intake != chosen.intake));
+        let cadence = |path| match is_calm {
             // There may be thousands of such couriers at once.
             _ if !is_appointed => Cadence { interval: PROBE_INTERVAL, retry: PROBE_INTERVAL },
-            true if Some(way) == chosen => Cadence { interval: PROBE_INTERVAL, retry: LEASE_RETRY },
-            true if Some(way) == next => Cadence { interval: PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
+            true if Some(path) == chosen => Cadence { interval: PROBE_INTERVAL, retry: LEASE_RETRY },
+            true if Some(path) == next => Cadence { interval: PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
             true => Cadence { interval: FAR_PROBE_INTERVAL, retry: LEASE_OVERDUE_AFTER },
             false => Cadence { interval: LEASE_RENEWAL_INTERVAL, retry: LEASE_RETRY },
         };
         let mut due = Vec::new();
         for [direct, detour] in &mut self.trials {
-            let needs_detour = chosen == Some(detour.way) || direct.is_overdue(now);
+            let needs_detour = chosen == Some(detour.path) || direct.is_overdue(now);
             for trial in [direct].into_iter().chain(needs_detour.then_some(detour)) {
-                if trial.contact.take_turn(now, cadence(trial.way)) {
-                    due.push(trial.way);
+                if trial.contact.take_turn(now, cadence(trial.path)) {
+                    due.push(trial.path);
                 }
             }
         }
