@@ -50,7 +50,7 @@ Seeds in which a check failed, of `larkspur sim chaos --seeds A..B` with asserti
 | 730000..734000, at 91b835a | **1** | **2** | 167 | 16 | 7 | 14 | 3 | 3 | 1 |
 
 The four unsafe seeds are mended since, and their faults are pinned in `lab/sim/tests/pinned`.
-In the two sweeps, [erring clocks](../docs/lab.md#what-erring-clocks-excuse) also excused 2,790 of 57 million reads in `bounded-staleness`, and 78 of 30 million in `never-lost`.
+In the two sweeps, [erring clocks](../lab/scenario/README.md#what-erring-clocks-excuse) also excused 2,790 of 57 million reads in `bounded-staleness`, and 78 of 30 million in `never-lost`.
 [The journal](slow-moments-in-chaos.md#what-is-left-of-fast) sorts the misses of `fast` by cause. The checks have changed since 0.1.0, so its counts do not compare.
 
 ## Real processes, 4,000 servers

@@ -13,7 +13,7 @@ No detector can mend that. The farthest cities have about 10 ms to spare, and it
 
 ## The design
 
-Send every frame through two different machines at every level, and let nothing urgent wait for a verdict. [protocol.md](../docs/developers/protocol.md#purges-arrive-fast) describes it.
+Send every frame through two different machines at every level, and let nothing urgent wait for a verdict. [delivery.md](../docs/developers/delivery.md#the-push) describes it.
 Spares, witnesses, blame and suspicion are gone. One detector is left in the push. It counts unanswered asks, so a node that was stalled itself blames nobody.
 Roles no longer matter to safety, since [leases run from edge to intake](leases-from-end-to-end.md).
 
