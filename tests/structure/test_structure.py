@@ -75,6 +75,18 @@ class Crates(unittest.TestCase):
             self.assertEqual(linked(package, "--no-default-features") & set(order[place:]), set(), package)
 
 
+class Alerts(unittest.TestCase):
+    def test_each_leads_to_a_section_of_the_manual_that_names_it(self) -> None:
+        _, *alerts = (ROOT / "deploy/alerts.yml").read_text().split("- alert: Larkspur")
+        _, *sections = (ROOT / "docs/operators/alerts.md").read_text().split("\n## ")
+        by_anchor = {section.splitlines()[0].lower().replace(" ", "-"): section for section in sections}
+        self.assertTrue(alerts)
+        for alert in alerts:
+            with self.subTest(name := alert.split()[0]):
+                [anchor] = re.findall(r"runbook: docs/operators/alerts\.md#(\S+)", alert)
+                self.assertIn(f"`{name}`", by_anchor[anchor])
+
+
 class Files(unittest.TestCase):
     def test_none_import_each_other_in_a_circle(self) -> None:
         for crate in PRODUCT:
