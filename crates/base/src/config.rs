@@ -41,7 +41,7 @@ impl Config {
         (0..).zip(&self.intakes).filter(|&(index, _)| self.roster.has(index)).map(|(_, &address)| address)
     }
 
-    /// For a network that has nothing to do with the present roster, whose addresses become seeds.
+    /// Drops the roster, for an edge that moves to an unrelated network. The former intakes' addresses become seeds.
     pub fn forget_roster(&mut self) {
         let known = Vec::from_iter(self.present_intakes().filter(|address| !self.seeds.contains(address)));
         self.seeds.extend(known);
@@ -58,7 +58,7 @@ impl Config {
         }
     }
 
-    /// Returns the indexes whose addresses it has set.
+    /// Adopts a roster, and returns the indexes of the intakes that it gives new addresses.
     pub fn follow(&mut self, roster: Roster) -> Vec<u8> {
         // A first roster is only some intake's config, and no better than this one's.
         let is_news = |&(index, member): &(u8, &Member)| {
@@ -84,11 +84,11 @@ impl Config {
 pub struct IntakeConfig {
     /// Its place in [`Config::roster`].
     pub index: u8,
-    /// As if [`crate::Intake::trust_disks`] were called at the start. A majority of blank logs may then begin a network too.
+    /// As if `Intake::trust_disks` were called at the start. A majority of blank logs may then begin a network too.
     pub trust_disks: bool,
     /// The wall clock at the start, since 1970. It orders a new network after earlier ones, and tells a disk's age.
     pub wall_time: Duration,
-    /// The lab's word that these keys have served no earlier network, so that no edge holds a lease from one.
+    /// Set only by the lab, which knows that no earlier network had these keys. No edge can then hold an old lease.
     pub has_fresh_keys: bool,
     /// How long an edge that is cut off may go on asking origins.
     pub origin_lease: Duration,

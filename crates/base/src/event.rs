@@ -162,6 +162,7 @@ impl Events {
     }
 }
 
+/// Why an edge empties its cache in place of reading the frames that it lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Skip {

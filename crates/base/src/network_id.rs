@@ -14,17 +14,19 @@ const LINE_BITS: u32 = 22;
 pub struct NetworkId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl NetworkId {
-    /// One that is later than `earlier`, whatever the clock says. It takes the low bits of `line`.
+    /// Makes an identity that is later than `earlier`, whatever the clock says. It takes the low bits of `line`.
     pub fn born(wall_ms: u64, earlier: Self, line: u64) -> Self {
         let born_ms = wall_ms.max((earlier.0 >> LINE_BITS) + 1).min(u64::MAX >> LINE_BITS);
         Self(born_ms << LINE_BITS | Self(line).line())
     }
 
-    /// Networks of one line have one table: the later began on blank logs, beside the tables of the earlier.
+    /// The random part of the identity. A network that begins on blank logs but keeps an earlier network's table of
+    /// publishers keeps its line too, so versions of the table can be compared within a line.
     pub fn line(self) -> u64 {
         self.0 & ((1 << LINE_BITS) - 1)
     }
 
+    /// False for a node that has yet to join a network, and in a network that release 0.3.0 or earlier began.
     pub fn is_named(self) -> bool {
         self != Self::default()
     }

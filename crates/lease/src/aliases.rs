@@ -45,7 +45,7 @@ pub enum Recognition<'a> {
     Forged,
 }
 
-/// Each list is almost always of one process.
+/// The processes that each alias may stand for. That is almost always just one.
 #[derive(Default)]
 pub struct Aliases(FxHashMap<Alias, Vec<AliasEntry>>);
 

@@ -33,9 +33,9 @@ pub struct Graces {
     /// The oldest first.
     samples: VecDeque<AgedProgress>,
     counted: Time,
-    /// By a majority.
+    /// For each rung, what a majority of intakes has released.
     pub released: Rungs,
-    /// By other intakes, so that a new process need not wait again.
+    /// For each rung, what other intakes have seen to be done for that long. So a new process need not wait again.
     pub outwaited: Rungs,
 }
 
@@ -101,7 +101,7 @@ impl Graces {
         over
     }
 
-    /// The same for a grace that this version of the table has ended. `None` once no cache can go by it.
+    /// How far a grace is over that this version of the table has ended. `None` once no cache can go by it.
     pub fn former(&self, now: Time, version: u64, seconds: u32, clocks: &PeerClocks) -> Option<Positions> {
         // An edge that has a hard purge but not the version may hold the page as its former owner's.
         let over = self.over(now, seconds, None, true, clocks);

@@ -53,6 +53,7 @@ impl AskHistory {
     }
 }
 
+/// Invariant: a process is entered among the holders before its grant is returned, so receipts wait for it.
 pub struct Granter {
     processes: FxHashMap<EdgeId, Vec<AskHistory>>,
     holders: Leaseholders<EdgeProcess>,
@@ -98,7 +99,7 @@ impl Granter {
         self.hear(now, asker, Time::NEVER, &Progress::default(), Time::NEVER);
     }
 
-    /// As [`Leaseholders::in_touch`].
+    /// What this intake and the holders that it has heard `since` then have applied. `None` if it has heard none.
     pub fn in_touch(&self, own: Progress, since: Time) -> Option<Progress> {
         self.holders.in_touch(own, since)
     }

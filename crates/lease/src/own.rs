@@ -38,7 +38,7 @@ impl Lease {
         self.adopted.as_ref().filter(|adopted| now - adopted.as_of < lease_term(STALENESS_BOUND))
     }
 
-    /// The same, even if it has run out.
+    /// What the last lease rested on, even if it has run out.
     pub fn last(&self) -> Option<&LeaseOffer> {
         self.adopted.as_ref()
     }
@@ -52,6 +52,7 @@ impl Lease {
         self.dated
     }
 
+    /// Keeps a grant that is dated `as_of` until [`Self::adopt`] finds its demand met.
     pub fn offer(&mut self, now: Time, as_of: Time, demand: Progress, branches: u32) {
         debug_assert!(as_of <= now, "a lease is dated in the future");
         if as_of > self.dated {
@@ -65,7 +66,8 @@ impl Lease {
         }
     }
 
-    /// Adopts the newest offer whose demand is met, and returns its date.
+    /// Adopts the newest offer whose demand is met, and returns its date. `holds` says whether the node has proven
+    /// those positions, and `table` is the version that it has in force.
     pub fn adopt(&mut self, holds: impl Fn(&Positions) -> bool, table: u64) -> Option<Time> {
         let is_met = |demand: &Progress| table >= demand.table && holds(&demand.positions);
         let met = self.pending.iter().enumerate().filter(|(_, pending)| is_met(&pending.demand));

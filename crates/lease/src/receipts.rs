@@ -106,8 +106,8 @@ impl Receipts {
         self.done.table = version;
     }
 
-    /// An edge is shown a version only once that is saved. So two edges' clocks can time the leases from before it,
-    /// and they go on doing so while intakes restart.
+    /// Notes that an edge has had this version of the table for longer than any lease. An edge is shown a version only
+    /// once that is saved, so two edges' clocks can time the leases from before it, even while intakes restart.
     pub fn hear_aged(&mut self, from: EdgeId, version: u64) {
         if let Some((highest, _)) = self.aged_at_one.filter(|&(_, node)| node != from) {
             self.aged_at_two = self.aged_at_two.max(version.min(highest));
@@ -115,7 +115,8 @@ impl Receipts {
         self.aged_at_one = self.aged_at_one.max(Some((version, from)));
     }
 
-    /// Even in a network's first epoch, edges may hold leases from the network before. Only the lab can rule that out.
+    /// Begins the wait for the leases that an earlier process may have granted. Even in a network's first epoch, edges
+    /// may hold leases from the network before. Only the lab can rule that out, by `is_first_ever`.
     pub fn recovered(&mut self, now: Time, is_first_ever: bool) {
         self.took_over = (!is_first_ever).then_some(now);
         self.first_wait = lease_wait(STALENESS_BOUND);
@@ -124,7 +125,8 @@ impl Receipts {
         self.settled = Progress::zero(self.settled.positions.len());
     }
 
-    /// Call it after [`Self::recovered`]. It waits for those whom its predecessor answered, in place of everyone.
+    /// Waits only for the intakes that this one's last process answered, in place of every possible lease. Call it after
+    /// [`Self::recovered`].
     pub fn take_over_askers(&mut self, now: Time, askers: &[u64], wait: Duration) {
         for &asker in askers {
             self.askers.enrol(asker, now, Time::ZERO);
@@ -145,7 +147,7 @@ impl Receipts {
         (askers, self.first_wait - passed.unwrap_or_default())
     }
 
-    /// `answered` says whether this intake will answer the report's ask.
+    /// Takes a peer's report. If it is to be `answered`, that peer's leases will rest on this intake, which must wait for them.
     pub fn hear(&mut self, now: Time, report: &Report, answered: bool) {
         if answered {
             self.askers.enrol(report.nonce.incarnation, now, report.nonce.sent);

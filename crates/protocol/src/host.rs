@@ -1,4 +1,5 @@
-//! What a daemon or the simulator does for the protocol. No call may block.
+//! What the *host* does for the protocol. That is the daemon or the simulator which runs it, and has the sockets, the
+//! disk and the cache. No call may block.
 
 use bytes::Bytes;
 use larkspur_base::{Network, NetworkId, Skip};

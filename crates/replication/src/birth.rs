@@ -35,7 +35,7 @@ pub(super) struct Birth {
     outsiders: [Option<(Nonce, Time)>; MAX_INTAKES],
     /// The last node that has shown itself to be in some network's overlay, and that network.
     pub go_between: Option<(SocketAddr, NetworkId)>,
-    /// See [`crate::Intake::shown_index`].
+    /// The index that a running network's roster gives this intake. See `Intake::shown_index`.
     pub shown_index: Option<u8>,
 }
 
@@ -70,7 +70,7 @@ impl Birth {
         self.outsiders[usize::from(index)] = Some((nonce, now));
     }
 
-    /// For a report to that intake.
+    /// The nonce that a report to that intake must echo in order to let it into this network.
     pub fn greeting(&self, now: Time, index: u8) -> Option<Nonce> {
         let (nonce, heard) = self.outsiders[usize::from(index)]?;
         (now - heard < INTAKE_UNHEARD_AFTER).then_some(nonce)
@@ -105,7 +105,8 @@ impl Birth {
         self.table.is_some()
     }
 
-    /// Its table would otherwise replace that network's, or be taken for a part of it.
+    /// Whether this intake's table of publishers, if it has one, belongs with that network. Another table would replace
+    /// the network's own, or be taken for a part of it.
     pub fn suits_table(&self, network: NetworkId) -> bool {
         self.table.is_none_or(|table| table.line() == network.line())
     }

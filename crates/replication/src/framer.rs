@@ -1,3 +1,12 @@
+//! Packs publishers' purges into the frames of an intake's own stream, and acknowledges them.
+//!
+//! To *seal* a frame is to give it the next position, the hash of the frame before, and the intakes' MAC.
+//!
+//! Invariants:
+//!
+//! 1. Frames have consecutive positions within one epoch, so no position is used twice and any gap shows.
+//! 2. Requests wait in the order of their positions, and one is acknowledged only once a majority has saved that far.
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -30,7 +39,7 @@ pub(super) struct Framer {
     opening: Position,
     branch: u16,
     key: MacKey,
-    /// Of each frame from `saved` on, which a later one may follow.
+    /// The hash of each frame from `saved` up to `next`. A later frame may follow any of them.
     links: VecDeque<Link>,
     /// The stream's clock at the time of opening. From there it runs with the local clock.
     clock_start: (u64, Time),
@@ -133,12 +142,12 @@ impl Framer {
         self.unsaved_purges += purges;
     }
 
-    /// Whether a frame of this or an earlier epoch is saved, or may have been covered by an empty one. `None` so far.
+    /// Whether the frame at `position` is surely saved, or may have been covered by an empty one. `None` while it waits.
     pub fn outcome(&self, position: Position) -> Option<bool> {
         (position <= self.saved.max(self.written_off)).then_some(position > self.written_off)
     }
 
-    /// Seals them behind every purge taken so far, and returns the first one's position.
+    /// Seals frames of memos behind every purge taken so far, and returns the first one's position.
     pub fn seal_memos(&mut self, now: Time, payloads: impl Iterator<Item = Vec<u8>>) -> Position {
         let mut count = 0;
         for payload in payloads {

@@ -1,7 +1,7 @@
-//! Finds out that an intake's disk is empty or an old copy, as a garage finds out that an odometer was wound back.
+//! Detects that an intake's disk is empty, or has been rolled back to an old copy.
 //!
-//! A recovered intake counts its writes, and its peers note the count. A disk that shows less than a peer has noted is
-//! *outdated*: its count falls to zero, like an empty one's, and stays there until the intake has recovered.
+//! A recovered intake counts its writes, and its peers note that count, its *mileage*. A disk that shows less than a
+//! peer has noted is *outdated*: its count falls to zero, like an empty one's, until the intake has recovered.
 
 use larkspur_types::position::{MAX_INTAKES, Position};
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ impl Mileages {
         self.table
     }
 
-    /// An intake that is recovered in `epoch` has written these.
+    /// Counts one more write by this intake, which is recovered in `epoch`.
     pub(super) fn count_write(&mut self, own: u8, epoch: u32) {
         self.note(own, self.of(own).next().max(Position::new(epoch, 0)));
     }

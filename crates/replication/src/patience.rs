@@ -56,7 +56,7 @@ impl Patience {
 ///
 /// An index uses fewer than two epochs a second. Restarts do, and so does each skip together with its start's own claim.
 /// So whatever a disk has forgotten adds up to less than one skip over the whole time.
-/// A wrong clock can make it too few, which costs a [fork](crate::fence) and no wrong answer.
+/// A wrong clock can make it too few, which costs a [fork](larkspur_wire::Branch) and no wrong answer.
 /// The count grows slowly after the first day, since there are only 16 million epochs.
 pub(super) fn epochs_to_skip(age: Option<Duration>) -> u32 {
     let age = age.unwrap_or(HOUR).clamp(MISSING_INTAKES_WAIT, GREATEST_AGE);

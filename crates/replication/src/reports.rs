@@ -57,7 +57,8 @@ impl Replication {
         is_newest
     }
 
-    /// An address can pass to another index, and a config can list other cities.
+    /// Whether the report is for this intake, from a member of its roster. An address can pass to another index, and a
+    /// config can list other cities.
     pub(super) fn is_meant_for_it(&self, report: &Report, config: &Config) -> bool {
         report.receiver == self.index
             && report.voters.origin == self.quorum.voters().origin
@@ -71,7 +72,7 @@ impl Replication {
         }
     }
 
-    /// Sends the reports that are due. The tuple is what receipts have to tell.
+    /// Sends the reports that are due. The tuple has the [`Report`]'s fields of the same names, which receipts supply.
     pub fn send_reports(
         &mut self,
         now: Time,
@@ -166,7 +167,8 @@ impl Replication {
         }
     }
 
-    /// The overlay takes a second to give up on a path that has been cut, which is most of the shortest lease.
+    /// Whether that intake's answers are late enough to try a detour. Routes take a second to give up on a path that
+    /// has been cut, which is most of the shortest lease.
     pub fn is_overdue(&self, now: Time, index: u8, routes: &impl IntakeRoutes) -> bool {
         let direct = routes.round_trip(now, index);
         let echo = self.quorum.latest(index).and_then(|(report, _)| report.echo);

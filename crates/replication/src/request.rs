@@ -21,7 +21,8 @@ pub struct PurgeId {
 }
 
 impl PurgeId {
-    /// In `frames`. The ID is then that of the memos which ask for a repeat, and which follow the purges themselves.
+    /// A flag in `frames`, for a request whose purges are to be sent a second time. The ID then names the memos that
+    /// ask for that, which follow the purges themselves.
     pub(crate) const TWICE: u8 = 0x80;
 
     pub fn has_repeat(&self) -> bool {

@@ -18,7 +18,9 @@ fn weight(frame: &Frame) -> usize {
     frame.payload.len() + size_of::<Frame>()
 }
 
-/// Gathers frames and marks into one group commit at a time, and knows what is synced.
+/// Gathers frames and marks into one write and sync at a time, and knows what is synced.
+///
+/// Invariant: at most one commit is in progress, and a frame counts as synced only once its commit has ended.
 pub(super) struct GroupCommit {
     unwritten: Vec<Frame>,
     unwritten_bytes: usize,
@@ -122,7 +124,7 @@ impl GroupCommit {
         )
     }
 
-    /// As synced.
+    /// The counts of writes as of the last sync.
     pub fn mileages(&self) -> &Mileages {
         &self.synced_mileages
     }

@@ -14,7 +14,8 @@ const PAGE_FRAMES: usize = u32::BITS as usize;
 /// What a payload's allocation costs beyond its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 48;
 
-/// It has holes where frames are missing. Of rivals it shows the latest to come.
+/// The frames from which a node answers pulls. It has holes where frames are missing. Where several frames claim one
+/// position, as *rivals*, it shows the latest to come.
 #[derive(Default)]
 pub struct FrameHistory {
     /// In order, and none is empty.
@@ -80,7 +81,7 @@ impl FrameHistory {
         self.shown
     }
 
-    /// In a datagram.
+    /// How many bytes an average frame takes in a datagram.
     pub fn mean_frame_bytes(&self) -> usize {
         FRAME_HEADER_BYTES + (self.frame_bytes / self.shown.max(1)).saturating_sub(FRAME_OVERHEAD_BYTES)
     }

@@ -20,7 +20,7 @@ pub struct LinkedRun {
     /// The position before its first frame. `None` if it stands for every frame up to its last.
     pub after: Option<Position>,
     pub through: Position,
-    /// Of its last frame, if that is known.
+    /// The hash of its last frame, if that is known.
     pub link: Option<Link>,
 }
 
@@ -64,7 +64,7 @@ impl Holding<'_> {
         std::iter::successors(self.proof.claim(), before).take_while(move |tip| tip.position > self.proven())
     }
 
-    /// Between them they have every true frame that has been applied, but for those that will be applied again.
+    /// Runs that together have every true frame that has been applied, but for those that will be applied again.
     pub fn runs(self) -> ArrayVec<LinkedRun, MAX_LINKED_RUNS> {
         match self.proof.only_tip() {
             _ if self.applying > self.proven() => [self.all()].into_iter().collect(),

@@ -1,4 +1,20 @@
-//! What a node knows of every stream: which frames it holds, which of them are true, the recent ones, and their dates.
+//! What a node knows of the streams of purges: which frames it holds, which of those are proven, and how old they are.
+//!
+//! Each intake writes one *stream* of *frames*, and numbers them by *position*. Purges commute, so frames are taken in any
+//! order. A node holds a *prefix* of each stream without a gap, and perhaps some spans above it.
+//!
+//! Frames reach an edge through other edges, any of which may lie. So each frame carries a *link*, which is the hash of
+//! the frame before. With every lease an intake *vouches* for the hash of a recent frame, and that proves all before it.
+//!
+//! [`Streams::accept`] is where a frame enters, and [`Start`] decides where a new or restarted edge begins to read.
+//!
+//! Invariants:
+//!
+//! 1. A proven prefix never falls, and every proven position is held.
+//! 2. On an edge a frame is proven only by links that lead back from a vouch. On an intake it is proven by a MAC that
+//!    only intakes can make. Positions are [skipped](Streams::skip_to) only when the caller no longer needs them.
+//! 3. Only proven positions [cover](Streams::covers) what a lease demands.
+//! 4. A frame had been sealed by its [`Dates::heard_by`], whatever any clock did, and `drop_by` is never later.
 
 mod clock;
 mod dates;
@@ -77,6 +93,7 @@ impl Streams {
         self.streams.iter().map(|stream| stream.proof.proven().prefix()).collect()
     }
 
+    /// Whether every stream is proven, without a gap, as far as these positions.
     pub fn covers(&self, positions: &Positions) -> bool {
         debug_assert!(positions.len() <= self.count(), "a demand names an unknown stream");
         let mut pairs = self.streams.iter().zip(positions.iter());
@@ -116,7 +133,7 @@ impl Streams {
         }
     }
 
-    /// For an intake that holds these positions.
+    /// What an intake that holds these positions tells an edge: the hash of the frame at each, and each stream's clock.
     pub fn vouch(&self, now: Time, positions: &Positions) -> Vouch {
         Vouch(self.streams.iter().zip(positions.iter()).map(|(stream, &at)| stream.vouch(now, at)).collect())
     }
@@ -200,7 +217,7 @@ impl Streams {
         }
     }
 
-    /// The same for the sender of `theirs`, which may need to know where to start.
+    /// The digest that answers `theirs`. If that peer holds nothing of a stream yet, it is told where to start.
     pub fn digest_for(&self, now: Time, theirs: &Digest) -> Digest {
         let mut digest = self.digest(now);
         for ((own, theirs), stream) in digest.iter_mut().zip(theirs).zip(&self.streams) {

@@ -34,6 +34,7 @@ const RECENT_LINKS: usize = 512;
 /// More would let a liar flood the network, since each new frame is passed on.
 const MAX_RIVALS: usize = 3;
 
+/// Invariant: `claim` names a frame in `doubted`, above the proven prefix.
 #[derive(Default)]
 pub struct Proof {
     proven: SpanSet,
@@ -59,7 +60,7 @@ pub struct Proof {
     recent_links: Vec<[u8; 4]>,
     /// The last wanted position for which a chunk has brought another frame, and when the first and the last did.
     contested: (Position, Time, Time),
-    /// Those that have yet to be checked.
+    /// The junctions that the stream has yet to check for a fork.
     junctions: Vec<Junction>,
     /// The last position that has been counted as proven without its frame.
     skipped: Position,
@@ -174,8 +175,8 @@ impl Proof {
         now < self.wary_until
     }
 
-    /// If so, it hands out no frame in doubt. Edges keep a false one for much longer than they hand it out, so none that
-    /// has forgotten it can get it back.
+    /// Whether it holds old frames that no vouch has reached. If so, it hands out no frame in doubt. Edges keep a false
+    /// frame for much longer than they hand it out, so none that has forgotten it can get it back.
     pub(super) fn has_strays(&self) -> bool {
         self.has_strays
     }
@@ -431,7 +432,7 @@ impl Proof {
         }
     }
 
-    /// Returns how many.
+    /// Takes frames out of doubt without proving them, so that they are fetched again. Returns how many.
     fn forget(&mut self, among: impl RangeBounds<Tip>, is_forgotten: impl Fn(Span, Time) -> bool) -> usize {
         let span = |tip: &Tip, frame: &Doubted| Span { after: frame.after, through: tip.position };
         let gone = self.doubted.extract_if(among, |tip, frame| is_forgotten(span(tip, frame), frame.came));

@@ -94,7 +94,8 @@ impl HeldPrefixes {
     }
 }
 
-/// Finds what an edge held before its newest confirmation began.
+/// Finds what an edge held before its newest lease began. The intakes have had time to save that much, so a later
+/// process can safely read on from there.
 #[derive(Default)]
 pub struct Landmark {
     pub passed: Option<HeldPrefixes>,
@@ -128,6 +129,8 @@ impl Landmark {
     }
 }
 
+/// How far an edge has come in finding its place in the streams. It begins as `Resuming` if it has a bookmark, and
+/// else as `Unheard`. Invariant: it enters `Heard`, or skips a frame, only together with emptying its cache.
 pub enum Start {
     /// The cache has applied all up to `bookmark`. Other nodes have shown that the streams reach `heard`.
     Resuming { bookmark: Box<Bookmark>, heard: Positions, first_goal: Option<Time> },

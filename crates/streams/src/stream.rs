@@ -28,6 +28,7 @@ const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 /// Past this many holes a frame that would make another is ignored, to be fetched again later.
 pub(super) const MAX_HOLES: usize = 1 << 16;
 
+/// What an edge has found out about whether it shares the intakes' history of a stream. The rules are in [`lineage`].
 #[derive(Default)]
 struct ForkCheck {
     /// Where an earlier process's bookmark was resumed.
@@ -221,7 +222,7 @@ impl Stream {
         (reception == Reception::New).then_some(Arrival { frame, dates, is_fresh, overtook })
     }
 
-    /// For an edge's chunk worker.
+    /// A copy of what the chunk worker needs in order to date the frames above `after` on its own thread.
     pub fn dater(&self, after: Position) -> Dater {
         let through = Position(self.proof.vouched().0.saturating_sub(CHUNK_FRAMES));
         let strays = self.proof.stray_positions();
@@ -258,14 +259,14 @@ impl Stream {
         self.follow_proof();
     }
 
-    /// The same, but only until the links show whether there was such a frame.
+    /// Counts everything up to `tip` as held on a peer's word, until the links show whether there was such a frame.
     pub(super) fn presume(&mut self, now: Time, tip: Tip) {
         self.proof.presume(now, tip);
         self.held = self.proof.held();
         self.history.raise_floor(tip.position);
     }
 
-    /// For an intake that holds `position`. If it has let that frame go, it names a later one.
+    /// An intake's word on the frame at `position`. If it no longer has that frame in memory, it names a later one.
     pub(super) fn vouch(&self, now: Time, position: Position) -> StreamVouch {
         let kept = self.history.link(position).map(|link| Tip { position, link });
         let tip = kept.or(self.proof.end().filter(|end| end.position >= position));

@@ -1,6 +1,7 @@
 use larkspur_frame::trailer::Link;
 
-/// As much of a link as a bookmark has room for.
+/// The first bits of a frame's hash, which are all that a bookmark has room for. They let a restarted edge check that
+/// the frame at its bookmark is still the one that it applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness(pub(crate) u64);
 

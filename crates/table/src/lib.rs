@@ -1,6 +1,19 @@
-//! The table of publishers: one line of versions, whose content is the host's own business.
+//! How intakes agree on each change to the *table* of publishers, and how every node gets it.
 //!
-//! Intakes agree on each change by the [`rules`], and every node keeps a [`Replica`] of the result.
+//! The table is a replicated log of changes, each with a higher *version*. Their content means nothing here. The daemon
+//! or simulator that runs the protocol, its *host*, encodes and applies them.
+//!
+//! - Each intake has a [`Voter`], which runs Paxos on its [`Registers`]. Paxos needs no messages of its own, since the
+//!   registers ride in the reports that intakes send each other anyway.
+//! - Every node has a [`Replica`], which fetches the chosen changes, serves them to others, and hands them to the host.
+//!
+//! Invariants:
+//!
+//! 1. An intake's registers never fall, and it holds the content of each change that they name.
+//! 2. A change is chosen only when a majority has synced it under one ballot.
+//! 3. No host or edge sees a version until a majority has committed it. The version is then *released*.
+//! 4. A host's version only rises.
+//! 5. An edge takes only what an intake has signed, and is never sent the secret part, which has the tokens' hashes.
 
 mod disk;
 mod entry;

@@ -1,4 +1,5 @@
-//! A run of entries on its way between two nodes. A small one fits a message, and the rest go by [`crate::bulk`].
+//! A *parcel* is a run of the table's entries on its way between two nodes. A small one fits a message, and a larger
+//! one is fetched in pieces by [`larkspur_transport`].
 
 use bytes::Bytes;
 use larkspur_base::MAX_WHOLE_BYTES;

@@ -7,7 +7,7 @@ const VERSION: &str = "table version";
 const VERSION_IN_LINE: &str = "table version in a line";
 const LINE_BYTES: usize = 3;
 
-/// Intakes make it again after each start, so it is never on a disk.
+/// The intakes' signature on an entry. They make it again after each start, so it is never on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct EntryProof {
     /// Lets an edge show an intake that has lost its disk how far the versions had come. It begins with the

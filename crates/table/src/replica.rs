@@ -33,7 +33,7 @@ pub struct TableUpdate {
 pub struct Replica {
     intake_keys: Option<IntakeKeys>,
     intakes_public_key: PublicKey,
-    /// Of the network that it is in.
+    /// The [line](larkspur_base::NetworkId::line) of the node's network, which names this table in signatures.
     pub line: u64,
     pub(super) history: TableLog,
     /// Neither the host nor an edge is shown a later version. An edge only ever hears of released ones.

@@ -15,7 +15,7 @@ pub struct Revision {
     pub id: u64,
 }
 
-/// At most one process recovers in an epoch of a index, so a ballot has one owner for all time.
+/// At most one process recovers in an epoch of an index, so a ballot has one owner for all time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
     pub round: u64,
@@ -30,7 +30,7 @@ pub struct Proposal {
     pub revision: Revision,
 }
 
-/// An intake holds the content of every revision that its registers name.
+/// The durable state of a Paxos acceptor. An intake holds the content of every revision that its registers name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Registers {
     /// The highest ballot heard of. It binds the intake for all later versions too.
@@ -80,7 +80,7 @@ impl Registers {
         (self.promised.intake, self.promised.epoch) == (intake, epoch)
     }
 
-    /// Only a recovered intake bids.
+    /// Begins Paxos's first phase with a ballot above all that this intake has heard of. Only a recovered intake bids.
     pub fn bid(&mut self, intake: u8, epoch: u32) {
         self.bid_in(self.promised.round.saturating_add(1), intake, epoch);
     }

@@ -22,15 +22,15 @@ const NOBODY: u8 = u8::MAX;
 pub struct Voting<'a> {
     pub index: u8,
     pub epoch: u32,
-    /// See [`crate::NetworkMarks::leaps`].
+    /// How often operators have given up missing intakes. Each time the versions leap past any that those may have used.
     pub leaps: u64,
     /// The verified voters' registers, its own among them.
     pub votes: &'a [Registers],
     /// The newest version that a majority has committed, verified or not.
     pub saved: u64,
-    /// Whose they are.
+    /// The intakes whose votes count.
     pub voters: Voters,
-    /// The newest that it knows, and what it would have follow that.
+    /// The newest roster that this intake knows, and the one that it wants to propose next.
     pub roster: &'a Roster,
     pub next_roster: Option<&'a Roster>,
     pub is_in_touch: bool,
@@ -40,6 +40,7 @@ pub struct Voting<'a> {
     pub confirmed_as_of: Time,
 }
 
+/// An intake as a Paxos acceptor, proposer and learner.
 pub struct Voter {
     registers: Registers,
     /// The content of `registers.accepted`, and since when it has been held.

@@ -11,7 +11,7 @@ use crate::outbox::Outbox;
 /// What every part of a node is lent: who the node is, and where its output goes. It holds no protocol state.
 pub struct Context {
     config: Config,
-    /// As of the table that an intake has in force.
+    /// The edges whose keys are refused, by the table that this intake has in force.
     pub revoked: BTreeSet<EdgeId>,
     pub rng: fastrand::Rng,
     pub outbox: Outbox,
@@ -47,7 +47,7 @@ impl Context {
         self.config.incarnation
     }
 
-    /// They can be replaced while the edge runs.
+    /// `None` on an intake. An edge's keys can be replaced while it runs.
     pub fn edge_keys(&self) -> Option<&EdgeKeys> {
         self.config.credentials.edge()
     }
@@ -56,7 +56,8 @@ impl Context {
         self.config.credentials = larkspur_credentials::Credentials::Edge(keys);
     }
 
-    /// For an edge, on an intake's own word. An intake keeps the roster's addresses, since homes go by them.
+    /// Lets an edge follow an intake that has named its own address in a grant. An intake never calls this, since it
+    /// judges each peer's [`Home`](crate::Home) by the roster's address.
     pub fn move_intake(&mut self, index: u8, address: SocketAddr) {
         self.config.intakes[usize::from(index)] = address;
     }

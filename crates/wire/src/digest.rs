@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 const BITMAP_BYTES: usize = 24;
 const RANGES: usize = 3;
 
+/// A summary of the frames that a node holds, from which a peer can tell what to pull.
 pub type Digest = PerIntake<StreamDigest>;
 
 /// What a node holds of one stream. It may leave frames out, and never claims one that is not held.

@@ -1,4 +1,5 @@
-//! The gossip exchange. Every ask and answer carries a digest, and whatever else the pair has to say.
+//! The gossip exchange. Both its messages carry a digest of the frames that the sender holds, and whatever else the
+//! pair has to say. It has nothing to do with asks for leases.
 
 use larkspur_push::Subscription;
 use larkspur_types::Time;

@@ -1,7 +1,10 @@
-//! What intakes know of each index's epochs.
+//! Fencing: how intakes stop counting a process that another has replaced.
 //!
-//! An intake that goes on without the missing ones cannot know which epochs its disk has forgotten, and may use one
-//! again. So each skip begins a *branch* with a random name, and two intakes can tell whether they have the same past.
+//! Each intake has an *index* in the roster, and each process that runs as that intake claims a higher *epoch*.
+//!
+//! An intake that recovers while others are missing cannot know which epochs its disk has forgotten. It *skips* many,
+//! but may still use one again. So each skip begins a *branch* with a random name, by which two intakes can tell
+//! whether they have the same past. If they do not, the stream has *forked*: one position may stand for two frames.
 
 use larkspur_types::position::Position;
 use serde::{Deserialize, Serialize};
@@ -48,6 +51,7 @@ impl Fence {
         self.branch == earlier.branch || is_child || earlier.epoch == 0
     }
 
+    /// Combines what two intakes know of one index. The result never has a lower epoch than either.
     pub fn merged(self, other: Self) -> Self {
         let (low, high) = if self.epoch <= other.epoch { (self, other) } else { (other, self) };
         if low.branch != high.branch && high.branch.since <= low.epoch {

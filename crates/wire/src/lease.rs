@@ -1,4 +1,5 @@
-//! Leases on the wire. An edge and an intake authenticate what they say to each other, and couriers only carry it.
+//! Leases on the wire. An edge and an intake authenticate what they say to each other. A *courier* is an edge that
+//! carries those messages for its neighbours in batches, and cannot alter them.
 //!
 //! ```text
 //! edge --Consignment--> courier --AskBatch----> intake
@@ -24,17 +25,19 @@ use crate::vouch::{AppliedMark, Vouch};
 /// The nodes that a batch has passed, apart from the last. Its answer retraces them.
 pub type Trail = ArrayVec<SocketAddr, { MAX_TRANSIT_CITIES + 2 }>;
 
+/// An edge's request for a lease, which also tells the intake how far it has applied each stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaseAsk {
     pub edge: EdgeId,
     pub nonce: Nonce,
-    /// The one that `progress` is counted in.
+    /// The network in which `progress` is counted.
     pub network: NetworkId,
     /// Its proven prefixes, and its table.
     pub progress: Progress,
     /// How far it has come beyond those. An edge with no lease leaves it out, since no receipt waits for that.
     pub mark: Option<AppliedMark>,
-    /// From its last lease. Its positions count only at an intake that has the same.
+    /// The [name of the streams' branches](crate::Fence::branches) in its last lease. Its positions count only at an
+    /// intake that has the same.
     pub branches: u32,
     /// The date of the edge's lease. It will never take one that is dated earlier.
     pub dated: Time,
@@ -73,7 +76,7 @@ pub struct About {
     pub wants_origin_lease: bool,
     /// Whether its cache asks the origins in the table, and stops when it does.
     pub asks_origins: bool,
-    /// From its last origin lease.
+    /// An earlier process at this address, as named by the last origin lease. This counts as its goodbye.
     pub predecessor: Option<u64>,
     /// An earlier process of this edge, which this one has proven to serve no more.
     pub ended: Option<u64>,
@@ -120,7 +123,8 @@ impl SignedAsk {
     }
 }
 
-/// Whoever has met the demand has every purge and every version acknowledged before the date of its grant.
+/// An intake's statement of what an edge must hold, its *demand*. Whoever has met the demand has every purge and every
+/// version of the table that was acknowledged before the date of its [`Grant`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirmation {
     pub intake: u8,

@@ -1,4 +1,17 @@
-//! Messages as they travel. [`envelope`] has their layout, and the rule by which later releases add to them.
+//! The protocol's messages, and the [`Context`] through which each part of a node sends them.
+//!
+//! [`Body`] lists every kind. `envelope.rs` has their layout and the rule by which later releases may add to them, and
+//! `golden.txt` has the bytes of each. There are four main conversations:
+//!
+//! | Between | Messages | Purpose |
+//! |---|---|---|
+//! | A parent and its child | [`Body::Push`], [`Pull`], [`Body::Repair`] | Moving frames |
+//! | Any two nodes | [`GossipAsk`], [`GossipAnswer`] | Finding gaps, routes and dead peers |
+//! | Two intakes | [`Report`] | Voting on frames and on the table of publishers |
+//! | An edge and an intake | [`LeaseAsk`], [`Confirmation`], [`Grant`] | Leases and receipts |
+//!
+//! Invariant: whatever [`Message::decode`] returns fits the receiver's number of intakes, so a handler may index by the
+//! streams that it names. Decoding does not show who sent a message.
 
 mod ask_batch;
 mod city;

@@ -107,14 +107,15 @@ pub struct Report {
     /// Whether the sender is recovered, and in touch with a majority that is and has synced the receiver's claim.
     pub has_majority: bool,
     pub disk: DiskStanding,
-    /// See [`NetworkMarks::leaps`](crate::NetworkMarks::leaps).
+    /// How often operators have given up missing intakes. Each time the table's versions leap ahead.
     pub leaps: u32,
     /// The highest version of the table that any node has shown the sender.
     pub shown_version: u64,
-    /// From the sender's [`Mileages`](crate::Mileages): its own as synced, and the receiver's.
+    /// How many writes the sender's disk has synced, and how many it has heard of the receiver's. A disk that shows
+    /// fewer than a peer has heard of is an old copy.
     pub mileage: Position,
     pub receivers_mileage: Position,
-    /// From the sender's [`Homes`](crate::Homes).
+    /// For each index, where the sender last heard that intake at work.
     pub homes: PerIntake<Home>,
     /// The address of the process that holds the receiver's index, if that is in touch.
     pub holder: Option<SocketAddr>,
@@ -133,7 +134,8 @@ pub struct Report {
     pub settled: Progress,
     /// What those of the sender's leaseholders that are in touch have applied, if there are any.
     pub in_touch: Option<Progress>,
-    /// Names the sender and the processes that it has answered, unless it may have forgotten some.
+    /// A hash of the sender's process and of those that it has answered, unless it may have forgotten some. Intakes
+    /// with the same hash wait for the same processes, so each can work out the other's `settled`.
     pub circle: Option<u64>,
     /// The version of the sender's roster.
     pub roster: u64,

@@ -18,7 +18,7 @@ pub struct Sighting {
     pub edge: EdgeId,
     pub nonce: Nonce,
     pub dated: Time,
-    /// The one that `progress` is counted in.
+    /// The network in which `progress` is counted.
     pub network: NetworkId,
     pub progress: Progress,
     pub about: About,
@@ -38,11 +38,12 @@ impl Sighting {
     }
 }
 
-/// Any other ask. It says that the edge is still there, and lets an intake to which the edge turns date its first grant.
+/// An ask that did not say who its edge is. It shows that the edge is still there, and lets an intake to which the
+/// edge turns date its first grant.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Glimpse {
     pub alias: Alias,
-    /// Half of its ID. A thief can choose its alias, but not that.
+    /// Half of the edge's ID. Someone with another edge's stolen key can choose an alias, but not this.
     #[serde(with = "postcard::fixint::le")]
     edge: u32,
     /// Rounded down.

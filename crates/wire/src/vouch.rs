@@ -13,7 +13,7 @@ pub struct Vouch(pub PerIntake<StreamVouch>);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StreamVouch {
     pub position: Position,
-    /// Of the frame there, unless the logs have discarded it.
+    /// The hash of the frame at `position`, unless the logs have discarded it.
     pub link: Option<Link>,
     /// About what the stream's clock showed as the intake spoke.
     pub clock: ClockReading,

@@ -1,8 +1,9 @@
-//! Who the intakes are, where they are, and which of them vote.
+//! Who the intakes are, where they are, and which of them vote. Raft calls this the cluster's configuration.
 //!
-//! A network begins with the roster in its configs. Each later one is chosen as a version of the table, and differs
-//! from the one before by one voter at most, so that their majorities meet. `steward` decides what to propose and
-//! when, and `signed` lets any node pass on what was chosen.
+//! A network begins with the roster in its configs. Each later one is chosen as a version of the table of publishers.
+//! `larkspur_lease::Steward` decides what to propose and when, and a [`SignedRoster`] lets any node pass on the result.
+//!
+//! Invariant: a roster differs from the one before by one voter at most, so that their majorities meet.
 
 mod signed;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use signed::{RosterProof, SignedRoster};
 pub use voters::Voters;
 
+/// Where an intake is in its life as a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {

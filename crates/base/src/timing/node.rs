@@ -7,7 +7,7 @@ pub use larkspur_push::timing::{LEAST_SPACING, nearest_beat};
 
 use super::units::ms;
 
-/// How often a node looks at its contacts, routes and deadlines. The push has timers of its own.
+/// How often a node looks at its contacts, routes and deadlines. The push has finer timers, which fall on a [`BEAT`].
 pub const TICK: Duration = ms(20);
 /// A tick this late means that the process was frozen or starved, so its peers are not to blame for the silence.
 pub const FROZEN_AFTER: Duration = ms(100);

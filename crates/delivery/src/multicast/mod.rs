@@ -31,6 +31,8 @@ pub use overlay::{DueAsk, Overlay};
 use responder::Responder;
 pub use role::Role;
 
+/// A node's end of the push. [`Self::pass_on`] queues each fresh frame for its subscribers, and [`Self::send`] sends
+/// what is due and pulls what is missing.
 pub struct Multicast {
     city: CityId,
     push: Sender,

@@ -12,7 +12,7 @@
 //! Any two majorities meet, so a version that a majority has released is *done*: no edge asks an origin by an earlier one.
 //!
 //! An unconfirmed cache serves stale only on such a lease too, so agents hold them as well. Purges are released in the same
-//! way: see [`crate::lease::Graces`].
+//! way: see [`crate::graces::Graces`].
 //!
 //! Waits are counted in *steps*, each of which must pass on a peer's clock too.
 

@@ -14,7 +14,7 @@ pub struct QuorumView {
     pub table_done: u64,
     /// Earlier times lie a whole step back, on this intake's clock and on a peer's.
     pub step_horizon: Time,
-    /// The same for the wait that outlasts a confirmation.
+    /// Any ordinary lease that began before this time has run out, by the same two clocks.
     pub lease_horizon: Time,
 }
 

@@ -22,7 +22,7 @@ const RELEASE: [&str; 3] =
     [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
 
 impl Edge {
-    /// Every intake is told them.
+    /// Sets what is wrong on this server, which every intake is then told.
     pub fn set_symptoms(&mut self, symptoms: impl IntoIterator<Item = Symptom>) {
         self.remarks.health = symptoms.into_iter().fold(0, |health, symptom| health | symptom as u16);
     }
@@ -81,6 +81,7 @@ impl Edge {
         self.courier.tick(now, &self.city, &mut self.node.cx, network);
     }
 
+    /// Hands an ask to a courier, which may be this edge itself.
     fn consign(
         &mut self,
         now: Time,
@@ -171,7 +172,7 @@ impl Edge {
         if self.start.is_resuming() || is_far_behind { Wants::Goal } else { Wants::Lease }
     }
 
-    /// The one for the next ask, if any is due.
+    /// The description of this edge that the next ask should carry, if one is due.
     fn take_about(&mut self, now: Time) -> Option<About> {
         let longest_gap = match self.city.is_feeder() {
             _ if self.origin_lease.is_due(now) || !self.node.lease.is_valid(now) => ABOUT_INTERVAL,
@@ -232,6 +233,7 @@ impl Edge {
         self.hand_out(now, handouts, host);
     }
 
+    /// Checks a grant, lets its vouch prove the frames that it covers, and offers its lease to be adopted.
     fn take_grant(
         &mut self,
         now: Time,

@@ -43,6 +43,7 @@ impl Edge {
         self.sweep_if_owed(now, host);
     }
 
+    /// Has the cache check every copy once with its origin, if the edge may have missed purges that it cannot fetch.
     pub(super) fn sweep_if_owed(&mut self, now: Time, host: &mut impl EdgeHost) {
         if self.node.streams.take_sweep() {
             let payload = Payload(&Purge::CHECK_ALL.to_bytes());
@@ -51,7 +52,8 @@ impl Edge {
         }
     }
 
-    /// It goes on as a new process, since intakes have noted its old positions as progress.
+    /// Empties the cache if the edge holds frames of a history that the intakes do not have. It goes on as a new
+    /// process, since intakes have noted its old positions as progress.
     pub(super) fn leave_fork(&mut self, now: Time, host: &mut impl EdgeHost) {
         if self.node.streams.has_forked() && !self.node.table.is_installing() {
             let (mut config, network) = (self.node.cx.config().clone(), self.network());
@@ -66,7 +68,8 @@ impl Edge {
         }
     }
 
-    /// An edge that has heard nothing itself says nothing, and a recovering intake's log may have lost its frames.
+    /// Starts a new edge from the first digest that shows where the streams stand. A peer that has heard nothing itself
+    /// shows nothing, and a recovering intake does not count, since its log may have lost frames.
     pub(super) fn hear_first_word(
         &mut self,
         now: Time,
@@ -88,7 +91,8 @@ impl Edge {
         }
     }
 
-    /// At its first grant. It reads on from its first word, unless that was far behind or there was none.
+    /// Settles where to start at the edge's first grant. It reads on from the first digest that it heard, unless that
+    /// was far behind or there was none.
     pub(super) fn start_from(&mut self, now: Time, start: &Positions, host: &mut impl EdgeHost) {
         if !self.start.is_near(start, LONG_GAP_FRAMES) {
             self.start_afresh(now, Start::Settled, host);
@@ -138,6 +142,7 @@ impl Edge {
         }
     }
 
+    /// Empties the cache, which makes up for any purges that the edge cannot get.
     pub(super) fn take_last_resort(&mut self, now: Time, cause: Skip, host: &mut impl EdgeHost) {
         host.invalidate_all(cause);
         self.inherited = Positions::default();

@@ -1,4 +1,13 @@
-//! An intake: a [`Node`] that writes one stream, saves all of them, starts confirmations and issues receipts.
+//! An intake: a [`Node`] that writes one stream, saves all of them, grants leases and issues receipts.
+//!
+//! The handlers mostly take note of their input, and [`Intake::poll`] acts on it. The order of its calls keeps these
+//! invariants:
+//!
+//! 1. The record of votes is written before any request is acknowledged or any report is sent.
+//! 2. A frame is pushed as soon as it is sealed, but acknowledged only once a majority has synced it.
+//! 3. No frame is called settled, and so none counts towards a receipt, that this intake has not synced.
+//!
+//! Besides, it grants leases only while it is recovered and holds one itself, from a majority's answers.
 
 mod leases;
 mod network;

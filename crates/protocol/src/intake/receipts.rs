@@ -1,4 +1,4 @@
-//! Starts confirmations, and turns the progress that comes back into receipts.
+//! Renews the intake's own lease from a majority's answers, and turns the progress that edges report into receipts.
 
 use larkspur_base::timing::{FROZEN_AFTER, OUT_OF_TOUCH_AFTER, next_beat};
 use larkspur_lease::{Succession, Terms};
@@ -41,7 +41,7 @@ impl Intake {
         (own, self.node.streams.get(own).clock.estimate(now))
     }
 
-    /// Call it before the first poll.
+    /// Takes what the last process left when it stopped cleanly. Call it before the first poll.
     pub fn succeed(&mut self, succession: Succession) {
         self.succession = Some(succession);
     }
@@ -66,7 +66,7 @@ impl Intake {
         self.receipt_by(now, id, &self.done_for_readers(now, terms, rerouted_at), rerouted_at)
     }
 
-    /// The same for a publisher whose purges are `done` so far.
+    /// As [`Self::receipt`], for a publisher whose purges are `done` so far.
     pub fn receipt_by(&self, now: Time, id: PurgeId, done: &Positions, rerouted_at: u64) -> Receipt {
         let is_done = id.is_within(done);
         // Servers whose leases have run out are barred, even while an unguarded one keeps the receipt open.

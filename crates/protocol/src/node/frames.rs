@@ -1,4 +1,5 @@
-//! How frames enter a node.
+//! How frames enter a node. Pushed, pulled or sealed here, each goes through `accept_from`, which offers it to the
+//! streams, queues it for this node's subscribers, and leaves it for the edge to apply or the intake to save.
 
 use std::net::SocketAddr;
 

@@ -47,7 +47,7 @@ impl Quorum {
         (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)))
     }
 
-    /// The same once it has copied all that it was told of.
+    /// The answers that will be [met](Self::met) once this intake has copied all that it was told of.
     pub(super) fn answers(&self) -> impl Iterator<Item = (u8, &PeerAnswer)> + Clone {
         let peers = (0..).zip(&self.peers);
         peers.filter_map(|(index, peer)| Some((index, peer.unmet.as_ref().or(peer.met.as_ref())?)))

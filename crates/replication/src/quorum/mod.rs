@@ -1,11 +1,27 @@
-//! Every rule that an acknowledgement, an epoch or a confirmation rests on.
+//! Every rule that an acknowledgement, an epoch or a confirmation rests on. `lab/model` checks them.
+//!
+//! Intakes send each other [`Report`]s all the time. A report is a *vote* for the frames that its sender has synced. It
+//! is also a question, and the next report in the other direction is the *answer*.
 //!
 //! Each start claims a new epoch, and intakes merge what they know of each other's epochs from every
 //! report. Whatever an intake said in an older epoch stops counting at once, since its disk may have been
 //! lost since. If a majority still counts such a stale report, one of its members either knows of the new
 //! epoch, or has handed its frames to the recovering intake.
 //!
-//! A majority is one of the [`Voters`], and only of those that name the same voters in their reports.
+//! ```text
+//! start --> Superseded --claims an epoch--> Recovering --has synced enough answers--> Recovered
+//!               ^                               |                                         |
+//!               +------- another process claims the index, or the streams fork -----------+
+//! ```
+//!
+//! Any phase can end in `DiskFailed`, which is final.
+//!
+//! Invariants:
+//!
+//! 1. No index's epoch ever falls, and at most one process recovers in an epoch.
+//! 2. Peers are told only of frames and fences that are on disk, so a crash takes no vote back.
+//! 3. Only a recovered intake votes, and it has synced all that was in the answers on which it recovered.
+//! 4. A majority is one of the [`Voters`], and only of those that name the same voters in their reports.
 
 mod basis;
 mod votes;
@@ -181,7 +197,8 @@ impl Quorum {
         self.is_voting() && self.is_verified
     }
 
-    /// If peers count on its disk, so that a record of its votes must be kept: whether that is verified.
+    /// `Some` while peers count on this disk, so that a record of its votes must be kept. It says whether the intake is
+    /// verified, and so votes on the table too.
     pub fn proof(&self) -> Option<bool> {
         (self.is_voting() || self.is_proven).then_some(self.is_verified)
     }
@@ -233,7 +250,7 @@ impl Quorum {
         self.voters
     }
 
-    /// They are on disk. Answers that were given under other voters count no longer.
+    /// Adopts voters that have been synced. Answers that were given under other voters count no longer.
     pub(crate) fn set_voters(&mut self, voters: Voters) {
         if std::mem::replace(&mut self.voters, voters) != voters {
             self.forget_answers();
@@ -295,7 +312,7 @@ impl Quorum {
         self.forget_answers();
     }
 
-    /// Only while its log is blank.
+    /// Forgets all peers and its own claim. Call it only while the log is blank.
     pub fn enter_network(&mut self) {
         self.peers.fill_with(IntakePeer::default);
         if self.phase != Phase::DiskFailed {

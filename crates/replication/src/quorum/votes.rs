@@ -99,11 +99,13 @@ impl Quorum {
         Some((as_of, versions.fold(self.synced_version(), u64::max)))
     }
 
+    /// How far a majority has synced each stream. A request is acknowledged once its frames are within this.
     pub fn saved(&self) -> Positions {
         self.agreed(&self.synced, |report, stream| report.synced[stream])
     }
 
-    /// This intake holds every purge that was acknowledged before the time returned.
+    /// When this intake last asked a question that a majority has answered, and whose answers it has synced itself. Any
+    /// two majorities meet, so it holds every purge that was acknowledged before then. Every lease rests on this.
     pub fn confirmed_as_of(&self, now: Time) -> Option<Time> {
         let met = self.peers.iter().filter_map(|peer| peer.met.as_ref()).filter(|answer| answer.recovered);
         self.reached_by_majority(now, met.map(|answer| answer.asked))

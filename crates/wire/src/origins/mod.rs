@@ -1,4 +1,4 @@
-//! What intakes tell each other of origin leases, and what they store.
+//! What intakes tell each other and edges about origin leases. The rules are in `larkspur_lease`.
 
 mod knowledge;
 mod rungs;

@@ -1,4 +1,5 @@
-//! Intakes tell each other how far graces of a few lengths are over. Any other goes by the next longer.
+//! A *grace* is how long a publisher lets purged copies be served stale. Intakes tell each other how far graces of a
+//! few fixed lengths, the *rungs*, are over. Any other length goes by the next longer rung.
 
 use larkspur_types::position::Progress;
 use serde::{Deserialize, Serialize};

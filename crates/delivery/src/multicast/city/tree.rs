@@ -189,7 +189,7 @@ impl CityTree {
         }
     }
 
-    /// The feeders have enough to do.
+    /// The places of this machine's hosts. A feeder is never one, since it has enough to do.
     fn hosts(&self, machine: u64) -> impl Iterator<Item = usize> {
         self.on_machine(machine, WAYS..self.tree_len)
     }
@@ -256,7 +256,7 @@ impl CityTree {
         place >= self.tree_len || self.parent_team(place) > 0
     }
 
-    /// In the order of their ways.
+    /// Who pushes to the edge at this place, in the order of their ways.
     pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
         if let Some(hosts) = self.hosts_of(place) {
             return hosts;
@@ -268,7 +268,7 @@ impl CityTree {
         parents
     }
 
-    /// It goes by addresses, so that changes of place in the tree move no guest.
+    /// The team that feeds a guest. It is chosen by address, so that changes of place in the tree move no guest.
     fn hosts_of(&self, place: usize) -> Option<ArrayVec<SocketAddr, WAYS>> {
         let guest = self.entries.get(place).filter(|_| place >= self.tree_len)?;
         let mut hosts =
@@ -283,7 +283,8 @@ impl CityTree {
         Way::new((place + self.heads_way) % ways, ways)
     }
 
-    /// The first squad's are the feeders. Any other's are its first fit members, on two machines if it has them.
+    /// Who carries this edge's asks for leases. The first squad's couriers are the feeders. Any other's are its first
+    /// fit members, on two machines if it has them.
     pub fn couriers(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
         let start = place - place % SQUAD;
         if start == HEAD {
@@ -297,6 +298,7 @@ impl CityTree {
         [first].into_iter().chain(second).map(|place| self.entries[place].address).collect()
     }
 
+    /// The order in which edges take over as head.
     pub fn line(&self) -> ArrayVec<SocketAddr, LINE> {
         self.addresses().take(LINE.min(self.tree_len)).collect()
     }
