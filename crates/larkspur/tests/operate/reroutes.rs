@@ -214,7 +214,7 @@ fn intakes_that_cannot_write_an_edges_lease_give_it_none() {
 
 #[test]
 fn an_edge_that_knows_it_is_revoked_asks_no_origin_until_it_has_new_keys() {
-    let machines = start(Machines::prepare());
+    let mut machines = start(Machines::prepare());
     let site = &machines.site;
     site.ok(&format!("node revoke lima-1 --admin {}", site.admin(0)));
     eventually("the edge asks no origin", || machines.read("a.example") == Err(503));
@@ -222,6 +222,12 @@ fn an_edge_that_knows_it_is_revoked_asks_no_origin_until_it_has_new_keys() {
     let secrets = site.path().join(NODES[EDGE]).join("lima-1.secrets.toml");
     fs::rename(site.path().join("lima-1b.secrets.toml"), secrets).unwrap();
     eventually("it serves again", || machines.read("a.example").is_ok());
+
+    // It does not wait for the next renewal to replace the origin lease that it gave up.
+    site.await_status(EDGE, |status| status["edge"]["awaits_origin_lease"] != true);
+    machines.daemons[..EDGE].fill_with(|| None);
+    machines.site.await_status(EDGE, |status| status["ready"] == false);
+    assert_eq!(machines.read("a.example").as_deref(), Ok("0"));
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl OwnOriginLease {
         self.renewal <= now
     }
 
-    /// Whether it needs one, and has had none since it started or gave one up.
+    /// Whether it needs one, and has had none since it started, gave one up or got new keys.
     pub fn is_awaited(&self) -> bool {
         self.asks_origins && self.renewal == Time::ZERO
     }
@@ -50,6 +50,10 @@ impl OwnOriginLease {
             (self.date, self.renewal, self.predecessor) = (date, date + renewal_interval(term), predecessor);
             (date + overdue_after(term), date + length(term))
         })
+    }
+
+    pub fn renew_at_once(&mut self) {
+        self.renewal = Time::ZERO;
     }
 
     /// Gives up the lease, and every grant that is dated up to now.

@@ -319,6 +319,8 @@ impl Edge {
             self.node.set_network(self.network());
         }
         self.node.cx.set_edge_keys(keys);
+        // If the former keys were revoked, the cache has given up the lease that they got.
+        self.origin_lease.renew_at_once();
     }
 
     fn tick_catch_up(&mut self, now: Time) {
