@@ -13,7 +13,7 @@ use larkspur_runtime::boot_time;
 use larkspur_types::Time;
 use larkspur_world::{Fault, FaultKind, NodeFault, Role};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::blueprint::Blueprint;
@@ -130,6 +130,13 @@ impl Fleet {
     pub(crate) fn order(&self, node: usize, order: Order) {
         // A supervisor is gone only once the cluster is stopping.
         let _ = self.orders[&node].send(order);
+    }
+
+    /// A supervisor that is copying a disk takes no order until it has finished.
+    pub(crate) async fn await_supervisor(&self, node: usize) {
+        let (reply, report) = oneshot::channel();
+        self.order(node, Order::Report(reply));
+        _ = report.await;
     }
 
     /// Schedules each fault, with its victims, for its `at_ms` after `zero`, which is the same in every

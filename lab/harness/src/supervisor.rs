@@ -10,7 +10,7 @@ use larkspur_log::VoteFile;
 use larkspur_world::NodeFault;
 use rustix::process::Signal;
 use tokio::process::{Child, Command};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -31,13 +31,14 @@ pub enum Target {
     Both,
 }
 
-#[derive(Clone, Copy)]
 pub enum Order {
     Start,
     Begin(NodeFault, Target),
     End(NodeFault, Target),
     /// An intake has been removed. It stays down until the next `Start`, and loses its files.
     Retire,
+    /// Answers once the earlier orders have been carried out.
+    Report(oneshot::Sender<()>),
     Stop,
 }
 
@@ -113,6 +114,10 @@ impl Supervisor {
                     Some(Order::Begin(fault, target)) => self.begin(fault, target).await,
                     Some(Order::End(fault, target)) => self.end(fault, target).await,
                     Some(Order::Retire) => self.retire().await,
+                    Some(Order::Report(reply)) => {
+                        _ = reply.send(());
+                        Ok(())
+                    }
                     Some(Order::Stop) | None => return self.stop_all().await,
                 },
                 Some(status) = async { self.child.as_mut()?.wait().await.ok() } => {

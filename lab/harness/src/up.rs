@@ -17,7 +17,7 @@ use larkspur_publishers::TokenHash;
 use larkspur_runtime::boot_time;
 use larkspur_service::{Key, files};
 use larkspur_types::Time;
-use larkspur_world::{Fault, FaultKind, World};
+use larkspur_world::{Fault, FaultKind, NodeFault, World};
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use url::Url;
@@ -169,6 +169,12 @@ pub async fn apply_fault(fleet: &Fleet, json: &str, target: Target) -> Result<St
     let at_ms = boot_time().as_nanos() as f64 / 1e6 + fault.at_ms;
     fleet.schedule(Time::ZERO, [(&Fault { at_ms, ..fault.clone() }, &*victims)], |_| target)?;
     tokio::time::sleep(FAULT_TAKES_HOLD).await;
+    // A node that leaves takes its own time.
+    if matches!(fault.kind, FaultKind::Node { action, .. } if action != NodeFault::Leave) {
+        for &node in &victims {
+            fleet.await_supervisor(node).await;
+        }
+    }
     Ok(format!("{} for {} ms{whom}", fault.name(), fault.for_ms))
 }
 
