@@ -13,7 +13,7 @@ RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_lo
 HINDRANCES = ("pause", "stalls", "full_disk", "thin_link", "seat_in_doubt")
 # They leave it running, but it has no part in the network.
 EXCLUSIONS = ("revoked", "empty_disk", "unseated")
-# The time that docs/lab.md gives a process to start, and an intake to recover.
+# The time that lab/scenario/README.md gives a process to start, and an intake to recover.
 RESTART_S = 3
 # A bare majority is at work again this long after a power cut.
 BARE_MAJORITY_S = 7

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
-use common::{LARKSPUR, client, eventually};
+use common::{LARKSPUR, await_ready, client, eventually};
 use larkspur_harness::{Manifest, Testbed};
 use serde_json::{Value, json};
 
@@ -120,6 +120,7 @@ fn no_purge_is_lost_no_receipt_is_false_and_no_cache_is_emptied() {
         println!("{load} requests of 500 purges were saved, and {receipts} receipts were checked");
         assert!(load > 0 && receipts > 0);
     });
+    cluster.edges().for_each(|edge| await_ready(&client(), &edge.admin));
     eventually("the bystander is still the old copy everywhere", || {
         read(&cluster, "bystander").iter().all(|page| page == "cached")
     });

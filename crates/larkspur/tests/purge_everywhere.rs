@@ -5,7 +5,7 @@ mod common;
 use std::path::Path;
 use std::process::Command;
 
-use common::{LARKSPUR, client, eventually};
+use common::{LARKSPUR, await_ready, client, eventually};
 use larkspur_harness::{Manifest, NodeEntry, Signal, Testbed};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
@@ -35,6 +35,7 @@ impl Site {
     fn expect_hits(&self, path: &str, text: &str) {
         for edge in self.cluster.edges() {
             eventually(&format!("{} serves {text:?} from cache", edge.name), || {
+                await_ready(&self.client, &edge.admin);
                 let (served, status) = self.read(edge, path);
                 served == text && status.contains("hit")
             });

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use larkspur_client::publishers::Intakes;
 use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
-use larkspur_log::{Log, MemoryDisk, Options};
+use larkspur_log::{Log, MemoryDisk, Options, VoteFile};
 use larkspur_protocol::{Position, Read, Span};
 use larkspur_publishers::{Publisher, Publishers, PublishersFile};
 use larkspur_runtime::Seams;
@@ -211,6 +211,7 @@ impl Fixture {
 impl Drop for Fixture {
     fn drop(&mut self) {
         self.stop();
+        _ = VoteFile::path_for(&self.config.role.data).and_then(std::fs::remove_file);
     }
 }
 

@@ -12,6 +12,14 @@ pub fn client() -> Client {
     Client::builder().no_proxy().timeout(PATIENCE).build().unwrap()
 }
 
+/// An edge that a busy machine has left unconfirmed replaces each copy that is read.
+#[track_caller]
+pub fn await_ready(client: &Client, admin: &str) {
+    eventually(&format!("{admin} is ready"), || {
+        client.get(format!("{admin}/readyz")).send().is_ok_and(|reply| reply.status() == 200)
+    });
+}
+
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let deadline = Instant::now() + PATIENCE;

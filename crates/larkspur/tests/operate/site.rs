@@ -4,6 +4,7 @@ use std::process::{Child, Command, Output};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use larkspur_log::VoteFile;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -28,6 +29,22 @@ impl Drop for Daemon {
         }
         let _ = self.0.kill();
         let _ = self.0.wait();
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        forget_votes(self.path());
+    }
+}
+
+/// Removes what any intake with its data in this folder has left in shared memory.
+fn forget_votes(folder: &Path) {
+    _ = VoteFile::path_for(folder).and_then(fs::remove_file);
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            forget_votes(&entry.path());
+        }
     }
 }
 
