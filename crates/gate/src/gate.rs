@@ -24,7 +24,7 @@ const KEYS_PER_LOCK: usize = 64;
 pub struct Gate(Arc<Shared>);
 
 struct Shared {
-    standing: Standing,
+    standing: HitState,
     next_fetch: AtomicU64,
     /// No fetch in flight began before this. It changes only under the state's lock. Older purges need not take that,
     /// so a thread of low priority that applies them is not stopped while it holds it.
@@ -37,7 +37,7 @@ struct Shared {
 
 /// Every hit reads this, so it has a cache line that purges and fetches do not write.
 #[repr(align(64))]
-struct Standing {
+struct HitState {
     confirmed_until: AtomicU64,
     tables: Arc<Tables>,
 }
@@ -83,7 +83,7 @@ impl Default for Gate {
         tables.set_quota(Quota::default());
         tables.lineage().begin_epoch();
         Self(Arc::new(Shared {
-            standing: Standing { confirmed_until: 0.into(), tables: Arc::new(tables) },
+            standing: HitState { confirmed_until: 0.into(), tables: Arc::new(tables) },
             next_fetch: 1.into(),
             fetches_since: 0.into(),
             purged_before: 0.into(),

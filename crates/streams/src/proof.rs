@@ -34,7 +34,7 @@ const RECENT_LINKS: usize = 512;
 /// More would let a liar flood the network, since each new frame is passed on.
 const MAX_RIVALS: usize = 3;
 
-/// Invariant: `claim` names a frame in `doubted`, above the proven prefix.
+/// Invariant: `proven` only grows, and `claim` lies above its prefix.
 #[derive(Default)]
 pub struct Proof {
     proven: SpanSet,

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::entry::{Base, TableEntry};
 use crate::history::TableLog;
-use crate::rules::{Registers, Revision};
+use crate::rules::{Registers, RevisionId};
 
 /// No entry begins with it.
 const NETWORK_FOLLOWS: u8 = 0x80;
@@ -60,7 +60,7 @@ impl StoredTable {
         // Proposals that lost lie among the entries, so the way back from the newest picks the chosen ones.
         let (mut run, mut base) = (Vec::new(), Base::Revision(registers.committed));
         while let Base::Revision(revision) = base
-            && revision != Revision::default()
+            && revision != RevisionId::default()
         {
             let entry = entries.remove(&revision)?;
             base = entry.base;

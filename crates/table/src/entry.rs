@@ -8,7 +8,7 @@ use larkspur_credentials::{IntakeKeys, PublicKey, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::proof::EntryProof;
-use crate::rules::Revision;
+use crate::rules::RevisionId;
 
 /// The most that a change can hold, in both parts together. A host keeps its snapshots below half as much again.
 pub const MAX_TABLE_BYTES: usize = 280 << 20;
@@ -33,7 +33,7 @@ impl TableContent {
 /// What an entry builds on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Base {
-    Revision(Revision),
+    Revision(RevisionId),
     /// It is a snapshot. Two hosts may write one table differently, so each writing has its own number.
     Nothing {
         edition: u64,
@@ -45,7 +45,7 @@ pub enum Base {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TableEntry {
     pub(crate) base: Base,
-    pub(crate) revision: Revision,
+    pub(crate) revision: RevisionId,
     pub content: TableContent,
     /// The roster that this change makes, or for a snapshot the newest. Edges get it by another way.
     pub(crate) roster: Option<Arc<Roster>>,
@@ -54,7 +54,7 @@ pub struct TableEntry {
 }
 
 impl TableEntry {
-    pub(crate) fn new(base: Base, revision: Revision, content: TableContent) -> Self {
+    pub(crate) fn new(base: Base, revision: RevisionId, content: TableContent) -> Self {
         Self { base, revision, content, roster: None, proof: None }
     }
 
@@ -66,7 +66,7 @@ impl TableEntry {
         matches!(self.base, Base::Nothing { .. })
     }
 
-    pub(crate) fn follows(&self, revision: Revision) -> bool {
+    pub(crate) fn follows(&self, revision: RevisionId) -> bool {
         self.base == Base::Revision(revision) && self.version() > revision.version
     }
 
@@ -99,7 +99,7 @@ impl TableEntry {
     fn header(&self, last_bytes: usize) -> Vec<u8> {
         let base = match self.base {
             Base::Revision(revision) => revision,
-            Base::Nothing { edition } => Revision { version: 0, id: edition },
+            Base::Nothing { edition } => RevisionId { version: 0, id: edition },
         };
         let mut header = Vec::with_capacity(HEADER_BYTES);
         header.put_u8(self.is_snapshot().into());
@@ -139,7 +139,7 @@ impl TableEntry {
             let mut header = take(&mut bytes, HEADER_BYTES)?;
             let kind = header.get_u8();
             let [base, revision] =
-                [(); 2].map(|()| Revision { version: header.get_u64_le(), id: header.get_u64_le() });
+                [(); 2].map(|()| RevisionId { version: header.get_u64_le(), id: header.get_u64_le() });
             let base = match kind & !HAS_ROSTER {
                 0 => Base::Revision(base),
                 1 => Base::Nothing { edition: base.id },

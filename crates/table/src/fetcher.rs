@@ -6,7 +6,7 @@ use larkspur_transport::{Downloads, MOST_PROBES, Piece, Received, patience};
 use larkspur_types::Time;
 
 use crate::parcel::{LIMITS, Parcel, TableMessage, TableParcel, TableRequest};
-use crate::rules::Revision;
+use crate::rules::RevisionId;
 use crate::slices::Slices;
 
 /// A node that has said that it holds more.
@@ -112,7 +112,7 @@ impl Fetcher {
     }
 
     /// Returns the bytes of a parcel that is small or sliced, which may come from anyone, unasked. Begins to fetch any other.
-    pub fn handle_parcel(&mut self, received: Received<TableParcel>, held: Revision) -> Option<Bytes> {
+    pub fn handle_parcel(&mut self, received: Received<TableParcel>, held: RevisionId) -> Option<Bytes> {
         let Received { came, from, header: announced, bytes } = received;
         let parcel = announced.parcel;
         if parcel.has_secrets != self.wants_secrets || !parcel.is_of_use(held) {
@@ -155,7 +155,7 @@ impl Fetcher {
     pub fn poll(
         &mut self,
         now: Time,
-        held: Revision,
+        held: RevisionId,
         send: &mut impl FnMut(SocketAddr, TableMessage),
     ) -> Time {
         if let Some(session) = &mut self.session
@@ -200,7 +200,7 @@ mod tests {
     fn a_lost_request_is_soon_repeated_although_a_freeze_made_the_round_trip_look_long() {
         let asks_at = |fetcher: &mut Fetcher, ms| {
             let mut has_asked = false;
-            fetcher.poll(Time::ZERO + Duration::from_millis(ms), Revision::default(), &mut |_, _| {
+            fetcher.poll(Time::ZERO + Duration::from_millis(ms), RevisionId::default(), &mut |_, _| {
                 has_asked = true
             });
             has_asked

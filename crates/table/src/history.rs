@@ -7,7 +7,7 @@ use larkspur_credentials::IntakeKeys;
 use larkspur_types::{Time, reports_loss, reports_own_loss};
 
 use crate::entry::{Base, TableEntry};
-use crate::rules::Revision;
+use crate::rules::RevisionId;
 
 /// A new snapshot is made after so many changes, or once they outweigh both the last one and `SMALL_BYTES`.
 const MAX_CHANGES: usize = 1024;
@@ -25,7 +25,7 @@ pub(crate) struct TableLog {
 }
 
 impl TableLog {
-    pub fn newest(&self) -> Revision {
+    pub fn newest(&self) -> RevisionId {
         self.changes.back().or(self.snapshot.as_ref()).map(|entry| entry.revision).unwrap_or_default()
     }
 
@@ -93,7 +93,7 @@ impl TableLog {
     }
 
     /// What brings a holder of `held` up to `version`: the changes since, or else the snapshot and its changes.
-    pub fn between(&self, held: Revision, version: u64) -> Vec<&TableEntry> {
+    pub fn between(&self, held: RevisionId, version: u64) -> Vec<&TableEntry> {
         let changes = self.changes_above(held.version);
         let is_wanted = |entry: &&TableEntry| entry.version() <= version;
         let mut entries: Vec<_> = match changes.clone().next() {
@@ -110,8 +110,8 @@ impl TableLog {
     }
 
     /// As [`Self::between`], but an edge begins with a snapshot, so that it can put right one that has strayed.
-    pub fn for_edge(&self, held: Revision, version: u64) -> Vec<&TableEntry> {
-        match held == Revision::default() {
+    pub fn for_edge(&self, held: RevisionId, version: u64) -> Vec<&TableEntry> {
+        match held == RevisionId::default() {
             true => self.whole().take_while(|entry| entry.version() <= version).collect(),
             false => self.between(held, version),
         }

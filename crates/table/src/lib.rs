@@ -36,5 +36,5 @@ pub use parcel::{Parcel, TableMessage, TableParcel, TablePiece, TableRequest};
 pub use proof::is_vouched_for;
 pub use proposer::TableRefusal;
 pub use replica::{Replica, TableUpdate};
-pub use rules::{Ballot, Proposal, Registers, Revision, saved_version};
+pub use rules::{Ballot, Proposal, Registers, RevisionId, saved_version};
 pub use voter::{Voter, Voting};

@@ -8,7 +8,7 @@ use larkspur_transport::{Fetch, Limits, Piece};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Base, MAX_TABLE_BYTES, TableEntry};
-use crate::rules::{Ballot, Revision};
+use crate::rules::{Ballot, RevisionId};
 
 pub(super) const LIMITS: Limits = Limits {
     // Room for a header, for a second one when the message is forwarded, and for its secrecy and proof.
@@ -20,14 +20,14 @@ pub(super) const LIMITS: Limits = Limits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parcel {
     pub base: Base,
-    pub through: Revision,
+    pub through: RevisionId,
     pub has_secrets: bool,
     pub bytes: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TableRequest {
-    pub held: Revision,
+    pub held: RevisionId,
     pub wants_secrets: bool,
     /// The reader wants only a snapshot, and `held` is that of its own.
     pub wants_snapshot: bool,
@@ -65,7 +65,7 @@ impl Parcel {
         self.bytes as usize <= LIMITS.piece_bytes
     }
 
-    pub(crate) fn is_of_use(&self, held: Revision) -> bool {
+    pub(crate) fn is_of_use(&self, held: RevisionId) -> bool {
         self.through > held && !matches!(self.base, Base::Revision(base) if base != held)
     }
 

@@ -7,7 +7,7 @@ use larkspur_types::Time;
 
 use crate::entry::{Base, MAX_TABLE_BYTES, TableContent, TableEntry};
 use crate::replica::Replica;
-use crate::rules::Revision;
+use crate::rules::RevisionId;
 
 const MAX_DOUBLINGS: u32 = 3;
 
@@ -42,7 +42,7 @@ struct PendingChange {
     content: TableContent,
     deadline: Time,
     /// The revision that it was proposed on, and the one that it leads to.
-    sent: Option<(Revision, Revision)>,
+    sent: Option<(RevisionId, RevisionId)>,
 }
 
 #[derive(Default)]
@@ -79,12 +79,12 @@ impl Proposer {
         Ok(())
     }
 
-    pub fn has_change_for(&self, base: Revision) -> bool {
+    pub fn has_change_for(&self, base: RevisionId) -> bool {
         self.request.as_ref().is_some_and(|request| request.base == base.version)
     }
 
     /// The host's change, if it is meant for `base` and has not been proposed yet.
-    pub fn take_change(&mut self, base: Revision, revision: Revision) -> Option<TableContent> {
+    pub fn take_change(&mut self, base: RevisionId, revision: RevisionId) -> Option<TableContent> {
         let request =
             self.request.as_mut().filter(|request| request.base == base.version && request.sent.is_none())?;
         request.sent = Some((base, revision));
@@ -104,7 +104,7 @@ impl Proposer {
 
     /// A host whose change has lost will offer it again, so the intake bids while the winner's is being saved.
     /// The one that has lost most often bids highest, and nobody starves. `round` is the winner's.
-    pub fn notice_commit(&mut self, chosen: Revision, round: u64) {
+    pub fn notice_commit(&mut self, chosen: RevisionId, round: u64) {
         let has_lost = |request: &PendingChange| request.sent.is_none_or(|(_, revision)| revision != chosen);
         let has_lost = self.request.as_ref().is_some_and(has_lost);
         self.losses += u64::from(has_lost);

@@ -14,7 +14,7 @@ use crate::fetcher::Fetcher;
 use crate::history::TableLog;
 use crate::parcel::{Parcel, TableMessage, TableParcel, TableRequest};
 use crate::proof::is_foreign;
-use crate::rules::{Ballot, Revision};
+use crate::rules::{Ballot, RevisionId};
 use crate::server::ParcelServer;
 use crate::slices::pushed;
 
@@ -38,9 +38,9 @@ pub struct Replica {
     pub(super) history: TableLog,
     /// Neither the host nor an edge is shown a later version. An edge only ever hears of released ones.
     released: u64,
-    announced: Revision,
-    installed: Revision,
-    installing: Option<Revision>,
+    announced: RevisionId,
+    installed: RevisionId,
+    installing: Option<RevisionId>,
     /// Versions, and when they were installed, until they have been held for a whole lease.
     young: VecDeque<(u64, Time)>,
     aged: u64,
@@ -62,8 +62,8 @@ impl Replica {
             line: 0,
             history: TableLog::default(),
             released: if is_intake { 0 } else { u64::MAX },
-            announced: Revision::default(),
-            installed: Revision::default(),
+            announced: RevisionId::default(),
+            installed: RevisionId::default(),
             installing: None,
             young: VecDeque::new(),
             aged: 0,
@@ -182,7 +182,7 @@ impl Replica {
         }
     }
 
-    fn snapshot_revision(&self) -> Revision {
+    fn snapshot_revision(&self) -> RevisionId {
         self.history.snapshot().map(|snapshot| snapshot.revision).unwrap_or_default()
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Names one state of the table. The default is the empty table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Revision {
+pub struct RevisionId {
     pub version: u64,
     /// Drawn at random by the proposer, to tell rival changes for one version apart.
     #[serde(with = "postcard::fixint::le")]
@@ -27,7 +27,7 @@ pub struct Ballot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Proposal {
     pub ballot: Ballot,
-    pub revision: Revision,
+    pub revision: RevisionId,
 }
 
 /// The durable state of a Paxos acceptor. An intake holds the content of every revision that its registers name.
@@ -36,7 +36,7 @@ pub struct Registers {
     /// The highest ballot heard of. It binds the intake for all later versions too.
     pub promised: Ballot,
     /// The newest revision known to be chosen.
-    pub committed: Revision,
+    pub committed: RevisionId,
     /// The highest proposal heard of for the change after `committed`.
     pub accepted: Option<Proposal>,
 }
@@ -62,7 +62,7 @@ impl Registers {
     }
 
     /// Returns whether the proposal was taken. One below the promise is taken too, but makes no vote.
-    pub fn accept(&mut self, base: Revision, proposal: Proposal) -> bool {
+    pub fn accept(&mut self, base: RevisionId, proposal: Proposal) -> bool {
         let is_higher = base == self.committed && Some(proposal) > self.accepted;
         if is_higher {
             (self.promised, self.accepted) = (self.promised.max(proposal.ballot), Some(proposal));
@@ -70,7 +70,7 @@ impl Registers {
         is_higher
     }
 
-    pub fn commit(&mut self, chosen: Revision) {
+    pub fn commit(&mut self, chosen: RevisionId) {
         if chosen > self.committed {
             (self.committed, self.accepted) = (chosen, None);
         }
@@ -97,13 +97,13 @@ impl Registers {
     }
 
     /// An earlier proposal may have been chosen, so it goes first, and `own` only if there is none.
-    pub fn propose(&mut self, own: Option<Revision>) {
+    pub fn propose(&mut self, own: Option<RevisionId>) {
         let revision = self.accepted.map(|accepted| accepted.revision).or(own);
         self.accepted = revision.map(|revision| Proposal { ballot: self.promised, revision });
     }
 
     /// The accepted change, if a majority has accepted it without having promised a higher ballot.
-    pub fn chosen(&self, votes: &[Self], majority: usize) -> Option<Revision> {
+    pub fn chosen(&self, votes: &[Self], majority: usize) -> Option<RevisionId> {
         let accepted = self.accepted?;
         let vote = Self { promised: accepted.ballot, ..*self };
         (votes.iter().filter(|&other| *other == vote).count() >= majority).then_some(accepted.revision)
@@ -121,8 +121,8 @@ pub fn saved_version(votes: &[Registers], majority: usize) -> u64 {
 mod tests {
     use super::*;
 
-    const FIRST: Revision = Revision { version: 1, id: 7 };
-    const RIVAL: Revision = Revision { version: 1, id: 8 };
+    const FIRST: RevisionId = RevisionId { version: 1, id: 7 };
+    const RIVAL: RevisionId = RevisionId { version: 1, id: 8 };
 
     /// Intake 0 has proposed `FIRST`, and nobody else has heard of it.
     fn proposed() -> Registers {
@@ -167,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_version_is_saved_once_a_majority_has_committed_it() {
-        let at = |version| Registers { committed: Revision { version, id: 0 }, ..Registers::default() };
+        let at = |version| Registers { committed: RevisionId { version, id: 0 }, ..Registers::default() };
         assert_eq!(saved_version(&[at(9), at(4), at(6), at(1)], 3), 4);
         assert_eq!(saved_version(&[at(9), at(9)], 3), 0);
     }

@@ -12,7 +12,7 @@ use crate::entry::{Base, TableContent, TableEntry};
 use crate::parcel::TableParcel;
 use crate::proposer::{ProposalOutcome, Proposer, TableRefusal};
 use crate::replica::Replica;
-use crate::rules::{Ballot, Proposal, Registers, Revision};
+use crate::rules::{Ballot, Proposal, Registers, RevisionId};
 use crate::slices::pushed;
 
 /// Registers never fall, so an intake withdraws its bid with a higher ballot that has no owner.
@@ -239,7 +239,7 @@ impl Voter {
                 true => version_past_replaced(base.version, self.replaced(), voting.leaps)?,
                 false => next_version(base.version, used.max(self.replaced()), voting.leaps)?,
             };
-            let revision = Revision { version, id: self.rng.u64(..) };
+            let revision = RevisionId { version, id: self.rng.u64(..) };
             let change = self.proposer.take_change(base, revision);
             let content = change.map(|change| complete(base.version, change)).unwrap_or_default();
             let roster = next_roster.map(|next| Arc::new(next.clone().numbered(voting.roster, version)));

@@ -4,7 +4,7 @@ use larkspur_base::NetworkId;
 use larkspur_credentials::Subject;
 use serde::{Deserialize, Serialize};
 
-use crate::lease::{CarriedAsk, Probe, RollCall, SignedAsk, Trail, encoded_bytes, room_beside};
+use crate::lease::{CarriedAsk, CourierProbe, RollCall, SignedAsk, Trail, encoded_bytes, room_beside};
 use crate::short_lease::ShortAsk;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -12,7 +12,7 @@ pub struct AskBatch {
     pub intake: u8,
     pub trail: Trail,
     /// Without one, the intake only takes note of the asks. It neither answers them nor tells the others.
-    pub probe: Option<Probe>,
+    pub probe: Option<CourierProbe>,
     pub asks: PackedAsks,
 }
 

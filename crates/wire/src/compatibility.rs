@@ -11,7 +11,7 @@ use larkspur_frame::{Frame, FrameRef, Payload};
 use larkspur_push::batch::Batches;
 use larkspur_push::{Feed, Packet, Spacing, Subscription, Sum};
 use larkspur_table::{
-    Ballot, Base, Parcel, Proposal, Registers, Revision, TableParcel, TablePiece, TableRequest,
+    Ballot, Base, Parcel, Proposal, Registers, RevisionId, TableParcel, TablePiece, TableRequest,
 };
 use larkspur_transport::{Fetch, Label, Piece, Ticket};
 use larkspur_types::Time;
@@ -27,8 +27,8 @@ use crate::exchange::{GossipAnswer, GossipAsk, Nonce, Pulse};
 use crate::fence::Fence;
 use crate::home::Home;
 use crate::lease::{
-    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Poll,
-    Probe, RollCall, SignedAsk, SignedGrant, Wants,
+    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, CourierProbe, Grant, GrantBatch, Handout,
+    LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Wants,
 };
 use crate::message::{Body, DiskStanding, Message, Pull, Report};
 use crate::outbox::Outbox;
@@ -49,8 +49,8 @@ const READING: ClockReading = ClockReading { epoch: 3, micros: 4_000_000 };
 const TIME: StreamTime = StreamTime { estimate: READING, is_from_disk: true };
 const LINK: Link = Link(*b"twelve bytes");
 const BALLOT: Ballot = Ballot { round: 9, intake: 1, epoch: 4 };
-const REVISION: Revision = Revision { version: 21, id: 0xa1a2 };
-const NEXT_REVISION: Revision = Revision { version: 22, id: 0xb1b2 };
+const REVISION: RevisionId = RevisionId { version: 21, id: 0xa1a2 };
+const NEXT_REVISION: RevisionId = RevisionId { version: 22, id: 0xb1b2 };
 const FRAME: FrameRef = Frame {
     stream: 1,
     position: SPAN.through,
@@ -249,7 +249,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
 }
 
 fn lease_messages() -> [(&'static str, Body); 6] {
-    let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
+    let probe = CourierProbe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
     let (call, key) = (
         RollCall { round: 9, mark: mark(), branches: 6, table: 21, wants_grants: true },
@@ -413,7 +413,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
             Body::FormerTable(super::FormerTable { version: 5, voucher: larkspur_credentials::Mac([3; _]) }),
         ),
         ("seat_wanted", Body::SeatWanted),
-        ("seat", Body::Seat(Box::new(crate::seats::Seat { index: 1, epoch: 4, signature }))),
+        ("seat", Body::Seat(Box::new(crate::seats::IntakeSeat { index: 1, epoch: 4, signature }))),
         ("rival", Body::Overlay(OverlayMessage::Rival(address(2)))),
         ("train_wanted", Body::Overlay(OverlayMessage::TrainWanted { cars: 20 })),
         ("car", Body::Overlay(OverlayMessage::Car)),

@@ -296,7 +296,7 @@ pub struct Handout {
 
 /// Lets a courier judge one of its ways to one intake.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Probe {
+pub struct CourierProbe {
     pub nonce: Nonce,
     pub intake: u8,
     pub is_detour: bool,
@@ -307,7 +307,7 @@ pub struct Probe {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GrantBatch {
     pub trail: Trail,
-    pub probe: Probe,
+    pub probe: CourierProbe,
     /// When the intake's confirmation began.
     pub pulse: Pulse,
     /// The intake lags, loses much or is stopping, and another would serve better.

@@ -50,8 +50,8 @@ pub use frames::{CHUNK_FRAMES, ChunkName, chunk_frames};
 pub use home::{Home, Homes, ReportSource};
 pub use intakes_only::proven_tail;
 pub use lease::{
-    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Poll,
-    Probe, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
+    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, CourierProbe, Grant, GrantBatch, Handout,
+    LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
 };
 pub use message::{Body, DiskStanding, Message, Pull, Report, message_kind};
 pub use network::{Blank, FormerTable, Introduction};
@@ -63,7 +63,7 @@ pub use outbox::Outbox;
 pub use overlay::{
     MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, OverlaySite, Profile, Rank, Route,
 };
-pub use seats::{Seat, Seats};
+pub use seats::{IntakeSeat, Seats};
 pub use short_lease::{Alias, ShortAsk, ShortGrant};
 pub use sightings::{FleetNews, Glimpse, Sighting, Sightings};
 pub use subscription::{WAYS, Way};

@@ -19,7 +19,7 @@ use crate::lease::{Consignment, GrantBatch, Handout};
 use crate::network::{Blank, FormerTable, Introduction};
 use crate::origins::OriginMessage;
 use crate::overlay::OverlayMessage;
-use crate::seats::Seat;
+use crate::seats::IntakeSeat;
 use crate::sightings::Sightings;
 use crate::vouch::StreamTime;
 
@@ -68,7 +68,7 @@ pub enum Body {
     },
     /// For a sender that has claimed to be an intake, at a new address.
     SeatWanted,
-    Seat(Box<Seat>),
+    Seat(Box<IntakeSeat>),
     TableFetch(Box<Fetch<Parcel>>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),

@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 const PURPOSE: &str = "intake's seat";
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Seat {
+pub struct IntakeSeat {
     pub index: u8,
     pub epoch: u32,
     pub signature: Signature,
 }
 
-impl Seat {
+impl IntakeSeat {
     pub fn new(address: SocketAddr, index: u8, epoch: u32, keys: &IntakeKeys) -> Self {
         Self { index, epoch, signature: keys.sign(PURPOSE, &(address, index, epoch)) }
     }
@@ -42,7 +42,7 @@ impl Seats {
     }
 
     /// Returns whether the proof is true.
-    pub fn learn(&mut self, from: SocketAddr, seat: &Seat, intakes: PublicKey) -> bool {
+    pub fn learn(&mut self, from: SocketAddr, seat: &IntakeSeat, intakes: PublicKey) -> bool {
         let is_true = intakes.verify(PURPOSE, &(from, seat.index, seat.epoch), &seat.signature);
         let known = &mut self.0[usize::from(seat.index)];
         if is_true && seat.epoch >= known.1 {

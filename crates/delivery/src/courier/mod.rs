@@ -21,8 +21,8 @@ use larkspur_base::{Event, Network};
 use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 use larkspur_wire::{
-    AppliedMark, AskBatch, Body, CarriedAsk, Consignment, Context, GrantBatch, Handout, PackedAsks, Probe,
-    RollCall, Trail,
+    AppliedMark, AskBatch, Body, CarriedAsk, Consignment, Context, CourierProbe, GrantBatch, Handout,
+    PackedAsks, RollCall, Trail,
 };
 
 use crate::multicast::Membership;
@@ -272,9 +272,9 @@ impl Courier {
         }
     }
 
-    fn probe(&mut self, now: Time, path: IntakePath, cx: &Context) -> Probe {
+    fn probe(&mut self, now: Time, path: IntakePath, cx: &Context) -> CourierProbe {
         self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
-        Probe {
+        CourierProbe {
             nonce: cx.nonce(now),
             intake: path.intake,
             is_detour: path.is_detour,
@@ -301,7 +301,7 @@ impl Courier {
 fn send(
     now: Time,
     path: IntakePath,
-    probe: Option<Probe>,
+    probe: Option<CourierProbe>,
     asks: PackedAsks,
     city: &Membership,
     cx: &mut Context,

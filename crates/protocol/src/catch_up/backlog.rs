@@ -13,7 +13,7 @@ const AWAITED_GAP_FRAMES: u64 = 64;
 
 /// Decides when a node is far enough behind to read chunks.
 #[derive(Default)]
-pub(crate) struct Backlog {
+pub(crate) struct CatchUpBacklog {
     /// On an intake: how many others are in touch, and when that last rose.
     in_touch: usize,
     reunited: Option<Time>,
@@ -39,7 +39,7 @@ struct Unreached {
     idle_ticks: u32,
 }
 
-impl Backlog {
+impl CatchUpBacklog {
     pub(super) fn notice_in_touch(&mut self, now: Time, intakes: usize) {
         if std::mem::replace(&mut self.in_touch, intakes) < intakes {
             self.reunited = Some(now);

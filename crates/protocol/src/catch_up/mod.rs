@@ -3,7 +3,7 @@
 //! The file is the intakes' logs, in chunks that are named by position, and [`larkspur_catch_up`] decides who fetches
 //! each from whom. All the work on them is the [`ChunkWorker`]'s, which has a thread of its own below the protocol's.
 //! The node only decides when it is behind, in
-//! its [`Backlog`], shows the worker what it holds, and takes note of what has come.
+//! its [`CatchUpBacklog`], shows the worker what it holds, and takes note of what has come.
 
 mod backlog;
 mod brief;
@@ -23,7 +23,7 @@ use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Position, Positions};
 use larkspur_wire::Context;
 
-use backlog::Backlog;
+use backlog::CatchUpBacklog;
 pub(crate) use brief::ArrivedChunk;
 pub use brief::{Brief, Note};
 use brief::{FromWorker, ToWorker, WorkerRound, WorkerTally};
@@ -31,7 +31,7 @@ use chunk::CheckedChunk;
 pub use worker::ChunkWorker;
 
 pub(crate) struct CatchUp {
-    backlog: Backlog,
+    backlog: CatchUpBacklog,
     /// On an intake: its log has dropped the frames up to here.
     discarded: Option<Positions>,
     /// No log has any frame up to here.
@@ -66,7 +66,7 @@ impl CatchUp {
     /// Only an intake has a log, which has `discarded` the frames up to there.
     pub fn new(config: &Config, discarded: Option<Positions>) -> Self {
         Self {
-            backlog: Backlog::default(),
+            backlog: CatchUpBacklog::default(),
             discarded,
             gone: Positions::zero(config.intakes.len()),
             reserved: Positions::default(),
@@ -93,7 +93,7 @@ impl CatchUp {
         self.worker_bytes
     }
 
-    pub fn backlog(&self) -> &Backlog {
+    pub fn backlog(&self) -> &CatchUpBacklog {
         &self.backlog
     }
 

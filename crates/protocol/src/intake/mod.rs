@@ -33,7 +33,9 @@ use larkspur_table::{StoredTable, TableContent, TableRefusal};
 use larkspur_transport::Received;
 use larkspur_types::position::Positions;
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_wait};
-use larkspur_wire::{Body, FleetNews, FormerTable, GossipAsk, Message, OverlayRole, Profile, Report, Seat};
+use larkspur_wire::{
+    Body, FleetNews, FormerTable, GossipAsk, IntakeSeat, Message, OverlayRole, Profile, Report,
+};
 
 use crate::catch_up::{Brief, Note, Surroundings};
 use crate::fleet::{Fleet, InTouch};
@@ -192,7 +194,7 @@ impl Intake {
             }
             Body::SeatWanted if self.replication.is_recovered() => {
                 let (index, epoch) = (self.replication.index(), self.replication.quorum().epoch());
-                let seat = Seat::new(self.node.cx.address(), index, epoch, self.keys());
+                let seat = IntakeSeat::new(self.node.cx.address(), index, epoch, self.keys());
                 self.node.cx.outbox.send(from, &Body::Seat(Box::new(seat)), host);
             }
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),

@@ -54,7 +54,7 @@ pub struct Votes {
 
 /// What an intake says of the purge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-pub struct Standing {
+pub struct PurgeStatus {
     pub progress: bool,
     pub settled: bool,
     pub done: bool,
@@ -86,5 +86,5 @@ pub trait Leasing {
 
     fn hear_intake(&mut self, now: Tick, intake: Name, progress: bool, answered: bool);
 
-    fn tick_receipts(&mut self, now: Tick, has_purge: bool, votes: Votes) -> Standing;
+    fn tick_receipts(&mut self, now: Tick, has_purge: bool, votes: Votes) -> PurgeStatus;
 }

@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 
 use super::bounds::{Bounds, Rule, TERM};
-use super::leasing::{Ask, Incarnation, Leasing, Name, Offer, Standing, Tick, Vote, Votes};
+use super::leasing::{Ask, Incarnation, Leasing, Name, Offer, PurgeStatus, Tick, Vote, Votes};
 use super::real::circle_of;
 
 const MAX_PENDING: usize = 16;
@@ -93,7 +93,7 @@ pub struct Miniature {
     reported: u16,
     took_over: Option<Tick>,
     seen_saved: Option<Tick>,
-    standing: Standing,
+    standing: PurgeStatus,
 }
 
 impl Miniature {
@@ -142,7 +142,7 @@ impl Leasing for Miniature {
             askers: LeaseTable::default(),
             took_over: took_over.filter(|_| bounds.has(Rule::RecoveryGuard) && !bounds.is_edge(name.node)),
             seen_saved: None,
-            standing: Standing::default(),
+            standing: PurgeStatus::default(),
         }
     }
 
@@ -261,7 +261,7 @@ impl Leasing for Miniature {
         self.askers.record(intake, progress);
     }
 
-    fn tick_receipts(&mut self, now: Tick, has_purge: bool, votes: Votes) -> Standing {
+    fn tick_receipts(&mut self, now: Tick, has_purge: bool, votes: Votes) -> PurgeStatus {
         let horizon = self.horizon(now);
         let progress = self.lease_table.progress(has_purge, self.has(Rule::HoldersCounted));
         self.askers.holders.retain(|asker| asker.began_by >= horizon);
@@ -285,7 +285,7 @@ impl Leasing for Miniature {
         };
         let is_agreed = votes.others.iter().filter(settles).count() + usize::from(settled) >= needed;
         let done = self.standing.done || self.seen_saved.is_some_and(|at| is_agreed || at < horizon);
-        self.standing = Standing { progress, settled, done, circle: knows_all_leases.then_some(circle) };
+        self.standing = PurgeStatus { progress, settled, done, circle: knows_all_leases.then_some(circle) };
         self.standing
     }
 }

@@ -18,7 +18,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term, lease_wait};
 use larkspur_wire::{Nonce, Report};
 
 use super::bounds::{Bounds, Node, TERM};
-use super::leasing::{Ask, Leasing, NEVER, Name, Offer, Standing, Tick, Vote, Votes};
+use super::leasing::{Ask, Leasing, NEVER, Name, Offer, PurgeStatus, Tick, Vote, Votes};
 use crate::{Position, Positions};
 use quorum::Quorum;
 use receipts::Receipts;
@@ -172,11 +172,11 @@ impl Leasing for Real {
         self.receipts.hear(time(now), &report, answered);
     }
 
-    fn tick_receipts(&mut self, now: Tick, own: bool, votes: Votes) -> Standing {
+    fn tick_receipts(&mut self, now: Tick, own: bool, votes: Votes) -> PurgeStatus {
         let (progress, quorum) =
             (self.granter.progress(progress(own)), Quorum(votes, positions(votes.synced)));
         self.receipts.tick(time(now), progress.clone(), &quorum, &self.clocks);
         let (settled, done) = (has_purge(self.receipts.settled()), has_purge(self.receipts.done()));
-        Standing { progress: has_purge(&progress), settled, done, circle: self.receipts.circle() }
+        PurgeStatus { progress: has_purge(&progress), settled, done, circle: self.receipts.circle() }
     }
 }

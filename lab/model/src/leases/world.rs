@@ -5,7 +5,7 @@
 use arrayvec::ArrayVec;
 
 use super::bounds::{Action, Bounds, Clock, MAX_INTAKES, Node, Rule, TERM};
-use super::leasing::{Ask, Leasing, NEVER, Name, Offer, Standing, Tick, Vote, Votes};
+use super::leasing::{Ask, Leasing, NEVER, Name, Offer, PurgeStatus, Tick, Vote, Votes};
 
 const MAX_NODES: usize = 6;
 const MAX_LINGERING: usize = 4;
@@ -54,7 +54,7 @@ pub struct Machine {
     ended: Option<Name>,
     /// Until then a cache that an earlier process confirmed serves without the purge.
     abandoned_until: Tick,
-    standing: Standing,
+    standing: PurgeStatus,
     peers: [Peer; MAX_INTAKES],
 }
 
@@ -298,7 +298,7 @@ impl<L: Leasing> World<L> {
         }
         let machine = &self.facts.machines[usize::from(from)];
         let nonce = Nonce { name: machine.name, sent: machine.clock };
-        let (Standing { progress, settled, circle, .. }, echo) =
+        let (PurgeStatus { progress, settled, circle, .. }, echo) =
             (machine.standing, machine.peers[usize::from(to)].latest);
         Message::Report(Report {
             nonce,
@@ -409,7 +409,7 @@ impl Machine {
             has_lease: false,
             ended: None,
             abandoned_until: 0,
-            standing: Standing::default(),
+            standing: PurgeStatus::default(),
             peers: Default::default(),
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use larkspur_lease::{PeerClocks, Receipts, Terms};
 use larkspur_protocol::Progress;
 use larkspur_replication::Quorum;
-use larkspur_table::{Registers, Revision};
+use larkspur_table::{Registers, RevisionId};
 use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term};
 use larkspur_wire::Nonce;
 use stateright::{Model, Property};
@@ -159,7 +159,7 @@ impl World {
             self.versions.iter().map(|&(saved, _)| saved).chain(self.purge_saved).collect();
         saves.sort_unstable();
         for at in saves {
-            let committed = Revision { version: self.version_at(at) as u64, id: 0 };
+            let committed = RevisionId { version: self.version_at(at) as u64, id: 0 };
             quorum.handle_table_synced(Registers { committed, ..Registers::default() });
             quorum.handle_synced(
                 (quorum.fences().clone(), Default::default()),

@@ -1,6 +1,6 @@
 //! Applies the protocol's own `rules.rs`. A rule is removed by falsifying what that code is shown.
 
-use larkspur_table::{Registers, Revision, saved_version};
+use larkspur_table::{Registers, RevisionId, saved_version};
 
 use super::bounds::{Bounds, Rule};
 
@@ -44,7 +44,7 @@ impl Voter<'_> {
         // Each new change differs from all others. Later rounds get lower numbers, so that no luck with
         // their order can hide a fault.
         let id = (!registers.promised.round << 16) + (self.seat as u64 * 256) + u64::from(self.epoch);
-        registers.propose(Some(Revision { version: registers.committed.version + 1, id }));
+        registers.propose(Some(RevisionId { version: registers.committed.version + 1, id }));
         Some(registers)
     }
 

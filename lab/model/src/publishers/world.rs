@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use larkspur_replication::Phase;
-use larkspur_table::{Proposal, Registers, Revision};
+use larkspur_table::{Proposal, Registers, RevisionId};
 use larkspur_types::Time;
 
 use super::bounds::{Action, Bounds, Rule};
@@ -33,9 +33,9 @@ pub struct Machine<S: Seat> {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Record {
     /// Each with the revision that it was made on.
-    proposals: Vec<(Revision, Proposal)>,
+    proposals: Vec<(RevisionId, Proposal)>,
     /// Every revision that any intake has committed, in order.
-    pub committed: Vec<Revision>,
+    pub committed: Vec<RevisionId>,
     /// When each version was first acknowledged.
     pub acknowledged: Vec<Time>,
     pub done: u64,

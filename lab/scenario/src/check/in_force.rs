@@ -2,7 +2,7 @@
 //! can slow its save, the second starts at its acknowledgement.
 
 use super::{Evidence, Verdict};
-use crate::schedule::Standing;
+use crate::schedule::NodeCondition;
 use crate::{Histogram, Micros, SECOND, Save, seconds};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
@@ -46,7 +46,8 @@ fn arrivals<'a>(Evidence { plan, record, .. }: &Evidence<'a>) -> Vec<(Save, usiz
             *first_us = Some(first_us.map_or(sighting.at_us, |first_us| first_us.min(sighting.at_us)));
         }
         let until_us = save.at_us + SECOND;
-        let is_fair = |node| plan.schedule.standing(node).worst(save.sent_us, until_us) == Standing::Fair;
+        let is_fair =
+            |node| plan.schedule.standing(node).worst(save.sent_us, until_us) == NodeCondition::Fair;
         if is_fair(save.intake) && until_us < plan.end_us {
             let nodes = first_us.into_iter().enumerate().filter(|&(node, _)| is_fair(node));
             arrivals.extend(nodes.map(|(node, at_us)| (save, node, at_us)));

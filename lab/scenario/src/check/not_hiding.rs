@@ -3,7 +3,7 @@
 
 use super::no_over_purge::may_be_swept;
 use super::{Evidence, Verdict};
-use crate::schedule::Standing;
+use crate::schedule::NodeCondition;
 use crate::{Micros, Read, SECOND, Served};
 
 const TIGHT_RECOVERY_US: Micros = 2 * SECOND;
@@ -28,7 +28,7 @@ pub(super) fn bystander_hits(evidence: &Evidence, counts: impl Fn(&Read) -> bool
         // A tight bound is promised hits only on links as good as the speed promise assumes.
         let can_keep_up = || {
             !evidence.tenures.may_be_tight(object.publisher, read.started_us, read.ended_us)
-                || standing.worst(read.started_us - TIGHT_RECOVERY_US, read.ended_us) == Standing::Fair
+                || standing.worst(read.started_us - TIGHT_RECOVERY_US, read.ended_us) == NodeCondition::Fair
         };
         let suspects_freeze = || {
             matches!(reread.served(), Some(Served::Unconfirmed))

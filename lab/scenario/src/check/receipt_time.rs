@@ -3,7 +3,7 @@
 
 use super::bounded_staleness::BOUND_US;
 use super::{Evidence, Verdict};
-use crate::schedule::Standing;
+use crate::schedule::NodeCondition;
 use crate::{SECOND, seconds};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
@@ -23,7 +23,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             continue;
         }
         if due_us < plan.end_us
-            && plan.schedule.standing(attempt.intake).worst(from_us, due_us) == Standing::Fair
+            && plan.schedule.standing(attempt.intake).worst(from_us, due_us) == NodeCondition::Fair
             && plan.schedule.publisher_stays_in_reach(
                 attempt.city,
                 attempt.intake,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use larkspur_world::{NodeFault, Rates};
 
-use super::{Schedule, ScheduledFault, Standing, Timeline};
+use super::{NodeCondition, Schedule, ScheduledFault, Timeline};
 use crate::{Micros, SECOND};
 
 /// The most that Linux lets NTP slew a clock. A clock that errs by more is called wild.
@@ -115,7 +115,9 @@ impl Schedule {
     /// There is none if the purge is prompt.
     pub(crate) fn gap(&self, server: usize, intake: usize, arrived_us: Micros) -> Option<Range<Micros>> {
         let is_troubled = |from_us, to_us| {
-            [server, intake].iter().any(|&node| self.standing[node].worst(from_us, to_us) != Standing::Fair)
+            [server, intake]
+                .iter()
+                .any(|&node| self.standing[node].worst(from_us, to_us) != NodeCondition::Fair)
         };
         let mut gap = is_troubled(arrived_us, arrived_us + PROMPT_US).then_some(arrived_us..arrived_us)?;
         while is_troubled(gap.start - PROMPT_US, gap.start) {

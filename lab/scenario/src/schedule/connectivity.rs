@@ -9,7 +9,7 @@ use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 use super::clocks::{is_wild, rates};
 use super::groups::Groups;
 use super::sweeps::sweep_within;
-use super::{IntakeSet, ScheduledFault, Standing, Timeline};
+use super::{IntakeSet, NodeCondition, ScheduledFault, Timeline};
 use crate::{Micros, SECOND};
 
 /// A restarted edge counts as connected this long after it can first reach an intake. Its cache is empty meanwhile.
@@ -75,13 +75,13 @@ impl Condition {
         }
     }
 
-    fn standing(self) -> Standing {
+    fn standing(self) -> NodeCondition {
         if self.unusable || self.loss > USABLE_LOSS || self.delay_ms > USABLE_DELAY_MS {
-            Standing::Absent
+            NodeCondition::Absent
         } else if self.capped || self.loss > FAIR_LOSS || self.delay_ms > 0.0 {
-            Standing::Strained
+            NodeCondition::Strained
         } else {
-            Standing::Fair
+            NodeCondition::Fair
         }
     }
 }
@@ -175,8 +175,8 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             }
             conditions[edge].unusable |= now < *joined_us;
         }
-        let standings: Vec<Standing> = conditions.into_iter().map(Condition::standing).collect();
-        let sides = groups.sides(intakes, &links, now_ns, |node| standings[node] != Standing::Absent);
+        let standings: Vec<NodeCondition> = conditions.into_iter().map(Condition::standing).collect();
+        let sides = groups.sides(intakes, &links, now_ns, |node| standings[node] != NodeCondition::Absent);
         let any_route = groups.sides(intakes, &links, now_ns, |_| true);
         let count = |side: Option<usize>, counts: &dyn Fn(usize) -> bool| {
             (0..intakes).filter(|&intake| side.is_some() && sides[intake] == side && counts(intake)).count()
@@ -255,7 +255,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 && links.quality(server, 0, USABLE_MTU.into(), now_ns).loss <= USABLE_LOSS
         };
         if intakes == 1 && !halted[0] && !(1..nodes).any(is_heard) {
-            result.lone_intake.extend(now..until, Standing::Absent);
+            result.lone_intake.extend(now..until, NodeCondition::Absent);
         }
         // Reports follow an intake's own clock, so one that has all but stopped helps nobody to recover.
         let is_too_slow = |intake: usize| rates[intake].at(now).0 < SILENT_RATE;
@@ -283,12 +283,12 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         for (node, timeline) in result.standing.iter_mut().enumerate() {
             let connected = leading.is_some() && sides[groups.of[node]] == leading;
             let counts = connected && recovered.get(node).is_none_or(|&recovered| recovered);
-            timeline.extend(now..until, if counts { standings[node] } else { Standing::Absent });
+            timeline.extend(now..until, if counts { standings[node] } else { NodeCondition::Absent });
         }
         for (intake, timeline) in result.isolation.iter_mut().enumerate() {
             if any_route[..intakes].iter().filter(|&&side| side == any_route[intake]).count() < least_majority
             {
-                timeline.extend(now..until, Standing::Absent);
+                timeline.extend(now..until, NodeCondition::Absent);
             }
         }
     }

@@ -20,7 +20,7 @@ use groups::Groups;
 use larkspur_world::{Fault, FaultKind, LinkFault, Links, NodeFault, Rates, STALL_MS, World};
 pub(crate) use physics::{Offered, Physics, Reach, TAIL_PROMISE_US};
 use timeline::IntakeSet;
-pub(crate) use timeline::{CATCH_UP_US, Standing, Timeline};
+pub(crate) use timeline::{CATCH_UP_US, NodeCondition, Timeline};
 
 use crate::{MILLISECOND, Micros, SECOND, ms_to_us};
 
@@ -268,7 +268,7 @@ impl Schedule {
             matches!(fault.action(), Some(NodeFault::SlowDisk { .. })) && fault.overlaps(from_us, to_us)
         });
         let is_quick = |intake: &usize| {
-            self.standing[*intake].worst(from_us, to_us) != Standing::Absent
+            self.standing[*intake].worst(from_us, to_us) != NodeCondition::Absent
                 && !slow.clone().any(|fault| fault.affected.contains(intake))
         };
         let intakes = self.isolation.len();
@@ -285,7 +285,7 @@ impl Schedule {
         let changes = |fault: &ScheduledFault| {
             [fault.start_us, fault.end_us].iter().any(|at_us| (from_us..=to_us).contains(at_us))
         };
-        self.isolation[intake].worst(from_us, to_us) == Standing::Absent
+        self.isolation[intake].worst(from_us, to_us) == NodeCondition::Absent
             && !self.faults.iter().any(|fault| fault.is_partition() && changes(fault))
     }
 
@@ -302,7 +302,7 @@ impl Schedule {
             || self.must_wait_for_slow_disk(from_us, to_us)
             || self.standing[..self.isolation.len()]
                 .iter()
-                .any(|it| it.worst(from_us, to_us) != Standing::Fair)
+                .any(|it| it.worst(from_us, to_us) != NodeCondition::Fair)
     }
 
     /// The spans for which a node's process is down, each ending in a fresh start.
@@ -368,7 +368,9 @@ impl Schedule {
         for fault in self.faults.iter().filter(|fault| fault.overlaps(from_us - CATCH_UP_US, to_us)) {
             // A wait that the purge had no part in counts only if the intake may have sent no newer reading.
             let is_last_word = || {
-                self.standing[..intakes].iter().any(|it| it.worst(fault.start_us, to_us) == Standing::Absent)
+                self.standing[..intakes]
+                    .iter()
+                    .any(|it| it.worst(fault.start_us, to_us) == NodeCondition::Absent)
             };
             match fault.fault.kind {
                 FaultKind::Link(LinkFault::Delay { ms, jitter_ms, .. }) => {
@@ -392,7 +394,7 @@ impl Schedule {
                 .affected
                 .iter()
                 .take(1)
-                .any(|&node| self.standing[node].worst(from_us, to_us) != Standing::Fair);
+                .any(|&node| self.standing[node].worst(from_us, to_us) != NodeCondition::Fair);
         }
         // If every intake restarts, none is left to say how long the outage was.
         let restarted = |intake| {

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::connectivity;
 use super::groups::Groups;
 use super::paths::{Conditions, Paths};
-use super::{Freezes, Schedule, ScheduledFault, Standing, Timeline};
+use super::{Freezes, NodeCondition, Schedule, ScheduledFault, Timeline};
 use crate::{MILLISECOND, Micros, SECOND, ms_to_us};
 
 /// Each server is promised 99.9% of purges within this time, if it stays connected for as long.
@@ -105,7 +105,7 @@ impl Physics {
             let sent_by_city = || world.intakes().iter().copied().zip(purges);
             let from_elsewhere =
                 |city: usize| sent_by_city().filter(|&(home, _)| home != city).map(|(_, sent)| sent).sum();
-            let is_fair = |&node: &usize| standing[node].worst(now_us, now_us) == Standing::Fair;
+            let is_fair = |&node: &usize| standing[node].worst(now_us, now_us) == NodeCondition::Fair;
             let issues =
                 |intake| !faults.iter().any(|it| it.affected.contains(&intake) && holds_up(it, now_us));
             let link_faults: Vec<usize> = (0..faults.len())
@@ -158,7 +158,7 @@ impl Physics {
     /// Whether the server is to get this purge by catching up, with no promise of speed.
     #[inline]
     pub fn is_absent(&self, server: usize, arrived_us: Micros) -> bool {
-        self.presence[server].worst(arrived_us, arrived_us + TAIL_PROMISE_US) == Standing::Absent
+        self.presence[server].worst(arrived_us, arrived_us + TAIL_PROMISE_US) == NodeCondition::Absent
             || self.sleeps_in(server, arrived_us..arrived_us + TAIL_PROMISE_US)
     }
 
@@ -219,7 +219,7 @@ impl Physics {
     ) -> Reach {
         let (at_us, group) = (arrived_us.max(0), self.paths.groups.of[server]);
         let span_us = at_us..at_us + TAIL_PROMISE_US;
-        if self.standing[server].worst(at_us, at_us + limit_us) != Standing::Fair
+        if self.standing[server].worst(at_us, at_us + limit_us) != NodeCondition::Fair
             || self.sleeps_in(server, at_us..at_us + limit_us)
         {
             return Reach::Neither;

@@ -9,7 +9,7 @@ pub(crate) const CATCH_UP_US: Micros = 30 * SECOND;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Standing {
+pub(crate) enum NodeCondition {
     /// Connected to a majority of recovered intakes, on links as good as the speed promise assumes.
     #[default]
     Fair,
@@ -21,7 +21,7 @@ pub(crate) enum Standing {
 
 /// The spans in which a condition is worse than its default, in order.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Timeline<T = Standing>(Vec<(Range<Micros>, T)>);
+pub(crate) struct Timeline<T = NodeCondition>(Vec<(Range<Micros>, T)>);
 
 impl<T: Copy + Default + Ord> Timeline<T> {
     pub(super) fn extend(&mut self, span: Range<Micros>, standing: T) {
@@ -57,7 +57,7 @@ impl Timeline<IntakeSet> {
 
 impl Timeline {
     pub fn absences(&self) -> impl Iterator<Item = &Range<Micros>> {
-        self.0.iter().filter(|(_, standing)| *standing == Standing::Absent).map(|(span, _)| span)
+        self.0.iter().filter(|(_, standing)| *standing == NodeCondition::Absent).map(|(span, _)| span)
     }
 
     /// The spans that run from a heal to the next absence, for each heal after `after_us`.
@@ -82,6 +82,6 @@ impl Timeline {
 
     /// Whether it is connected throughout, and has had its time to catch up.
     pub fn is_settled(&self, from_us: Micros, to_us: Micros) -> bool {
-        self.worst(from_us - CATCH_UP_US, to_us) != Standing::Absent
+        self.worst(from_us - CATCH_UP_US, to_us) != NodeCondition::Absent
     }
 }
