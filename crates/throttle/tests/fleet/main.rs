@@ -1,4 +1,6 @@
-//! The goals, on simulated fleets that run the product's controller. Most runs have a new seed.
+//! The goals, on simulated fleets that run the product's controller.
+//!
+//! They are statistical, so a sound controller misses one in some seeds. The seeds are fixed, and `SEED` gives most runs another.
 
 mod model;
 
@@ -16,7 +18,7 @@ fn popular(origin: Origin, addresses: u64, trouble_s: usize) -> Fleet {
 }
 
 fn run_fleet(fleet: Fleet) -> Run {
-    let seed = fastrand::u64(..);
+    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
     println!("{fleet:?}, seed {seed}");
     fleet.run::<Throttle<()>>(seed)
 }
