@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_transport::{Blob, Content, Downloads, Limits, Received, Stock, Uploads};
+use larkspur_transport::{Availability, Blob, BlobParts, Downloads, Received, TransferLimits, Uploads};
 use larkspur_types::Time;
 
 use crate::case::Case;
 use crate::network::{BLOB_BYTES, DATAGRAM_BYTES, Datagram, Host, address};
 
-const LIMITS: Limits = Limits { piece_bytes: DATAGRAM_BYTES - 64, blob_bytes: BLOB_BYTES };
+const LIMITS: TransferLimits = TransferLimits { piece_bytes: DATAGRAM_BYTES - 64, blob_bytes: BLOB_BYTES };
 /// The default of `catch_up_mbit_s`.
 const MBIT_S: u32 = 850;
 
@@ -68,7 +68,7 @@ impl Host for Reader {
 
 struct Source {
     uploads: Uploads<u32>,
-    content: Content,
+    content: BlobParts,
 }
 
 impl Host for Source {
@@ -79,7 +79,7 @@ impl Host for Source {
         let mut buffer = [0; DATAGRAM_BYTES];
         self.uploads.poll(
             now,
-            |_| Stock::Ready(self.content.clone()),
+            |_| Availability::Ready(self.content.clone()),
             |to, _, piece, bytes| {
                 let start = postcard::to_slice(&piece, &mut buffer).expect("a header is small").len();
                 buffer[start..start + bytes.len()].copy_from_slice(bytes);

@@ -8,28 +8,28 @@ use larkspur_gate::{Gate, Quota};
 use larkspur_keys::Fingerprinter;
 use larkspur_protocol::Edge;
 use larkspur_runtime::{Clock, FreezeWatch, Protocol, Seams};
-use larkspur_service::inquiry::{Holding, Page};
+use larkspur_service::inquiry::{PageState, RequestedPage};
 use larkspur_service::{
     Admin, CacheKeys, CancellationToken, Config, Installer, KeysInForce, LivePublishers, Node, RoleSettings,
 };
 use larkspur_shm::Layout;
-use larkspur_tier::{Holdings, Source};
+use larkspur_tier::{HeldStream, Holdings};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 
 use crate::cache_keys::{cache_keys, follow_keys};
-use crate::checkpoints::Keeper;
+use crate::checkpoints::CheckpointThread;
 use crate::holdings::Holder;
 use crate::inquiries::{self, Look};
 use crate::kept_gate::KeptGate;
 use crate::late::LateEffects;
-use crate::machine::{Done, EdgeMachine, Effects};
+use crate::machine::{EdgeMachine, Effects, FinishedWork};
 use crate::origin_lease::OriginLease;
 use crate::quota::default_quota;
 use crate::shared::digest;
 use crate::sink::Sink;
 use crate::spool::Spool;
-use crate::vitals::{Bounds, Vitals};
+use crate::vitals::{OwnBounds, Vitals};
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(20);
 /// How long the first readers are kept waiting for an origin lease.
@@ -146,7 +146,7 @@ impl Agent {
     }
 
     /// Lets `larkspur explain` see what the cache holds of a page. Looking must change nothing.
-    pub fn explain_with(&mut self, look: impl Fn(&Page) -> Holding + Send + Sync + 'static) {
+    pub fn explain_with(&mut self, look: impl Fn(&RequestedPage) -> PageState + Send + Sync + 'static) {
         self.look = Some(Arc::new(look));
     }
 
@@ -232,7 +232,7 @@ impl Agent {
         &self,
         gate: Arc<dyn Sink>,
         holder: Arc<dyn Holder>,
-        bounds: Arc<Mutex<Bounds>>,
+        bounds: Arc<Mutex<OwnBounds>>,
         protocol: Protocol<EdgeMachine>,
     ) -> std::io::Result<Installer> {
         let Guard { clock, publishers: live, fingerprinter, .. } = self.guard();
@@ -240,9 +240,9 @@ impl Agent {
         Installer::start(
             live.clone(),
             move |old, new| {
-                expecting.update(&mut |holdings| holdings.expect_through(Source::Table, new.version()));
+                expecting.update(&mut |holdings| holdings.expect_through(HeldStream::Table, new.version()));
                 gate.prepare(&fingerprinter, old, new, clock.now());
-                Bounds::follow(&bounds, old, new);
+                OwnBounds::follow(&bounds, old, new);
                 if new.rewinds(old) {
                     gate.invalidate_all();
                     tracing::warn!(
@@ -254,7 +254,7 @@ impl Agent {
                 let version = live.current().version();
                 holder.installed(version);
                 observer.iter().for_each(|observer| observer.installed(version));
-                protocol.send(Done::TableInstalled(snapshot));
+                protocol.send(FinishedWork::TableInstalled(snapshot));
             },
         )
     }
@@ -271,7 +271,7 @@ async fn give_up_when_revoked(mut keys: tokio::sync::watch::Receiver<KeysInForce
 
 pub struct Running {
     protocol: Protocol<EdgeMachine>,
-    keeper: Option<Keeper>,
+    keeper: Option<CheckpointThread>,
 }
 
 impl Running {
@@ -292,6 +292,6 @@ impl Running {
     pub async fn leave(self) {
         self.hand_over().await;
         self.protocol.stop().await;
-        self.keeper.into_iter().for_each(Keeper::finish);
+        self.keeper.into_iter().for_each(CheckpointThread::finish);
     }
 }

@@ -17,18 +17,18 @@ use larkspur_shm::Attendance;
 use crate::cache_state::CacheState;
 use crate::list_file::ListFile;
 use crate::listeners::{self, Listener};
-use crate::place::Place;
-use crate::shared::Shared;
+use crate::place::ListenAddress;
+use crate::shared::SharedGateOwner;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Reading the kernel's tables takes milliseconds, so it is done less often while a cache attends.
 const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct CacheWatch {
-    gate: Arc<Shared>,
+    gate: Arc<SharedGateOwner>,
     /// Has `places`, since after a reboot the agent starts before the cache.
     file: ListFile,
-    places: BTreeSet<Place>,
+    places: BTreeSet<ListenAddress>,
     /// The inodes that `places` was made from.
     sockets: Vec<u64>,
     /// When the places were last looked at while a cache attended, and what that showed.
@@ -36,10 +36,10 @@ pub struct CacheWatch {
 }
 
 impl CacheWatch {
-    /// Keeps [`Shared::cache`] current from now on. Its file lies beside `lasting`.
-    pub fn start(gate: &Arc<Shared>, lasting: &Path) -> io::Result<()> {
+    /// Keeps [`SharedGateOwner::cache`] current from now on. Its file lies beside `lasting`.
+    pub fn start(gate: &Arc<SharedGateOwner>, lasting: &Path) -> io::Result<()> {
         let file = ListFile::open(lasting.with_added_extension("listeners"), "where the cache listens")?;
-        let places = file.read().lines().filter_map(Place::parse).collect();
+        let places = file.read().lines().filter_map(ListenAddress::parse).collect();
         let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None };
         watch.update();
         let run = move || {
@@ -119,7 +119,7 @@ impl CacheWatch {
 }
 
 fn find_impostor<'a>(
-    mut places: impl Iterator<Item = &'a Place>,
+    mut places: impl Iterator<Item = &'a ListenAddress>,
     listeners: &[Listener],
 ) -> Option<CacheState> {
     let found = places.find_map(|place| listeners.iter().find(|listener| listener.place.overlaps(place)))?;

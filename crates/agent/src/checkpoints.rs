@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use larkspur_runtime::{boot_time, thread_cpu_ns};
-use larkspur_shm::{Checkpoints, Commit};
+use larkspur_shm::{CheckpointCommit, Checkpoints};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
@@ -26,21 +26,21 @@ pub struct Saving {
     pub error: Option<String>,
 }
 
-pub struct Keeper {
+pub struct CheckpointThread {
     stop: Sender<()>,
     thread: JoinHandle<()>,
 }
 
-impl Keeper {
+impl CheckpointThread {
     /// The first is saved at once, since copies of a new epoch outlive a power cut only once a checkpoint names it.
     pub fn start(
         mut checkpoints: Checkpoints,
-        begin: impl Fn() -> Commit + Send + 'static,
+        begin: impl Fn() -> CheckpointCommit + Send + 'static,
         saving: Arc<Mutex<Saving>>,
     ) -> std::io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let run = move || {
-            let (mut budget, mut pause, mut is_last) = (Budget::new(boot_time()), Duration::ZERO, false);
+            let (mut budget, mut pause, mut is_last) = (WriteBudget::new(boot_time()), Duration::ZERO, false);
             while !is_last {
                 is_last = stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout);
                 let (commit, cpu_ns) = (begin(), thread_cpu_ns());
@@ -72,12 +72,12 @@ impl Keeper {
     }
 }
 
-struct Budget {
+struct WriteBudget {
     /// When all writes so far will have been earned, plus [`CREDIT`].
     earned_at: Time,
 }
 
-impl Budget {
+impl WriteBudget {
     fn new(now: Time) -> Self {
         Self { earned_at: now }
     }
@@ -95,12 +95,12 @@ mod tests {
 
     #[test]
     fn a_burst_delays_nothing_and_a_flood_is_held_to_the_budget() {
-        let (mut now, mut budget) = (Time::ZERO, Budget::new(Time::ZERO));
+        let (mut now, mut budget) = (Time::ZERO, WriteBudget::new(Time::ZERO));
         assert_eq!(budget.spend(now, 100 << 20, Duration::ZERO), INTERVAL);
         for _ in 0..99 {
             now = now + budget.spend(now, 100 << 20, Duration::ZERO);
         }
         assert_eq!(now - Time::ZERO + CREDIT, Duration::from_secs(100 * 100));
-        assert_eq!(Budget::new(now).spend(now, 0, Duration::from_secs(1)), Duration::from_secs(400));
+        assert_eq!(WriteBudget::new(now).spend(now, 0, Duration::from_secs(1)), Duration::from_secs(400));
     }
 }

@@ -9,17 +9,17 @@ use larkspur_gate::Quota;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
 use larkspur_service::{Config, RoleSettings};
-use larkspur_shm::{Inheritance, Layout, Purger, Writer};
+use larkspur_shm::{GateWriter, Inheritance, Layout, Purger};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
 use crate::cache_keys::follow_keys;
 use crate::cache_state::CacheState;
 use crate::cache_watch::CacheWatch;
-use crate::checkpoints::Keeper;
+use crate::checkpoints::CheckpointThread;
 use crate::figures::Figures;
 use crate::quota::default_quota;
-use crate::shared::{Shared, digest};
+use crate::shared::{SharedGateOwner, digest};
 
 /// A cache that is being stopped along with its agent listens for a moment after it has left the gate.
 const CACHE_STOPS_WITHIN: Duration = Duration::from_secs(5);
@@ -29,7 +29,7 @@ const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The `[agent]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Settings {
+pub struct AgentSettings {
     /// The file that the cache's module maps.
     pub gate: PathBuf,
     /// The most that the index of keys may grow to.
@@ -42,13 +42,13 @@ pub struct Settings {
     pub checkpoint: PathBuf,
 }
 
-impl Settings {
+impl AgentSettings {
     fn checkpoint(&self) -> Option<&Path> {
         Some(self.checkpoint.as_path()).filter(|path| !path.as_os_str().is_empty())
     }
 }
 
-impl Default for Settings {
+impl Default for AgentSettings {
     fn default() -> Self {
         Self {
             gate: "/run/larkspur/gate".into(),
@@ -59,7 +59,7 @@ impl Default for Settings {
     }
 }
 
-impl RoleSettings for Settings {
+impl RoleSettings for AgentSettings {
     const SECTION: &'static str = "agent";
 
     fn data_folder(&self) -> Option<&Path> {
@@ -83,26 +83,26 @@ impl RoleSettings for Settings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[must_use]
-pub enum Ending {
+pub enum AgentExit {
     Stopped,
     /// No cache that starts could find the gate. A new process makes it again, from the checkpoint.
     GateDeleted,
 }
 
 /// Runs an agent until SIGINT or SIGTERM, or until its gate's file is deleted.
-pub fn run(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
+pub fn run(config: &Config<AgentSettings>, seams: Seams) -> Result<AgentExit> {
     // The cache reads the machine's clock, so the agent can have no other.
     let seams = Seams { clock: Clock::default(), ..seams };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(config, seams))
 }
 
-async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
+async fn serve(config: &Config<AgentSettings>, seams: Seams) -> Result<AgentExit> {
     let mut agent = Agent::open(config, seams)?;
     let fingerprinter = agent.guard().fingerprinter;
     let writer = open_gate(config, &fingerprinter)?;
     agent.succeed(&config.role.gate.with_added_extension("process"), Some(&config.role.gate));
     writer.set_name(&agent.guard().name);
-    let gate = Arc::new(Shared::new(writer, fingerprinter));
+    let gate = Arc::new(SharedGateOwner::new(writer, fingerprinter));
     let lasting = config.role.checkpoint().unwrap_or(&config.role.gate);
     CacheWatch::start(&gate, lasting)?;
     let keyed = Arc::clone(&gate);
@@ -118,7 +118,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     start_upkeep(gate.writer.lock().purger())?;
     let keep = |path: &Path| {
         let (checkpoints, saved) = (gate.writer.lock().checkpoints(path.into()), Arc::clone(&gate));
-        Keeper::start(checkpoints, move || saved.writer.lock().commit(), figures.saving())
+        CheckpointThread::start(checkpoints, move || saved.writer.lock().commit(), figures.saving())
     };
     let mut keeper = config.role.checkpoint().map(keep).transpose()?;
     let running = agent.join(gate.clone(), gate.clone(), None, figures.admin())?;
@@ -134,8 +134,11 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
         tokio::task::spawn_blocking(|| keeper.finish()).await?;
     }
     // A signal may have come meanwhile. Leaving fires the same token, and so comes after all that takes time.
-    let ending =
-        if is_deleted && !agent.shutdown().is_cancelled() { Ending::GateDeleted } else { Ending::Stopped };
+    let ending = if is_deleted && !agent.shutdown().is_cancelled() {
+        AgentExit::GateDeleted
+    } else {
+        AgentExit::Stopped
+    };
     if let Some(reason) = fault {
         tracing::warn!(
             reason,
@@ -144,7 +147,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     } else {
         running.leave().await;
     }
-    keeper.into_iter().for_each(Keeper::finish);
+    keeper.into_iter().for_each(CheckpointThread::finish);
     ensure!(
         !gate.overflow.is_cancelled(),
         "the gate cannot grow to hold the publishers' hosts: make room in the file system of {}",
@@ -169,7 +172,7 @@ async fn deletion(gate: &Path) {
     tracing::warn!(gate = %gate.display(), "the gate's file has been deleted, so the agent starts again");
 }
 
-async fn lasting_fault(gate: &Shared) -> Option<String> {
+async fn lasting_fault(gate: &SharedGateOwner) -> Option<String> {
     let began = Instant::now();
     loop {
         let CacheState::Unguarded(reason) = gate.cache.lock().clone() else { return None };
@@ -180,8 +183,8 @@ async fn lasting_fault(gate: &Shared) -> Option<String> {
     }
 }
 
-fn open_gate(config: &Config<Settings>, fingerprinter: &Fingerprinter) -> Result<Writer> {
-    let Settings { gate: path, index_mib, ledger_mib, .. } = &config.role;
+fn open_gate(config: &Config<AgentSettings>, fingerprinter: &Fingerprinter) -> Result<GateWriter> {
+    let AgentSettings { gate: path, index_mib, ledger_mib, .. } = &config.role;
     let usual = default_quota();
     // The bookmark's witness shows whether its positions are this network's. Release 0.2.0 went by the intakes' cities.
     let cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.as_str()).collect();
@@ -193,7 +196,7 @@ fn open_gate(config: &Config<Settings>, fingerprinter: &Fingerprinter) -> Result
         network: digest(fingerprinter, &[]),
         former_network: digest(fingerprinter, &cities),
     };
-    let (writer, inheritance) = Writer::open(path, layout, config.role.checkpoint())
+    let (writer, inheritance) = GateWriter::open(path, layout, config.role.checkpoint())
         .with_context(|| format!("cannot create {}", path.display()))?;
     match inheritance {
         Inheritance::Gate => tracing::info!("took over the last agent's gate"),

@@ -14,16 +14,16 @@ use prometheus_client::metrics::gauge::ConstGauge;
 
 use crate::cache_state::{CacheState, NEVER_SEEN};
 use crate::checkpoints::Saving;
-use crate::shared::Shared;
+use crate::shared::SharedGateOwner;
 
 #[derive(Clone)]
 pub struct Figures {
-    gate: Arc<Shared>,
+    gate: Arc<SharedGateOwner>,
     saving: Arc<Mutex<Saving>>,
 }
 
 impl Figures {
-    pub fn new(gate: Arc<Shared>) -> Self {
+    pub fn new(gate: Arc<SharedGateOwner>) -> Self {
         Self { gate, saving: Arc::default() }
     }
 

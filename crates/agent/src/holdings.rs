@@ -5,16 +5,17 @@ use std::time::Duration;
 use larkspur_protocol::{
     Dates, Edge, FrameRef, Holding, LinkedRun, MAX_INTAKES, MAX_LINKED_RUNS, Position, Tip,
 };
-use larkspur_tier::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
+use larkspur_tier::{FrameChain, HeldStream, Holdings, MAX_RUNS, MAX_STREAMS};
 use larkspur_types::Time;
 
 const _: () = assert!(MAX_INTAKES <= MAX_STREAMS && MAX_LINKED_RUNS <= MAX_RUNS);
 
-fn runs(holding: Holding<'_>) -> impl Iterator<Item = Run> + Clone {
+fn runs(holding: Holding<'_>) -> impl Iterator<Item = FrameChain> + Clone {
     holding.runs().into_iter().map(move |LinkedRun { after, through, link }| {
         // One that is too long to say stands for everything before it.
         let length = after.and_then(|after| u32::try_from(through.0 - after.0).ok());
-        let run = Run { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) };
+        let run =
+            FrameChain { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) };
         if holding.is_named(through) { run } else { run.by_link_alone() }
     })
 }
@@ -44,7 +45,7 @@ pub trait Holder: Send + Sync {
         self.update(&mut |holdings| match holding {
             Some(holding) => {
                 holdings.set_branches(holding.branches());
-                holdings.expect(Source::Stream(stream), runs(holding));
+                holdings.expect(HeldStream::Stream(stream), runs(holding));
             }
             None => holdings.unsettle(),
         });
@@ -63,7 +64,7 @@ pub trait Holder: Send + Sync {
 
     /// Call it after each poll of the edge, before its worker is briefed.
     fn follow(&self, now: Time, edge: &Edge, shown: &mut Editions) {
-        let frame = |Tip { position, link }| Run { position: position.0, link: link.0, length: 0 };
+        let frame = |Tip { position, link }| FrameChain { position: position.0, link: link.0, length: 0 };
         self.update(&mut |holdings| {
             let Some(streams) = edge.held() else {
                 *shown = Editions::default();
@@ -74,7 +75,12 @@ pub trait Holder: Send + Sync {
                 if shown[usize::from(stream)].replace(held.edition()) == Some(held.edition()) {
                     continue;
                 }
-                holdings.hold(Source::Stream(stream), held.proven().0, held.chain().map(frame), runs(held));
+                holdings.hold(
+                    HeldStream::Stream(stream),
+                    held.proven().0,
+                    held.chain().map(frame),
+                    runs(held),
+                );
             }
             // A demand that lacked a purge of an earlier process could bring back what that had removed.
             if edge.has_been_confirmed(now) { holdings.settle() } else { holdings.unsettle() }
@@ -88,7 +94,7 @@ impl Holder for Holdings {
     }
 
     fn installed(&self, version: u64) {
-        self.hold_through(Source::Table, version);
+        self.hold_through(HeldStream::Table, version);
     }
 }
 
@@ -96,7 +102,7 @@ impl Holder for Holdings {
 mod tests {
     use larkspur_gate::{Doubt, Gate, Verdict};
     use larkspur_protocol::{Frame, Payload};
-    use larkspur_tier::{Terms, TierKeys};
+    use larkspur_tier::{CopyTerms, TierKeys};
     use larkspur_types::{Fingerprint, Purge};
 
     use super::*;
@@ -113,7 +119,7 @@ mod tests {
     fn after_the_heal(fetched: Time, shield_had_it_for: Duration) -> Verdict {
         let (gate, holdings, key) = (Gate::new(), Holdings::default(), Fingerprint::from_hash(2));
         let fetch = gate.begin_fetch(fetched, [key]);
-        TierKeys::new([7]).demand(&holdings, fetched, Terms::default);
+        TierKeys::new([7]).demand(&holdings, fetched, CopyTerms::default);
         let mut copy = fetch.finish([], None);
         copy.mark_second_hand(shield_had_it_for);
         let dates = holdings.admit(&frame(0), Dates { drop_by: at(10), heard_by: at(15) });

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use larkspur_service::Node;
-use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
+use larkspur_service::inquiry::{EdgeView, Inquiry, PageState, RequestedPage};
 
 /// Tells what a cache holds of a page, and changes nothing.
-pub type Look = Arc<dyn Fn(&Page) -> Holding + Send + Sync>;
+pub type Look = Arc<dyn Fn(&RequestedPage) -> PageState + Send + Sync>;
 
 pub fn answer(node: &Node, look: Option<Look>) {
     let (own, keys) = (node.name.clone(), node.keys.clone());

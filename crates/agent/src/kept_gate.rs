@@ -8,12 +8,12 @@ use larkspur_gate::{Gate, Occupancy};
 use larkspur_keys::Fingerprinter;
 use larkspur_protocol::{Bookmark, Dates, FrameRef};
 use larkspur_publishers::Publishers;
-use larkspur_shm::{Checkpoints, Commit, Layout, Saved};
+use larkspur_shm::{CheckpointCommit, Checkpoints, Layout, SavedGate};
 use larkspur_tier::Holdings;
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
 
-use crate::checkpoints::Keeper;
+use crate::checkpoints::CheckpointThread;
 use crate::sink::Sink;
 
 pub struct KeptGate {
@@ -25,7 +25,7 @@ pub struct KeptGate {
 impl KeptGate {
     /// Fills a new gate from its checkpoint, if there is one.
     pub fn restore(gate: Gate, path: &Path, layout: Layout) -> Self {
-        let bookmark = match Saved::open(path).and_then(|saved| saved.fitting(layout)) {
+        let bookmark = match SavedGate::open(path).and_then(|saved| saved.fitting(layout)) {
             Ok(saved) => saved.restore_tables(gate.tables(), layout).to_vec(),
             Err(reason) => {
                 tracing::info!(%reason, "no checkpoint to start from, so any earlier copies will be fetched again");
@@ -36,14 +36,14 @@ impl KeptGate {
         Self { gate, network: layout.network, bookmark: bookmark.into() }
     }
 
-    pub fn keep(self: Arc<Self>, path: &Path) -> io::Result<Keeper> {
+    pub fn keep(self: Arc<Self>, path: &Path) -> io::Result<CheckpointThread> {
         let checkpoints = Checkpoints::of_tables(Arc::clone(self.gate.tables()), path.into());
         let commit = move || {
             self.gate.tables().prepare();
             let bookmark = self.bookmark.lock();
-            Commit::new(self.gate.tables(), self.network, bookmark.clone())
+            CheckpointCommit::new(self.gate.tables(), self.network, bookmark.clone())
         };
-        Keeper::start(checkpoints, commit, Arc::default())
+        CheckpointThread::start(checkpoints, commit, Arc::default())
     }
 }
 

@@ -45,5 +45,5 @@ mod tenure;
 mod vitals;
 
 pub use agent::{Agent, Guard, Running};
-pub use daemon::{Ending, Settings, run};
+pub use daemon::{AgentExit, AgentSettings, run};
 pub use origin_lease::OriginLease;

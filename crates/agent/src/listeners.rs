@@ -4,14 +4,14 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::net::{IpAddr, SocketAddr};
 
-use crate::place::Place;
+use crate::place::ListenAddress;
 
 const TCP_LISTENING: &str = "0A";
 const UNIX_LISTENING: &str = "00010000";
 
 pub struct Listener {
     pub inode: u64,
-    pub place: Place,
+    pub place: ListenAddress,
 }
 
 pub fn all() -> io::Result<Vec<Listener>> {
@@ -37,7 +37,7 @@ fn parse_tcp(line: &str) -> Option<Listener> {
     };
     let (address, port) = local.split_once(':')?;
     let address = SocketAddr::new(parse_address(address)?, u16::from_str_radix(port, 16).ok()?);
-    Some(Listener { inode: inode.parse().ok()?, place: Place::Tcp(address) })
+    Some(Listener { inode: inode.parse().ok()?, place: ListenAddress::Tcp(address) })
 }
 
 /// The kernel prints each 32 bits as a number in the machine's byte order.
@@ -55,7 +55,7 @@ fn parse_unix(line: &str) -> Option<Listener> {
     else {
         return None;
     };
-    Some(Listener { inode: inode.parse().ok()?, place: Place::Unix(path.join(" ")) })
+    Some(Listener { inode: inode.parse().ok()?, place: ListenAddress::Unix(path.join(" ")) })
 }
 
 #[cfg(test)]
@@ -72,7 +72,7 @@ mod tests {
         let sockets = (TcpListener::bind("127.0.0.1:0").unwrap(), UnixListener::bind(&path).unwrap());
         let address = sockets.0.local_addr().unwrap();
         let _connection = (TcpStream::connect(address).unwrap(), sockets.0.accept().unwrap());
-        let places = [Place::Tcp(address), Place::Unix(path.display().to_string())];
+        let places = [ListenAddress::Tcp(address), ListenAddress::Unix(path.display().to_string())];
         let count = || all().unwrap().iter().filter(|listener| places.contains(&listener.place)).count();
         assert_eq!(count(), 2);
         drop(sockets);

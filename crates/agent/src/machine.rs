@@ -29,7 +29,7 @@ pub struct EdgeMachine {
 impl EdgeMachine {
     /// Call it before anything that may confirm the cache.
     fn watch_for_freeze(&mut self, now: Time, outbox: &mut Outbox) {
-        self.freezes.check(|| self.core.handle_lost_time(now, &mut Host(&self.effects, outbox)));
+        self.freezes.check(|| self.core.handle_lost_time(now, &mut AgentIo(&self.effects, outbox)));
     }
 }
 
@@ -45,7 +45,7 @@ pub struct Effects {
 }
 
 /// Work that another thread has finished.
-pub enum Done {
+pub enum FinishedWork {
     /// With a snapshot, if the protocol asked for one.
     TableInstalled(Option<TableContent>),
 }
@@ -65,18 +65,18 @@ impl Effects {
 }
 
 impl Machine for EdgeMachine {
-    type Command = Done;
+    type Command = FinishedWork;
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
         self.watch_for_freeze(now, outbox);
-        self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
+        self.core.handle_message(now, message, &mut AgentIo(&self.effects, outbox));
     }
 
-    fn handle_command(&mut self, now: Time, done: Done, outbox: &mut Outbox) {
+    fn handle_command(&mut self, now: Time, done: FinishedWork, outbox: &mut Outbox) {
         self.watch_for_freeze(now, outbox);
         match done {
-            Done::TableInstalled(snapshot) => {
-                self.core.handle_table_installed(now, snapshot, &mut Host(&self.effects, outbox));
+            FinishedWork::TableInstalled(snapshot) => {
+                self.core.handle_table_installed(now, snapshot, &mut AgentIo(&self.effects, outbox));
             }
         }
     }
@@ -85,9 +85,9 @@ impl Machine for EdgeMachine {
         self.watch_for_freeze(now, outbox);
         self.vitals.check(now, &mut self.core, &*self.effects.gate);
         for note in self.bulk.take_notes() {
-            self.core.handle_note(now, note, &mut Host(&self.effects, outbox));
+            self.core.handle_note(now, note, &mut AgentIo(&self.effects, outbox));
         }
-        let due = self.core.poll(now, &mut Host(&self.effects, outbox));
+        let due = self.core.poll(now, &mut AgentIo(&self.effects, outbox));
         self.effects.holder.follow(now, &self.core, &mut self.shown);
         self.core.bookmark().inspect(|bookmark| self.effects.gate.set_bookmark(bookmark));
         self.bulk.brief(|| self.core.take_brief());
@@ -115,21 +115,21 @@ impl Machine for EdgeMachine {
     }
 }
 
-struct Host<'a>(&'a Effects, &'a mut Outbox);
+struct AgentIo<'a>(&'a Effects, &'a mut Outbox);
 
-impl Network for Host<'_> {
+impl Network for AgentIo<'_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         self.1.send(to, message);
     }
 }
 
-impl TableHost for Host<'_> {
+impl TableHost for AgentIo<'_> {
     fn install_table(&mut self, update: TableUpdate) {
         self.0.installer.install(update);
     }
 }
 
-impl EdgeHost for Host<'_> {
+impl EdgeHost for AgentIo<'_> {
     fn expect(&mut self, stream: u8, holding: Option<Holding<'_>>) {
         self.0.holder.expect(stream, holding);
     }

@@ -4,8 +4,8 @@ use std::thread;
 use std::time::Duration;
 
 use larkspur_keys::{Host, Url};
-use larkspur_service::inquiry::{CopyView, Holding, Page};
-use larkspur_shm::{Attendance, JudgedSighting, Writer};
+use larkspur_service::inquiry::{CopyView, PageState, RequestedPage};
+use larkspur_shm::{Attendance, GateWriter, JudgedSighting};
 use parking_lot::Mutex;
 
 use crate::agent::Guard;
@@ -13,14 +13,18 @@ use crate::agent::Guard;
 /// For a read of the page, so that a popular one needs no second question.
 const PATIENCE: Duration = Duration::from_millis(200);
 
-pub fn look(gate: &Mutex<Writer>, guard: &Guard, page @ Page { authority, target, .. }: &Page) -> Holding {
+pub fn look(
+    gate: &Mutex<GateWriter>,
+    guard: &Guard,
+    page @ RequestedPage { authority, target, .. }: &RequestedPage,
+) -> PageState {
     let (publishers, Ok(host)) = (guard.publishers.current(), Host::parse(authority)) else {
-        return Holding::UnknownHost;
+        return PageState::UnknownHost;
     };
-    let Some(site) = page.site(&publishers, host.as_str()) else { return Holding::UnknownHost };
+    let Some(site) = page.site(&publishers, host.as_str()) else { return PageState::UnknownHost };
     let (keys, url) = (guard.fingerprinter.publisher(&site.publisher.id), Url::from_request(host, target));
     if gate.lock().attendance() != Attendance::Guarded {
-        return Holding::Unguarded;
+        return PageState::Unguarded;
     }
     let watch = || gate.lock().watch_for(keys.url(&url), target.as_bytes());
     if watch().is_none() {
@@ -30,10 +34,10 @@ pub fn look(gate: &Mutex<Writer>, guard: &Guard, page @ Page { authority, target
         let headers = copy.headers.iter().map(|(name, value)| (name.as_str(), value.as_slice()));
         let mut view = CopyView::new(copy.status, verdict, since_fetch, headers);
         view.variant.insert(0, "its last reader".into());
-        return Holding::Copies(vec![view]);
+        return PageState::Copies(vec![view]);
     }
     let gate = gate.lock();
-    Holding::Gate {
+    PageState::Gate {
         was_fetched: keys.implicit(&url).all(|key| gate.may_be_carried(key)),
         is_confirmed: gate.usage().is_confirmed,
         purged_ms_ago: keys

@@ -4,12 +4,12 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Place {
+pub enum ListenAddress {
     Tcp(SocketAddr),
     Unix(String),
 }
 
-impl Place {
+impl ListenAddress {
     /// Reads what `Display` wrote. Release 0.3.0 wrote a port alone, which stands for it on every address.
     pub fn parse(line: &str) -> Option<Self> {
         let Some(tcp) = line.strip_prefix("port ") else { return Some(Self::Unix(line.into())) };
@@ -26,7 +26,7 @@ impl Place {
     }
 }
 
-impl fmt::Display for Place {
+impl fmt::Display for ListenAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Tcp(address) => write!(formatter, "port {} of {}", address.port(), address.ip()),
@@ -40,12 +40,12 @@ mod tests {
     use super::*;
 
     fn overlap(line: &str, address: &str) -> bool {
-        Place::parse(line).unwrap().overlaps(&Place::Tcp(address.parse().unwrap()))
+        ListenAddress::parse(line).unwrap().overlaps(&ListenAddress::Tcp(address.parse().unwrap()))
     }
 
     #[test]
     fn a_port_on_another_address_is_another_place() {
-        let line = Place::Tcp("127.0.0.1:80".parse().unwrap()).to_string();
+        let line = ListenAddress::Tcp("127.0.0.1:80".parse().unwrap()).to_string();
         let others = ["127.0.0.1:80", "0.0.0.0:80", "[::]:80", "127.0.0.2:80", "[::1]:80", "0.0.0.0:81"];
         assert_eq!(others.map(|other| overlap(&line, other)), [true, true, true, false, false, false]);
     }

@@ -8,7 +8,7 @@ use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
-use larkspur_shm::{Purger, Writer};
+use larkspur_shm::{GateWriter, Purger};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 use parking_lot::Mutex;
@@ -17,9 +17,9 @@ use crate::cache_state::CacheState;
 use crate::holdings::Holder;
 use crate::sink::Sink;
 
-pub struct Shared {
+pub struct SharedGateOwner {
     /// The lock is among the agent's own threads. No cache ever takes it.
-    pub writer: Mutex<Writer>,
+    pub writer: Mutex<GateWriter>,
     purger: Purger,
     /// Fires if the gate's file system has no room for a host.
     pub overflow: CancellationToken,
@@ -46,8 +46,8 @@ fn hosts_of(publisher: &Publisher) -> impl Iterator<Item = (&String, Host)> {
     publisher.hosts.iter().filter_map(|name| Some((name, host_named(name)?)))
 }
 
-impl Shared {
-    pub fn new(writer: Writer, fingerprinter: Fingerprinter) -> Self {
+impl SharedGateOwner {
+    pub fn new(writer: GateWriter, fingerprinter: Fingerprinter) -> Self {
         let deferred = Some(Publishers::default()).into();
         Self {
             purger: writer.purger(),
@@ -100,7 +100,7 @@ impl Shared {
     }
 }
 
-impl Holder for Shared {
+impl Holder for SharedGateOwner {
     fn update(&self, change: &mut dyn FnMut(&Holdings)) {
         change(self.purger.holdings());
     }
@@ -109,7 +109,7 @@ impl Holder for Shared {
     fn installed(&self, _: u64) {}
 }
 
-impl Sink for Shared {
+impl Sink for SharedGateOwner {
     fn apply(&self, frame: &FrameRef<'_>, dates: Dates) {
         self.purger.apply(frame.purges(), dates.drop_by, dates.heard_by);
     }

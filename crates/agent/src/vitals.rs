@@ -21,12 +21,12 @@ const SHORTFALL_SHOWN_FOR: Duration = Duration::from_secs(300);
 
 /// The publishers' own bounds. The installer's thread keeps them current.
 #[derive(Default)]
-pub struct Bounds {
+pub struct OwnBounds {
     own: HashMap<String, Duration>,
     tightest: Option<Duration>,
 }
 
-impl Bounds {
+impl OwnBounds {
     pub fn follow(shared: &Mutex<Self>, old: &Publishers, new: &Publishers) {
         let changed = new.bounds_since(old);
         let mut bounds = shared.lock();
@@ -42,7 +42,7 @@ impl Bounds {
 
 #[derive(Default)]
 pub struct Vitals {
-    pub bounds: Arc<Mutex<Bounds>>,
+    pub bounds: Arc<Mutex<OwnBounds>>,
     publishers: LivePublishers,
     city: String,
     draining: Arc<AtomicBool>,

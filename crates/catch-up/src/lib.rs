@@ -23,10 +23,10 @@ mod view;
 mod wants;
 
 pub use chunk::{CHUNK_FRAMES, Chunk, ChunkName};
-pub use messages::{Ask, Log, Message, Neighbours, Offer};
+pub use messages::{LogSource, Message, Neighbours, Offer, OfferRequest};
 pub use shelf::SpoolJob;
 pub use spans::PackedSpans;
 pub use swarm::{Outlet, Settings, Swarm};
 pub use timing::{CHUNKS_KEPT_FOR, VIEW_INTERVAL};
-pub use view::{StreamView, Surroundings, View};
+pub use view::{NodeView, StreamView, Surroundings};
 pub use wants::Account;

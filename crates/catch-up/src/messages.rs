@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_transport::{Fetch, Piece};
+use larkspur_transport::{Piece, PieceRequest};
 use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Positions};
 use serde::{Deserialize, Serialize};
@@ -16,17 +16,17 @@ pub(crate) const MOST_COPIES: u8 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Ask(Box<Ask>),
+    Ask(Box<OfferRequest>),
     Offer(Box<Offer>),
     Neighbours(Box<Neighbours>),
-    Fetch(Box<Fetch<ChunkName>>),
+    Fetch(Box<PieceRequest<ChunkName>>),
     /// The piece's bytes follow.
     Piece(Piece),
 }
 
 /// Asks which of these chunks the receiver has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ask {
+pub struct OfferRequest {
     pub wanted: PackedSpans,
     /// On the sender's clock.
     pub sent: Time,
@@ -38,7 +38,7 @@ pub struct Ask {
     pub relays: Option<u8>,
 }
 
-/// Answers an [`Ask`]. The sender wants for itself whatever it leaves out, and takes its turn at that.
+/// Answers an [`OfferRequest`]. The sender wants for itself whatever it leaves out, and takes its turn at that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     /// When the ask was sent.
@@ -59,13 +59,13 @@ pub struct Neighbours {
     pub city: Vec<SocketAddr>,
     /// The members that read from the feeders. Only they are told of each other.
     pub seeders: Vec<SocketAddr>,
-    pub logs: PerIntake<Log>,
+    pub logs: PerIntake<LogSource>,
     /// For a seeder: feeders of cities nearby, from which it may fetch what its own have yet to begin.
     pub region: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Log {
+pub struct LogSource {
     pub address: SocketAddr,
     pub round_trip_ms: u16,
 }

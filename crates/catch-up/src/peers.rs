@@ -10,7 +10,7 @@ use larkspur_transport::SOURCE_SILENT_AFTER;
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 
-use crate::messages::{Log, MOST_COPIES, Neighbours};
+use crate::messages::{LogSource, MOST_COPIES, Neighbours};
 use crate::rank::{hash, mix};
 use crate::timing::{
     ASK_INTERVAL, LEAST_HEAD_START, LONGEST_ROUND_TRIP, RARE_ASK_INTERVAL, REGION_ROUND_TRIP, SLOW_AFTER,
@@ -81,7 +81,7 @@ enum Duty {
     Feeder,
 }
 
-pub(crate) struct Peer {
+pub(crate) struct SwarmPeer {
     pub address: SocketAddr,
     pub hash: u64,
     pub tier: Tier,
@@ -106,7 +106,7 @@ fn smooth(average: &mut Duration, sample: Duration) {
     *average = if average.is_zero() { sample } else { (*average * 7 + sample) / 8 };
 }
 
-impl Peer {
+impl SwarmPeer {
     fn is_silent(&self, now: Time) -> bool {
         let is_overdue = |since| now - since > SOURCE_SILENT_AFTER + self.round_trip.min(LONGEST_ROUND_TRIP);
         self.unanswered.is_some_and(|(since, asks)| asks >= SILENT_AFTER_ASKS && is_overdue(since))
@@ -114,7 +114,7 @@ impl Peer {
 }
 
 /// Peers that are equally near, and all that decides when this node may fetch from them.
-pub(crate) struct Group {
+pub(crate) struct PeerGroup {
     pub tier: Tier,
     pub members: Mask,
     /// Peers that this node would rather fetch from.
@@ -130,11 +130,11 @@ pub(crate) struct Group {
     pub least_head_start: Duration,
 }
 
-pub(crate) struct Peers {
+pub(crate) struct SwarmPeers {
     own: SocketAddr,
     is_intake: bool,
     duty: Duty,
-    slots: Vec<Option<Peer>>,
+    slots: Vec<Option<SwarmPeer>>,
     /// To each site. It is known from before a catch-up, since a queue may stand all through one.
     round_trips: BTreeMap<SocketAddr, Duration>,
     /// How long a chunk has lately taken from each tier beyond the host, and when to ask there next.
@@ -144,7 +144,7 @@ pub(crate) struct Peers {
     host_wait: Duration,
 }
 
-impl Peers {
+impl SwarmPeers {
     pub fn new(own: SocketAddr, is_intake: bool) -> Self {
         Self {
             own,
@@ -158,15 +158,15 @@ impl Peers {
         }
     }
 
-    fn iter(&self) -> impl Iterator<Item = (usize, &Peer)> {
+    fn iter(&self) -> impl Iterator<Item = (usize, &SwarmPeer)> {
         self.slots.iter().enumerate().filter_map(|(slot, peer)| Some((slot, peer.as_ref()?)))
     }
 
-    pub fn mask(&self, is_in: impl Fn(&Peer) -> bool) -> Mask {
+    pub fn mask(&self, is_in: impl Fn(&SwarmPeer) -> bool) -> Mask {
         self.iter().filter(|(_, peer)| is_in(peer)).map(|(slot, _)| 1 << slot).sum()
     }
 
-    pub fn get(&self, slot: usize) -> &Peer {
+    pub fn get(&self, slot: usize) -> &SwarmPeer {
         self.slots[slot].as_ref().expect("masks name only slots that are in use")
     }
 
@@ -179,9 +179,11 @@ impl Peers {
     }
 
     /// The logs, as this site tells its members of them.
-    pub fn logs(&self, around: &Surroundings) -> PerIntake<Log> {
-        let log =
-            |&address| Log { address, round_trip_ms: self.known_round_trip(address).as_millis() as u16 };
+    pub fn logs(&self, around: &Surroundings) -> PerIntake<LogSource> {
+        let log = |&address| LogSource {
+            address,
+            round_trip_ms: self.known_round_trip(address).as_millis() as u16,
+        };
         around.intakes.iter().map(log).collect()
     }
 
@@ -254,7 +256,7 @@ impl Peers {
             let slot = self.slots.iter().position(Option::is_none).unwrap_or(self.slots.len());
             self.slots.resize_with(self.slots.len().max(slot + 1), || None);
             let (hash, duty, answered) = (hash(address), duty(address, tier), Time::ZERO);
-            self.slots[slot] = Some(Peer {
+            self.slots[slot] = Some(SwarmPeer {
                 address,
                 hash,
                 tier,
@@ -278,7 +280,8 @@ impl Peers {
     ) -> Vec<(SocketAddr, Tier, Duration)> {
         let in_city = |tier| move |&address| (address, tier, Duration::ZERO);
         let site = |tier| move |address| (address, tier, self.known_round_trip(address));
-        let told = |log: &Log| (log.address, Tier::Log, Duration::from_millis(log.round_trip_ms.into()));
+        let told =
+            |log: &LogSource| (log.address, Tier::Log, Duration::from_millis(log.round_trip_ms.into()));
         let mut all = Vec::from_iter(neighbours.logs.iter().map(told));
         if all.is_empty() {
             all.extend(around.intakes.iter().copied().map(site(Tier::Log)));
@@ -307,11 +310,11 @@ impl Peers {
     }
 
     /// The nearest first. Each log is a group by itself, and those within about twice the round trip are equally near.
-    pub fn groups(&self, prefers_logs: bool) -> Vec<Group> {
+    pub fn groups(&self, prefers_logs: bool) -> Vec<PeerGroup> {
         let mut logs = Vec::from_iter(self.iter().filter(|(_, peer)| peer.tier == Tier::Log));
         logs.sort_by_key(|(_, log)| log.round_trip);
         let logs = logs.into_iter().map(|(slot, log)| {
-            let is_nearer = |peer: &Peer| match peer.tier {
+            let is_nearer = |peer: &SwarmPeer| match peer.tier {
                 Tier::Log => 2 * peer.round_trip + ASK_INTERVAL / 4 < log.round_trip,
                 tier => tier < Tier::Log && !prefers_logs,
             };
@@ -326,13 +329,13 @@ impl Peers {
         groups
     }
 
-    fn group(&self, tier: Tier, members: Mask, nearer: Mask) -> Group {
+    fn group(&self, tier: Tier, members: Mask, nearer: Mask) -> PeerGroup {
         let (duty, readers) =
             (|it: Duty| it.min(tier.duty()), nearer & self.mask(|peer| peer.tier != Tier::Log));
         let round_trip = slots(members).map(|slot| self.get(slot).round_trip).max().unwrap_or_default();
         // Each round trip waits for a core at both ends.
         let chunk_time = self.chunk_times[tier as usize].max(in_round_trips(round_trip + 2 * self.host_wait));
-        Group {
+        PeerGroup {
             tier,
             members,
             nearer,
@@ -418,7 +421,7 @@ impl Peers {
         is_newest
     }
 
-    fn peer_mut(&mut self, slot: usize) -> &mut Peer {
+    fn peer_mut(&mut self, slot: usize) -> &mut SwarmPeer {
         self.slots[slot].as_mut().expect("masks name only slots that are in use")
     }
 
@@ -445,7 +448,7 @@ impl Peers {
         due
     }
 
-    fn interval(&self, now: Time, peer: &Peer) -> Duration {
+    fn interval(&self, now: Time, peer: &SwarmPeer) -> Duration {
         let round_trip = peer.round_trip.min(LONGEST_ROUND_TRIP);
         match peer.tier {
             Tier::Feeder if self.duty == Duty::Member => RARE_ASK_INTERVAL,

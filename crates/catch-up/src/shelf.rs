@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use larkspur_transport::{Blob, Label, Stock};
+use larkspur_transport::{Availability, Blob, BlobLabel};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
 use larkspur_types::span::Span;
@@ -11,7 +11,7 @@ use larkspur_types::span::Span;
 use crate::chunk::{Chunk, ChunkName};
 use crate::spans::StreamSets;
 use crate::timing::{FAILURE_COUNTS_FOR, SPOOL_HANGS_AFTER, SPREADS_WITHIN, UNREADABLE_FOR, VIEW_INTERVAL};
-use crate::view::View;
+use crate::view::NodeView;
 
 /// Most chunks are passed on before so many more have come.
 pub(crate) const MEMORY_BYTES: usize = 16 << 20;
@@ -39,9 +39,9 @@ pub enum SpoolJob {
     Clear,
 }
 
-struct Entry {
+struct ShelvedChunk {
     after: Position,
-    label: Label,
+    label: BlobLabel,
     in_memory: Option<Bytes>,
     /// The write may have failed, which the label shows when it is read.
     spooled_at: Option<u64>,
@@ -50,9 +50,9 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub(crate) struct Shelf {
+pub(crate) struct ChunkShelf {
     /// By the last name of each. None lies within another.
-    entries: BTreeMap<ChunkName, Entry>,
+    entries: BTreeMap<ChunkName, ShelvedChunk>,
     /// What the node offers. A fetch of it may still fail.
     pub offered: StreamSets,
     /// The last name and the size of each chunk in memory, from the one that has been unused for longest.
@@ -74,16 +74,16 @@ pub(crate) struct Shelf {
     pub reads: VecDeque<ChunkName>,
 }
 
-impl Shelf {
+impl ChunkShelf {
     pub fn new(has_spool: bool) -> Self {
         Self { has_spool, ..Self::default() }
     }
 
     pub fn bytes(&self) -> usize {
-        self.memory_bytes + self.entries.len() * size_of::<(ChunkName, Entry)>()
+        self.memory_bytes + self.entries.len() * size_of::<(ChunkName, ShelvedChunk)>()
     }
 
-    pub fn review(&mut self, now: Time, view: &View) {
+    pub fn review(&mut self, now: Time, view: &NodeView) {
         self.unreadable.retain(|_, failed| now - *failed < UNREADABLE_FOR);
         self.spool_silence += u32::from(self.reading.iter().any(|(_, offset)| offset.is_some()));
         if VIEW_INTERVAL * self.spool_silence > SPOOL_HANGS_AFTER {
@@ -98,40 +98,40 @@ impl Shelf {
         }
     }
 
-    fn entry(&self, name: ChunkName) -> Option<(ChunkName, &Entry)> {
+    fn entry(&self, name: ChunkName) -> Option<(ChunkName, &ShelvedChunk)> {
         let (&last, entry) = self.entries.range(name..).next()?;
         (last.stream == name.stream && entry.after < name.position).then_some((last, entry))
     }
 
     /// Whether [`Self::find`] is likely to succeed.
-    pub fn has(&self, name: ChunkName, view: &View) -> bool {
+    pub fn has(&self, name: ChunkName, view: &NodeView) -> bool {
         self.entry(name).is_some() || view.keeps(name) && !self.unreadable.contains_key(&name)
     }
 
     /// Begins to read the chunk if it is not in memory.
-    pub fn find(&mut self, name: ChunkName, view: &View) -> Stock {
+    pub fn find(&mut self, name: ChunkName, view: &NodeView) -> Availability {
         match self.entry(name) {
-            Some((last, Entry { label, in_memory: Some(bytes), .. })) => {
+            Some((last, ShelvedChunk { label, in_memory: Some(bytes), .. })) => {
                 let blob = Blob { label: *label, bytes: bytes.clone() };
                 // Its reader will be back for the pieces that are lost.
                 let place = self.in_memory.iter().rposition(|&(it, _)| it == last);
                 let used = place.and_then(|place| self.in_memory.remove(place));
                 self.in_memory.extend(used);
-                return Stock::Ready(blob.into());
+                return Availability::Ready(blob.into());
             }
-            Some((last, &Entry { label, spooled_at: Some(offset), .. })) => {
+            Some((last, &ShelvedChunk { label, spooled_at: Some(offset), .. })) => {
                 if self.begin_read(last, Some(offset)) {
                     self.spool_jobs.push_back(SpoolJob::Read { offset, length: label.length as usize });
                 }
             }
-            _ if !self.has(name, view) => return Stock::Missing,
+            _ if !self.has(name, view) => return Availability::Missing,
             _ => {
                 if self.begin_read(name, None) {
                     self.reads.push_back(name);
                 }
             }
         }
-        Stock::Coming
+        Availability::Coming
     }
 
     fn begin_read(&mut self, name: ChunkName, offset: Option<u64>) -> bool {
@@ -153,7 +153,8 @@ impl Shelf {
         }
         self.entries.extract_if(chunk.names(), |it, entry| *it == last || entry.after >= after).count();
         let label = chunk.blob.label;
-        self.entries.insert(last, Entry { after, label, in_memory: None, spooled_at: None, needed_until });
+        self.entries
+            .insert(last, ShelvedChunk { after, label, in_memory: None, spooled_at: None, needed_until });
         self.offered.get_mut(chunk.stream).insert(chunk.span);
         self.hold_in_memory(now, last, chunk.blob.bytes.clone());
     }
@@ -257,7 +258,7 @@ mod tests {
 
     #[test]
     fn a_full_spool_keeps_the_latest_chunks() {
-        let (mut shelf, blob) = (Shelf::new(true), Blob::new(vec![7; MEMORY_BYTES].into()));
+        let (mut shelf, blob) = (ChunkShelf::new(true), Blob::new(vec![7; MEMORY_BYTES].into()));
         for number in 1..=200 {
             shelf.keep(
                 Time::ZERO,
@@ -275,19 +276,19 @@ mod tests {
 
     #[test]
     fn a_spool_that_hangs_is_not_offered_until_it_answers_again() {
-        let (mut shelf, view, now) = (Shelf::new(true), View::default(), Time::ZERO);
+        let (mut shelf, view, now) = (ChunkShelf::new(true), NodeView::default(), Time::ZERO);
         let blob = Blob::new(vec![7; MEMORY_BYTES].into());
         // Each chunk pushes the one before it out of memory.
-        let keep = |shelf: &mut Shelf, number| {
+        let keep = |shelf: &mut ChunkShelf, number| {
             shelf.keep(now, &Chunk { stream: 0, span: name(number).whole(), blob: blob.clone() }, true);
             (0..30).for_each(|_| shelf.review(now, &view));
             Vec::from_iter((1..=number).filter(|&it| shelf.offered.get(0).contains(name(it).span())))
         };
         keep(&mut shelf, 1);
         assert_eq!(keep(&mut shelf, 2), [1, 2]);
-        assert!(matches!(shelf.find(name(1), &view), Stock::Coming));
+        assert!(matches!(shelf.find(name(1), &view), Availability::Coming));
         assert_eq!([3, 4].map(|number| keep(&mut shelf, number)), [[3], [4]]);
-        assert!(matches!(shelf.find(name(1), &view), Stock::Missing));
+        assert!(matches!(shelf.find(name(1), &view), Availability::Missing));
         shelf.handle_spool_read(now, 0, blob.bytes.clone());
         assert_eq!(keep(&mut shelf, 5), [4, 5]);
     }

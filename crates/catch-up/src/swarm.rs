@@ -5,26 +5,27 @@ use std::ops::ControlFlow::Break;
 
 use bytes::Bytes;
 use larkspur_transport::{
-    Blob, Downloads, Fetch, Limits, PIECES_IN_A_FETCH, Piece, Received, SOURCE_SILENT_AFTER, Uploads,
+    Blob, Downloads, PIECES_IN_A_FETCH, Piece, PieceRequest, Received, SOURCE_SILENT_AFTER, TransferLimits,
+    Uploads,
 };
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Positions};
 use larkspur_types::span::{Span, SpanSet};
 
 use crate::chunk::{CHUNK_FRAMES, Chunk, ChunkName};
-use crate::messages::{Ask, MOST_COPIES, Message, Neighbours, Offer, SPANS_IN_A_MESSAGE};
-use crate::peers::{Mask, Peers, Tier, slots};
+use crate::messages::{MOST_COPIES, Message, Neighbours, Offer, OfferRequest, SPANS_IN_A_MESSAGE};
+use crate::peers::{Mask, SwarmPeers, Tier, slots};
 use crate::rank::hash;
 use crate::relays::Relays;
-use crate::shelf::{MEMORY_BYTES, MOST_READS, Shelf, SpoolJob};
+use crate::shelf::{ChunkShelf, MEMORY_BYTES, MOST_READS, SpoolJob};
 use crate::spans::PackedSpans;
 use crate::timing::{
     ALL_READ_WITHIN, ASK_INTERVAL, CHUNKS_KEPT_FOR, CITY_STALLED_AFTER, PLAN_INTERVAL, RARE_ASK_INTERVAL,
     RELAY_TRIED_FOR, SPARING_ASK_INTERVAL,
 };
 use crate::tracker::Tracker;
-use crate::view::View;
-use crate::wants::{Account, MOST_WANTS, Outlook, Wants};
+use crate::view::NodeView;
+use crate::wants::{Account, MOST_WANTS, Outlook, WantedChunks};
 
 /// Two feeders fill a slower link by themselves, however busy they are. More readers would only lengthen its queue.
 const AMPLE_BYTES_PER_S: u64 = 15_000_000;
@@ -34,7 +35,7 @@ pub struct Settings {
     pub address: SocketAddr,
     /// An intake has a log, and an edge a spool.
     pub is_intake: bool,
-    pub limits: Limits,
+    pub limits: TransferLimits,
     pub fetching_mbit_s: u32,
     pub sending_mbit_s: u32,
     /// Random, and new for each process.
@@ -46,7 +47,7 @@ pub trait Outlet {
     fn send(&mut self, to: SocketAddr, message: Message, bytes: &[u8]);
 }
 
-fn fetch_through(outlet: &mut impl Outlet) -> impl FnMut(SocketAddr, &Fetch<ChunkName>) {
+fn fetch_through(outlet: &mut impl Outlet) -> impl FnMut(SocketAddr, &PieceRequest<ChunkName>) {
     |to, fetch| outlet.send(to, Message::Fetch(Box::new(fetch.clone())), &[])
 }
 
@@ -55,27 +56,27 @@ fn fetch_through(outlet: &mut impl Outlet) -> impl FnMut(SocketAddr, &Fetch<Chun
 /// Invariant: every download of the transport's belongs to a want, and the other way round.
 pub struct Swarm {
     settings: Settings,
-    view: View,
+    view: NodeView,
     /// The chunks that the node has been given since the last view, which the next may not show.
     delivered: Vec<(u8, Span)>,
     delivered_bytes: usize,
-    peers: Peers,
+    peers: SwarmPeers,
     tracker: Tracker,
     relays: Relays,
-    wants: Wants,
-    shelf: Shelf,
+    wants: WantedChunks,
+    shelf: ChunkShelf,
     downloads: Downloads<ChunkName>,
     uploads: Uploads<ChunkName>,
     /// The size of each stream's last chunk.
     likely_bytes: [Option<usize>; MAX_INTAKES],
     /// Present while it wants a chunk.
-    reading: Option<Reading>,
+    reading: Option<SwarmDownload>,
     /// When it last wanted a chunk or sent one.
     last_used: Option<Time>,
     gone: Option<Positions>,
 }
 
-struct Reading {
+struct SwarmDownload {
     began: Time,
     /// On a member: its feeders' last list.
     neighbours: Neighbours,
@@ -99,14 +100,14 @@ impl Swarm {
         let Settings { address, is_intake, limits, .. } = settings;
         Self {
             settings,
-            view: View::default(),
+            view: NodeView::default(),
             delivered: Vec::new(),
             delivered_bytes: 0,
-            peers: Peers::new(address, is_intake),
+            peers: SwarmPeers::new(address, is_intake),
             tracker: Tracker::default(),
             relays: Relays::default(),
-            wants: Wants::new(hash(address)),
-            shelf: Shelf::new(!is_intake),
+            wants: WantedChunks::new(hash(address)),
+            shelf: ChunkShelf::new(!is_intake),
             downloads: Downloads::new(limits, settings.fetching_mbit_s, settings.seed),
             uploads: Uploads::new(limits.piece_bytes, settings.sending_mbit_s),
             likely_bytes: Default::default(),
@@ -183,7 +184,7 @@ impl Swarm {
     }
 
     /// The view shows all chunks that were delivered before the last one was set.
-    pub fn set_view(&mut self, now: Time, mut view: View) {
+    pub fn set_view(&mut self, now: Time, mut view: NodeView) {
         for (stream, span) in self.delivered.drain(..) {
             view.streams[usize::from(stream)].held.insert(span);
         }
@@ -229,7 +230,7 @@ impl Swarm {
             return;
         }
         self.last_used = Some(now);
-        self.reading.get_or_insert_with(|| Reading {
+        self.reading.get_or_insert_with(|| SwarmDownload {
             began: now,
             neighbours: Neighbours::default(),
             next_asks: now,
@@ -289,7 +290,7 @@ impl Swarm {
         None
     }
 
-    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, outlet: &mut impl Outlet) {
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &OfferRequest, outlet: &mut impl Outlet) {
         if ask.wants_neighbours && self.view.around.sites.is_some() {
             self.tracker.hear(now, from);
             let logs = self.peers.logs(&self.view.around);
@@ -312,7 +313,7 @@ impl Swarm {
         }
     }
 
-    fn offer(&self, ask: &Ask) -> Offer {
+    fn offer(&self, ask: &OfferRequest) -> Offer {
         let (coming, nothing) = (self.wants.coming(), SpanSet::default());
         let (mut ready, mut fetched, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         for (stream, asked) in ask.wanted.spans().take(SPANS_IN_A_MESSAGE) {
@@ -430,7 +431,7 @@ impl Swarm {
         downloads_due.min(plan_due).min(self.reading.insert(reading).next_asks)
     }
 
-    fn outlook(&mut self, now: Time, reading: &mut Reading) -> Outlook {
+    fn outlook(&mut self, now: Time, reading: &mut SwarmDownload) -> Outlook {
         for (_, download) in self.wants.downloads() {
             slots(download.mask).for_each(|slot| self.peers.note_wait(slot, now - download.began));
         }
@@ -452,7 +453,7 @@ impl Swarm {
         }
     }
 
-    fn ask(&mut self, now: Time, reading: &mut Reading, outlook: &Outlook, outlet: &mut impl Outlet) {
+    fn ask(&mut self, now: Time, reading: &mut SwarmDownload, outlook: &Outlook, outlet: &mut impl Outlet) {
         let open = self.peers.mask(|peer| match peer.tier {
             Tier::Log => self.wants.needs_logs,
             Tier::Far => reading.stranded.is_some(),
@@ -470,7 +471,8 @@ impl Swarm {
         for slot in slots(due).filter(|_| !wanted.is_empty()) {
             let (copies, wants_neighbours) =
                 (self.peers.note_ask(now, slot), wants_list && feeders & 1 << slot != 0);
-            let ask = Ask { wanted: wanted.clone(), sent: now, copies, wants_neighbours, relays: None };
+            let ask =
+                OfferRequest { wanted: wanted.clone(), sent: now, copies, wants_neighbours, relays: None };
             for ask in std::iter::repeat_n(Message::Ask(Box::new(ask)), copies.into()) {
                 outlet.send(self.peers.get(slot).address, ask, &[]);
             }
@@ -478,7 +480,13 @@ impl Swarm {
     }
 
     /// A reader that no log will supply asks a node on its way to the intakes to fetch the chunks for it.
-    fn ask_relay(&mut self, now: Time, reading: &mut Reading, outlook: &Outlook, outlet: &mut impl Outlet) {
+    fn ask_relay(
+        &mut self,
+        now: Time,
+        reading: &mut SwarmDownload,
+        outlook: &Outlook,
+        outlet: &mut impl Outlet,
+    ) {
         if !self.wants.needs_relay {
             reading.stranded = None;
             return;
@@ -494,7 +502,13 @@ impl Swarm {
             reading.next_relay_ask = now + SOURCE_SILENT_AFTER / 4;
             for (relays, spans) in self.wants.for_relay(outlook) {
                 let wanted = PackedSpans::new(spans.spans().take(SPANS_IN_A_MESSAGE));
-                let ask = Ask { wanted, sent: now, copies: 0, wants_neighbours: false, relays: Some(relays) };
+                let ask = OfferRequest {
+                    wanted,
+                    sent: now,
+                    copies: 0,
+                    wants_neighbours: false,
+                    relays: Some(relays),
+                };
                 outlet.send(ways[reading.relays_tried % ways.len()], Message::Ask(Box::new(ask)), &[]);
             }
         }

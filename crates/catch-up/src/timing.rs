@@ -4,7 +4,7 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// How often a busy swarm needs a new [`crate::View`].
+/// How often a busy swarm needs a new [`crate::NodeView`].
 pub const VIEW_INTERVAL: Duration = ms(50);
 /// How often a reader asks the next few peers of each tier. On a slow link it asks less often.
 pub(crate) const ASK_INTERVAL: Duration = ms(40);

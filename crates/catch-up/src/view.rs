@@ -12,7 +12,7 @@ use crate::chunk::{CHUNK_FRAMES, ChunkName};
 const MOST_OPENINGS: u32 = 64;
 
 #[derive(Default)]
-pub struct View {
+pub struct NodeView {
     pub streams: Vec<StreamView>,
     /// If the node is catching up.
     pub target: Option<Positions>,
@@ -51,7 +51,7 @@ pub struct Surroundings {
     pub synced: Vec<(SocketAddr, Positions)>,
 }
 
-impl View {
+impl NodeView {
     /// `None` if the node does not hold it. A peer may name any stream.
     fn holder(&self, name: ChunkName) -> Option<&StreamView> {
         self.streams.get(usize::from(name.stream)).filter(|stream| stream.held.contains(name.span()))
@@ -138,7 +138,7 @@ mod tests {
         }
         let streams = vec![StreamView { held, floor: Position(0), discarded: None, gone: Position(0) }];
         let at = |position| Positions::from_iter([Position(position)]);
-        let view = View { streams, target: Some(at(1300)), ..View::default() };
+        let view = NodeView { streams, target: Some(at(1300)), ..NodeView::default() };
         assert_eq!(Vec::from_iter(view.lacking().map(|name| name.position.0)), [301, 601, 1025, 1281]);
         assert!(view.lacking_newest_first().map(|name| name.position.0).eq([1281, 1025, 601, 301]));
         assert_eq!([300, 301].map(|it| view.lacks_any_through(&at(it))), [false, true]);

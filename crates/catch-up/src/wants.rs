@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use crate::chunk::{Chunk, ChunkName};
 use crate::messages::Offer;
-use crate::peers::{Group, Mask, Peers, Tier, slots};
+use crate::peers::{Mask, PeerGroup, SwarmPeers, Tier, slots};
 use crate::rank::{mix, rank};
 use crate::spans::{PackedSpans, StreamSets};
 use crate::timing::FAILURE_COUNTS_FOR;
@@ -48,7 +48,7 @@ const UNSEEN: u32 = 4;
 /// then have something to trade, and the lists of spans stay short.
 const SHUFFLED_CHUNKS: usize = 64;
 
-struct Want {
+struct WantedChunk {
     name: ChunkName,
     /// How many nodes have relayed the ask, or zero if this node lacks the chunk itself.
     relays: u8,
@@ -81,7 +81,7 @@ pub(crate) struct Download {
 
 /// The peers, as one plan sees them.
 pub(crate) struct Outlook {
-    pub groups: Vec<Group>,
+    pub groups: Vec<PeerGroup>,
     pub live: Mask,
     pub slow: Mask,
     pub on_host: Mask,
@@ -122,10 +122,10 @@ pub struct Account {
     pub failed: u32,
 }
 
-pub(crate) struct Wants {
+pub(crate) struct WantedChunks {
     own_hash: u64,
     /// In order, and one for each chunk. Those that have come since the last renewal leave a hole.
-    all: Vec<(ChunkName, Option<Want>)>,
+    all: Vec<(ChunkName, Option<WantedChunk>)>,
     count: usize,
     /// The highest count since it was last zero.
     peak_count: usize,
@@ -151,8 +151,8 @@ pub(crate) struct Wants {
     account: Account,
 }
 
-impl Want {
-    fn place(&self, group: &Group, outlook: &Outlook, unseen: u32) -> u32 {
+impl WantedChunk {
+    fn place(&self, group: &PeerGroup, outlook: &Outlook, unseen: u32) -> u32 {
         let nearer = group.nearer & outlook.live & !self.failed;
         let (logs, readers) = (nearer & outlook.logs & !self.declined, nearer & !outlook.logs);
         let (quick, slow) = (readers & self.ready & !outlook.slow, readers & self.ready & outlook.slow);
@@ -181,7 +181,7 @@ impl Want {
     }
 }
 
-impl Wants {
+impl WantedChunks {
     pub fn new(own_hash: u64) -> Self {
         Self {
             own_hash,
@@ -208,7 +208,7 @@ impl Wants {
     }
 
     pub fn bytes(&self) -> usize {
-        self.all.len() * size_of::<(ChunkName, Want)>()
+        self.all.len() * size_of::<(ChunkName, WantedChunk)>()
     }
 
     /// Whether it has enough to fetch until it next plans.
@@ -251,7 +251,7 @@ impl Wants {
     }
 
     /// `wanted` are all the names that are wanted now, each with how many have relayed it. A chunk's first name counts.
-    pub fn renew(&mut self, wanted: impl Iterator<Item = (ChunkName, u8)>, peers: &Peers) {
+    pub fn renew(&mut self, wanted: impl Iterator<Item = (ChunkName, u8)>, peers: &SwarmPeers) {
         let (everyone, mut wanted) = (peers.mask(|_| true), Vec::from_iter(wanted));
         wanted.sort_by_key(|(name, _)| name.first());
         wanted.dedup_by_key(|(name, _)| name.first());
@@ -264,8 +264,10 @@ impl Wants {
             while former.next_if(|(it, _)| *it < first).is_some() {}
             let want = match former.next_if(|(it, _)| *it == first).and_then(|(_, want)| want) {
                 // Repair may fill a chunk's first hole again and again. Its sources most likely have the next one too.
-                Some(want) => Want { name: if want.is_fetching { want.name } else { name }, relays, ..want },
-                None => Want {
+                Some(want) => {
+                    WantedChunk { name: if want.is_fetching { want.name } else { name }, relays, ..want }
+                }
+                None => WantedChunk {
                     name,
                     relays,
                     ready: 0,
@@ -285,7 +287,7 @@ impl Wants {
         self.count = self.all.len();
         self.peak_count = self.peak_count.max(self.count);
         self.fetching.retain(|(name, _)| self.all.binary_search_by_key(&name.first(), |it| it.0).is_ok());
-        let whole = |want: &Want| (want.name.stream, want.name.whole());
+        let whole = |want: &WantedChunk| (want.name.stream, want.name.whole());
         self.asked = each(&self.all).map(whole).collect();
         self.own = each(&self.all).filter(|want| want.relays == 0).map(whole).collect();
     }
@@ -295,7 +297,7 @@ impl Wants {
     }
 
     /// These slots have been freed, or have other peers.
-    pub fn forget(&mut self, changed: Mask, peers: &Peers) {
+    pub fn forget(&mut self, changed: Mask, peers: &SwarmPeers) {
         let newcomers = changed & peers.mask(|_| true);
         for want in each_mut(&mut self.all) {
             for mask in [
@@ -445,7 +447,7 @@ impl Wants {
     }
 
     /// The peers from which a download could begin, if they were idle.
-    pub fn candidates(&self, peers: &Peers) -> Mask {
+    pub fn candidates(&self, peers: &SwarmPeers) -> Mask {
         if self.has_moves || self.offering == 0 {
             self.offering
         } else {
@@ -455,7 +457,7 @@ impl Wants {
 
     /// Begins the best choice that one of the `idle` peers can supply, and returns it with that peer's slot. Only a
     /// download that moves may add a source beyond the limit.
-    pub fn begin(&mut self, now: Time, idle: Mask, peers: &Peers) -> Option<(ChunkName, usize)> {
+    pub fn begin(&mut self, now: Time, idle: Mask, peers: &SwarmPeers) -> Option<(ChunkName, usize)> {
         let open = idle & peers.within_limit(self.in_use(), self.most_sources);
         let sources = |choice: &Choice| choice.sources & if choice.is_move { idle } else { open };
         while let Some(place) = self.choices.iter().rposition(|choice| sources(choice) != 0) {
@@ -481,7 +483,7 @@ impl Wants {
         None
     }
 
-    fn end_download(&mut self, name: ChunkName) -> Option<(&mut Want, Download)> {
+    fn end_download(&mut self, name: ChunkName) -> Option<(&mut WantedChunk, Download)> {
         let (_, download) =
             self.fetching.extract_if(.., |(other, _)| other.first() == name.first()).next()?;
         let index = self.index(name)?;
@@ -532,7 +534,7 @@ impl Wants {
     /// lacking, since no log may have those before it.
     pub fn for_relay(&self, outlook: &Outlook) -> BTreeMap<u8, StreamSets> {
         let mut asks = BTreeMap::<_, StreamSets>::new();
-        for Want { name, relays, .. } in each(&self.all).filter(|want| want.needs_relay(outlook)) {
+        for WantedChunk { name, relays, .. } in each(&self.all).filter(|want| want.needs_relay(outlook)) {
             let span = Span { after: name.position.previous(), ..name.whole() };
             asks.entry(*relays).or_default().get_mut(name.stream).insert(span);
         }
@@ -540,15 +542,15 @@ impl Wants {
     }
 }
 
-fn each(all: &[(ChunkName, Option<Want>)]) -> impl Iterator<Item = &Want> {
+fn each(all: &[(ChunkName, Option<WantedChunk>)]) -> impl Iterator<Item = &WantedChunk> {
     all.iter().filter_map(|(_, want)| want.as_ref())
 }
 
-fn each_mut(all: &mut [(ChunkName, Option<Want>)]) -> impl Iterator<Item = &mut Want> {
+fn each_mut(all: &mut [(ChunkName, Option<WantedChunk>)]) -> impl Iterator<Item = &mut WantedChunk> {
     all.iter_mut().filter_map(|(_, want)| want.as_mut())
 }
 
-fn outranking(name: ChunkName, own_hash: u64, among: Mask, peers: &Peers) -> Mask {
+fn outranking(name: ChunkName, own_hash: u64, among: Mask, peers: &SwarmPeers) -> Mask {
     let own = rank(name, own_hash);
     slots(among).filter(|&slot| rank(name, peers.get(slot).hash) > own).map(|slot| 1 << slot).sum()
 }

@@ -9,7 +9,7 @@ use reqwest::blocking::ClientBuilder;
 use url::Url;
 
 use crate::publishers::Intakes;
-use crate::sender::Sender;
+use crate::sender::ApiClient;
 
 const INTAKES_VARIABLE: &str = "LARKSPUR_INTAKES";
 const TOKEN_VARIABLE: &str = "LARKSPUR_TOKEN";
@@ -28,7 +28,7 @@ pub struct Access {
 }
 
 #[derive(clap::Args)]
-pub struct Connection {
+pub struct ConnectionArgs {
     #[command(flatten)]
     access: Access,
     /// How long to keep trying each request, and how long to wait
@@ -36,8 +36,8 @@ pub struct Connection {
     timeout: u32,
 }
 
-impl Connection {
-    pub fn open(&self) -> Result<Sender> {
+impl ConnectionArgs {
+    pub fn open(&self) -> Result<ApiClient> {
         self.access.sender(self.timeout)
     }
 }
@@ -52,8 +52,8 @@ impl Access {
         self.is_given() && !set.split(',').flat_map(intake_url).eq(self.intakes.iter().cloned())
     }
 
-    pub fn sender(&self, timeout_s: u32) -> Result<Sender> {
-        Sender::new(
+    pub fn sender(&self, timeout_s: u32) -> Result<ApiClient> {
+        ApiClient::new(
             self.client()?,
             self.intakes.clone(),
             &self.token()?,

@@ -6,5 +6,5 @@ pub mod purge;
 mod sender;
 pub mod text;
 
-pub use connection::{Access, Connection};
-pub use sender::Sender;
+pub use connection::{Access, ConnectionArgs};
+pub use sender::ApiClient;

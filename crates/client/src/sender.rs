@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use larkspur_intake::{LineResult, Progress, Saved};
+use larkspur_intake::{LineResult, ReceiptBody, SavedBody};
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
 use reqwest::header::RETRY_AFTER;
@@ -22,7 +22,7 @@ const QUESTION_TIMEOUT: Duration = Duration::from_secs(30);
 const WAIT_S: u64 = 3;
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 
-pub struct Sender {
+pub struct ApiClient {
     client: Client,
     /// The first is the one that answered last.
     intakes: Vec<Url>,
@@ -41,7 +41,7 @@ enum Attempt<T> {
     Elsewhere(anyhow::Error),
 }
 
-impl Sender {
+impl ApiClient {
     pub fn new(client: ClientBuilder, intakes: Vec<Url>, token: &str, patience: Duration) -> Result<Self> {
         // A redirect would turn the POST into a GET.
         let client = client
@@ -58,7 +58,7 @@ impl Sender {
         })
     }
 
-    pub fn save(&mut self, body: &Value) -> Result<Saved> {
+    pub fn save(&mut self, body: &Value) -> Result<SavedBody> {
         let query = self.query()?;
         self.ask(|client, base| client.post(format!("{base}/v1/purges?{query}")).json(body))
     }
@@ -81,12 +81,12 @@ impl Sender {
     }
 
     /// `until` is a value of the API's `wait`. All waits share one deadline. After it, this returns what is known.
-    pub fn wait(&mut self, id: &str, until: &str) -> Result<Progress> {
+    pub fn wait(&mut self, id: &str, until: &str) -> Result<ReceiptBody> {
         let deadline = *self.waiting_until.get_or_insert_with(|| Instant::now() + self.patience);
         loop {
             let (began, query) = (Instant::now(), self.query()?);
             let seconds = (deadline - began).as_secs().min(WAIT_S);
-            let progress: Progress = self.ask(|client, base| {
+            let progress: ReceiptBody = self.ask(|client, base| {
                 client.get(format!("{base}/v1/purges/{id}?wait={until}&timeout_s={seconds}&{query}"))
             })?;
             if progress.done || progress.connected && until == "connected" || Instant::now() >= deadline {

@@ -1,4 +1,4 @@
-use larkspur_policy::{Fate, Gate, Keeping, OldCopy, Refill, Sent, Usable, Wishes};
+use larkspur_policy::{Fate, Gate, OldCopy, Refill, Sent, StoragePlan, Usable, Wishes};
 
 use crate::handles::{CRequest, Lines, Text, slice};
 
@@ -83,7 +83,7 @@ pub unsafe extern "C" fn larkspur_hear_shield(refill: &mut Refill, reply: Lines)
 /// negative if it would not.
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_may_be_anothers(refill: &Refill, lifetime_s: f64) -> bool {
-    refill.may_be_anothers(Some(Keeping { lifetime_s, vary: &[] }))
+    refill.may_be_anothers(Some(StoragePlan { lifetime_s, vary: &[] }))
 }
 
 /// Call it whenever a cache that has a shield asks the origin. It forgets any earlier reply.

@@ -20,9 +20,9 @@ pub trait Arena: Send + Sync {
 }
 
 /// An allocation, and the aligned part of it.
-type Allocation = (Box<[AtomicU64]>, std::ops::Range<usize>);
+type AlignedAllocation = (Box<[AtomicU64]>, std::ops::Range<usize>);
 
-pub(crate) struct Heap([OnceLock<Allocation>; PARTS]);
+pub(crate) struct Heap([OnceLock<AlignedAllocation>; PARTS]);
 
 impl Default for Heap {
     fn default() -> Self {

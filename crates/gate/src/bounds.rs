@@ -9,7 +9,7 @@ use crate::grace::GraceCap;
 use crate::rule::shortening;
 
 #[derive(Default)]
-pub(crate) struct Bounds {
+pub(crate) struct PublisherBounds {
     /// For copies with such a key, a confirmation lapses this much early.
     shortenings: FxHashMap<Fingerprint, Duration>,
     pub caps: FxHashMap<Fingerprint, GraceCap>,
@@ -17,7 +17,7 @@ pub(crate) struct Bounds {
     waiting: FxHashMap<Fingerprint, (Time, Duration)>,
 }
 
-impl Bounds {
+impl PublisherBounds {
     pub fn set(&mut self, key: Fingerprint, bound: Duration, now: Time) {
         self.shortenings.insert(key, shortening(LEAST_STALENESS_BOUND));
         self.waiting.insert(key, (now, bound));

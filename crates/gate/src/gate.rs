@@ -7,8 +7,8 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arena::Heap;
-use crate::bounds::Bounds;
-use crate::recent::{Recent, overtaking};
+use crate::bounds::PublisherBounds;
+use crate::recent::{RecentPurges, overtaking};
 use crate::rule::Purged;
 use crate::slot::Tenancy;
 use crate::tables::{Quota, Tables, in_batches};
@@ -21,9 +21,9 @@ const KEYS_PER_LOCK: usize = 64;
 /// Hits take no lock. Applying a frame waits for the start and end of a fetch and the drop of a copy, but hardly
 /// for another frame, which a thread of low priority may be applying.
 #[derive(Clone)]
-pub struct Gate(Arc<Shared>);
+pub struct Gate(Arc<GateInner>);
 
-struct Shared {
+struct GateInner {
     standing: HitState,
     next_fetch: AtomicU64,
     /// No fetch in flight began before this. It changes only under the state's lock. Older purges need not take that,
@@ -31,8 +31,8 @@ struct Shared {
     fetches_since: AtomicU64,
     /// No purge so far is of this time or later.
     purged_before: AtomicU64,
-    bounds: RwLock<Bounds>,
-    state: Mutex<State>,
+    bounds: RwLock<PublisherBounds>,
+    state: Mutex<LockedState>,
 }
 
 /// Every hit reads this, so it has a cache line that purges and fetches do not write.
@@ -43,13 +43,13 @@ struct HitState {
 }
 
 #[derive(Default)]
-pub(crate) struct State {
-    pub recent: Recent,
+pub(crate) struct LockedState {
+    pub recent: RecentPurges,
     /// When each fetch in flight began, and its number.
     in_flight: BTreeSet<(Time, u64)>,
 }
 
-impl State {
+impl LockedState {
     fn oldest_fetch(&self) -> Option<Time> {
         self.in_flight.first().map(|&(began, _)| began)
     }
@@ -70,7 +70,7 @@ impl State {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
+pub struct GateUsage {
     pub indexed_keys: usize,
     pub fetches_in_flight: usize,
     /// At most [`crate::MAX_RECENT_BYTES`].
@@ -82,7 +82,7 @@ impl Default for Gate {
         let tables = Tables::new(Arc::new(Heap::default())).expect("the heap has room");
         tables.set_quota(Quota::default());
         tables.lineage().begin_epoch();
-        Self(Arc::new(Shared {
+        Self(Arc::new(GateInner {
             standing: HitState { confirmed_until: 0.into(), tables: Arc::new(tables) },
             next_fetch: 1.into(),
             fetches_since: 0.into(),
@@ -187,10 +187,14 @@ impl Gate {
         self.0.bounds.read().shortening(keys)
     }
 
-    pub fn usage(&self) -> Usage {
+    pub fn usage(&self) -> GateUsage {
         let indexed_keys = self.tables().occupancy().indexed_keys;
         let state = self.lock();
-        Usage { indexed_keys, fetches_in_flight: state.in_flight.len(), recent_bytes: state.recent.bytes() }
+        GateUsage {
+            indexed_keys,
+            fetches_in_flight: state.in_flight.len(),
+            recent_bytes: state.recent.bytes(),
+        }
     }
 
     /// The number that the next fetch will get.
@@ -207,7 +211,7 @@ impl Gate {
         number
     }
 
-    pub(crate) fn lock(&self) -> parking_lot::MutexGuard<'_, State> {
+    pub(crate) fn lock(&self) -> parking_lot::MutexGuard<'_, LockedState> {
         self.0.state.lock()
     }
 

@@ -39,9 +39,9 @@ mod tables;
 pub mod validators;
 
 pub use fetch::{Fetch, GATHER};
-pub use gate::{Gate, Usage};
+pub use gate::{Gate, GateUsage};
 pub use grace::Grace;
-pub use reader::{Delivery, FetchState, Reader, Step};
+pub use reader::{Delivery, FetchState, ReaderStep, WaitingReader};
 pub use recent::MAX_RECENT_BYTES;
 pub use rule::{Doubt, Verdict};
 pub use stamp::Stamp;

@@ -7,10 +7,10 @@ use crate::{Fetch, Gate, Stamp};
 /// After this many waits that gave it nothing, a reader fetches alone.
 const MAX_WAITS: u8 = 4;
 
-/// A read that waits for an origin. One that joins only what [`Reader::may_join`] allows is served
+/// A read that waits for an origin. One that joins only what [`WaitingReader::may_join`] allows is served
 /// by its second reply at the latest, however often the page is purged.
 #[derive(Clone, Copy, Debug)]
-pub struct Reader {
+pub struct WaitingReader {
     /// Fetches with this number or a higher one began after the reader arrived. Numbers, unlike times, never tie.
     first_later_fetch: u64,
     /// What was left of the confirmation when it arrived.
@@ -31,8 +31,8 @@ pub enum FetchState {
 
 /// What a reader does when no copy can serve it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
-    /// Wait for the newest fetch, and [`Reader::offer`] its reply.
+pub enum ReaderStep {
+    /// Wait for the newest fetch, and [`WaitingReader::offer`] its reply.
     Join,
     /// Wait this long for others to gather, and start over.
     Gather(Duration),
@@ -45,14 +45,14 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
     Deliver,
-    /// Start over with the same [`Reader`]: use a copy that may be served, join a fetch, or begin one.
+    /// Start over with the same [`WaitingReader`]: use a copy that may be served, join a fetch, or begin one.
     FetchAgain,
 }
 
 impl Gate {
     /// Starts a read that no copy could serve. `now` is read after the request arrived.
-    pub fn reader(&self, now: Time) -> Reader {
-        Reader {
+    pub fn reader(&self, now: Time) -> WaitingReader {
+        WaitingReader {
             first_later_fetch: self.next_fetch(),
             confirmed_for: self.confirmed_for(now),
             has_retried: false,
@@ -63,26 +63,26 @@ impl Gate {
     }
 }
 
-impl Reader {
+impl WaitingReader {
     /// `newest` is the page's newest shared fetch. A cache keeps one that has ended for [`Fetch::gather_for`], if
     /// its leader was unconfirmed.
-    pub fn next_step(&mut self, now: Time, newest: Option<(&Fetch, FetchState)>) -> Step {
+    pub fn next_step(&mut self, now: Time, newest: Option<(&Fetch, FetchState)>) -> ReaderStep {
         if self.waits_left == 0 {
-            return Step::FetchAlone;
+            return ReaderStep::FetchAlone;
         }
         if let Some((fetch, state)) = newest {
             if (state == FetchState::InFlight || fetch.began() > self.since) && self.may_join(fetch) {
                 self.waits_left -= 1;
                 (self.since, self.has_gathered) = (self.since.max(fetch.began()), false);
-                return Step::Join;
+                return ReaderStep::Join;
             }
             if !self.has_gathered && !self.is_confirmed_for(fetch) {
                 self.has_gathered = true;
-                return Step::Gather(fetch.gather_for(now));
+                return ReaderStep::Gather(fetch.gather_for(now));
             }
         }
         self.since = now;
-        Step::Lead
+        ReaderStep::Lead
     }
 
     /// For when the page's replies turn out to be of no use to other readers.

@@ -13,25 +13,25 @@ pub const MAX_RECENT_BYTES: usize = 10 << 20;
 const PAGE_PURGES: usize = 1024;
 
 /// A frame's `drop_by` and `heard_by`. The second is no earlier than the first.
-type Span = (Time, Time);
+type DateRange = (Time, Time);
 
 #[derive(Clone, Copy)]
-struct Frame {
+struct RecentFrame {
     heard_by: Time,
     /// How many nanoseconds earlier `drop_by` is, times [`PAGE_PURGES`], plus where its purges start.
     lateness_and_start: u64,
 }
 
-impl Frame {
+impl RecentFrame {
     const STARTS: u64 = PAGE_PURGES as u64;
 
     /// One that is over 200 days late counts as less late, which is safe.
-    fn new((drop_by, heard_by): Span, start: usize) -> Self {
+    fn new((drop_by, heard_by): DateRange, start: usize) -> Self {
         let lateness = (heard_by.as_nanos() - drop_by.as_nanos()).min(u64::MAX / Self::STARTS);
         Self { heard_by, lateness_and_start: lateness * Self::STARTS + start as u64 }
     }
 
-    fn span(&self) -> Span {
+    fn span(&self) -> DateRange {
         (self.heard_by - Duration::from_nanos(self.lateness_and_start / Self::STARTS), self.heard_by)
     }
 
@@ -42,27 +42,31 @@ impl Frame {
 
 /// Purges in order of arrival, which is not the order of their times.
 #[derive(Clone, Default)]
-pub(crate) struct Page {
+pub(crate) struct RecentPage {
     purges: Vec<Purge>,
-    frames: Vec<Frame>,
+    frames: Vec<RecentFrame>,
     latest: Time,
 }
 
-impl Page {
+impl RecentPage {
     fn bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&self.purges[..]) + size_of_val(&self.frames[..])
     }
 
     /// The frames that could have overtaken a fetch begun at `began`.
-    fn frames_since(&self, began: Time) -> impl Iterator<Item = (Span, &[Purge])> {
-        let ends = self.frames.iter().skip(1).map(Frame::start).chain([self.purges.len()]);
+    fn frames_since(&self, began: Time) -> impl Iterator<Item = (DateRange, &[Purge])> {
+        let ends = self.frames.iter().skip(1).map(RecentFrame::start).chain([self.purges.len()]);
         let frames = self.frames.iter().zip(ends).filter(move |(frame, _)| frame.heard_by >= began);
         frames.map(|(frame, end)| (frame.span(), &self.purges[frame.start()..end]))
     }
 }
 
 /// The purges of these keys, which are in order, that could have overtaken a fetch begun at `began`.
-pub(crate) fn overtaking(pages: &[Arc<Page>], began: Time, keys: &[Fingerprint]) -> Vec<(Purge, Span)> {
+pub(crate) fn overtaking(
+    pages: &[Arc<RecentPage>],
+    began: Time,
+    keys: &[Fingerprint],
+) -> Vec<(Purge, DateRange)> {
     // Nearly every purge is for something else, and one look in this table turns it away.
     const BUCKETS: usize = 1024;
     let bucket = |key: Fingerprint| (key.to_bits() >> 1) as usize % BUCKETS;
@@ -78,19 +82,19 @@ pub(crate) fn overtaking(pages: &[Arc<Page>], began: Time, keys: &[Fingerprint])
 
 /// Pages are shared, so that a reply is checked against them without the gate's lock.
 #[derive(Default)]
-pub(crate) struct Recent {
-    pages: VecDeque<Arc<Page>>,
+pub(crate) struct RecentPurges {
+    pages: VecDeque<Arc<RecentPage>>,
     bytes: usize,
     /// The latest time of any purge that may be missing.
     forgotten: Option<Time>,
 }
 
-impl Recent {
+impl RecentPurges {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn remember(&mut self, purges: impl Iterator<Item = Purge>, span @ (_, heard_by): Span) {
+    pub fn remember(&mut self, purges: impl Iterator<Item = Purge>, span @ (_, heard_by): DateRange) {
         let mut purges = purges.peekable();
         while purges.peek().is_some() {
             let mut shared = match self.pages.pop_back_if(|page| page.purges.len() < PAGE_PURGES) {
@@ -102,7 +106,7 @@ impl Recent {
             };
             let page = Arc::make_mut(&mut shared);
             if page.frames.last().is_none_or(|last| last.span() != span) {
-                page.frames.push(Frame::new(span, page.purges.len()));
+                page.frames.push(RecentFrame::new(span, page.purges.len()));
             }
             page.purges.extend(purges.by_ref().take(PAGE_PURGES - page.purges.len()));
             page.latest = page.latest.max(heard_by);
@@ -128,7 +132,7 @@ impl Recent {
     }
 
     /// The pages that a fetch begun at `began` needs, or `None` if one of them was forgotten.
-    pub fn since(&self, began: Time) -> Option<Vec<Arc<Page>>> {
+    pub fn since(&self, began: Time) -> Option<Vec<Arc<RecentPage>>> {
         let needed = self.pages.iter().filter(|page| page.latest >= began);
         (self.forgotten < Some(began)).then(|| needed.cloned().collect())
     }

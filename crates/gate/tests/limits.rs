@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_gate::{Doubt, Gate, MAX_RECENT_BYTES, Usage, Verdict};
+use larkspur_gate::{Doubt, Gate, GateUsage, MAX_RECENT_BYTES, Verdict};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, STALENESS_BOUND, Time, lease_term};
 
 const URL: Fingerprint = Fingerprint::from_hash(2);
@@ -83,12 +83,12 @@ fn a_confirmation_lapses_at_the_end_of_its_term_under_each_bound() {
 fn usage_follows_keys_and_fetches_and_returns_to_nothing() {
     let gate = Gate::new();
     let fetch = gate.begin_fetch(at(1), [URL]);
-    assert_eq!(gate.usage(), Usage { indexed_keys: 1, fetches_in_flight: 1, recent_bytes: 0 });
+    assert_eq!(gate.usage(), GateUsage { indexed_keys: 1, fetches_in_flight: 1, recent_bytes: 0 });
     let stamp = fetch.finish((10..109).map(|tag| Fingerprint::from_hash(2 * tag)), None);
-    assert_eq!(gate.usage(), Usage { indexed_keys: 100, fetches_in_flight: 0, recent_bytes: 0 });
+    assert_eq!(gate.usage(), GateUsage { indexed_keys: 100, fetches_in_flight: 0, recent_bytes: 0 });
     assert!((90..100).contains(&(stamp.bytes() / 100)), "{} bytes", stamp.bytes());
     drop((fetch, stamp));
-    assert_eq!(gate.usage(), Usage::default());
+    assert_eq!(gate.usage(), GateUsage::default());
 }
 
 #[test]

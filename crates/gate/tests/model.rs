@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_gate::{Delivery, Doubt, Fetch, Gate, Reader, Stamp, Usage, Verdict};
+use larkspur_gate::{Delivery, Doubt, Fetch, Gate, GateUsage, Stamp, Verdict, WaitingReader};
 use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -78,7 +78,7 @@ proptest! {
         let mut now = Time::ZERO + Duration::from_secs(60);
         let mut fetches: Vec<(Fetch, u64)> = Vec::new();
         let mut copies: Vec<(Stamp, Vec<u64>)> = Vec::new();
-        let mut readers: Vec<(Reader, Time, bool)> = Vec::new();
+        let mut readers: Vec<(WaitingReader, Time, bool)> = Vec::new();
         for (pause_ms, step) in steps {
             now = now + Duration::from_millis(pause_ms);
             match step {
@@ -118,6 +118,6 @@ proptest! {
             }
         }
         drop((fetches, copies));
-        prop_assert_eq!(gate.usage(), Usage::default());
+        prop_assert_eq!(gate.usage(), GateUsage::default());
     }
 }

@@ -2,34 +2,38 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::doubt::Doubt;
-use crate::ledger::Ledger;
-use crate::row::{Cursor, Lane, MAX_SPAN_MS, Range, Source};
+use crate::doubt::Incompleteness;
+use crate::ledger::RunLedger;
+use crate::row::{CopyLane, MAX_SPAN_MS, Range, RowSource, SourceCursor};
 
 pub(crate) struct Audit<'a> {
     /// The furthest that any intake has come in each source.
-    pub cursors: &'a BTreeMap<Source, Cursor>,
-    pub ledger: &'a Ledger,
+    pub cursors: &'a BTreeMap<RowSource, SourceCursor>,
+    pub ledger: &'a RunLedger,
     /// The time that the page covers.
     pub covered: Range,
 }
 
 impl Audit<'_> {
-    pub fn runs(&self, stream: u8) -> BTreeSet<Source> {
+    pub fn runs(&self, stream: u8) -> BTreeSet<RowSource> {
         let held = self.cursors.keys().filter(|source| source.stream() == stream).map(|source| source.run());
         held.chain(self.ledger.of(stream).map(|(run, _)| run)).collect()
     }
 
     /// `present` is the run that answered. Of the runs that ended badly, only the latest is named.
-    pub fn doubts(&self, stream: u8, present: Option<Source>) -> impl Iterator<Item = Doubt> + use<> {
+    pub fn doubts(
+        &self,
+        stream: u8,
+        present: Option<RowSource>,
+    ) -> impl Iterator<Item = Incompleteness> + use<> {
         let runs = Vec::from_iter(self.runs(stream));
         let (mut unended, mut missing) = (None, Vec::new());
         // The epoch that the next run should begin with, and the last time that is accounted for.
         let (mut expected, mut accounted_ms) = (Some(1), 0);
         for (place, &run) in runs.iter().enumerate() {
             let (entry, started_ms) = (self.ledger.get(run), run.started_ms());
-            let lanes = [Lane::Quiet, Lane::Bulk].map(|lane| self.cursors.get(&run.in_lane(lane)));
-            let last_ms = |lane: &Option<&Cursor>| lane.map_or(started_ms, |cursor| cursor.last_ms);
+            let lanes = [CopyLane::Quiet, CopyLane::Bulk].map(|lane| self.cursors.get(&run.in_lane(lane)));
+            let last_ms = |lane: &Option<&SourceCursor>| lane.map_or(started_ms, |cursor| cursor.last_ms);
             match entry.map(|entry| entry.epochs) {
                 // Releases up to 0.3.0 kept no ledger.
                 None => expected = None,
@@ -62,12 +66,16 @@ impl Audit<'_> {
                 missing.push(lost);
             } else if lost.overlaps(self.covered) {
                 unended = Some(match self.ledger.get(next).is_some_and(|next| next.is_removal) {
-                    true => Doubt::Removed { stream, removed: at },
-                    false => Doubt::Crashed { stream, restarted: at },
+                    true => Incompleteness::Removed { stream, removed: at },
+                    false => Incompleteness::Crashed { stream, restarted: at },
                 });
             }
         }
         let missing = self.covered.span_of(missing.into_iter());
-        unended.into_iter().chain(missing.map(|Range { first, last }| Doubt::Missing { stream, first, last }))
+        unended.into_iter().chain(missing.map(|Range { first, last }| Incompleteness::Missing {
+            stream,
+            first,
+            last,
+        }))
     }
 }

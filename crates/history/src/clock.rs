@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 
 /// One intake's wall clock, as it tells the others.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Reading {
+pub(crate) struct WallClockReading {
     pub stream: u8,
     pub wall_ms: u64,
 }
@@ -34,21 +34,21 @@ impl Moment {
     }
 }
 
-pub(crate) struct Clock {
+pub(crate) struct AgreedClock {
     started: Moment,
     others: BTreeMap<u8, Moment>,
     /// The latest date in the other intakes' rows, as the file was found.
     pub copied_ms: Option<u64>,
 }
 
-impl Default for Clock {
+impl Default for AgreedClock {
     fn default() -> Self {
         Self { started: Moment::now(), others: BTreeMap::new(), copied_ms: None }
     }
 }
 
-impl Clock {
-    pub fn learn(&mut self, now: Moment, reading: Reading) {
+impl AgreedClock {
+    pub fn learn(&mut self, now: Moment, reading: WallClockReading) {
         self.others.insert(reading.stream, Moment(now.0, reading.wall_ms));
     }
 
@@ -84,10 +84,12 @@ mod tests {
     const TRUE_MS: u64 = 700 * MONTH_MS;
 
     /// A clock that has just started at `own_ms` and heard of `others`.
-    fn started(own_ms: u64, others: &[u64]) -> (Clock, Moment) {
+    fn started(own_ms: u64, others: &[u64]) -> (AgreedClock, Moment) {
         let now = Moment(Instant::now(), own_ms);
-        let mut clock = Clock { started: now, ..Clock::default() };
-        (1..).zip(others).for_each(|(stream, &wall_ms)| clock.learn(now, Reading { stream, wall_ms }));
+        let mut clock = AgreedClock { started: now, ..AgreedClock::default() };
+        (1..)
+            .zip(others)
+            .for_each(|(stream, &wall_ms)| clock.learn(now, WallClockReading { stream, wall_ms }));
         (clock, now)
     }
 
@@ -113,7 +115,7 @@ mod tests {
         assert_eq!(clock.passed_ms(now), TRUE_MS - 5);
         // The others may be gone for good.
         assert_eq!(clock.passed_ms(Moment(now.0 + PATIENCE, now.1)), now.1);
-        clock.learn(now, Reading { stream: 1, wall_ms: TRUE_MS });
+        clock.learn(now, WallClockReading { stream: 1, wall_ms: TRUE_MS });
         assert_eq!(clock.passed_ms(now), TRUE_MS);
     }
 

@@ -2,7 +2,7 @@
 
 /// Why a page may lack purges. Times are in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Doubt {
+pub enum Incompleteness {
     /// An intake did not answer. If nor did the one with its copy, all that it took is missing.
     Silent { stream: u8, has_copy: bool },
     /// An intake ended without warning, and its last records may not have been written or copied.

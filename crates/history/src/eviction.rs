@@ -4,8 +4,8 @@ use anyhow::Result;
 use rusqlite::params;
 use rustc_hash::FxHashMap;
 
-use crate::row::{Cursor, Gap, Range, owner};
-use crate::store::Store;
+use crate::row::{Gap, Range, SourceCursor, owner};
+use crate::store::HistoryStore;
 
 const ROWS_PER_STEP: usize = 4096;
 /// Each is written to the write-ahead log first, so a step must need little room.
@@ -17,7 +17,7 @@ const DONE_SHARE: u64 = 4;
 #[derive(Default)]
 pub(crate) struct Eviction(Vec<(String, u64)>);
 
-impl Store {
+impl HistoryStore {
     /// The bytes in use, and the size of the file.
     pub fn size(&self) -> Result<(u64, u64)> {
         let value = |name| self.0.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
@@ -35,7 +35,7 @@ impl Store {
         let cursors = self.cursors()?;
         let expired = cursors.iter().map(|cursor| cursor.source).filter(|it| it.started_ms() < before_ms);
         let latest: FxHashMap<_, _> = expired.map(|source| (source.stream(), source.run())).collect();
-        for Cursor { source, last_ms, .. } in cursors {
+        for SourceCursor { source, last_ms, .. } in cursors {
             if last_ms < before_ms && latest.get(&source.stream()).is_some_and(|&latest| source < latest) {
                 self.0.execute("DELETE FROM cursors WHERE source = ?", [source.0])?;
             }
@@ -47,7 +47,7 @@ impl Store {
 impl Eviction {
     /// Once seven eighths of `cap` are in use, it cuts the largest owners down to one level, which leaves three quarters.
     /// Returns whether there is more to do.
-    pub fn step(&mut self, store: &Store, cap: u64) -> Result<bool> {
+    pub fn step(&mut self, store: &HistoryStore, cap: u64) -> Result<bool> {
         let (used, file) = store.size()?;
         if self.0.is_empty() && used > cap / 8 * 7 {
             let mut statement =
@@ -76,7 +76,7 @@ impl Eviction {
         Ok(!self.0.is_empty() || file > cap.max(used))
     }
 
-    fn evict(&mut self, store: &Store) -> Result<()> {
+    fn evict(&mut self, store: &HistoryStore) -> Result<()> {
         let transaction = store.0.unchecked_transaction()?;
         let mut remove = store.0.prepare(
             "DELETE FROM rows WHERE rowid = (SELECT rowid FROM rows WHERE owner = ? ORDER BY last_ms LIMIT 1)

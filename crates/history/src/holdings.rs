@@ -2,16 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Reading;
-use crate::ledger::Ledger;
-use crate::row::{Cursor, Lane};
+use crate::clock::WallClockReading;
+use crate::ledger::RunLedger;
+use crate::row::{CopyLane, SourceCursor};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Holdings {
+pub struct HistoryHoldings {
     /// In order of source.
-    pub(crate) cursors: Vec<Cursor>,
-    pub(crate) ledger: Ledger,
-    pub(crate) clock: Reading,
+    pub(crate) cursors: Vec<SourceCursor>,
+    pub(crate) ledger: RunLedger,
+    pub(crate) clock: WallClockReading,
     /// It keeps nothing older.
     pub(crate) expired_ms: u64,
     /// It has yet to read its file, so it may hold more than it shows.
@@ -22,23 +22,23 @@ pub struct Holdings {
     pub stand_in: Option<u8>,
 }
 
-impl Holdings {
-    pub fn has_rows(&self, stream: u8, lane: Lane) -> bool {
+impl HistoryHoldings {
+    pub fn has_rows(&self, stream: u8, lane: CopyLane) -> bool {
         self.rows_beyond(&[], stream, lane) > 0
     }
 
     /// How many rows of this lane it has that none of `others` has, and that one of them would keep.
-    pub fn rows_beyond(&self, others: &[&Self], stream: u8, lane: Lane) -> u64 {
+    pub fn rows_beyond(&self, others: &[&Self], stream: u8, lane: CopyLane) -> u64 {
         let of_lane =
             self.cursors.iter().filter(|it| (it.source.stream(), it.source.lane()) == (stream, lane));
-        let beyond = |cursor: &Cursor| {
+        let beyond = |cursor: &SourceCursor| {
             let held = others.iter().filter_map(|other| {
                 let place = other.cursors.binary_search_by_key(&cursor.source, |it| it.source).ok()?;
                 Some(other.cursors[place].number)
             });
             cursor.number.saturating_sub(held.max().unwrap_or(0))
         };
-        let is_kept = |cursor: &&Cursor| {
+        let is_kept = |cursor: &&SourceCursor| {
             others.is_empty() || others.iter().any(|other| cursor.last_ms >= other.expired_ms)
         };
         of_lane.filter(is_kept).map(beyond).sum()

@@ -7,15 +7,15 @@ use anyhow::Result;
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
-use crate::row::{Lane, Source};
-use crate::store::Store;
+use crate::row::{CopyLane, RowSource};
+use crate::store::HistoryStore;
 
 /// By each run's quiet source. A removal is entered as a run that began then and took nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Ledger(BTreeMap<Source, Entry>);
+pub(crate) struct RunLedger(BTreeMap<RowSource, RunEntry>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct RunEntry {
     pub city: String,
     pub is_removal: bool,
     pub epochs: Option<Epochs>,
@@ -48,7 +48,7 @@ impl Claim {
     }
 }
 
-impl Entry {
+impl RunEntry {
     fn widen(&mut self, epochs: Option<Epochs>) {
         self.epochs = self.epochs.into_iter().chain(epochs).reduce(|one, other| Epochs {
             next: one.next.max(other.next),
@@ -57,21 +57,21 @@ impl Entry {
     }
 }
 
-impl Ledger {
+impl RunLedger {
     /// Oldest first.
-    pub fn of(&self, stream: u8) -> impl DoubleEndedIterator<Item = (Source, &Entry)> {
+    pub fn of(&self, stream: u8) -> impl DoubleEndedIterator<Item = (RowSource, &RunEntry)> {
         self.0.iter().map(|(&run, entry)| (run, entry)).filter(move |(run, _)| run.stream() == stream)
     }
 
-    pub fn get(&self, run: Source) -> Option<&Entry> {
+    pub fn get(&self, run: RowSource) -> Option<&RunEntry> {
         self.0.get(&run)
     }
 
-    pub fn begin(&mut self, run: Source, city: &str) {
-        self.0.insert(run, Entry { city: city.into(), is_removal: false, epochs: None, outlived_ms: 0 });
+    pub fn begin(&mut self, run: RowSource, city: &str) {
+        self.0.insert(run, RunEntry { city: city.into(), is_removal: false, epochs: None, outlived_ms: 0 });
     }
 
-    pub fn note_claim(&mut self, run: Source, claim: Claim) {
+    pub fn note_claim(&mut self, run: RowSource, claim: Claim) {
         self.0.entry(run).and_modify(|entry| entry.widen(claim.epochs()));
     }
 
@@ -80,12 +80,12 @@ impl Ledger {
         let after_ms =
             self.of(stream).next_back().map_or(0, |(run, entry)| run.started_ms().max(entry.outlived_ms) + 1);
         let epochs = last.epochs().map(|it| Epochs { first: it.next, opens_era: false, ..it });
-        let entry = Entry { city: city.into(), is_removal: true, epochs, outlived_ms: 0 };
-        self.0.insert(Source::new(now_ms.max(after_ms), 0, stream, Lane::Quiet), entry);
+        let entry = RunEntry { city: city.into(), is_removal: true, epochs, outlived_ms: 0 };
+        self.0.insert(RowSource::new(now_ms.max(after_ms), 0, stream, CopyLane::Quiet), entry);
         self.drop_needless_removals();
     }
 
-    pub fn outlive_removal(&mut self, run: Source) {
+    pub fn outlive_removal(&mut self, run: RowSource) {
         let removal = self.of(run.stream()).rfind(|&(at, entry)| at > run && entry.is_removal);
         if let Some(at_ms) = removal.map(|(at, _)| at.started_ms()) {
             self.0.entry(run).and_modify(|entry| entry.outlived_ms = at_ms);
@@ -114,8 +114,8 @@ impl Ledger {
 
     /// Each intake notes a removal for itself, and one that is slow may do so after the index is in use again.
     fn drop_needless_removals(&mut self) {
-        let first = |entry: &Entry| entry.epochs.map(|epochs| epochs.first);
-        let mut previous = BTreeMap::<u8, Entry>::new();
+        let first = |entry: &RunEntry| entry.epochs.map(|epochs| epochs.first);
+        let mut previous = BTreeMap::<u8, RunEntry>::new();
         self.0.retain(|at, entry| {
             let is_needless = entry.is_removal
                 && previous.get(&at.stream()).is_some_and(|earlier| match earlier.is_removal {
@@ -140,8 +140,8 @@ impl Ledger {
     }
 }
 
-impl Store {
-    pub fn ledger(&self) -> Result<Ledger> {
+impl HistoryStore {
+    pub fn ledger(&self) -> Result<RunLedger> {
         let mut statement = self.0.prepare(
             "SELECT source, city, is_removal, first_epoch, next_epoch, opens_era, outlived_ms FROM runs",
         )?;
@@ -160,15 +160,15 @@ impl Store {
                 next,
                 opens_era,
             });
-            Ok((Source(run), Entry { city, is_removal, epochs, outlived_ms }))
+            Ok((RowSource(run), RunEntry { city, is_removal, epochs, outlived_ms }))
         })?;
-        Ok(Ledger(entries.collect::<Result<_, _>>()?))
+        Ok(RunLedger(entries.collect::<Result<_, _>>()?))
     }
 
-    pub fn save_ledger(&self, ledger: &Ledger) -> Result<()> {
+    pub fn save_ledger(&self, ledger: &RunLedger) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
         self.0.execute("DELETE FROM runs", [])?;
-        for (run, Entry { city, is_removal, epochs, outlived_ms }) in &ledger.0 {
+        for (run, RunEntry { city, is_removal, epochs, outlived_ms }) in &ledger.0 {
             self.0.prepare_cached("INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(params![
                 run.0,
                 city,

@@ -2,7 +2,7 @@
 //!
 //! A [`Recorder`] packs each acknowledged request into rows of an SQLite file. Rows never change, so another intake
 //! keeps a copy by asking for those that it lacks. A [`Query`] goes to every intake, and their [`Findings`] are
-//! merged into an [`Outcome`]. This crate has no network: the intake carries those messages.
+//! merged into an [`MergedResults`]. This crate has no network: the intake carries those messages.
 
 mod audit;
 mod clock;
@@ -25,16 +25,16 @@ mod search;
 mod store;
 mod writer;
 
-pub use doubt::Doubt;
-pub use holdings::Holdings;
+pub use doubt::Incompleteness;
+pub use holdings::HistoryHoldings;
 pub use keys::{BRIEF_KEY_BYTES, KeyKind, KeyList, Understood};
 pub use ledger::Claim;
 pub use marks::Exceptions;
-pub use merge::Outcome;
+pub use merge::MergedResults;
 pub use purview::Purview;
-pub use record::{Api, Record, Request, Spot, wall_ms};
+pub use record::{Api, PurgeRecord, RecordedRequest, Spot, wall_ms};
 pub use recorder::Recorder;
-pub use relation::{Match, Relation, Subject};
-pub use row::{Lane, Rows, Wanted};
-pub use search::{Findings, Found, Query};
-pub use writer::Options;
+pub use relation::{Match, Relation, SearchSubject};
+pub use row::{CopyLane, Rows, Wanted};
+pub use search::{Findings, FoundRecord, Query};
+pub use writer::HistoryOptions;

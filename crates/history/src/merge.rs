@@ -6,24 +6,24 @@ use std::collections::BTreeMap;
 use larkspur_protocol::MAX_INTAKES;
 
 use crate::audit::Audit;
-use crate::doubt::Doubt;
-use crate::ledger::Ledger;
+use crate::doubt::Incompleteness;
+use crate::ledger::RunLedger;
 use crate::record::Spot;
-use crate::row::{Cursor, Range, Source};
-use crate::search::{Findings, Found, Query};
+use crate::row::{Range, RowSource, SourceCursor};
+use crate::search::{Findings, FoundRecord, Query};
 
 #[derive(Debug)]
-pub struct Outcome {
+pub struct MergedResults {
     /// Newest first.
-    pub found: Vec<Found>,
+    pub found: Vec<FoundRecord>,
     /// Where the next page begins, if the search has not reached the end.
     pub next: Option<Spot>,
     /// Purges before this may have expired or been dropped, or came before the history began.
     pub kept_since_ms: u64,
-    pub doubts: Vec<Doubt>,
+    pub doubts: Vec<Incompleteness>,
 }
 
-impl Outcome {
+impl MergedResults {
     /// `answers` has a place for each intake, in order. A network that `is_restored` had purges before it began.
     pub fn merge(query: &Query, answers: Vec<Option<Findings>>, is_restored: bool) -> Self {
         let all = || answers.iter().flatten();
@@ -37,12 +37,12 @@ impl Outcome {
             next = found.last().map(|last| last.record.spot);
         }
 
-        let mut cursors = BTreeMap::<Source, Cursor>::new();
+        let mut cursors = BTreeMap::<RowSource, SourceCursor>::new();
         for &cursor in all().flat_map(|findings| &findings.cursors) {
             let known = cursors.entry(cursor.source).or_insert(cursor);
             *known = if cursor.number > known.number { cursor } else { *known };
         }
-        let mut ledger = Ledger::default();
+        let mut ledger = RunLedger::default();
         all().for_each(|findings| ledger.learn(&findings.ledger));
         let expired_ms = all().map(|findings| findings.expired_ms).max().unwrap_or(0);
         let covered = query.times_ms(next);
@@ -53,16 +53,16 @@ impl Outcome {
         if is_restored {
             // The ledger keeps a run whose rows have expired.
             let firsts = (0..).zip(&answers).filter_map(|(stream, _)| audit.runs(stream).pop_first());
-            let began = firsts.map(Source::started_ms).min().filter(|&began| covered.first < began);
-            doubts.extend(began.map(|began| Doubt::Restored { began }));
+            let began = firsts.map(RowSource::started_ms).min().filter(|&began| covered.first < began);
+            doubts.extend(began.map(|began| Incompleteness::Restored { began }));
         }
         for (stream, answer) in (0..).zip(&answers) {
             // Without a ledger, nothing shows whether the first run that is held was the stream's first.
             let unproven = audit.runs(stream).pop_first().filter(|&first| ledger.get(first).is_none());
-            kept_since_ms = kept_since_ms.max(unproven.map_or(0, Source::started_ms));
+            kept_since_ms = kept_since_ms.max(unproven.map_or(0, RowSource::started_ms));
             if answer.is_none() {
                 let has_copy = cursors.keys().any(|source| source.stream() == stream);
-                doubts.push(Doubt::Silent { stream, has_copy });
+                doubts.push(Incompleteness::Silent { stream, has_copy });
             }
             doubts.extend(audit.doubts(stream, answer.as_ref().map(|findings| findings.own_run)));
         }
@@ -70,9 +70,11 @@ impl Outcome {
         doubts.extend((answers.len() as u8..MAX_INTAKES as u8).flat_map(|stream| audit.doubts(stream, None)));
         let gaps = all().flat_map(|findings| &findings.gaps).map(|gap| gap.times_ms);
         kept_since_ms = gaps.clone().map(|gap| gap.last + 1).fold(kept_since_ms, u64::max);
-        doubts.extend(covered.span_of(gaps).map(|Range { first, last }| Doubt::Dropped { first, last }));
+        doubts.extend(
+            covered.span_of(gaps).map(|Range { first, last }| Incompleteness::Dropped { first, last }),
+        );
         let abridged = covered.span_of(all().filter_map(|findings| findings.abridged_ms));
-        doubts.extend(abridged.map(|Range { first, last }| Doubt::Abridged { first, last }));
+        doubts.extend(abridged.map(|Range { first, last }| Incompleteness::Abridged { first, last }));
         Self { found, next, kept_since_ms, doubts }
     }
 }

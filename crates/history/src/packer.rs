@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::marks::{Exceptions, Mark};
 use crate::record::Spot;
-use crate::row::{Lane, MAX_SPAN_MS, Range, Row, Source, owner};
+use crate::row::{CopyLane, MAX_SPAN_MS, Range, Row, RowSource, owner};
 
 /// About 200 requests a second. Beyond it a publisher's records take the bulk lane.
 const QUIET_BYTES_PER_S: u64 = 16 << 10;
@@ -28,14 +28,14 @@ struct Block {
     positions: Range,
 }
 
-struct Account {
+struct PublisherAllowance {
     allowance: TokenBucket,
     unfiled: Block,
 }
 
 pub(crate) struct Packer {
     out: Sealer,
-    accounts: FxHashMap<String, Account>,
+    accounts: FxHashMap<String, PublisherAllowance>,
     bulk: FxHashMap<String, Block>,
     bulk_sealed_ms: u64,
     tail: Block,
@@ -50,7 +50,7 @@ pub(crate) struct Packer {
 
 struct Sealer {
     /// With the last number used, by lane.
-    sources: [(Source, u64); 2],
+    sources: [(RowSource, u64); 2],
     rows: Vec<Row>,
     /// Reused, since fresh pages cost more than compressing does.
     compressed: Vec<u8>,
@@ -67,7 +67,7 @@ impl Block {
 }
 
 impl Sealer {
-    fn seal(&mut self, lane: Lane, owner: &str, block: &mut Block) {
+    fn seal(&mut self, lane: CopyLane, owner: &str, block: &mut Block) {
         if !block.bytes.is_empty() {
             let room = lz4_flex::block::get_maximum_output_size(block.bytes.len());
             self.compressed.resize(room.max(self.compressed.len()), 0);
@@ -78,11 +78,11 @@ impl Sealer {
         }
     }
 
-    fn mark(&mut self, lane: Lane, owner: &str, now_ms: u64) {
+    fn mark(&mut self, lane: CopyLane, owner: &str, now_ms: u64) {
         self.push(lane, owner, Range::at(now_ms), Range::default(), Vec::new());
     }
 
-    fn push(&mut self, lane: Lane, owner: &str, times_ms: Range, positions: Range, data: Vec<u8>) {
+    fn push(&mut self, lane: CopyLane, owner: &str, times_ms: Range, positions: Range, data: Vec<u8>) {
         let (source, number) = &mut self.sources[lane as usize];
         *number += 1;
         self.rows.push(Row {
@@ -98,8 +98,8 @@ impl Sealer {
 
 impl Packer {
     pub fn new(now_ms: u64, random: u64, stream: u8) -> Self {
-        let lanes = [Lane::Quiet, Lane::Bulk];
-        let sources = lanes.map(|lane| (Source::new(now_ms, random, stream, lane), 0));
+        let lanes = [CopyLane::Quiet, CopyLane::Bulk];
+        let sources = lanes.map(|lane| (RowSource::new(now_ms, random, stream, lane), 0));
         let mut out = Sealer { sources, rows: Vec::new(), compressed: Vec::new() };
         lanes.into_iter().for_each(|lane| out.mark(lane, owner::START, now_ms));
         let (accounts, bulk, tail, done) = Default::default();
@@ -120,7 +120,7 @@ impl Packer {
         }
     }
 
-    pub fn run(&self) -> Source {
+    pub fn run(&self) -> RowSource {
         self.out.sources[0].0
     }
 
@@ -130,7 +130,7 @@ impl Packer {
         let now = Time::from_nanos(at_ms * 1_000_000);
         let account = match self.accounts.get_mut(publisher) {
             Some(account) => account,
-            None => self.accounts.entry(publisher.into()).or_insert(Account {
+            None => self.accounts.entry(publisher.into()).or_insert(PublisherAllowance {
                 allowance: TokenBucket::new(QUIET_BYTES_PER_S, QUIET_BURST),
                 unfiled: Block::default(),
             }),
@@ -139,9 +139,9 @@ impl Packer {
             account.allowance.spend(now, encoded.len());
             account.unfiled.add(at_ms, position, encoded);
             self.unfiled_bytes += encoded.len();
-            (Lane::Quiet, owner::TAIL, &mut self.tail)
+            (CopyLane::Quiet, owner::TAIL, &mut self.tail)
         } else {
-            (Lane::Bulk, publisher, self.bulk.entry(publisher.into()).or_default())
+            (CopyLane::Bulk, publisher, self.bulk.entry(publisher.into()).or_default())
         };
         block.add(at_ms, position, encoded);
         if block.bytes.len() >= FULL_ROW_BYTES {
@@ -166,9 +166,9 @@ impl Packer {
     /// Rows for every quiet record so far. With `is_urgent`, they have every record and every time of being done.
     pub fn take_rows(&mut self, now_ms: u64, most_unfiled_bytes: usize, is_urgent: bool) -> Vec<Row> {
         self.file_if_due(now_ms, most_unfiled_bytes);
-        self.out.seal(Lane::Quiet, owner::TAIL, &mut self.tail);
+        self.out.seal(CopyLane::Quiet, owner::TAIL, &mut self.tail);
         // All at once, so that whatever a crash loses is newer than the last row.
-        let has_full_row = self.out.rows.iter().any(|row| row.source.lane() == Lane::Bulk);
+        let has_full_row = self.out.rows.iter().any(|row| row.source.lane() == CopyLane::Bulk);
         if is_urgent || has_full_row || now_ms.abs_diff(self.bulk_sealed_ms) >= BULK_INTERVAL_MS {
             self.seal_bulk(now_ms);
         }
@@ -189,17 +189,19 @@ impl Packer {
     /// The last rows of this run.
     pub fn end(&mut self, now_ms: u64) -> Vec<Row> {
         self.out.rows = self.take_rows(now_ms, 0, true);
-        [Lane::Quiet, Lane::Bulk].into_iter().for_each(|lane| self.out.mark(lane, owner::END, now_ms));
+        [CopyLane::Quiet, CopyLane::Bulk]
+            .into_iter()
+            .for_each(|lane| self.out.mark(lane, owner::END, now_ms));
         std::mem::take(&mut self.out.rows)
     }
 
     fn seal_done(&mut self) {
-        self.out.seal(Lane::Quiet, &owner::done(self.done_network), &mut self.done);
+        self.out.seal(CopyLane::Quiet, &owner::done(self.done_network), &mut self.done);
     }
 
     fn seal_bulk(&mut self, now_ms: u64) {
         self.bulk_sealed_ms = now_ms;
-        self.bulk.iter_mut().for_each(|(publisher, block)| self.out.seal(Lane::Bulk, publisher, block));
+        self.bulk.iter_mut().for_each(|(publisher, block)| self.out.seal(CopyLane::Bulk, publisher, block));
     }
 
     /// The wall clock can step either way.
@@ -215,10 +217,10 @@ impl Packer {
         let mut accounts: Vec<_> = self.accounts.iter_mut().collect();
         accounts.sort_unstable_by_key(|(publisher, _)| *publisher);
         for (publisher, account) in accounts {
-            self.out.seal(Lane::Quiet, publisher, &mut std::mem::take(&mut account.unfiled));
+            self.out.seal(CopyLane::Quiet, publisher, &mut std::mem::take(&mut account.unfiled));
         }
         if std::mem::take(&mut self.unfiled_bytes) > 0 {
-            self.out.mark(Lane::Quiet, owner::FILED, now_ms);
+            self.out.mark(CopyLane::Quiet, owner::FILED, now_ms);
         }
         self.accounts.retain(|_, account| !account.allowance.is_unused(Time::from_nanos(now_ms * 1_000_000)));
     }

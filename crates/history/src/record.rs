@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::keys::KeyList;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Record {
+pub struct PurgeRecord {
     pub spot: Spot,
-    pub request: Request,
+    pub request: RecordedRequest,
 }
 
 /// Orders the whole history: when a request was saved, by its intake's wall clock, and then its ID.
@@ -58,7 +58,7 @@ impl From<Spot> for WrittenSpot {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Request {
+pub struct RecordedRequest {
     pub publisher: String,
     /// The token's public ID. A sender in `purge_from` has none.
     pub token: Option<[u8; 6]>,

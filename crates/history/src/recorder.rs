@@ -11,31 +11,31 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use crate::clock::{Moment, Reading};
-use crate::holdings::Holdings;
+use crate::clock::{Moment, WallClockReading};
+use crate::holdings::HistoryHoldings;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::ledger::Claim;
 use crate::marks::{Exceptions, Mark};
-use crate::recent::Recent;
-use crate::record::{Request, Spot, wall_ms};
-use crate::row::{Cursor, Lane, Range, Rows, Source, Wanted};
-use crate::search::{Findings, Found, Query};
-use crate::store::Store;
-use crate::writer::{self, BATCH_BYTES, MEMORY_BYTES, Options, Queue, Shared, is_damage};
+use crate::recent::RecentRequests;
+use crate::record::{RecordedRequest, Spot, wall_ms};
+use crate::row::{CopyLane, Range, RowSource, Rows, SourceCursor, Wanted};
+use crate::search::{Findings, FoundRecord, Query};
+use crate::store::HistoryStore;
+use crate::writer::{self, BATCH_BYTES, HistoryOptions, MEMORY_BYTES, WriteQueue, WriterShared, is_damage};
 
 /// Clones share the file and its thread.
 #[derive(Clone)]
 pub struct Recorder {
-    shared: Arc<Shared>,
+    shared: Arc<WriterShared>,
     writer: Thread,
     stand_in: Arc<Mutex<Option<u8>>>,
-    recent: Arc<Mutex<Recent>>,
+    recent: Arc<Mutex<RecentRequests>>,
     network: Arc<AtomicU64>,
     is_handed_over: watch::Sender<bool>,
 }
 
 impl Recorder {
-    pub fn start(options: Options) -> Result<Self> {
+    pub fn start(options: HistoryOptions) -> Result<Self> {
         let (shared, writer) = writer::start(options)?;
         let (stand_in, recent, network, is_handed_over) = Default::default();
         Ok(Self { shared, writer, stand_in, recent, network, is_handed_over })
@@ -56,7 +56,7 @@ impl Recorder {
     }
 
     /// Takes requests that have just been saved. It never waits for the disk.
-    pub fn record<'a>(&self, saved: impl IntoIterator<Item = (PurgeId, &'a Request)>) {
+    pub fn record<'a>(&self, saved: impl IntoIterator<Item = (PurgeId, &'a RecordedRequest)>) {
         let (now_ms, mut queue, mut recent) = (self.now_ms(), self.shared.queue.lock(), self.recent.lock());
         for (id, request) in saved {
             let spot = Spot::new(now_ms, id).within(self.network());
@@ -95,7 +95,7 @@ impl Recorder {
 
     /// Call it while the roster lists this intake. If that is out of date, the others note the removal again.
     pub fn outlive_removal(&self) {
-        self.shared.ledger.lock().outlive_removal(Source(self.run()));
+        self.shared.ledger.lock().outlive_removal(RowSource(self.run()));
     }
 
     pub fn knows_of_removal(&self, stream: u8) -> bool {
@@ -124,7 +124,7 @@ impl Recorder {
     }
 
     /// It never waits for the disk.
-    pub fn holdings(&self) -> Holdings {
+    pub fn holdings(&self) -> HistoryHoldings {
         let mut cursors = self.shared.written.borrow().clone();
         let (expired_ms, is_writable) =
             (self.shared.expired_ms.load(Relaxed), !self.shared.is_failing.load(Relaxed));
@@ -132,12 +132,12 @@ impl Recorder {
         let is_opening = is_writable && cursors.is_empty();
         cursors.retain(|cursor| cursor.last_ms >= expired_ms);
         let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
-        let clock = Reading { stream: self.shared.options.stream, wall_ms: wall_ms() };
-        Holdings { cursors, ledger, clock, expired_ms, is_opening, is_writable, stand_in }
+        let clock = WallClockReading { stream: self.shared.options.stream, wall_ms: wall_ms() };
+        HistoryHoldings { cursors, ledger, clock, expired_ms, is_opening, is_writable, stand_in }
     }
 
     /// Takes note of the runs that another intake knows of, and of its clock.
-    pub fn learn(&self, holdings: &Holdings) {
+    pub fn learn(&self, holdings: &HistoryHoldings) {
         self.shared.clock.lock().learn(Moment::now(), holdings.clock);
         self.shared.ledger.lock().learn(&holdings.ledger);
     }
@@ -151,7 +151,8 @@ impl Recorder {
     pub async fn search(&self, mut query: Query) -> Result<Findings> {
         // A file that cannot be written lacks records, so it gives no answer.
         self.flush().await?;
-        let (run, expired_ms) = (Source(self.shared.run.load(Relaxed)), self.shared.expired_ms.load(Relaxed));
+        let (run, expired_ms) =
+            (RowSource(self.shared.run.load(Relaxed)), self.shared.expired_ms.load(Relaxed));
         query.since_ms = query.since_ms.max(expired_ms);
         let findings = self.read(move |store| store.search(&query, run, expired_ms)).await?;
         Ok(Findings { ledger: self.shared.ledger.lock().clone(), ..findings })
@@ -163,22 +164,23 @@ impl Recorder {
         publisher: String,
         id: PurgeId,
         before: Option<NetworkId>,
-    ) -> Result<Option<Found>> {
+    ) -> Result<Option<FoundRecord>> {
         self.flush().await?;
         let is_wanted = move |network| before.is_none_or(|before| network < before);
         self.read(move |store| store.find(&publisher, id, is_wanted, usize::MAX)).await
     }
 
     /// As [`Self::brief`], if this run has recorded it lately.
-    pub fn recent(&self, publisher: &str, id: PurgeId) -> Option<Request> {
+    pub fn recent(&self, publisher: &str, id: PurgeId) -> Option<RecordedRequest> {
         let is_own = id.stream == self.shared.options.stream;
         is_own.then(|| self.recent.lock().find(id))?.filter(|request| request.publisher == publisher)
     }
 
     /// One request, with [`BRIEF_KEY_BYTES`] of its keys. It is for those that are too old to be [`Self::recent`].
-    pub async fn brief(&self, publisher: String, id: PurgeId) -> Result<Option<Request>> {
+    pub async fn brief(&self, publisher: String, id: PurgeId) -> Result<Option<RecordedRequest>> {
         let network = self.network();
-        let find = move |store: &Store| store.find(&publisher, id, |it| it == network, BRIEF_KEY_BYTES);
+        let find =
+            move |store: &HistoryStore| store.find(&publisher, id, |it| it == network, BRIEF_KEY_BYTES);
         let mut found = self.read(find.clone()).await;
         if !matches!(found, Ok(Some(_))) && id.stream == self.shared.options.stream {
             self.flush().await?;
@@ -188,7 +190,7 @@ impl Recorder {
     }
 
     /// What to ask of another intake that holds the stream.
-    pub async fn wanted(&self, stream: u8, lane: Lane) -> Result<Wanted> {
+    pub async fn wanted(&self, stream: u8, lane: CopyLane) -> Result<Wanted> {
         let run = self.run();
         let mut held = self.shared.written.subscribe().wait_for(|held| !held.is_empty()).await?.clone();
         held.retain(|cursor| (cursor.source.stream(), cursor.source.lane()) == (stream, lane));
@@ -200,7 +202,8 @@ impl Recorder {
         let (wanted, mut written) = (Arc::new(wanted), self.shared.written.subscribe());
         loop {
             let has_ended = {
-                let is_due = |cursor: &Cursor| wanted.after(cursor).is_some() || self.is_own_end(cursor);
+                let is_due =
+                    |cursor: &SourceCursor| wanted.after(cursor).is_some() || self.is_own_end(cursor);
                 let cursors = written.wait_for(|cursors| cursors.iter().any(is_due)).await?;
                 cursors.iter().any(|cursor| self.is_own_end(cursor))
             };
@@ -219,19 +222,19 @@ impl Recorder {
         }
     }
 
-    fn is_own_end(&self, cursor: &Cursor) -> bool {
+    fn is_own_end(&self, cursor: &SourceCursor) -> bool {
         cursor.has_ended && cursor.source.run().0 == self.shared.run.load(Relaxed)
     }
 
     /// Takes whether every keeper that can copy has all of `held`. That counts only if `held` has this run's end.
-    pub fn note_hand_over(&self, held: &Holdings, have_all: bool) {
+    pub fn note_hand_over(&self, held: &HistoryHoldings, have_all: bool) {
         self.is_handed_over.send_replace(have_all && held.cursors.iter().any(|it| self.is_own_end(it)));
     }
 
     /// Call it after [`Self::end`]. Waits until some other intake holds each row, and for [`Self::note_hand_over`].
     /// Beyond the roster's `streams`, they ask only for the lanes in which [`Self::holdings`] shows rows.
     pub async fn copied(&self, streams: usize) {
-        let lane = |cursor: &Cursor| (cursor.source.stream(), cursor.source.lane());
+        let lane = |cursor: &SourceCursor| (cursor.source.stream(), cursor.source.lane());
         let mut lanes = Vec::from_iter(self.shared.written.borrow().iter().map(lane));
         let held = self.holdings();
         lanes.retain(|&(stream, lane)| usize::from(stream) < streams || held.has_rows(stream, lane));
@@ -258,7 +261,7 @@ impl Recorder {
         self.write(|queue| queue.is_urgent = true).await
     }
 
-    async fn write(&self, add: impl FnOnce(&mut Queue)) -> Result<()> {
+    async fn write(&self, add: impl FnOnce(&mut WriteQueue)) -> Result<()> {
         let (waiter, written) = oneshot::channel();
         {
             let mut queue = self.shared.queue.lock();
@@ -275,12 +278,12 @@ impl Recorder {
 
     async fn read<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&HistoryStore) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let shared = Arc::clone(&self.shared);
         let outcome = spawn_blocking(move || {
             let (run, idle) = (shared.run.load(Relaxed), shared.readers.lock().pop());
-            let store = idle.map_or_else(|| Store::open_to_read(&shared.options.folder), Ok)?;
+            let store = idle.map_or_else(|| HistoryStore::open_to_read(&shared.options.folder), Ok)?;
             let answer = store.snapshot(read)?;
             let mut readers = shared.readers.lock();
             readers.extend((shared.run.load(Relaxed) == run).then_some(store));
@@ -302,16 +305,31 @@ mod tests {
     async fn a_purge_is_dated_by_the_other_intakes_if_the_wall_clock_is_a_month_behind_theirs() {
         let temporary = tempfile::tempdir().unwrap();
         let (folder, retention) = (temporary.path().into(), Duration::from_secs(7 * 86_400));
-        let options =
-            Options { folder, stream: 0, city: "lima".into(), random: 0, retention, max_disk_bytes: 1 << 30 };
+        let options = HistoryOptions {
+            folder,
+            stream: 0,
+            city: "lima".into(),
+            random: 0,
+            retention,
+            max_disk_bytes: 1 << 30,
+        };
         let (recorder, true_ms) = (Recorder::start(options).unwrap(), wall_ms() + 30 * 86_400_000);
         for stream in [1, 2] {
-            recorder.learn(&Holdings { clock: Reading { stream, wall_ms: true_ms }, ..Holdings::default() });
+            recorder.learn(&HistoryHoldings {
+                clock: WallClockReading { stream, wall_ms: true_ms },
+                ..HistoryHoldings::default()
+            });
         }
         let id = PurgeId { stream: 0, position: Position(1), frames: 1, index: 0, branch: 0 };
         let (from, keys) = ([192, 0, 2, 1].into(), KeyList::default());
-        let request =
-            Request { publisher: "p0".into(), token: None, from, api: Api::Larkspur, soft: false, keys };
+        let request = RecordedRequest {
+            publisher: "p0".into(),
+            token: None,
+            from,
+            api: Api::Larkspur,
+            soft: false,
+            keys,
+        };
         recorder.record([(id, &request)]);
         let found = recorder.find("p0".into(), id, None).await.unwrap().unwrap();
         assert!(found.record.spot.at_ms >= true_ms);
@@ -319,11 +337,19 @@ mod tests {
 
     #[test]
     fn an_intake_does_not_lack_what_only_a_longer_retention_keeps() {
-        let old =
-            Cursor { source: Source::new(1, 0, 0, Lane::Quiet), number: 3, last_ms: 5, has_ended: true };
-        let longer = Holdings { cursors: vec![old], ..Holdings::default() };
+        let old = SourceCursor {
+            source: RowSource::new(1, 0, 0, CopyLane::Quiet),
+            number: 3,
+            last_ms: 5,
+            has_ended: true,
+        };
+        let longer = HistoryHoldings { cursors: vec![old], ..HistoryHoldings::default() };
         let lacked = |expired_ms| {
-            longer.rows_beyond(&[&Holdings { expired_ms, ..Holdings::default() }], 0, Lane::Quiet)
+            longer.rows_beyond(
+                &[&HistoryHoldings { expired_ms, ..HistoryHoldings::default() }],
+                0,
+                CopyLane::Quiet,
+            )
         };
         assert_eq!([5, 6].map(lacked), [3, 0]);
     }

@@ -2,7 +2,7 @@
 
 use larkspur_protocol::PurgeId;
 
-use crate::record::{Request, Spot};
+use crate::record::{RecordedRequest, Spot};
 use crate::row::Range;
 
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    pub fn push(&mut self, spot: Spot, request: &Request) {
+    pub fn push(&mut self, spot: Spot, request: &RecordedRequest) {
         let position = spot.id().position.0;
         self.positions =
             if self.is_empty() { Range::at(position) } else { self.positions.including(position) };
@@ -50,7 +50,7 @@ impl Records {
         })
     }
 
-    pub fn find(&self, id: PurgeId) -> Option<Request> {
+    pub fn find(&self, id: PurgeId) -> Option<RecordedRequest> {
         let spots = if self.positions.overlaps(Range::at(id.position.0)) { &self.spots[..] } else { &[] };
         let &(_, start) = spots.iter().find(|(spot, _)| spot.id() == id)?;
         postcard::from_bytes::<(Spot, _)>(&self.bytes[start..]).ok().map(|(_, request)| request)

@@ -9,7 +9,7 @@ use crate::keys::{KeyKind, KeyList, show};
 const MAX_MATCHES: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Subject {
+pub struct SearchSubject {
     /// Every key that would purge it.
     keys: KeyList,
     wants_near_misses: bool,
@@ -50,7 +50,7 @@ impl Relation {
     }
 }
 
-impl Subject {
+impl SearchSubject {
     /// The text of the keys that `PublisherKeys::implicit` gives as fingerprints.
     pub fn page(url: &Url) -> Self {
         let mut keys = KeyList::default();
@@ -87,7 +87,7 @@ pub(crate) struct Matcher<'a> {
 }
 
 impl<'a> Matcher<'a> {
-    pub fn new(subject: &'a Subject) -> Self {
+    pub fn new(subject: &'a SearchSubject) -> Self {
         let url = subject.keys.iter().find(|(kind, _)| *kind == KeyKind::Url && subject.wants_near_misses);
         Self { keys: subject.keys.iter().collect(), url: url.map(|(_, text)| text) }
     }
@@ -111,7 +111,7 @@ impl<'a> Matcher<'a> {
         if self.keys.contains(&key) {
             return Some(Relation::Covers);
         }
-        let (url, purged) = (Parts::of(self.url?), Parts::of(text));
+        let (url, purged) = (UrlParts::of(self.url?), UrlParts::of(text));
         let is_near = match kind {
             KeyKind::Tag => return Some(Relation::OtherTag),
             KeyKind::Url | KeyKind::Queries => url.bare_path().eq_ignore_ascii_case(purged.bare_path()),
@@ -128,12 +128,12 @@ impl<'a> Matcher<'a> {
     }
 }
 
-struct Parts<'a> {
+struct UrlParts<'a> {
     host: &'a [u8],
     path: &'a [u8],
 }
 
-impl<'a> Parts<'a> {
+impl<'a> UrlParts<'a> {
     fn of(text: &'a [u8]) -> Self {
         let page = &text[..memchr::memchr(b'?', text).unwrap_or(text.len())];
         let (host, path) = page.split_at(memchr::memchr(b'/', page).unwrap_or(page.len()));

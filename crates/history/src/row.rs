@@ -42,7 +42,7 @@ pub(crate) const MAX_SPAN_MS: u64 = 120_000;
 
 /// The lanes are copied independently, so a flood does not delay the copying of other publishers' records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Lane {
+pub enum CopyLane {
     Quiet,
     Bulk,
 }
@@ -50,10 +50,10 @@ pub enum Lane {
 /// One lane of one run of an intake, whose rows are numbered in order. A restarted intake never goes on
 /// with an old source, so an old or empty disk cannot make it use a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Source(pub u64);
+pub(crate) struct RowSource(pub u64);
 
-impl Source {
-    pub fn new(started_ms: u64, random: u64, stream: u8, lane: Lane) -> Self {
+impl RowSource {
+    pub fn new(started_ms: u64, random: u64, stream: u8, lane: CopyLane) -> Self {
         Self(started_ms << 20 | (random & 0x7fff) << 5 | u64::from(stream) << 1 | lane as u64)
     }
 
@@ -65,24 +65,24 @@ impl Source {
         (self.0 >> 1 & 0xf) as u8
     }
 
-    pub fn lane(self) -> Lane {
-        if self.0 & 1 == 0 { Lane::Quiet } else { Lane::Bulk }
+    pub fn lane(self) -> CopyLane {
+        if self.0 & 1 == 0 { CopyLane::Quiet } else { CopyLane::Bulk }
     }
 
     /// The same for both lanes.
     pub fn run(self) -> Self {
-        self.in_lane(Lane::Quiet)
+        self.in_lane(CopyLane::Quiet)
     }
 
-    pub fn in_lane(self, lane: Lane) -> Self {
+    pub fn in_lane(self, lane: CopyLane) -> Self {
         Self(self.0 & !1 | lane as u64)
     }
 }
 
 /// How far a store has come in one source.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Cursor {
-    pub source: Source,
+pub(crate) struct SourceCursor {
+    pub source: RowSource,
     pub number: u64,
     pub last_ms: u64,
     pub has_ended: bool,
@@ -96,7 +96,7 @@ pub(crate) struct Range {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Row {
-    pub source: Source,
+    pub source: RowSource,
     pub number: u64,
     pub owner: String,
     pub times_ms: Range,
@@ -117,8 +117,8 @@ pub(crate) struct Gap {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wanted {
     pub(crate) stream: u8,
-    pub(crate) lane: Lane,
-    pub(crate) held: Vec<Cursor>,
+    pub(crate) lane: CopyLane,
+    pub(crate) held: Vec<SourceCursor>,
     /// The asker's run. The reply does not fit a file that has been begun again since.
     #[serde(skip)]
     pub(crate) run: u64,
@@ -132,7 +132,7 @@ pub struct Rows {
 
 impl Wanted {
     /// The last number that the asker has of the cursor's source, if it wants rows beyond that.
-    pub(crate) fn after(&self, cursor: &Cursor) -> Option<u64> {
+    pub(crate) fn after(&self, cursor: &SourceCursor) -> Option<u64> {
         let held = self.held.iter().find(|held| held.source == cursor.source).map_or(0, |held| held.number);
         let is_asked = (cursor.source.stream(), cursor.source.lane()) == (self.stream, self.lane);
         (is_asked && held < cursor.number).then_some(held)

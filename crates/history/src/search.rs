@@ -7,13 +7,13 @@ use larkspur_protocol::{NetworkId, PurgeId};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Ledger;
+use crate::ledger::RunLedger;
 use crate::marks;
 use crate::purview::Purview;
-use crate::record::{Record, Request, Spot};
-use crate::relation::{Match, Matcher, Relation, Subject};
-use crate::row::{Cursor, Gap, Items, MAX_SPAN_MS, Range, Source, owner};
-use crate::store::{DATA, Store, checked_data};
+use crate::record::{PurgeRecord, RecordedRequest, Spot};
+use crate::relation::{Match, Matcher, Relation, SearchSubject};
+use crate::row::{Gap, Items, MAX_SPAN_MS, Range, RowSource, SourceCursor, owner};
+use crate::store::{DATA, HistoryStore, checked_data};
 
 /// About a fifth of a second's work. A search that has read this much ends its page early.
 const SCAN_BYTES: usize = 48 << 20;
@@ -31,7 +31,7 @@ pub struct Query {
     /// `None` is every publisher.
     pub publisher: Option<String>,
     /// `None` is every purge.
-    pub subject: Option<Subject>,
+    pub subject: Option<SearchSubject>,
     pub since_ms: u64,
     /// Where the previous page ended.
     pub before: Option<Spot>,
@@ -45,8 +45,8 @@ pub struct Query {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Found {
-    pub record: Record,
+pub struct FoundRecord {
+    pub record: PurgeRecord,
     pub matches: Vec<Match>,
     /// When its intake knew that it was done.
     pub done_ms: Option<u64>,
@@ -56,21 +56,21 @@ pub struct Found {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Findings {
     /// Newest first.
-    pub(crate) found: Vec<Found>,
+    pub(crate) found: Vec<FoundRecord>,
     /// What lies before this has not been searched.
     pub(crate) floor: Option<Spot>,
     /// Times of purges whose text was too long to keep, and which may match.
     pub(crate) abridged_ms: Option<Range>,
     pub(crate) gaps: Vec<Gap>,
-    pub(crate) cursors: Vec<Cursor>,
-    pub(crate) own_run: Source,
+    pub(crate) cursors: Vec<SourceCursor>,
+    pub(crate) own_run: RowSource,
     pub(crate) expired_ms: u64,
-    pub(crate) ledger: Ledger,
+    pub(crate) ledger: RunLedger,
 }
 
 impl Query {
     /// Whether the asker may see it.
-    fn admits(&self, request: &Request) -> bool {
+    fn admits(&self, request: &RecordedRequest) -> bool {
         self.publisher.as_ref().is_none_or(|wanted| *wanted == request.publisher)
             && request.keys.tenure() >= self.tenure
     }
@@ -87,18 +87,18 @@ impl Query {
 }
 
 /// The newest matches so far, within the limits of an answer.
-struct Page<'a> {
+struct ResultPage<'a> {
     query: &'a Query,
     matcher: Option<Matcher<'a>>,
-    found: BTreeMap<Spot, Found>,
+    found: BTreeMap<Spot, FoundRecord>,
     bytes: usize,
     floor: Option<Spot>,
     other_tags: Vec<Spot>,
     abridged_ms: Option<Range>,
 }
 
-impl Page<'_> {
-    fn offer(&mut self, mut record: Record) {
+impl ResultPage<'_> {
+    fn offer(&mut self, mut record: PurgeRecord) {
         let (query, spot) = (self.query, record.spot);
         let is_wanted = query.admits(&record.request)
             && spot.at_ms >= query.since_ms
@@ -133,7 +133,7 @@ impl Page<'_> {
             _ => {}
         }
         record.request.keys = record.request.keys.shortened(query.key_bytes);
-        let found = Found { record, matches: matches.unwrap_or_default(), done_ms: None };
+        let found = FoundRecord { record, matches: matches.unwrap_or_default(), done_ms: None };
         self.bytes += weight(&found);
         self.found.insert(spot, found);
         while self.found.len() > 1 && (self.found.len() > query.limit || self.bytes > ANSWER_BYTES) {
@@ -143,12 +143,12 @@ impl Page<'_> {
     }
 }
 
-fn weight(found: &Found) -> usize {
+fn weight(found: &FoundRecord) -> usize {
     64 + found.record.request.keys.bytes() + found.matches.iter().map(|one| one.key.len()).sum::<usize>()
 }
 
-impl Store {
-    pub fn search(&self, query: &Query, own_run: Source, expired_ms: u64) -> Result<Findings> {
+impl HistoryStore {
+    pub fn search(&self, query: &Query, own_run: RowSource, expired_ms: u64) -> Result<Findings> {
         const IN_TIME: &str = "last_ms BETWEEN ?1 AND ?2 + ?3 AND first_ms <= ?2";
         let rows_of = |condition| format!("SELECT {DATA}, last_ms FROM rows WHERE {IN_TIME} AND {condition}");
         let rows = match query.publisher {
@@ -161,7 +161,7 @@ impl Store {
 
         let (found, bytes, floor, other_tags, abridged_ms) = Default::default();
         let matcher = query.subject.as_ref().map(Matcher::new);
-        let mut page = Page { query, matcher, found, bytes, floor, other_tags, abridged_ms };
+        let mut page = ResultPage { query, matcher, found, bytes, floor, other_tags, abridged_ms };
         let mut scanned = 0;
         while let Some(row) = rows.next()? {
             // Every record from here on is older than this.
@@ -186,7 +186,7 @@ impl Store {
             cursors: self.cursors()?,
             own_run,
             expired_ms,
-            ledger: Ledger::default(),
+            ledger: RunLedger::default(),
         })
     }
 
@@ -197,16 +197,16 @@ impl Store {
         id: PurgeId,
         is_wanted: impl Fn(NetworkId) -> bool,
         key_bytes: usize,
-    ) -> Result<Option<Found>> {
+    ) -> Result<Option<FoundRecord>> {
         let mut statement = self.0.prepare_cached(&format!(
             "SELECT {DATA} FROM rows INDEXED BY by_position
              WHERE owner = ?1 AND stream = ?2 AND last_position >= ?3 AND first_position <= ?3",
         ))?;
-        let mut latest: Option<Record> = None;
+        let mut latest: Option<PurgeRecord> = None;
         for owner in [owner::TAIL, publisher] {
             let mut rows = statement.query(params![owner, id.stream, id.position.0])?;
             while let Some(row) = rows.next()? {
-                for record in Items::<Record>::of(checked_data(row)?)? {
+                for record in Items::<PurgeRecord>::of(checked_data(row)?)? {
                     let record = record?;
                     let network = record.spot.network;
                     let is_better =
@@ -219,10 +219,10 @@ impl Store {
         }
         let Some(mut record) = latest else { return Ok(None) };
         record.request.keys = record.request.keys.shortened(key_bytes);
-        self.with_done_time(Found { record, matches: Vec::new(), done_ms: None }).map(Some)
+        self.with_done_time(FoundRecord { record, matches: Vec::new(), done_ms: None }).map(Some)
     }
 
-    fn with_done_time(&self, found: Found) -> Result<Found> {
+    fn with_done_time(&self, found: FoundRecord) -> Result<FoundRecord> {
         let (id, at_ms) = (found.record.spot.id(), found.record.spot.at_ms);
         let (owner, since_ms) = (owner::done(found.record.spot.network), at_ms.saturating_sub(DONE_AHEAD_MS));
         // Once its own mark may have been evicted, the first that is left says nothing about it.
@@ -238,6 +238,6 @@ impl Store {
         let Some(row) = rows.next()? else { return Ok(found) };
         let done_ms =
             marks::done_ms(Items::of(checked_data(row)?)?, &found.record.request.publisher, id.position.0);
-        Ok(Found { done_ms: done_ms.map(|done_ms| done_ms.max(at_ms)), ..found })
+        Ok(FoundRecord { done_ms: done_ms.map(|done_ms| done_ms.max(at_ms)), ..found })
     }
 }

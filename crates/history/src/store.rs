@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use rusqlite::{Connection, OpenFlags, Params, params};
 
-use crate::row::{Cursor, Gap, Range, Row, Rows, Source, Wanted, owner};
+use crate::row::{Gap, Range, Row, RowSource, Rows, SourceCursor, Wanted, owner};
 
 pub(crate) const FILE_NAME: &str = "history.sqlite";
 const FORMAT: u32 = 1;
@@ -53,9 +53,9 @@ pub(crate) fn checked_data<'a>(row: &'a rusqlite::Row) -> Result<&'a [u8]> {
 #[error("a row does not match its checksum")]
 pub(crate) struct WrongChecksum;
 
-pub(crate) struct Store(pub Connection);
+pub(crate) struct HistoryStore(pub Connection);
 
-impl Store {
+impl HistoryStore {
     pub fn open(folder: &Path) -> Result<Self> {
         let connection = Connection::open(folder.join(FILE_NAME))?;
         let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
@@ -141,13 +141,13 @@ impl Store {
         Ok(statement.execute(params![owner, times_ms.first, times_ms.last]).map(drop)?)
     }
 
-    pub fn cursors(&self) -> Result<Vec<Cursor>> {
+    pub fn cursors(&self) -> Result<Vec<SourceCursor>> {
         let mut statement = self
             .0
             .prepare_cached("SELECT source, number, last_ms, has_ended FROM cursors ORDER BY source")?;
         let cursors = statement.query_map([], |row| {
             let (source, number, last_ms, has_ended) = row.try_into()?;
-            Ok(Cursor { source: Source(source), number, last_ms, has_ended })
+            Ok(SourceCursor { source: RowSource(source), number, last_ms, has_ended })
         })?;
         Ok(cursors.collect::<Result<_, _>>()?)
     }
@@ -177,7 +177,7 @@ impl Store {
         ))?;
         let (mut rows, mut bytes, mut skips) = (Vec::new(), 0, false);
         // The newest run first, since its rows are the ones that have only one copy.
-        for cursor @ Cursor { source, .. } in self.cursors()?.into_iter().rev() {
+        for cursor @ SourceCursor { source, .. } in self.cursors()?.into_iter().rev() {
             let Some(mut held) = wanted.after(&cursor) else { continue };
             let mut found = statement.query([source.0, held])?;
             while bytes < COPY_BYTES && held < cursor.number {
@@ -207,7 +207,7 @@ impl Store {
 }
 
 /// It brings a copy's cursor level.
-fn in_place_of_last_row(Cursor { source, number, last_ms, has_ended }: Cursor) -> Row {
+fn in_place_of_last_row(SourceCursor { source, number, last_ms, has_ended }: SourceCursor) -> Row {
     let owner = if has_ended { owner::END } else { owner::GONE }.into();
     Row { source, number, owner, times_ms: Range::at(last_ms), positions: Range::default(), data: Vec::new() }
 }

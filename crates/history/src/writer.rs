@@ -14,15 +14,15 @@ use parking_lot::Mutex;
 use rusqlite::ErrorCode;
 use tokio::sync::{oneshot, watch};
 
-use crate::clock::{Clock, Moment};
+use crate::clock::{AgreedClock, Moment};
 use crate::eviction::Eviction;
-use crate::ledger::{Claim, Ledger};
+use crate::ledger::{Claim, RunLedger};
 use crate::marks::Mark;
 use crate::packer::Packer;
 use crate::record::wall_ms;
 use crate::records::Records;
-use crate::row::{Cursor, Gap, Lane, Range, Row, Rows, Source, owner};
-use crate::store::{FILE_NAME, Store, WrongChecksum};
+use crate::row::{CopyLane, Gap, Range, Row, RowSource, Rows, SourceCursor, owner};
+use crate::store::{FILE_NAME, HistoryStore, WrongChecksum};
 
 /// The longest that a record waits to be written. The first after a pause does not wait.
 /// Each commit is copied too, and both cost far more than the records in them.
@@ -39,7 +39,7 @@ const UNFILED_BYTES: usize = 8 << 20;
 const DISK_SHARE: u64 = 8;
 const LEAST_CAP_BYTES: u64 = 1 << 20;
 
-pub struct Options {
+pub struct HistoryOptions {
     pub folder: PathBuf,
     /// The intake's index.
     pub stream: u8,
@@ -51,29 +51,29 @@ pub struct Options {
 }
 
 /// What the thread shares with the [`crate::Recorder`].
-pub(crate) struct Shared {
-    pub options: Options,
+pub(crate) struct WriterShared {
+    pub options: HistoryOptions,
     /// The present run.
     pub run: AtomicU64,
-    pub clock: Mutex<Clock>,
-    pub queue: Mutex<Queue>,
+    pub clock: Mutex<AgreedClock>,
+    pub queue: Mutex<WriteQueue>,
     /// It is kept and passed on even if the file cannot be written.
-    pub ledger: Mutex<Ledger>,
+    pub ledger: Mutex<RunLedger>,
     pub claim: Mutex<Claim>,
     pub done: Mutex<Vec<Mark>>,
     /// Idle connections to this run's file. Opening one costs more than most reads do.
-    pub readers: Mutex<Vec<Store>>,
+    pub readers: Mutex<Vec<HistoryStore>>,
     /// How far the file has come in each source.
-    pub written: watch::Sender<Vec<Cursor>>,
+    pub written: watch::Sender<Vec<SourceCursor>>,
     /// The lanes of streams of which another intake has held every row, since this run ended.
-    pub copied: watch::Sender<Vec<(u8, Lane)>>,
+    pub copied: watch::Sender<Vec<(u8, CopyLane)>>,
     pub expired_ms: AtomicU64,
     pub disk_bytes: AtomicU64,
     pub failures: AtomicU64,
     pub is_failing: AtomicBool,
 }
 
-impl Shared {
+impl WriterShared {
     pub fn now_ms(&self) -> u64 {
         self.clock.lock().date_ms(Moment::now())
     }
@@ -81,11 +81,11 @@ impl Shared {
     pub fn note_claim(&self, claim: Claim) {
         let mut latest = self.claim.lock();
         if std::mem::replace(&mut *latest, claim) != claim {
-            self.ledger.lock().note_claim(Source(self.run.load(Relaxed)), claim);
+            self.ledger.lock().note_claim(RowSource(self.run.load(Relaxed)), claim);
         }
     }
 
-    fn begin(&self, run: Source) {
+    fn begin(&self, run: RowSource) {
         let (claim, mut ledger) = (self.claim.lock(), self.ledger.lock());
         ledger.begin(run, &self.options.city);
         ledger.note_claim(run, *claim);
@@ -94,7 +94,7 @@ impl Shared {
 }
 
 #[derive(Default)]
-pub(crate) struct Queue {
+pub(crate) struct WriteQueue {
     pub records: Records,
     /// When records were lost.
     pub lost_ms: Option<Range>,
@@ -109,29 +109,29 @@ pub(crate) struct Queue {
     pub is_ending: bool,
 }
 
-impl Queue {
+impl WriteQueue {
     pub fn lose(&mut self, times_ms: Range) {
         self.lost_ms =
             Some(self.lost_ms.unwrap_or(times_ms).including(times_ms.first).including(times_ms.last));
     }
 }
 
-struct Writer {
-    shared: Arc<Shared>,
+struct HistoryWriter {
+    shared: Arc<WriterShared>,
     packer: Packer,
-    store: Option<Store>,
-    saved_ledger: Ledger,
+    store: Option<HistoryStore>,
+    saved_ledger: RunLedger,
     eviction: Eviction,
     cap: u64,
     next_upkeep: Instant,
     is_evicting: bool,
 }
 
-pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
+pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Thread)> {
     let packer = Packer::new(wall_ms(), options.random, options.stream);
     let (queue, done, readers, written, copied, expired_ms, disk_bytes, failures) = Default::default();
     let (run, clock, ledger, claim, is_failing) = Default::default();
-    let shared = Arc::new(Shared {
+    let shared = Arc::new(WriterShared {
         options,
         run,
         clock,
@@ -148,11 +148,11 @@ pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
         is_failing,
     });
     shared.begin(packer.run());
-    let writer = Writer {
+    let writer = HistoryWriter {
         shared: Arc::clone(&shared),
         packer,
         store: None,
-        saved_ledger: Ledger::default(),
+        saved_ledger: RunLedger::default(),
         eviction: Eviction::default(),
         cap: shared.options.max_disk_bytes,
         next_upkeep: Instant::now(),
@@ -162,16 +162,18 @@ pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
     Ok((shared, handle.thread().clone()))
 }
 
-impl Writer {
+impl HistoryWriter {
     fn run(mut self) {
         let mut spare = Records::default();
         loop {
-            let Queue { mut records, lost_ms, copied, waiters, is_urgent, saw_damage, is_ending, .. } = {
+            let WriteQueue {
+                mut records, lost_ms, copied, waiters, is_urgent, saw_damage, is_ending, ..
+            } = {
                 let mut queue = self.shared.queue.lock();
                 let (is_idle, is_ending) = (queue.records.is_empty(), queue.is_ending);
                 std::mem::replace(
                     &mut *queue,
-                    Queue { records: spare, is_idle, is_ending, ..Queue::default() },
+                    WriteQueue { records: spare, is_idle, is_ending, ..WriteQueue::default() },
                 )
             };
             if saw_damage {
@@ -218,13 +220,13 @@ impl Writer {
     }
 
     fn write<'a>(&mut self, batches: impl Iterator<Item = &'a Rows>) -> Result<()> {
-        let Options { folder, stream, retention, max_disk_bytes, .. } = &self.shared.options;
+        let HistoryOptions { folder, stream, retention, max_disk_bytes, .. } = &self.shared.options;
         let store = match &mut self.store {
             Some(store) => store,
             none => {
                 // URLs can hold secrets.
                 fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-                let store = Store::open(folder)?;
+                let store = HistoryStore::open(folder)?;
                 self.saved_ledger = store.ledger()?;
                 self.shared.ledger.lock().learn(&self.saved_ledger);
                 let copies = store.cursors()?.into_iter().filter(|cursor| cursor.source.stream() != *stream);

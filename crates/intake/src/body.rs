@@ -8,7 +8,7 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body as _, Incoming};
 use tokio::time::timeout;
 
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::settings::MAX_BODY_BYTES;
 
 /// A body up to this size needs no reservation, since the number of connections already bounds them.
@@ -16,7 +16,7 @@ pub const SMALL_BYTES: usize = 8 << 10;
 const SKIP_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A request's body, which is read only once the request has earned it.
-pub struct Body {
+pub struct RequestBody {
     unread: Option<Incoming>,
     finished: bool,
     timeout: Duration,
@@ -26,7 +26,7 @@ pub struct Body {
     pub inflated_bytes: usize,
 }
 
-impl Body {
+impl RequestBody {
     pub fn new(incoming: Incoming, encoding: Option<HeaderValue>, timeout: Duration) -> Self {
         let finished = incoming.is_end_stream();
         Self {
@@ -40,9 +40,9 @@ impl Body {
     }
 
     /// `None` if the body does not state its length.
-    pub fn length(&self) -> Result<Option<usize>, Failure> {
+    pub fn length(&self) -> Result<Option<usize>, ApiError> {
         match self.unread.as_ref().map_or(Some(0), |incoming| incoming.size_hint().exact()) {
-            Some(bytes) if bytes > self.most_bytes as u64 => Err(Failure::BodyTooLarge(self.most_bytes)),
+            Some(bytes) if bytes > self.most_bytes as u64 => Err(ApiError::BodyTooLarge(self.most_bytes)),
             length => Ok(length.map(|bytes| bytes as usize)),
         }
     }
@@ -50,14 +50,14 @@ impl Body {
     /// Calls `reserve` once, with the most that the body can take, as soon as it is known not to be small.
     pub async fn read<T>(
         &mut self,
-        reserve: impl Fn(usize) -> Result<T, Failure>,
-    ) -> Result<(Bytes, Option<T>), Failure> {
+        reserve: impl Fn(usize) -> Result<T, ApiError>,
+    ) -> Result<(Bytes, Option<T>), ApiError> {
         let declared = self.length()?;
         let is_gzip = match self.encoding.take().map(|name| name.as_bytes().to_ascii_lowercase()).as_deref() {
             Some(b"gzip" | b"x-gzip") => true,
             // Some clients name their character set here.
             None | Some(b"" | b"identity" | b"utf-8") => false,
-            Some(_) => return Err(Failure::UnknownEncoding),
+            Some(_) => return Err(ApiError::UnknownEncoding),
         };
         let most = if is_gzip { Some(MAX_BODY_BYTES) } else { declared };
         let mut memory = declared.filter(|&bytes| bytes > SMALL_BYTES).and(most).map(&reserve).transpose()?;
@@ -70,7 +70,7 @@ impl Body {
         };
         let gathered =
             timeout(self.timeout, gather(incoming, self.most_bytes, declared, &mut make_room)).await;
-        let mut bytes = gathered.map_err(|_| Failure::SlowBody(self.timeout))??;
+        let mut bytes = gathered.map_err(|_| ApiError::SlowBody(self.timeout))??;
         self.finished = true;
         if is_gzip {
             bytes = self.inflate(&bytes)?;
@@ -79,19 +79,19 @@ impl Body {
         Ok((bytes, memory))
     }
 
-    fn inflate(&mut self, gzip: &[u8]) -> Result<Bytes, Failure> {
+    fn inflate(&mut self, gzip: &[u8]) -> Result<Bytes, ApiError> {
         let mut whole = Vec::new();
         let outcome = MultiGzDecoder::new(gzip).take(self.most_bytes as u64 + 1).read_to_end(&mut whole);
         self.inflated_bytes = whole.len();
         match outcome {
             Ok(bytes) if bytes <= self.most_bytes => Ok(whole.into()),
-            Ok(_) => Err(Failure::BodyTooLarge(self.most_bytes)),
-            Err(error) => Err(Failure::BadRequest(format!("cannot read the body as gzip: {error}"))),
+            Ok(_) => Err(ApiError::BodyTooLarge(self.most_bytes)),
+            Err(error) => Err(ApiError::BadRequest(format!("cannot read the body as gzip: {error}"))),
         }
     }
 
     /// For an upload with limits of its own.
-    pub async fn read_large(&mut self, most_bytes: usize, patience: Duration) -> Result<Bytes, Failure> {
+    pub async fn read_large(&mut self, most_bytes: usize, patience: Duration) -> Result<Bytes, ApiError> {
         (self.most_bytes, self.timeout) = (most_bytes, patience);
         Ok(self.read(|_| Ok(())).await?.0)
     }
@@ -112,14 +112,14 @@ async fn gather(
     incoming: Incoming,
     most_bytes: usize,
     declared: Option<usize>,
-    mut make_room: impl FnMut(usize) -> Result<(), Failure>,
-) -> Result<Bytes, Failure> {
+    mut make_room: impl FnMut(usize) -> Result<(), ApiError>,
+) -> Result<Bytes, ApiError> {
     let mut limited = Limited::new(incoming, most_bytes);
     let mut whole = Vec::new();
     while let Some(frame) = limited.frame().await {
         let frame = frame.map_err(|error| match error.is::<LengthLimitError>() {
-            true => Failure::BodyTooLarge(most_bytes),
-            false => Failure::BadRequest("the body is cut short or wrongly chunked".into()),
+            true => ApiError::BodyTooLarge(most_bytes),
+            false => ApiError::BadRequest("the body is cut short or wrongly chunked".into()),
         })?;
         let Ok(piece) = frame.into_data() else { continue };
         if Some(piece.len()) == declared {

@@ -3,10 +3,10 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use larkspur_history::{Api, KeyList, Purview, Request, Subject, wall_ms};
+use larkspur_history::{Api, KeyList, Purview, RecordedRequest, SearchSubject, wall_ms};
 use larkspur_publishers::{Publisher, Publishers, Token};
 
-use crate::failure::{Failure, quote};
+use crate::failure::{ApiError, quote};
 
 /// The publisher that a request acts for, and what showed that it may.
 pub struct Caller {
@@ -62,10 +62,10 @@ impl Caller {
     }
 
     /// What the history keeps of one of its requests.
-    pub fn request(&self, api: Api, soft: bool, keys: KeyList) -> Request {
+    pub fn request(&self, api: Api, soft: bool, keys: KeyList) -> RecordedRequest {
         let token = self.token.as_ref().map(|token| token.hash.id_bytes());
         let keys = keys.in_tenure(self.tenure);
-        Request { publisher: self.id.clone(), token, from: self.address, api, soft, keys }
+        RecordedRequest { publisher: self.id.clone(), token, from: self.address, api, soft, keys }
     }
 
     /// `None` if it may purge anything of its publisher's.
@@ -75,14 +75,14 @@ impl Caller {
     }
 
     /// What it may see of a purge.
-    pub fn shown(&self, keys: KeyList) -> Result<KeyList, Failure> {
+    pub fn shown(&self, keys: KeyList) -> Result<KeyList, ApiError> {
         let Some(purview) = self.purview() else { return Ok(keys) };
-        purview.part_of(&keys).ok_or_else(|| Failure::OutOfScope("that purge".into()))
+        purview.part_of(&keys).ok_or_else(|| ApiError::OutOfScope("that purge".into()))
     }
 
     /// It may ask only about a page or a tag that it could purge. `text` is how it named that.
-    pub fn require_reach(&self, subject: &Subject, text: &str) -> Result<(), Failure> {
-        self.shown(subject.keys().clone()).map(drop).map_err(|_| Failure::OutOfScope(quote(text)))
+    pub fn require_reach(&self, subject: &SearchSubject, text: &str) -> Result<(), ApiError> {
+        self.shown(subject.keys().clone()).map(drop).map_err(|_| ApiError::OutOfScope(quote(text)))
     }
 
     /// Whether `table` would still let it in.

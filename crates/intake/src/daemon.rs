@@ -21,7 +21,7 @@ use serde_json::json;
 use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
-use crate::desk::Desk;
+use crate::desk::OperatorDesk;
 use crate::disk::DiskFailure;
 use crate::health::record::Health;
 use crate::health::watch::watch;
@@ -29,16 +29,16 @@ use crate::history::History;
 use crate::history::messages::ROWS_TO_REFILL;
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
-use crate::metrics::Metrics;
+use crate::metrics::IntakeMetrics;
 use crate::origin_file::OriginFile;
-use crate::outcomes::Outcomes;
+use crate::outcomes::SaveOutcomes;
 use crate::peers::Peers;
-use crate::publishers::{Confirmation, Editor};
+use crate::publishers::{Confirmation, TableEditor};
 use crate::receipt_times::ReceiptTimes;
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
-use crate::{Limits, Settings, answerer, index, owner, roster};
+use crate::{IntakeLimits, Settings, answerer, index, owner, roster};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -51,14 +51,14 @@ const ORIGIN_LEASES_FILE: &str = "origin-leases";
 const SUCCESSION_FILE: &str = "succession.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
+pub enum IntakeExit {
     Stopped,
     /// Its disk was empty, and peers have shown it its index. A new process joins them under that.
     IndexShown(u8),
 }
 
 /// Runs an intake until SIGINT or SIGTERM, or until it must start again.
-pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<Ending> {
+pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<IntakeExit> {
     roster::check_company(config)?;
     let folder = Folder::lock(&config.role.data)?;
     owner::check(&config.role.data, &NodeKeys::of(config)?.fingerprint_key.0)?;
@@ -70,7 +70,7 @@ pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result
     let log = folder.try_clone()?;
     let ending = workers::runtime()?
         .block_on(async { Daemon::start(config, seams, log, table_folder, trust_disks)?.stopped().await })?;
-    if let Ending::IndexShown(index) = ending {
+    if let IntakeExit::IndexShown(index) = ending {
         index::record(index, &folder, &config.role.data)?;
     }
     Ok(ending)
@@ -129,19 +129,19 @@ impl Daemon {
         }
 
         let connections = affordable(settings.limits.connections, threads.len());
-        let limits = Limits { connections, ..settings.limits };
+        let limits = IntakeLimits { connections, ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
         let (votes, last_votes) = VoteFile::open(&settings.data)
             .inspect_err(|error| tracing::warn!(%error, "cannot record votes in /dev/shm, so a restart will count as a reboot"))
             .map_or((None, None), |(file, last)| (Some(file), last));
         let confirmation = Arc::new(Confirmation::new(node.clock.clone()));
-        let editor = Editor::start(
+        let editor = TableEditor::start(
             node.publishers.clone(),
             Arc::clone(&confirmation),
             node.clock.clone(),
             protocol.clone(),
         );
-        let desk = Desk::open(config, intake_config.index, editor, settings.data.join(TABLE_FOLDER));
+        let desk = OperatorDesk::open(config, intake_config.index, editor, settings.data.join(TABLE_FOLDER));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let peers =
             Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
@@ -152,10 +152,10 @@ impl Daemon {
         let (capacity, trouble, names) =
             (crate::http::capacity(&limits), Arc::default(), settings.parsed_names()?);
         let admission = Arc::new(Admission::new(&limits, node.clock.clone()));
-        let metrics = Arc::new(Metrics::register(&mut node.registry));
+        let metrics = Arc::new(IntakeMetrics::register(&mut node.registry));
         let (mut services, mut delivering) = (Vec::new(), Vec::new());
         for worker in &threads {
-            let (outcomes, deliver) = Outcomes::new(recorder.clone());
+            let (outcomes, deliver) = SaveOutcomes::new(recorder.clone());
             delivering.push(worker.spawn(deliver));
             services.push(Arc::new(Service {
                 history: Arc::clone(&history),
@@ -264,7 +264,7 @@ impl Daemon {
 
     /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers,
     /// and heads have turned to other intakes.
-    pub async fn stopped(self) -> Result<Ending> {
+    pub async fn stopped(self) -> Result<IntakeExit> {
         try_join_all(self.serving).await?;
         while self.protocol.call(IntakeMachine::hand_over).await == Some(false) {
             tokio::time::sleep(HAND_OVER_POLL).await;
@@ -278,12 +278,12 @@ impl Daemon {
         _ = self.recorder.end().await;
         anyhow::ensure!(!is_alone, roster::ALONE);
         tracing::info!("stopped");
-        Ok(shown_index.map_or(Ending::Stopped, Ending::IndexShown))
+        Ok(shown_index.map_or(IntakeExit::Stopped, IntakeExit::IndexShown))
     }
 }
 
 fn start_recorder(settings: &Settings, stream: u8, node: &Node) -> Result<Recorder> {
-    let options = larkspur_history::Options {
+    let options = larkspur_history::HistoryOptions {
         folder: settings.data.join(HISTORY_FOLDER),
         stream,
         city: node.protocol.city.name.clone(),

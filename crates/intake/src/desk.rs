@@ -17,9 +17,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Settings;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::publishers::messages::LOCAL_TOKEN_FILE;
-use crate::publishers::{Editor, Watcher};
+use crate::publishers::{TableEditor, Watcher};
 use crate::roster::RosterRules;
 
 /// The operations that may wait to be saved: all operators' together, and each publisher's.
@@ -29,8 +29,8 @@ pub const MAX_OWN_WAITING: usize = 100;
 const OWN_TOKENS_AN_HOUR: usize = 300;
 const HOUR: Duration = Duration::from_secs(3600);
 
-pub struct Desk {
-    pub editor: Arc<Editor>,
+pub struct OperatorDesk {
+    pub editor: Arc<TableEditor>,
     pub watcher: Arc<Watcher>,
     pub roster: RosterRules,
     pub city: String,
@@ -47,9 +47,9 @@ pub struct Desk {
 /// A publisher's room in the queue, and the tokens that it has asked for in this hour.
 type OwnUse = (Arc<Semaphore>, usize);
 
-impl Desk {
+impl OperatorDesk {
     /// The watcher keeps its note of the publishers file in `folder`.
-    pub fn open(config: &Config<Settings>, seat: u8, editor: Arc<Editor>, folder: PathBuf) -> Arc<Self> {
+    pub fn open(config: &Config<Settings>, seat: u8, editor: Arc<TableEditor>, folder: PathBuf) -> Arc<Self> {
         let (token, local_token) = new_token();
         let path = config.role.data.join(LOCAL_TOKEN_FILE);
         // An earlier one may have another mode. An intake whose disk is full must still start.
@@ -83,8 +83,8 @@ impl Desk {
         publisher: Option<&str>,
         operations: usize,
         tokens: usize,
-    ) -> Result<OwnedSemaphorePermit, Failure> {
-        let refusal = |text| Failure::Other(StatusCode::TOO_MANY_REQUESTS, "rate_limited", text);
+    ) -> Result<OwnedSemaphorePermit, ApiError> {
+        let refusal = |text| ApiError::Other(StatusCode::TOO_MANY_REQUESTS, "rate_limited", text);
         let enter = |room: &Arc<Semaphore>, limit| {
             let text =
                 |_| refusal(format!("this intake lets up to {limit} of your operations wait to be saved"));

@@ -18,32 +18,32 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 const HUNG: &str = "the disk does not answer: a write to the log has been open for over 3 s";
 
 /// The error that keeps the intake from voting, if one does.
-pub type DiskFailure = Arc<Failure>;
+pub type DiskFailure = Arc<DiskStatus>;
 
 #[derive(Default)]
-pub struct Failure {
+pub struct DiskStatus {
     error: Mutex<Option<String>>,
-    commit: Mutex<Commit>,
+    commit: Mutex<CommitState>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Commit {
+enum CommitState {
     #[default]
     None,
     Open(Instant),
     Hung,
 }
 
-impl Failure {
+impl DiskStatus {
     pub fn get(&self) -> Option<String> {
-        let is_hung = *self.commit.lock() == Commit::Hung;
+        let is_hung = *self.commit.lock() == CommitState::Hung;
         self.error.lock().clone().or(is_hung.then(|| HUNG.into()))
     }
 }
 
 /// What the log's writer and the table's have in common.
 #[derive(Clone)]
-struct Writer {
+struct DiskWriter {
     log: Arc<Mutex<Log>>,
     spare: Arc<Mutex<Positions>>,
     protocol: Protocol<IntakeMachine>,
@@ -64,7 +64,7 @@ impl Disk {
         thread::Builder::new().name("log-reader".into()).spawn(move || read(&reader, &requests, &results))?;
         let (table_writes, table_batches) = mpsc::channel();
         let spare = Arc::<Mutex<_>>::default();
-        let writer = Writer { log: Arc::new(Mutex::new(log)), spare: spare.clone(), protocol, failure };
+        let writer = DiskWriter { log: Arc::new(Mutex::new(log)), spare: spare.clone(), protocol, failure };
         let (watched, protocol) = (Arc::downgrade(&writer.failure), writer.protocol.clone());
         thread::Builder::new().name("log-watch".into()).spawn(move || watch(&watched, &protocol))?;
         let table_writer = writer.clone();
@@ -76,7 +76,7 @@ impl Disk {
     }
 }
 
-impl Writer {
+impl DiskWriter {
     fn log(&self) -> MutexGuard<'_, Log> {
         let mut log = self.log.lock();
         log.set_spare(self.spare.lock().clone());
@@ -87,12 +87,12 @@ impl Writer {
         for batch in batches {
             let mut is_appended = false;
             let committed = self.until_there_is_room(batches, || {
-                *self.failure.commit.lock() = Commit::Open(Instant::now());
+                *self.failure.commit.lock() = CommitState::Open(Instant::now());
                 let mut log = self.log();
                 let appended = if is_appended { Ok(()) } else { log.append(clock.now(), &batch) };
                 is_appended = appended.is_ok();
                 let synced = appended.and_then(|()| log.sync());
-                *self.failure.commit.lock() = Commit::None;
+                *self.failure.commit.lock() = CommitState::None;
                 if matches!(synced, Err(Error::Full)) {
                     self.protocol.send(Command::DiskFull);
                 }
@@ -152,12 +152,12 @@ impl Writer {
 }
 
 /// A hung disk gives no error, so it is treated as a full one until the commit returns.
-fn watch(failure: &Weak<Failure>, protocol: &Protocol<IntakeMachine>) {
+fn watch(failure: &Weak<DiskStatus>, protocol: &Protocol<IntakeMachine>) {
     while let Some(failure) = failure.upgrade() {
         // The lock is held while it sends, so that the commit's `Synced` comes later.
         let mut commit = failure.commit.lock();
-        if matches!(*commit, Commit::Open(since) if since.elapsed() >= HUNG_AFTER) {
-            *commit = Commit::Hung;
+        if matches!(*commit, CommitState::Open(since) if since.elapsed() >= HUNG_AFTER) {
+            *commit = CommitState::Hung;
             tracing::error!("{HUNG}. The intake votes again when it returns");
             protocol.send(Command::DiskFull);
         }

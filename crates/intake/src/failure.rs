@@ -8,7 +8,7 @@ use larkspur_protocol::{MAX_REQUEST_PURGES, Refusal};
 use crate::meaning::{MAX_READINGS, MAX_READINGS_BYTES, Unclear};
 
 #[derive(Debug, thiserror::Error)]
-pub enum Failure {
+pub enum ApiError {
     #[error("{0}")]
     BadRequest(String),
     #[error("cannot purge the {kind} {key}: {cause}")]
@@ -75,7 +75,7 @@ pub enum Failure {
     Other(StatusCode, &'static str, String),
 }
 
-impl Failure {
+impl ApiError {
     /// The protocol thread has no room for a question.
     pub const BUSY: Self = Self::Unavailable(Refusal::Overloaded);
     pub const NO_SUCH_PURGE: Self = Self::NotFound("this publisher has no such purge");

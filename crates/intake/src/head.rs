@@ -4,7 +4,7 @@ use http::header::HOST;
 use http::{HeaderMap, HeaderValue, Method};
 
 /// A request, up to its body.
-pub struct Head {
+pub struct RequestHead {
     pub method: Method,
     /// Exactly as sent.
     pub target: Vec<u8>,
@@ -12,7 +12,7 @@ pub struct Head {
     pub peer: IpAddr,
 }
 
-impl Head {
+impl RequestHead {
     pub fn header(&self, name: impl http::header::AsHeaderName) -> Option<&[u8]> {
         self.headers.get(name).map(HeaderValue::as_bytes)
     }

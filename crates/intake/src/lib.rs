@@ -38,16 +38,16 @@ mod settings;
 mod succession;
 mod waiters;
 
-pub use admission::{REFUSAL_PAUSE, Rates};
+pub use admission::{REFUSAL_PAUSE, RateLimiter};
 pub use api::lines::{LineOutcome, LineResult};
-pub use api::native::{Covers, Progress, Saved};
+pub use api::native::{Covers, ReceiptBody, SavedBody};
 pub use api::request::{MAX_AGAIN_AFTER_S, MAX_REASON_BYTES};
-pub use daemon::{Daemon, Ending, run};
+pub use daemon::{Daemon, IntakeExit, run};
 pub use id::parse_id;
-pub use meaning::{Kind, without_comment};
+pub use meaning::{LiteralKind, without_comment};
 pub use order::count_readings;
 pub use roster::check_company;
-pub use settings::{HistorySettings, Limits, MAX_BODY_BYTES, Settings};
+pub use settings::{HistorySettings, IntakeLimits, MAX_BODY_BYTES, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.
 pub const ARRIVAL_HEADER: &str = "larkspur-arrival-ns";

@@ -11,9 +11,9 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::admission::Admission;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 
-pub struct Metrics {
+pub struct IntakeMetrics {
     pub connections: Gauge,
     pub requests_slowed: Counter,
     purges_saved: Counter,
@@ -32,14 +32,14 @@ pub struct Metrics {
 }
 
 /// Counts one purge request for its publisher, however it ends.
-pub struct Tally<'a> {
+pub struct RequestTally<'a> {
     counters: &'a PerPublisher<3>,
     publisher: &'a str,
     /// Its keys, once they are saved.
     pub saved: usize,
 }
 
-impl Drop for Tally<'_> {
+impl Drop for RequestTally<'_> {
     fn drop(&mut self) {
         self.counters.add(self.publisher, [1, self.saved as u64, u64::from(self.saved == 0)]);
     }
@@ -48,7 +48,7 @@ impl Drop for Tally<'_> {
 /// Counts a connection for as long as it lives.
 pub struct Counted<'a>(&'a Gauge);
 
-impl Metrics {
+impl IntakeMetrics {
     pub fn register(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("intake");
         macro_rules! add {
@@ -123,8 +123,8 @@ impl Metrics {
         Counted(&self.connections)
     }
 
-    pub fn tally<'a>(&'a self, publisher: &'a str) -> Tally<'a> {
-        Tally { counters: &self.publishers, publisher, saved: 0 }
+    pub fn tally<'a>(&'a self, publisher: &'a str) -> RequestTally<'a> {
+        RequestTally { counters: &self.publishers, publisher, saved: 0 }
     }
 
     pub fn sample_history(&self, (bytes, failures): (u64, u64)) {
@@ -132,7 +132,7 @@ impl Metrics {
         self.history_failures.set(failures as i64);
     }
 
-    pub fn count_refusal(&self, failure: &Failure) {
+    pub fn count_refusal(&self, failure: &ApiError) {
         self.refusals.get_or_create(&[("code", failure.code())]).inc();
     }
 

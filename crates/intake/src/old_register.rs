@@ -10,16 +10,17 @@ type Version = (NetworkId, u64);
 /// Its first number is even while it may be running.
 type Process = (u32, u32, bool);
 /// Its processes by incarnation, its moves, its city, a count of that, and the last change of origin that it has had.
-type Server = (BTreeMap<u64, Process>, u32, String, u32, Version);
+type RegisteredServer = (BTreeMap<u64, Process>, u32, String, u32, Version);
 /// The changes that were waiting, and the last that every server had.
 type Waits = (BTreeSet<(Version, String)>, Version);
-type Register = (Version, BTreeMap<EdgeId, Server>, Option<Version>, Waits);
+type Register = (Version, BTreeMap<EdgeId, RegisteredServer>, Option<Version>, Waits);
 
 pub fn read(bytes: &[u8]) -> Result<StoredOriginLeases> {
     let (_, servers, _, (_, done)): Register = postcard::from_bytes(bytes)?;
     let network = servers.values().map(|server| server.4.0).fold(done.0, NetworkId::max);
     let here = |version: Version| if version.0 == network { version.1 } else { 0 };
-    let may_run = |(processes, ..): &Server| processes.values().any(|process| process.0.is_multiple_of(2));
+    let may_run =
+        |(processes, ..): &RegisteredServer| processes.values().any(|process| process.0.is_multiple_of(2));
     let running = servers.iter().filter(|(_, server)| may_run(server));
     let edges = running.map(|(&edge, server)| (edge, here(server.4))).collect();
     Ok(StoredOriginLeases::of_earlier_release(network, here(done), Some(edges)))

@@ -7,24 +7,24 @@
 use larkspur_publishers::{OperatorRole, OperatorToken, TokenHash};
 
 use crate::caller::has_expired;
-use crate::failure::Failure;
-use crate::head::Head;
+use crate::failure::ApiError;
+use crate::head::RequestHead;
 use crate::service::Service;
 
 impl Service {
     /// `None` if the token is no operator's. One whose role is less than `least` is refused.
     pub fn operator(
         &self,
-        head: &Head,
+        head: &RequestHead,
         hash: &TokenHash,
         least: OperatorRole,
-    ) -> Result<Option<OperatorToken>, Failure> {
+    ) -> Result<Option<OperatorToken>, ApiError> {
         if self.desk.is_local(hash, head.peer) {
             return Ok(Some(OperatorToken { token: (*hash).into(), role: OperatorRole::Administrator }));
         }
         match self.publishers()?.operator(hash) {
-            Some(operator) if has_expired(&operator.token) => Err(Failure::ExpiredToken),
-            Some(operator) if operator.role < least => Err(Failure::Forbidden(least.is_needed())),
+            Some(operator) if has_expired(&operator.token) => Err(ApiError::ExpiredToken),
+            Some(operator) if operator.role < least => Err(ApiError::Forbidden(least.is_needed())),
             found => Ok(found.cloned()),
         }
     }

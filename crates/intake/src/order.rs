@@ -9,8 +9,8 @@ use larkspur_publishers::{Publisher, Publishers};
 use larkspur_types::{Fingerprint, Purge};
 
 use crate::caller::Caller;
-use crate::failure::{Failure, quote};
-use crate::meaning::{self, Key, Kind, MAX_READINGS, MAX_READINGS_BYTES, Unclear};
+use crate::failure::{ApiError, quote};
+use crate::meaning::{self, LiteralKey, LiteralKind, MAX_READINGS, MAX_READINGS_BYTES, Unclear};
 
 /// Some tens of microseconds of work, after which a large batch lets other requests run.
 const KEYS_PER_TURN: usize = 256;
@@ -33,8 +33,8 @@ pub struct Purges {
     pub manner: Manner,
 }
 
-pub struct Order<'a> {
-    readings: Vec<Reading<'a>>,
+pub struct PurgeOrder<'a> {
+    readings: Vec<Interpretation<'a>>,
     /// How many keys the sender wrote. One of them can have several readings.
     pub written: usize,
     text_bytes: usize,
@@ -42,33 +42,33 @@ pub struct Order<'a> {
     steps: usize,
     manner: Manner,
     /// It is kept until [`Self::checked`], so that the work up to it is charged for.
-    refusal: Option<Failure>,
+    refusal: Option<ApiError>,
 }
 
-struct Reading<'a> {
-    kind: Kind,
+struct Interpretation<'a> {
+    kind: LiteralKind,
     text: Cow<'a, [u8]>,
     /// Any reading of a key but its first. If it cannot be purged it was not meant, and it refuses nothing.
     is_guess: bool,
 }
 
 /// How many purges Larkspur's own API will make of one key, or why it will refuse the key whoever sends it.
-pub fn count_readings(kind: Kind, text: &[u8]) -> anyhow::Result<usize> {
-    if kind == Kind::Tag {
+pub fn count_readings(kind: LiteralKind, text: &[u8]) -> anyhow::Result<usize> {
+    if kind == LiteralKind::Tag {
         refuse_tag_pattern(text)?;
     }
-    let order = Order::new(false).with(kind, [text]).within(1).checked()?;
+    let order = PurgeOrder::new(false).with(kind, [text]).within(1).checked()?;
     Parsed::new(order.readings[0].kind, &order.readings[0].text)?;
     Ok(order.size())
 }
 
 /// For Larkspur's own API, whose callers may hope for wildcards. Code that was written for another API has none.
-pub fn refuse_tag_pattern(tag: &[u8]) -> Result<(), Failure> {
-    let refusal = |sign| Failure::BadKey { kind: "tag", key: quote(tag), cause: Unclear::TagPattern(sign) };
+pub fn refuse_tag_pattern(tag: &[u8]) -> Result<(), ApiError> {
+    let refusal = |sign| ApiError::BadKey { kind: "tag", key: quote(tag), cause: Unclear::TagPattern(sign) };
     meaning::sign_in_tag(tag).map(refusal).map_or(Ok(()), Err)
 }
 
-impl<'a> Order<'a> {
+impl<'a> PurgeOrder<'a> {
     pub fn new(soft: bool) -> Self {
         Self::in_manner(Manner { soft, ..Manner::default() })
     }
@@ -78,7 +78,7 @@ impl<'a> Order<'a> {
     }
 
     /// Adds all that a sender may mean by these keys. It stops once there are enough to refuse the request.
-    pub fn with(mut self, kind: Kind, keys: impl IntoIterator<Item: Into<Cow<'a, [u8]>>>) -> Self {
+    pub fn with(mut self, kind: LiteralKind, keys: impl IntoIterator<Item: Into<Cow<'a, [u8]>>>) -> Self {
         for key in keys {
             if self.written > MAX_REQUEST_PURGES || self.is_overfull() || self.refusal.is_some() {
                 break;
@@ -92,7 +92,7 @@ impl<'a> Order<'a> {
                 match readings {
                     Ok(readings) => self.push(readings),
                     Err(cause) => {
-                        self.refusal = Some(Failure::BadKey { kind: kind.name(), key: quote(&key), cause })
+                        self.refusal = Some(ApiError::BadKey { kind: kind.name(), key: quote(&key), cause })
                     }
                 }
             }
@@ -100,7 +100,7 @@ impl<'a> Order<'a> {
         self
     }
 
-    pub fn with_literal(mut self, keys: impl IntoIterator<Item = (Kind, Vec<u8>)>) -> Self {
+    pub fn with_literal(mut self, keys: impl IntoIterator<Item = (LiteralKind, Vec<u8>)>) -> Self {
         for (kind, key) in keys.into_iter().take((MAX_REQUEST_PURGES + 1).saturating_sub(self.written)) {
             self.push([(kind, key.into())]);
         }
@@ -108,10 +108,10 @@ impl<'a> Order<'a> {
     }
 
     /// Adds the readings of one key.
-    fn push(&mut self, readings: impl IntoIterator<Item = Key<'a>>) {
+    fn push(&mut self, readings: impl IntoIterator<Item = LiteralKey<'a>>) {
         for (index, (kind, text)) in readings.into_iter().enumerate() {
             self.text_bytes += text.len();
-            self.readings.push(Reading { kind, text, is_guess: index > 0 });
+            self.readings.push(Interpretation { kind, text, is_guess: index > 0 });
         }
         self.written += 1;
     }
@@ -122,7 +122,7 @@ impl<'a> Order<'a> {
 
     pub fn with_everything(mut self, wanted: bool) -> Self {
         if wanted {
-            self.push([(Kind::Everything, Cow::Borrowed(&b""[..]))]);
+            self.push([(LiteralKind::Everything, Cow::Borrowed(&b""[..]))]);
         }
         self
     }
@@ -133,9 +133,9 @@ impl<'a> Order<'a> {
 
     /// `limit` is the API's own, on the keys as written.
     pub fn up_to(mut self, limit: usize) -> Self {
-        let too_many = (self.written > limit).then_some(Failure::TooManyKeys { limit });
+        let too_many = (self.written > limit).then_some(ApiError::TooManyKeys { limit });
         self.refusal =
-            self.refusal.take().or(too_many).or(self.is_overfull().then_some(Failure::TooManyReadings));
+            self.refusal.take().or(too_many).or(self.is_overfull().then_some(ApiError::TooManyReadings));
         self
     }
 
@@ -143,18 +143,21 @@ impl<'a> Order<'a> {
     pub fn within(mut self, limit: usize) -> Self {
         if self.size() == 0 {
             self.refusal
-                .get_or_insert_with(|| Failure::BadRequest("the request names nothing to purge".into()));
+                .get_or_insert_with(|| ApiError::BadRequest("the request names nothing to purge".into()));
         }
         self.up_to(limit)
     }
 
-    pub fn checked(mut self) -> Result<Self, Failure> {
+    pub fn checked(mut self) -> Result<Self, ApiError> {
         self.refusal.take().map_or(Ok(self), Err)
     }
 
     /// The most purges that it becomes for this publisher, or the work of reading it if that is more.
     pub fn cost(&self, publisher: &Publisher) -> usize {
-        let on_a_host = self.readings.iter().filter(|one| !matches!(one.kind, Kind::Tag | Kind::Everything));
+        let on_a_host = self
+            .readings
+            .iter()
+            .filter(|one| !matches!(one.kind, LiteralKind::Tag | LiteralKind::Everything));
         let purges = self.size() + if publisher.www_alias { on_a_host.count() } else { 0 };
         let purges = purges * if self.manner.again_after_s.is_some() { 2 } else { 1 };
         (self.steps / STEPS_PER_PURGE).max(if self.refusal.is_some() { 1 } else { purges.max(1) })
@@ -171,13 +174,13 @@ impl<'a> Order<'a> {
         publisher: &Caller,
         publishers: &Publishers,
         keys: PublisherKeys,
-    ) -> Result<Purges, Failure> {
+    ) -> Result<Purges, ApiError> {
         let mut text = KeyList::with_capacity(self.text_bytes() + 2 * self.size());
         let mut purges = Vec::with_capacity(self.size());
         // A batch nearly always has one host.
         let mut owned = None;
         let purview = publisher.purview();
-        for (index, Reading { kind, text: key, is_guess }) in self.readings.iter().enumerate() {
+        for (index, Interpretation { kind, text: key, is_guess }) in self.readings.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
                 tokio::task::yield_now().await;
             }
@@ -206,20 +209,20 @@ impl<'a> Order<'a> {
             if purges.len() == before && !is_guess {
                 let (kind, key, id) = (kind.name(), quote(key), &publisher.id);
                 let message = format!("cannot purge the {kind} {key}: its host is not one of {id}'s");
-                return Err(Failure::Forbidden(message));
+                return Err(ApiError::Forbidden(message));
             }
             if let Some(purview) = purview.as_ref().filter(|_| purges.len() > before) {
                 let mut alone = KeyList::default();
                 parsed.write(&mut alone);
                 if let Some(name) = purview.first_outside(&alone) {
                     let source = if *is_guess { ", which is one way to read a key," } else { "" };
-                    return Err(Failure::OutOfScope(format!("a purge of {name}{source}")));
+                    return Err(ApiError::OutOfScope(format!("a purge of {name}{source}")));
                 }
             }
         }
         let manner = self.manner.clone();
         if manner.again_after_s.is_some() && purges.len() > MAX_REQUEST_PURGES {
-            return Err(Failure::TooManyToRepeat);
+            return Err(ApiError::TooManyToRepeat);
         }
         let text = text.again_after(manner.again_after_s).with_reason(manner.reason.as_deref());
         Ok(Purges { fingerprints: purges, text, manner })
@@ -236,16 +239,16 @@ enum Parsed {
 }
 
 impl Parsed {
-    fn new(kind: Kind, key: &[u8]) -> Result<Self, Failure> {
+    fn new(kind: LiteralKind, key: &[u8]) -> Result<Self, ApiError> {
         let parsed = match kind {
-            Kind::Url => Url::parse(key).map(Self::Url),
-            Kind::Queries => Url::parse(key).map(Self::Queries),
-            Kind::Tag => Tag::parse(key).map(Self::Tag),
-            Kind::Prefix => Prefix::parse(key).map(Self::Prefix),
-            Kind::Host => Host::parse(key).map(Self::Host),
-            Kind::Everything => Ok(Self::Everything),
+            LiteralKind::Url => Url::parse(key).map(Self::Url),
+            LiteralKind::Queries => Url::parse(key).map(Self::Queries),
+            LiteralKind::Tag => Tag::parse(key).map(Self::Tag),
+            LiteralKind::Prefix => Prefix::parse(key).map(Self::Prefix),
+            LiteralKind::Host => Host::parse(key).map(Self::Host),
+            LiteralKind::Everything => Ok(Self::Everything),
         };
-        parsed.map_err(|cause| Failure::BadKey { kind: kind.name(), key: quote(key), cause: cause.into() })
+        parsed.map_err(|cause| ApiError::BadKey { kind: kind.name(), key: quote(key), cause: cause.into() })
     }
 
     fn host(&self) -> Option<&Host> {

@@ -2,28 +2,28 @@
 //!
 //! One commit settles many requests, so they share one wake-up. A request's memory never leaves its thread.
 
-use larkspur_history::{Recorder, Request};
+use larkspur_history::{RecordedRequest, Recorder};
 use larkspur_protocol::{PurgeId, Refusal};
 use tokio::sync::{mpsc, oneshot};
 
 /// Few enough that a request's memory is still in the processor's cache when it is woken.
 const BATCH: usize = 256;
 
-type Outcome = Result<PurgeId, Refusal>;
-type Settled = (Outcome, Box<Waiter>);
+type SaveOutcome = Result<PurgeId, Refusal>;
+type Settled = (SaveOutcome, Box<SaveWaiter>);
 
-struct Waiter {
-    request: Option<Request>,
-    reply: oneshot::Sender<(Outcome, Option<Request>)>,
+struct SaveWaiter {
+    request: Option<RecordedRequest>,
+    reply: oneshot::Sender<(SaveOutcome, Option<RecordedRequest>)>,
 }
 
 /// Each HTTP thread has one. Admission bounds how many wait.
-pub struct Outcomes(mpsc::UnboundedSender<Settled>);
+pub struct SaveOutcomes(mpsc::UnboundedSender<Settled>);
 
 /// Goes to the protocol thread with a submission.
-pub struct Ticket(mpsc::UnboundedSender<Settled>, Box<Waiter>);
+pub struct Ticket(mpsc::UnboundedSender<Settled>, Box<SaveWaiter>);
 
-impl Outcomes {
+impl SaveOutcomes {
     /// The future must run on the HTTP thread. It ends once this and every ticket have gone.
     pub fn new(recorder: Recorder) -> (Self, impl Future<Output = ()>) {
         let (sender, mut receiver) = mpsc::unbounded_channel::<Settled>();
@@ -45,15 +45,15 @@ impl Outcomes {
     /// The request is recorded if it is saved, and comes back with the outcome.
     pub fn ticket(
         &self,
-        request: Option<Request>,
-    ) -> (Ticket, oneshot::Receiver<(Outcome, Option<Request>)>) {
+        request: Option<RecordedRequest>,
+    ) -> (Ticket, oneshot::Receiver<(SaveOutcome, Option<RecordedRequest>)>) {
         let (reply, outcome) = oneshot::channel();
-        (Ticket(self.0.clone(), Box::new(Waiter { request, reply })), outcome)
+        (Ticket(self.0.clone(), Box::new(SaveWaiter { request, reply })), outcome)
     }
 }
 
 impl Ticket {
-    pub fn settle(self, outcome: Outcome) {
+    pub fn settle(self, outcome: SaveOutcome) {
         _ = self.0.send((outcome, self.1));
     }
 }

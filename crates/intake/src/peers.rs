@@ -10,7 +10,7 @@ use larkspur_service::Questions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::machine::IntakeMachine;
 
 /// For an intake that is thought to be down.
@@ -45,16 +45,16 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub async fn roster(&self) -> Result<Roster, Failure> {
-        self.protocol.call(|machine, _| machine.core().roster().clone()).await.ok_or(Failure::BUSY)
+    pub async fn roster(&self) -> Result<Roster, ApiError> {
+        self.protocol.call(|machine, _| machine.core().roster().clone()).await.ok_or(ApiError::BUSY)
     }
 
-    pub async fn statuses(&self) -> Result<Vec<PeerStatus>, Failure> {
-        self.protocol.call(|machine, now| machine.core().status(now).intakes).await.ok_or(Failure::BUSY)
+    pub async fn statuses(&self) -> Result<Vec<PeerStatus>, ApiError> {
+        self.protocol.call(|machine, now| machine.core().status(now).intakes).await.ok_or(ApiError::BUSY)
     }
 
     /// Where an intake is now.
-    pub async fn address(&self, intake: u8) -> Result<SocketAddr, Failure> {
+    pub async fn address(&self, intake: u8) -> Result<SocketAddr, ApiError> {
         Ok(self.statuses().await?[usize::from(intake)].address)
     }
 

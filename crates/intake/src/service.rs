@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use larkspur_history::{Api, BRIEF_KEY_BYTES, Request, Understood};
+use larkspur_history::{Api, BRIEF_KEY_BYTES, RecordedRequest, Understood};
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publishers, TokenHash};
@@ -18,20 +18,20 @@ use larkspur_types::{Purge, Time};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::Limits;
-use crate::admission::{Admission, Lease, Verdict};
-use crate::body::Body;
+use crate::IntakeLimits;
+use crate::admission::{Admission, CallerShare, RateDecision};
+use crate::body::RequestBody;
 use crate::caller::{Caller, has_expired};
-use crate::desk::Desk;
+use crate::desk::OperatorDesk;
 use crate::disk::DiskFailure;
-use crate::failure::Failure;
-use crate::head::Head;
+use crate::failure::ApiError;
+use crate::head::RequestHead;
 use crate::history::History;
 use crate::id::IdKey;
 use crate::machine::{Command, IntakeMachine};
-use crate::metrics::Metrics;
-use crate::order::{Manner, Order, Purges};
-use crate::outcomes::Outcomes;
+use crate::metrics::IntakeMetrics;
+use crate::order::{Manner, PurgeOrder, Purges};
+use crate::outcomes::SaveOutcomes;
 use crate::publishers::{Confirmation, wait_until};
 use crate::waiters::Waiters;
 
@@ -51,13 +51,13 @@ pub const FEW_KEY_BYTES: usize = 512;
 type Trouble = Option<(Time, Option<&'static str>)>;
 
 #[derive(Clone, Copy)]
-pub struct Wait {
+pub struct ReceiptWait {
     /// Otherwise it waits only for the servers that are in touch.
     pub for_all: bool,
     pub timeout: Duration,
 }
 
-impl Wait {
+impl ReceiptWait {
     pub fn is_met(self, receipt: &Receipt) -> bool {
         if self.for_all { receipt.done } else { receipt.connected }
     }
@@ -72,7 +72,7 @@ pub struct Acknowledged {
 
 /// Each HTTP thread has one. All but `outcomes` is shared with the other threads.
 pub struct Service {
-    pub limits: Limits,
+    pub limits: IntakeLimits,
     pub capacity: Arc<Capacity>,
     pub reports_arrival: bool,
     /// As in [`crate::Settings::names`].
@@ -86,12 +86,12 @@ pub struct Service {
     pub ids: IdKey,
     pub admission: Arc<Admission>,
     pub protocol: Protocol<IntakeMachine>,
-    pub outcomes: Outcomes,
+    pub outcomes: SaveOutcomes,
     pub disk_failure: DiskFailure,
     pub waiters: Arc<Waiters>,
     pub history: Arc<History>,
-    pub desk: Arc<Desk>,
-    pub metrics: Arc<Metrics>,
+    pub desk: Arc<OperatorDesk>,
+    pub metrics: Arc<IntakeMetrics>,
     pub shutdown: CancellationToken,
 }
 
@@ -109,7 +109,7 @@ impl Service {
     /// Gives [`Service::publishers`] a moment to succeed, if it would not now. An intake that is still starting
     /// does not, since another can take the request sooner.
     pub async fn await_publishers(&self) {
-        if self.publishers().is_err_and(|failure| !matches!(failure, Failure::AwaitingApproval))
+        if self.publishers().is_err_and(|failure| !matches!(failure, ApiError::AwaitingApproval))
             && (self.confirmation.as_of().is_some() || Box::pin(self.trouble()).await.is_none())
         {
             Box::pin(wait_until(CONFIRMATION_PATIENCE, || self.publishers().is_ok())).await;
@@ -117,15 +117,15 @@ impl Service {
     }
 
     /// The table, unless it may lack a revocation that has been confirmed.
-    pub fn publishers(&self) -> Result<impl Deref<Target = Arc<Publishers>>, Failure> {
+    pub fn publishers(&self) -> Result<impl Deref<Target = Arc<Publishers>>, ApiError> {
         let (is_confirmed, table) = (self.confirmation.holds(self.clock.now()), self.publishers.current());
         match (is_confirmed, table.version()) {
             // Without its disk it gets no confirmations, though it may hear every other intake.
             (false, _) if self.disk_failure.get().is_some() => Err(Refusal::DiskFailed.into()),
-            (false, _) if self.confirmation.lacks_table.load(Ordering::Relaxed) => Err(Failure::LacksTable),
+            (false, _) if self.confirmation.lacks_table.load(Ordering::Relaxed) => Err(ApiError::LacksTable),
             (_, 0) => Err(Refusal::Recovering.into()),
             (false, _) => Err(Refusal::NoMajority.into()),
-            (true, _) if table.awaits_approval() => Err(Failure::AwaitingApproval),
+            (true, _) if table.awaits_approval() => Err(ApiError::AwaitingApproval),
             (true, _) => Ok(table),
         }
     }
@@ -133,15 +133,15 @@ impl Service {
     /// `header` tells a client that sent no token where one goes.
     pub fn authenticate(
         &self,
-        head: &Head,
+        head: &RequestHead,
         token: Option<&[u8]>,
         header: &'static str,
-    ) -> Result<Caller, Failure> {
-        let token = token.filter(|token| !token.is_empty()).ok_or(Failure::NoToken { header })?;
+    ) -> Result<Caller, ApiError> {
+        let token = token.filter(|token| !token.is_empty()).ok_or(ApiError::NoToken { header })?;
         let table = self.publishers()?;
-        let (publisher, token) = table.token(&TokenHash::of(token)).ok_or(Failure::WrongToken)?;
+        let (publisher, token) = table.token(&TokenHash::of(token)).ok_or(ApiError::WrongToken)?;
         if has_expired(token) {
-            return Err(Failure::ExpiredToken);
+            return Err(ApiError::ExpiredToken);
         }
         Ok(Caller::new(&table, publisher, Some(token.clone()), head.peer))
     }
@@ -151,9 +151,9 @@ impl Service {
         &self,
         publisher: &Caller,
         api: Api,
-        body: &mut Body,
-        translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
-    ) -> Result<Acknowledged, Failure> {
+        body: &mut RequestBody,
+        translate: impl FnOnce(&[u8]) -> Result<PurgeOrder<'_>, ApiError>,
+    ) -> Result<Acknowledged, ApiError> {
         let mut tally = self.metrics.tally(&publisher.id);
         let _place = self.screen(publisher, body).await?;
         let (purges, verdict) = self.admit(publisher, body, translate).await?;
@@ -166,7 +166,11 @@ impl Service {
         Ok(saved)
     }
 
-    pub async fn screen(&self, publisher: &Caller, body: &mut Body) -> Result<Option<Lease>, Failure> {
+    pub async fn screen(
+        &self,
+        publisher: &Caller,
+        body: &mut RequestBody,
+    ) -> Result<Option<CallerShare>, ApiError> {
         // A body over the limit is refused at once, without waiting for a turn.
         body.length()?;
         match self.admission.screen(publisher) {
@@ -179,12 +183,16 @@ impl Service {
         }
     }
 
-    pub async fn read(&self, publisher: &Caller, body: &mut Body) -> Result<(Bytes, Option<Lease>), Failure> {
+    pub async fn read(
+        &self,
+        publisher: &Caller,
+        body: &mut RequestBody,
+    ) -> Result<(Bytes, Option<CallerShare>), ApiError> {
         let read = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await;
         read.inspect_err(|_| _ = self.charge(publisher, 0, body.inflated_bytes))
     }
 
-    pub fn charge(&self, publisher: &Caller, purges: usize, bytes: usize) -> Result<Verdict, Failure> {
+    pub fn charge(&self, publisher: &Caller, purges: usize, bytes: usize) -> Result<RateDecision, ApiError> {
         self.admission.charge(publisher, purges.max(bytes / BODY_BYTES_PER_PURGE))
     }
 
@@ -194,9 +202,9 @@ impl Service {
         publisher: &Caller,
         api: Api,
         Purges { fingerprints: mut purges, text, manner }: Purges,
-        room: Option<Lease>,
-        verdict: &Verdict,
-    ) -> Result<Acknowledged, Failure> {
+        room: Option<CallerShare>,
+        verdict: &RateDecision,
+    ) -> Result<Acknowledged, ApiError> {
         let Manner { soft, again_after_s, .. } = manner;
         let request = publisher.request(api, soft, text);
         if let Some(seconds) = again_after_s {
@@ -222,16 +230,16 @@ impl Service {
         publisher: &Caller,
         purges: Vec<Purge>,
         again_after_s: Option<u16>,
-        request: Option<Request>,
-        verdict: &Verdict,
-    ) -> Result<(PurgeId, Option<Request>), Failure> {
+        request: Option<RecordedRequest>,
+        verdict: &RateDecision,
+    ) -> Result<(PurgeId, Option<RecordedRequest>), ApiError> {
         let pass = match &verdict.turnstile {
             Some(turnstile) => Some(turnstile.enter().await),
             None => None,
         };
         // A request can take many seconds to arrive and be admitted, and must not outlive its token.
         if !publisher.keeps_its_rights(&*self.publishers()?) {
-            return Err(Failure::PublisherChanged);
+            return Err(ApiError::PublisherChanged);
         }
         let (count, began) = (purges.len(), self.clock.now());
         let (ticket, settled) = self.outcomes.ticket(request);
@@ -242,7 +250,7 @@ impl Service {
             // The lap runs behind the purge, and ends before it can have been saved.
             self.protocol.call(|_, _| ()).await;
         }
-        let (outcome, request) = settled.await.map_err(|_| Failure::ShuttingDown)?;
+        let (outcome, request) = settled.await.map_err(|_| ApiError::ShuttingDown)?;
         let id = outcome?;
         self.metrics.count_saved(count, self.clock.now() - began);
         Ok((id, request))
@@ -251,9 +259,9 @@ impl Service {
     async fn admit(
         &self,
         publisher: &Caller,
-        body: &mut Body,
-        translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
-    ) -> Result<(Purges, Verdict), Failure> {
+        body: &mut RequestBody,
+        translate: impl FnOnce(&[u8]) -> Result<PurgeOrder<'_>, ApiError>,
+    ) -> Result<(Purges, RateDecision), ApiError> {
         let (bytes, _memory) = self.read(publisher, body).await?;
         let order = translate(&bytes);
         let (cost, text) = order.as_ref().map_or((1, 0), |order| (order.cost(publisher), order.text_bytes()));
@@ -264,14 +272,14 @@ impl Service {
     }
 
     /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
-    pub async fn look_up(&self, publisher: &Caller, text: &str) -> Result<PurgeId, Failure> {
+    pub async fn look_up(&self, publisher: &Caller, text: &str) -> Result<PurgeId, ApiError> {
         let network = self.history.recorder.network();
-        let id = self.ids.verify(network, &publisher.id, text).ok_or(Failure::NO_SUCH_PURGE)?;
+        let id = self.ids.verify(network, &publisher.id, text).ok_or(ApiError::NO_SUCH_PURGE)?;
         self.admit_question(publisher).await.map(|()| id)
     }
 
     /// Counts a request that purges nothing as one purge.
-    pub async fn admit_question(&self, publisher: &Caller) -> Result<(), Failure> {
+    pub async fn admit_question(&self, publisher: &Caller) -> Result<(), ApiError> {
         let _place = match self.admission.screen(publisher) {
             Ok(place) => place,
             Err(flood) => return Err(flood.refuse(&self.capacity).await),
@@ -281,14 +289,14 @@ impl Service {
     }
 
     /// A question for the history or the edges also waits until the publisher's last one has been answered.
-    pub async fn admit_search(&self, publisher: &Caller) -> Result<impl Send, Failure> {
+    pub async fn admit_search(&self, publisher: &Caller) -> Result<impl Send, ApiError> {
         self.admit_question(publisher).await?;
-        let _place = self.admission.park(publisher).ok_or(Failure::TooManyQuestions)?;
+        let _place = self.admission.park(publisher).ok_or(ApiError::TooManyQuestions)?;
         self.history.turns.take(&publisher.id).await
     }
 
     /// `None` if the history cannot tell promptly.
-    pub async fn understood(&self, publisher: &Caller, id: PurgeId) -> Result<Option<Understood>, Failure> {
+    pub async fn understood(&self, publisher: &Caller, id: PurgeId) -> Result<Option<Understood>, ApiError> {
         let Some(request) = self.history.brief(&publisher.id, id).await else { return Ok(None) };
         Ok(Some(publisher.shown(request.keys)?.understood(request.soft, BRIEF_KEY_BYTES)))
     }
@@ -300,10 +308,10 @@ impl Service {
         publisher: &Caller,
         id: PurgeId,
         is_soft: bool,
-        wait: Option<Wait>,
+        wait: Option<ReceiptWait>,
     ) -> Option<Receipt> {
         let long = wait.filter(|wait| wait.for_all).and_then(|_| self.admission.park_for_long(publisher));
-        if let Some(wait) = wait.map(|wait| Wait { for_all: long.is_some(), ..wait })
+        if let Some(wait) = wait.map(|wait| ReceiptWait { for_all: long.is_some(), ..wait })
             && let Some(_place) = long.or_else(|| self.admission.park(publisher))
             && let Ok(Some(receipt)) = timeout(
                 wait.timeout,
@@ -316,7 +324,13 @@ impl Service {
         self.receipt_now(publisher, id, is_soft).await
     }
 
-    async fn met(&self, publisher: &Caller, id: PurgeId, is_soft: bool, wait: Wait) -> Option<Receipt> {
+    async fn met(
+        &self,
+        publisher: &Caller,
+        id: PurgeId,
+        is_soft: bool,
+        wait: ReceiptWait,
+    ) -> Option<Receipt> {
         let queue = if wait.for_all {
             self.waiters.queue_of(publisher, is_soft)
         } else {
@@ -337,7 +351,7 @@ impl Service {
         self.protocol.call(move |machine, now| machine.receipt(now, &publisher, id, is_soft)).await
     }
 
-    pub async fn hold_back(&self, admitted: Time, verdict: &Verdict) {
+    pub async fn hold_back(&self, admitted: Time, verdict: &RateDecision) {
         if !verdict.delay.is_zero() {
             self.metrics.requests_slowed.inc();
             self.shutdown.run_until_cancelled(sleep(admitted + verdict.delay - self.clock.now())).await;

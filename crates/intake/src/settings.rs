@@ -42,8 +42,8 @@ pub struct Settings {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub one_disk_trial: bool,
     pub tls: Option<TlsFiles>,
-    #[serde(skip_serializing_if = "Limits::is_default")]
-    pub limits: Limits,
+    #[serde(skip_serializing_if = "IntakeLimits::is_default")]
+    pub limits: IntakeLimits,
     #[serde(skip_serializing_if = "HistorySettings::is_default")]
     pub history: HistorySettings,
 }
@@ -71,7 +71,7 @@ impl HistorySettings {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Limits {
+pub struct IntakeLimits {
     /// For a publisher with no limit of its own.
     pub publisher_purges_per_s: u32,
     /// For all intakes together, unless the push can carry less. Shared fairly when publishers want more.
@@ -100,7 +100,7 @@ impl Settings {
             origin_lease_s: USUAL_ORIGIN_LEASE_S,
             one_disk_trial: false,
             tls: None,
-            limits: Limits::default(),
+            limits: IntakeLimits::default(),
             history: HistorySettings::default(),
         }
     }
@@ -118,7 +118,7 @@ impl Default for Settings {
     }
 }
 
-impl Default for Limits {
+impl Default for IntakeLimits {
     fn default() -> Self {
         Self {
             // A quarter above the 40,000 that one site may sustain, so that it can catch up after a stall.
@@ -134,7 +134,7 @@ impl Default for Limits {
     }
 }
 
-impl Limits {
+impl IntakeLimits {
     pub(crate) fn read_timeout(&self) -> Duration {
         Duration::from_secs(self.read_timeout_s.into())
     }

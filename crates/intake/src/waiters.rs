@@ -10,16 +10,16 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 /// A stream, a position in it, and a number that tells apart the waiters there.
-type Place = (u8, Position, u64);
+type WaiterKey = (u8, Position, u64);
 
 #[derive(Default)]
 pub struct Waiters {
-    pub common: Arc<Queue>,
+    pub common: Arc<WaiterQueue>,
     /// For those who wait only for the servers that are in touch.
-    pub connected: Arc<Queue>,
+    pub connected: Arc<WaiterQueue>,
     /// The purges of a publisher with a bound or a grace of its own are done at other times than the rest, and so are
     /// its soft ones.
-    own: Mutex<FxHashMap<(String, bool), Arc<Queue>>>,
+    own: Mutex<FxHashMap<(String, bool), Arc<WaiterQueue>>>,
 }
 
 impl Waiters {
@@ -29,7 +29,7 @@ impl Waiters {
             + self.own.lock().values().map(|queue| queue.count()).sum::<usize>()
     }
 
-    pub fn queue_of(&self, publisher: &Publisher, is_soft: bool) -> Arc<Queue> {
+    pub fn queue_of(&self, publisher: &Publisher, is_soft: bool) -> Arc<WaiterQueue> {
         match publisher.staleness_bound_s.or(publisher.serve_stale_s) {
             Some(_) => Arc::clone(self.own.lock().entry((publisher.id.clone(), is_soft)).or_default()),
             None => Arc::clone(&self.common),
@@ -45,16 +45,16 @@ impl Waiters {
 }
 
 #[derive(Default)]
-pub struct Queue(Mutex<Table>);
+pub struct WaiterQueue(Mutex<WaiterTable>);
 
 #[derive(Default)]
-struct Table {
+struct WaiterTable {
     done: Positions,
-    waiting: BTreeMap<Place, oneshot::Sender<()>>,
+    waiting: BTreeMap<WaiterKey, oneshot::Sender<()>>,
     issued: u64,
 }
 
-impl Queue {
+impl WaiterQueue {
     fn count(&self) -> usize {
         self.0.lock().waiting.len()
     }
@@ -83,18 +83,18 @@ impl Queue {
             table.issued += 1;
             let place = (id.stream, id.position, table.issued);
             table.waiting.insert(place, sender);
-            Entry { queue: self, place }
+            WaiterGuard { queue: self, place }
         };
         _ = receiver.await;
     }
 }
 
-struct Entry<'a> {
-    queue: &'a Queue,
-    place: Place,
+struct WaiterGuard<'a> {
+    queue: &'a WaiterQueue,
+    place: WaiterKey,
 }
 
-impl Drop for Entry<'_> {
+impl Drop for WaiterGuard<'_> {
     fn drop(&mut self) {
         self.queue.0.lock().waiting.remove(&self.place);
     }
@@ -113,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_waiter_is_freed_only_when_its_own_stream_reaches_it() {
-        let waiters = Queue::default();
+        let waiters = WaiterQueue::default();
         let wait = |stream, at| {
             Box::pin(waiters.done(PurgeId { stream, position: Position(at), frames: 1, index: 0, branch: 0 }))
         };

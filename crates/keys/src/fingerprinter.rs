@@ -30,7 +30,7 @@ impl Fingerprinter {
 pub struct PublisherKeys([u8; 16]);
 
 #[derive(Clone, Copy)]
-enum Kind {
+enum HashDomain {
     Url = 1,
     Tag = 2,
     /// A host is the prefix with no segments.
@@ -51,16 +51,16 @@ impl PublisherKeys {
     }
 
     pub fn url(&self, url: &Url) -> Fingerprint {
-        self.of_page(Kind::Url, url.host(), url.target())
+        self.of_page(HashDomain::Url, url.host(), url.target())
     }
 
     /// Matches the URL's path with any query, but not with none.
     pub fn queries(&self, url: &Url) -> Fingerprint {
-        self.of_page(Kind::Queries, url.host(), url.path())
+        self.of_page(HashDomain::Queries, url.host(), url.path())
     }
 
     pub fn tag(&self, tag: &Tag) -> Fingerprint {
-        finish(&self.start(Kind::Tag, &tag.0))
+        finish(&self.start(HashDomain::Tag, &tag.0))
     }
 
     pub fn prefix(&self, prefix: &Prefix) -> Fingerprint {
@@ -68,11 +68,11 @@ impl PublisherKeys {
     }
 
     pub fn host(&self, host: &Host) -> Fingerprint {
-        finish(&self.start(Kind::Prefix, host.as_bytes()))
+        finish(&self.start(HashDomain::Prefix, host.as_bytes()))
     }
 
     pub fn everything(&self) -> Fingerprint {
-        finish(&self.start(Kind::Everything, b""))
+        finish(&self.start(HashDomain::Everything, b""))
     }
 
     /// Every key that a copy of `url` carries besides its tags: the URL itself first, then
@@ -84,11 +84,11 @@ impl PublisherKeys {
 
     /// Tells one list of texts from another, byte for byte. No purge names it.
     #[inline]
-    pub fn digest(&self) -> Digest {
-        self.gather(Kind::Digest)
+    pub fn digest(&self) -> TextDigest {
+        self.gather(HashDomain::Digest)
     }
 
-    fn of_page(&self, kind: Kind, host: &Host, rest: &[u8]) -> Fingerprint {
+    fn of_page(&self, kind: HashDomain, host: &Host, rest: &[u8]) -> Fingerprint {
         let mut digest = self.gather(kind);
         digest.write(host.as_bytes());
         digest.write(rest);
@@ -96,14 +96,14 @@ impl PublisherKeys {
     }
 
     #[inline]
-    fn gather(&self, kind: Kind) -> Digest {
-        let mut digest = Digest { hasher: SipHasher13::new_with_key(&self.0), gathered: ArrayVec::new() };
+    fn gather(&self, kind: HashDomain) -> TextDigest {
+        let mut digest = TextDigest { hasher: SipHasher13::new_with_key(&self.0), gathered: ArrayVec::new() };
         digest.gathered.push(kind as u8);
         digest
     }
 
     fn prefixes(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {
-        let mut hasher = self.start(Kind::Prefix, url.host().as_bytes());
+        let mut hasher = self.start(HashDomain::Prefix, url.host().as_bytes());
         url.segments().take(MAX_PREFIX_DEPTH).map(move |segment| {
             hasher.write(b"/");
             hasher.write(segment);
@@ -111,7 +111,7 @@ impl PublisherKeys {
         })
     }
 
-    fn start(&self, kind: Kind, bytes: &[u8]) -> SipHasher13 {
+    fn start(&self, kind: HashDomain, bytes: &[u8]) -> SipHasher13 {
         let mut hasher = SipHasher13::new_with_key(&self.0);
         hasher.write(&[kind as u8]);
         hasher.write(bytes);
@@ -124,12 +124,12 @@ fn finish(hasher: &SipHasher13) -> Fingerprint {
 }
 
 /// Gathers short texts before it hashes them, since each write to the hasher costs as much as 30 bytes.
-pub struct Digest {
+pub struct TextDigest {
     hasher: SipHasher13,
     gathered: ArrayVec<u8, 256>,
 }
 
-impl Digest {
+impl TextDigest {
     #[inline]
     pub fn add(&mut self, text: &[u8]) {
         self.write(&(text.len() as u32).to_le_bytes());

@@ -12,7 +12,7 @@ mod tag;
 mod tag_header;
 
 pub use escapes::Escape;
-pub use fingerprinter::{Digest, Fingerprinter, PublisherKeys};
+pub use fingerprinter::{Fingerprinter, PublisherKeys, TextDigest};
 pub use host::Host;
 pub use key::{Prefix, Url, refuse_controls};
 pub use limits::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES};

@@ -16,17 +16,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version)]
 enum Command {
     #[command(flatten)]
-    Daemon(commands::daemon::Command),
+    Daemon(commands::daemon::DaemonCommand),
     /// Purge URLs, tags, prefixes, hosts or everything
-    Purge(larkspur_client::purge::Args),
+    Purge(larkspur_client::purge::PurgeArgs),
     #[command(flatten)]
-    Operate(commands::operate::Command),
+    Operate(commands::operate::OperateCommand),
     #[cfg(feature = "lab")]
     #[command(flatten)]
-    Cluster(commands::cluster::Command),
+    Cluster(commands::cluster::ClusterCommand),
     #[cfg(feature = "lab")]
     #[command(flatten)]
-    Simulate(commands::simulate::Command),
+    Simulate(commands::simulate::SimulateCommand),
 }
 
 fn main() -> ExitCode {

@@ -25,10 +25,10 @@ const SALT: u64 = 0;
 pub struct Found {
     bytes: [u8; FILE_BYTES],
     /// The newest intact one.
-    newest: Option<Slot>,
+    newest: Option<CheckpointSlot>,
 }
 
-struct Slot {
+struct CheckpointSlot {
     block: usize,
     /// How many were saved before it.
     serial: u64,
@@ -68,7 +68,7 @@ impl Found {
     }
 }
 
-fn read_slot(offset: usize, file: &[u8]) -> Option<Slot> {
+fn read_slot(offset: usize, file: &[u8]) -> Option<CheckpointSlot> {
     let mut records =
         record::decode(SALT, offset as u64, &file[offset..][..SLOT_BYTES]).map(|(_, record)| record);
     let Record::Checkpoint(serial, mut checkpoint) = records.next()? else { return None };
@@ -82,7 +82,7 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<Slot> {
             _ => break,
         }
     }
-    Some(Slot { block: offset / BLOCK_BYTES, serial, checkpoint: *checkpoint })
+    Some(CheckpointSlot { block: offset / BLOCK_BYTES, serial, checkpoint: *checkpoint })
 }
 
 pub struct CheckpointFile {

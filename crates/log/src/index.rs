@@ -36,7 +36,7 @@ struct StreamIndex {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Index([StreamIndex; MAX_INTAKES]);
+pub struct LogIndex([StreamIndex; MAX_INTAKES]);
 
 fn write_spans<S: serde::Serializer>(held: &SpanSet, serializer: S) -> Result<S::Ok, S::Error> {
     Vec::from_iter(held.spans()).serialize(serializer)
@@ -52,7 +52,7 @@ fn chunk_of(position: Position) -> u64 {
     position.previous().0 / CHUNK_FRAMES
 }
 
-impl Index {
+impl LogIndex {
     /// Frames must be added in the order in which they lie.
     pub fn add(&mut self, frame: &FrameRef<'_>, place: Extent) {
         let stream = &mut self.0[usize::from(frame.stream)];

@@ -4,7 +4,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Error;
-use crate::index::Index;
+use crate::index::LogIndex;
 use crate::record::FORMAT_VERSION;
 
 /// No segment grows this long, so offsets fit 32 bits and recovery can read one whole.
@@ -58,11 +58,11 @@ pub struct Segment {
     /// Where its records end.
     pub end: u64,
     pub file_bytes: u64,
-    pub index: Index,
+    pub index: LogIndex,
 }
 
 impl Segment {
     pub fn empty(name: SegmentName, began: Duration) -> Self {
-        Self { name, began, end: 0, file_bytes: 0, index: Index::default() }
+        Self { name, began, end: 0, file_bytes: 0, index: LogIndex::default() }
     }
 }

@@ -49,7 +49,7 @@ fn parity(fragments: &[u8], size: usize) -> Vec<u8> {
     sum
 }
 
-struct Partial {
+struct PartialMessage {
     length: u16,
     count: u8,
     /// A bit for each fragment.
@@ -60,7 +60,7 @@ struct Partial {
 
 #[derive(Default)]
 pub(super) struct Reassembly {
-    open: FxHashMap<u64, Partial>,
+    open: FxHashMap<u64, PartialMessage>,
     oldest_first: VecDeque<u64>,
 }
 
@@ -84,7 +84,7 @@ impl Reassembly {
         }
         let partial = self.open.entry(message).or_insert_with(|| {
             self.oldest_first.push_back(message);
-            Partial { length, count, received: 0, bytes: vec![0; (usize::from(count) + 1) * size] }
+            PartialMessage { length, count, received: 0, bytes: vec![0; (usize::from(count) + 1) * size] }
         });
         if partial.bytes.is_empty() || (partial.length, partial.count) != (length, count) {
             return None;

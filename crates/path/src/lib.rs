@@ -29,19 +29,19 @@ const MAX_PATHS: usize = 16_384;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
-enum Packet {
+enum PathPacket {
     /// Padding follows.
     Probe {
         from: SocketAddr,
-        probe: Probe,
+        probe: MtuProbe,
     },
-    Echo(Probe),
+    Echo(MtuProbe),
     /// The fragment's bytes follow.
     Fragment(Fragment),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Probe {
+struct MtuProbe {
     to: SocketAddr,
     size: Size,
     incarnation: u64,
@@ -148,15 +148,15 @@ impl Paths {
         self.counters.messages_fragmented += to.len() as u64;
         self.next_message = self.next_message.wrapping_add(1);
         fragments::split(self.next_message, message, limit, |fragment, bytes| {
-            let mut datagram = encode(self.mark, &Packet::Fragment(fragment));
+            let mut datagram = encode(self.mark, &PathPacket::Fragment(fragment));
             datagram.extend_from_slice(bytes);
             wire(to, &datagram);
         });
     }
 
     fn probe(&mut self, now: Time, to: SocketAddr, size: Size, wire: &mut impl FnMut(&[SocketAddr], &[u8])) {
-        let probe = Probe { to, size, incarnation: self.incarnation, sent: now };
-        let mut datagram = encode(self.mark, &Packet::Probe { from: self.address, probe });
+        let probe = MtuProbe { to, size, incarnation: self.incarnation, sent: now };
+        let mut datagram = encode(self.mark, &PathPacket::Probe { from: self.address, probe });
         if size == Size::Full {
             datagram.resize(FULL_BYTES, 0);
         }
@@ -178,9 +178,9 @@ impl Paths {
             return Some(datagram.into());
         };
         match packet {
-            Packet::Fragment(fragment) => return self.reassembly.add(fragment, tail).map(Cow::Owned),
-            Packet::Probe { from, probe } => wire(&[from], &encode(self.mark, &Packet::Echo(probe))),
-            Packet::Echo(Probe { to, size, incarnation, sent }) => {
+            PathPacket::Fragment(fragment) => return self.reassembly.add(fragment, tail).map(Cow::Owned),
+            PathPacket::Probe { from, probe } => wire(&[from], &encode(self.mark, &PathPacket::Echo(probe))),
+            PathPacket::Echo(MtuProbe { to, size, incarnation, sent }) => {
                 if let Some(path) = self.paths.get_mut(&to).filter(|_| incarnation == self.incarnation) {
                     path.handle_echo(now, size, sent);
                 }
@@ -202,6 +202,6 @@ impl Paths {
     }
 }
 
-fn encode(mark: u8, packet: &Packet) -> Vec<u8> {
+fn encode(mark: u8, packet: &PathPacket) -> Vec<u8> {
     postcard::to_extend(&(mark, packet), Vec::with_capacity(SMALL_BYTES)).expect("a Vec takes any write")
 }

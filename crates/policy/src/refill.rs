@@ -43,7 +43,7 @@ pub struct OldCopy<'a> {
 
 /// How a config would keep a reply.
 #[derive(Clone, Copy)]
-pub struct Keeping<'a> {
+pub struct StoragePlan<'a> {
     /// From now, once [`Refill::held_s`] has been taken off.
     pub lifetime_s: f64,
     /// As the config has left it.
@@ -159,7 +159,7 @@ impl Refill {
 
     /// Whether to drop the shield's reply and ask the origin, since the shield has shared it more widely than this
     /// config would, or for longer. `kept` is `None` if the config would not store it. Ask after [`Self::hear`].
-    pub fn may_be_anothers(&self, kept: Option<Keeping<'_>>) -> bool {
+    pub fn may_be_anothers(&self, kept: Option<StoragePlan<'_>>) -> bool {
         let is_withheld =
             kept.is_none_or(|it| it.lifetime_s < 0.0 || vary::adds(it.vary, &self.shields_vary));
         self.fetch.may_be_anothers(is_withheld)

@@ -6,7 +6,7 @@ use larkspur_policy::Candidate::{FailureMarker, PassMarker, Reply};
 use larkspur_policy::{
     Candidate, Fate, Gate, OldCopy, Pick, Refill, Request, Sent, Served, Spelling, Usable, Visit, head,
 };
-use larkspur_shm::{Layout, Writer};
+use larkspur_shm::{GateWriter, Layout};
 use larkspur_types::Purge;
 
 const PAGE: Request<'_> = Request {
@@ -18,7 +18,7 @@ const PAGE: Request<'_> = Request {
 const TAGGED: &str = "ETag: \"1\"\nCache-Tag: red";
 
 struct Rig {
-    agent: Writer,
+    agent: GateWriter,
     gate: Gate,
     keys: PublisherKeys,
     _folder: tempfile::TempDir,
@@ -29,7 +29,7 @@ impl Rig {
         let folder = tempfile::tempdir().unwrap();
         let (path, keys) = (folder.path().join("gate"), Fingerprinter::new([7; 32]).publisher("news"));
         let layout = Layout { quota: Default::default(), network: 1, former_network: 1 };
-        let (mut agent, _) = Writer::open(&path, layout, None).unwrap();
+        let (mut agent, _) = GateWriter::open(&path, layout, None).unwrap();
         assert!(agent.set_owner(&Host::parse("news.example").unwrap(), keys, 1));
         agent.confirm(boot_time() + std::time::Duration::from_hours(1));
         Self { agent, gate: Gate::new(path), keys, _folder: folder }

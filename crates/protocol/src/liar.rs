@@ -10,7 +10,7 @@ use larkspur_credentials::MacKey;
 use larkspur_frame::trailer::Link;
 use larkspur_frame::{Frame, FrameRef, Payload, split_payload};
 use larkspur_push::batch::{Batches, whole_frames};
-use larkspur_push::{Holder, Packet, Receiver};
+use larkspur_push::{FrameConsumer, PushPacket, Receiver};
 use larkspur_types::position::{MAX_INTAKES, Position};
 use larkspur_types::{Purge, Time};
 use larkspur_wire::{Body, CHUNK_FRAMES, Digest, Message, Outbox};
@@ -49,16 +49,16 @@ impl Liar {
         outbox.network = id;
         match &mut body {
             Body::Push => {
-                let Some(packet) = Packet::decode(tail) else { return };
+                let Some(packet) = PushPacket::decode(tail) else { return };
                 // Its sums would let its victims rebuild the true frames.
-                let packet = Packet { sum: None, ..packet };
+                let packet = PushPacket { sum: None, ..packet };
                 Receiver::default().take(Time::ZERO, from, &packet, &mut self.pushed);
                 let mut batches = Batches::new(usize::MAX);
                 for frame in std::mem::take(&mut self.pushed.last) {
                     batches.add_whole(self.falsify(frame.borrowed()).borrowed());
                 }
                 for batch in batches.finish() {
-                    network.send(to, outbox.encode(&body, &Packet { batch: &batch, ..packet }.encode()));
+                    network.send(to, outbox.encode(&body, &PushPacket { batch: &batch, ..packet }.encode()));
                 }
             }
             Body::Repair => {
@@ -144,7 +144,7 @@ struct Pushed {
     last: Vec<Frame>,
 }
 
-impl Holder for Pushed {
+impl FrameConsumer for Pushed {
     fn streams(&self) -> usize {
         MAX_INTAKES
     }

@@ -3,7 +3,7 @@
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use larkspur_tier::{POLL_INTERVAL, Progress};
+use larkspur_tier::{DemandStatus, POLL_INTERVAL};
 use tokio::time::sleep;
 
 use crate::Proxy;
@@ -26,9 +26,9 @@ pub async fn admit(
     loop {
         let now = proxy.clock.now();
         match demand.progress(&proxy.holdings, proxy.gate.is_confirmed(now), now) {
-            Progress::Met => break,
-            Progress::Waiting => sleep(POLL_INTERVAL).await,
-            Progress::Behind => {
+            DemandStatus::Met => break,
+            DemandStatus::Waiting => sleep(POLL_INTERVAL).await,
+            DemandStatus::Behind => {
                 let message = "this shield has yet to apply all that the edge has";
                 return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, message));
             }

@@ -8,13 +8,13 @@ use http::header::{IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_tier::Terms;
+use larkspur_tier::CopyTerms;
 
 use crate::Proxy;
 use crate::body::Body;
 use crate::cache::Object;
 use crate::flight::Flight;
-use crate::origin::{Failure, Reply};
+use crate::origin::{OriginFailure, OriginReply};
 use crate::read::Read;
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, fields, freshness, tags};
@@ -22,15 +22,15 @@ use crate::shields::PassedOver;
 
 /// It holds no copy while it waits, since nothing would count one that was evicted meanwhile.
 #[derive(Clone, Copy)]
-pub struct Asker<'a> {
+pub struct OriginRequester<'a> {
     pub proxy: &'a Arc<Proxy>,
     pub read: &'a Read,
     pub flight: &'a Flight,
 }
 
 /// A whole reply. After a 304 it is the held copy with its headers brought up to date.
-pub struct Answer {
-    pub reply: Reply,
+pub struct WholeReply {
+    pub reply: OriginReply,
     pub origin_status: StatusCode,
     /// With its body, which may still be arriving.
     pub renewed: Option<(Arc<Object>, Body)>,
@@ -38,14 +38,14 @@ pub struct Answer {
     pub not_modified: Option<HeaderMap>,
 }
 
-impl Asker<'_> {
+impl OriginRequester<'_> {
     /// The reader's own range and conditions go with it.
-    pub async fn as_sent(self) -> Result<Answer, Failure> {
+    pub async fn as_sent(self) -> Result<WholeReply, OriginFailure> {
         self.get(self.read.headers.clone()).await
     }
 
     /// A child's request goes as it came, and once. A 304 to it may renew this edge's copy as well.
-    pub async fn for_child(self) -> Result<Answer, Failure> {
+    pub async fn for_child(self) -> Result<WholeReply, OriginFailure> {
         let asked_about = || {
             let is_asked = |held: &Arc<Object>| {
                 conditional::asks_about(&self.read.headers, &held.headers, self.usable(held))
@@ -68,7 +68,7 @@ impl Asker<'_> {
     }
 
     /// `None` if the origin has confirmed a copy that was purged or evicted meanwhile.
-    pub async fn whole(self) -> Result<Option<Answer>, Failure> {
+    pub async fn whole(self) -> Result<Option<WholeReply>, OriginFailure> {
         let mut headers = self.read.headers.clone();
         for name in [RANGE, IF_RANGE, IF_NONE_MATCH, IF_MODIFIED_SINCE] {
             headers.remove(name);
@@ -99,7 +99,7 @@ impl Asker<'_> {
     }
 
     /// Makes a whole reply of a 304. `None` if it cannot renew the copy, and is left as it was.
-    fn renew(self, held: Arc<Object>, Answer { reply, renewed, .. }: &mut Answer) -> Option<()> {
+    fn renew(self, held: Arc<Object>, WholeReply { reply, renewed, .. }: &mut WholeReply) -> Option<()> {
         // The origin answers for every key, but a shield only for those that its own copy carries.
         if let Some(copy) = &reply.shields_copy {
             let vouched: HashSet<_> = copy.keys.iter().collect();
@@ -128,7 +128,7 @@ impl Asker<'_> {
         (keeps_tags && keeps_readers && fields::fit_one_reply(&updated)).then_some(updated)
     }
 
-    async fn get(self, headers: HeaderMap) -> Result<Answer, Failure> {
+    async fn get(self, headers: HeaderMap) -> Result<WholeReply, OriginFailure> {
         let Self { proxy, read, .. } = self;
         // A child's request goes no further than the origin, so no request can go round a circle of shields.
         let reply = if read.child.is_some() || proxy.shields.is_empty() {
@@ -141,13 +141,13 @@ impl Asker<'_> {
         let reply = reply?;
         if freshness::is_failure(reply.status) && proxy.fallback(read, proxy.clock.now()).is_some() {
             reply.discard();
-            Err(Failure::BadReply)
+            Err(OriginFailure::BadReply)
         } else {
-            Ok(Answer { origin_status: reply.status, reply, renewed: None, not_modified: None })
+            Ok(WholeReply { origin_status: reply.status, reply, renewed: None, not_modified: None })
         }
     }
 
-    async fn ask_origin(self, headers: HeaderMap) -> Result<Reply, Failure> {
+    async fn ask_origin(self, headers: HeaderMap) -> Result<OriginReply, OriginFailure> {
         let Self { proxy, read, flight } = self;
         let request = async {
             proxy.metrics.fetches.inc();
@@ -156,7 +156,7 @@ impl Asker<'_> {
         proxy.throttles.send(read, flight, || proxy.begin_fetch(read, proxy.clock.now()), pin!(request)).await
     }
 
-    async fn ask_shield_or_origin(self, headers: HeaderMap) -> Result<Reply, Failure> {
+    async fn ask_shield_or_origin(self, headers: HeaderMap) -> Result<OriginReply, OriginFailure> {
         let Self { proxy, read, .. } = self;
         let (reply, is_detour) = match self.ask_shield(headers.clone()).await {
             Ok((outcome, is_usual)) => (outcome?, !is_usual),
@@ -172,7 +172,10 @@ impl Asker<'_> {
     }
 
     /// With the outcome comes whether the shield is the page's usual one.
-    async fn ask_shield(self, headers: HeaderMap) -> Result<(Result<Reply, Failure>, bool), PassedOver> {
+    async fn ask_shield(
+        self,
+        headers: HeaderMap,
+    ) -> Result<(Result<OriginReply, OriginFailure>, bool), PassedOver> {
         let Self { proxy, read, flight } = self;
         let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
         let demand = proxy.keys.read().tier.demand(&proxy.holdings, flight.fetch().began(), || self.terms());
@@ -190,7 +193,7 @@ impl Asker<'_> {
     }
 
     /// This edge sends the very URL that it was asked for, and its key holds nothing that the headers do not show.
-    fn terms(self) -> Terms {
+    fn terms(self) -> CopyTerms {
         let Self { proxy, read, flight } = self;
         // A copy that is in doubt only because this edge is unconfirmed is one that a shield can vouch for.
         let is_outdated = |held: &Arc<Object>| {
@@ -199,15 +202,15 @@ impl Asker<'_> {
         let last_had = proxy.held(read).filter(is_outdated).map(|held| held.dated);
         let detours = [read.page(), read.publisher.everything()].map(|key| proxy.shields.detours.last(key));
         let last_had = detours.into_iter().fold(last_had, Ord::max);
-        Terms {
+        CopyTerms {
             owners: vec![read.publisher.everything()],
             max_age: last_had.map(|time| flight.fetch().began() - time),
-            ..Terms::default()
+            ..CopyTerms::default()
         }
     }
 
     /// A shield goes by the same rules as this edge, but may have another `default_ttl_s`.
-    fn may_take(self, reply: &Reply) -> bool {
+    fn may_take(self, reply: &OriginReply) -> bool {
         let Some(copy) = reply.shields_copy.as_ref().filter(|_| reply.status != StatusCode::NOT_MODIFIED)
         else {
             return true;

@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderValue, StatusCode, Version};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::{Fingerprinter, PublisherKeys};
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
-use larkspur_tier::{Demand, LABEL_HEADER, Label, Provenance};
+use larkspur_tier::{CopyProvenance, Demand, LABEL_HEADER, ShieldLabel};
 use larkspur_types::Time;
 
 use crate::body::Body;
@@ -85,21 +85,21 @@ impl Child {
         if self.demand.terms().accepted_headers.is_none_or(|accepted| accepted == digest) {
             response = reply::unless_reader_has(response, request);
         }
-        let copy = Provenance {
+        let copy = CopyProvenance {
             keys: object.stamp.keys().collect(),
             body_age: self.demand.age_of(object.stamp.at_origin()),
             held: object.elapsed(now),
             trust: object.trust,
             headers: digest,
         };
-        self.label(&mut response, &Label::Shared(copy));
+        self.label(&mut response, &ShieldLabel::Shared(copy));
         Some(response)
     }
 
     /// Labels a reply that is marked as [`Own`].
     pub fn finish(&self, mut response: Response) -> Response {
         let Some(Own(has_late_headers)) = response.extensions_mut().remove() else { return response };
-        self.label(&mut response, &Label::Own);
+        self.label(&mut response, &ShieldLabel::Own);
         if !self.reads_trailers {
             return response;
         }
@@ -115,13 +115,13 @@ impl Child {
         })
     }
 
-    fn label(&self, response: &mut Response, label: &Label) {
+    fn label(&self, response: &mut Response, label: &ShieldLabel) {
         let text = label.to_text(&self.demand).try_into().expect("a label is ASCII");
         response.headers_mut().insert(LABEL_HEADER, text);
     }
 }
 
-/// See [`Provenance::headers`]. A 304 may have changed the order of the names.
+/// See [`CopyProvenance::headers`]. A 304 may have changed the order of the names.
 fn digest_of(headers: &HeaderMap) -> u64 {
     static HASHER: LazyLock<RandomState> = LazyLock::new(Default::default);
     let mut lines = Vec::from_iter(headers.iter().filter(|(name, _)| ![AGE, DATE, EXPIRES].contains(name)));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_keys::Host;
-use larkspur_service::inquiry::{CopyState, CopyView, Holding, Page};
+use larkspur_service::inquiry::{CopyState, CopyView, PageState, RequestedPage};
 use larkspur_types::Time;
 
 use crate::Proxy;
@@ -13,11 +13,11 @@ use crate::rules::partition::Partition;
 
 impl Proxy {
     /// With a disk, it blocks.
-    pub fn look(&self, page @ Page { authority, target, .. }: &Page) -> Holding {
+    pub fn look(&self, page @ RequestedPage { authority, target, .. }: &RequestedPage) -> PageState {
         let publishers = self.publishers.current();
         let Some(site) = Host::parse(authority).ok().and_then(|host| page.site(&publishers, host.as_str()))
         else {
-            return Holding::UnknownHost;
+            return PageState::UnknownHost;
         };
         let mut copies = Vec::new();
         let ways = [(true, false), (false, false), (true, true), (false, true)];
@@ -47,7 +47,7 @@ impl Proxy {
                 }
             }
         }
-        Holding::Copies(copies)
+        PageState::Copies(copies)
     }
 }
 

@@ -14,13 +14,13 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::Proxy;
-use crate::ask::{Answer, Asker};
+use crate::ask::{OriginRequester, WholeReply};
 use crate::body::{Body, Chunks};
-use crate::cache::{Fill, Filled, Object, Partial, Unshared};
+use crate::cache::{Fill, Filled, Object, PartialBody, Unshared};
 use crate::children::Own;
-use crate::flight::{Flight, FlightKey, Outcome};
+use crate::flight::{Flight, FlightKey, FlightOutcome};
 use crate::metrics::Unstored;
-use crate::origin::Failure;
+use crate::origin::OriginFailure;
 use crate::read::Read;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
@@ -33,7 +33,7 @@ const UNSHARED_FOR: Duration = Duration::from_secs(30);
 /// A copy keeps its keys through each 304, and the origin may name new tags every time.
 const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
 
-pub struct Job {
+pub struct FetchJob {
     pub proxy: Arc<Proxy>,
     pub read: Arc<Read>,
     pub flight: Arc<Flight>,
@@ -51,7 +51,7 @@ struct Accepted {
     variant: Variant,
     tags: Vec<Fingerprint>,
     /// Room for a new body.
-    partial: Option<Partial>,
+    partial: Option<PartialBody>,
 }
 
 /// A body that has yet to be read into its object.
@@ -62,7 +62,7 @@ struct Arriving {
     stored: bool,
 }
 
-impl Job {
+impl FetchJob {
     pub async fn run(self, leader: oneshot::Sender<Response>) {
         let asker = self.asker();
         let mut answer = match (&self.read.child, self.as_sent) {
@@ -76,10 +76,11 @@ impl Job {
         let (outcome, mut own, arriving) = match answer {
             Err(failure) => {
                 let counts = &self.proxy.metrics;
-                if failure == Failure::HeldBack { &counts.held_back } else { &counts.fetch_failures }.inc();
+                if failure == OriginFailure::HeldBack { &counts.held_back } else { &counts.fetch_failures }
+                    .inc();
                 (self.failed(failure), None, None)
             }
-            Ok(None) => (Outcome::Void, None, None),
+            Ok(None) => (FlightOutcome::Void, None, None),
             Ok(Some(answer)) => match self.judge(&answer) {
                 Ok(accepted) => self.share(answer, accepted),
                 Err(cause) => {
@@ -114,16 +115,16 @@ impl Job {
         }
     }
 
-    fn asker(&self) -> Asker<'_> {
-        Asker { proxy: &self.proxy, read: &self.read, flight: &self.flight }
+    fn asker(&self) -> OriginRequester<'_> {
+        OriginRequester { proxy: &self.proxy, read: &self.read, flight: &self.flight }
     }
 
-    fn failed(&self, failure: Failure) -> Outcome {
-        Outcome::Failed { failure, had_credentials: credentials::are_in(&self.read.headers) }
+    fn failed(&self, failure: OriginFailure) -> FlightOutcome {
+        FlightOutcome::Failed { failure, had_credentials: credentials::are_in(&self.read.headers) }
     }
 
     /// Besides its tags, a copy answers to what purges it at the child that it is fetched for.
-    fn keys(&self, Answer { reply, renewed, .. }: &Answer) -> Option<Vec<Fingerprint>> {
+    fn keys(&self, WholeReply { reply, renewed, .. }: &WholeReply) -> Option<Vec<Fingerprint>> {
         let mut keys = tags::fingerprints(&reply.headers, &self.read.publisher)?;
         match renewed {
             Some((held, _)) => keys.extend(held.stamp.keys()),
@@ -151,7 +152,7 @@ impl Job {
         Some(Storable { freshness: storable.freshness.never_stale(), ..storable })
     }
 
-    fn judge(&self, answer @ Answer { reply, renewed, .. }: &Answer) -> Result<Accepted, Unstored> {
+    fn judge(&self, answer @ WholeReply { reply, renewed, .. }: &WholeReply) -> Result<Accepted, Unstored> {
         let storable = self.storable(reply.status, &reply.headers);
         let (storable, variant) =
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
@@ -167,9 +168,9 @@ impl Job {
 
     fn share(
         &self,
-        Answer { mut reply, origin_status, renewed, .. }: Answer,
+        WholeReply { mut reply, origin_status, renewed, .. }: WholeReply,
         Accepted { storable, variant, tags, partial }: Accepted,
-    ) -> (Outcome, Option<Response>, Option<Arriving>) {
+    ) -> (FlightOutcome, Option<Response>, Option<Arriving>) {
         let Self { proxy, read, .. } = self;
         let (renewed, renewed_body) = renewed.unzip();
         let renewed = renewed.as_ref();
@@ -224,10 +225,14 @@ impl Job {
         let own = body.map(|body| self.for_leader(reply.status, reply.headers, body));
         let arriving =
             new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
-        (Outcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
+        (FlightOutcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
     }
 
-    async fn keep_to_leader(&self, mut answer: Answer, cause: Unstored) -> (Outcome, Option<Response>) {
+    async fn keep_to_leader(
+        &self,
+        mut answer: WholeReply,
+        cause: Unstored,
+    ) -> (FlightOutcome, Option<Response>) {
         let Self { proxy, read, flight, .. } = self;
         proxy.metrics.unstored(cause).inc();
         let had_credentials = credentials::are_in(&read.headers);
@@ -246,7 +251,7 @@ impl Job {
         if is_marked || renewed.is_some() {
             let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch().finish(tags(), renewed));
             if renewed.is_some() && !stamp.may_store() {
-                return (Outcome::Void, None);
+                return (FlightOutcome::Void, None);
             }
             if is_marked {
                 proxy.store.mark_unshared(read, Unshared { until, stamp, had_credentials });
@@ -260,15 +265,15 @@ impl Job {
                 Err(failure) => return (self.failed(failure), None),
             };
         }
-        let Answer { mut reply, origin_status, renewed, .. } = answer;
+        let WholeReply { mut reply, origin_status, renewed, .. } = answer;
         if read.child.is_none() {
             fields::take_hidden(&mut reply.headers);
         }
         let body = renewed.map_or(Body::Stream(reply.body), |(_, body)| body);
         let outcome = if freshness::is_failure(origin_status) {
-            Outcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
+            FlightOutcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
         } else {
-            Outcome::Unshared { origin_status, had_credentials }
+            FlightOutcome::Unshared { origin_status, had_credentials }
         };
         (outcome, Some(self.for_leader(reply.status, reply.headers, body)))
     }

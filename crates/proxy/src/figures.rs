@@ -18,10 +18,10 @@ use crate::shields::PASSED_OVER_NAMES;
 struct Figure {
     name: &'static str,
     help: &'static str,
-    value: Reading,
+    value: MetricValue,
 }
 
-enum Reading {
+enum MetricValue {
     Count(u64),
     Level(u64),
     CountByReason(Vec<(&'static str, u64)>),
@@ -29,7 +29,7 @@ enum Reading {
 
 impl Proxy {
     fn figures(&self) -> Vec<Figure> {
-        use Reading::{Count, CountByReason, Level};
+        use MetricValue::{Count, CountByReason, Level};
         let (counts, gate) = (&self.metrics, self.gate.usage());
         let forwarded = Reason::ALL.map(|reason| (reason.names().0, counts.forwarded(reason).get()));
         let unstored = UNSTORED_NAMES.into_iter().zip(counts.unstored.iter().map(Counter::get));
@@ -80,8 +80,8 @@ impl Proxy {
     /// Every metric of the cache, by name.
     pub fn status(&self) -> Value {
         let value = |reading| match reading {
-            Reading::Count(number) | Reading::Level(number) => Value::from(number),
-            Reading::CountByReason(counts) => counts.into_iter().collect(),
+            MetricValue::Count(number) | MetricValue::Level(number) => Value::from(number),
+            MetricValue::CountByReason(counts) => counts.into_iter().collect(),
         };
         let figures = self.figures().into_iter().map(|figure| (figure.name.to_owned(), value(figure.value)));
         figures.collect::<Map<_, _>>().into()
@@ -106,12 +106,12 @@ impl Collector for Exporter {
         type NoLabels = prometheus_client::encoding::NoLabelSet;
         for Figure { name, help, value } in self.0.figures() {
             let kind =
-                if matches!(value, Reading::Level(_)) { MetricType::Gauge } else { MetricType::Counter };
+                if matches!(value, MetricValue::Level(_)) { MetricType::Gauge } else { MetricType::Counter };
             let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
             match value {
-                Reading::Count(count) => metric.encode_counter::<NoLabels, _, u64>(&count, None)?,
-                Reading::Level(level) => metric.encode_gauge(&level)?,
-                Reading::CountByReason(counts) => {
+                MetricValue::Count(count) => metric.encode_counter::<NoLabels, _, u64>(&count, None)?,
+                MetricValue::Level(level) => metric.encode_gauge(&level)?,
+                MetricValue::CountByReason(counts) => {
                     for (reason, count) in counts {
                         metric
                             .encode_family(&[("reason", reason)])?

@@ -5,16 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use http::{HeaderValue, StatusCode};
-use larkspur_gate::{Fetch, FetchState, Reader, Step};
+use larkspur_gate::{Fetch, FetchState, ReaderStep, WaitingReader};
 use larkspur_types::Time;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
-use crate::cache::{Fill, Key, Object};
-use crate::origin::Failure;
+use crate::cache::{CacheKey, Fill, Object};
+use crate::origin::OriginFailure;
 use crate::rules::vary::Variant;
 
-pub type FlightKey = (Key, Variant);
+pub type FlightKey = (CacheKey, Variant);
 
 /// The newest fetch for each variant. The limit on origin requests bounds it.
 #[derive(Default)]
@@ -35,16 +35,16 @@ impl Flights {
 
 /// A fetch as its readers see it.
 pub struct Flight {
-    progress: Mutex<(Stage, Arc<Fetch>)>,
+    progress: Mutex<(FlightStage, Arc<Fetch>)>,
     /// Set when the reply's headers have been judged.
-    pub outcome: SetOnce<Outcome>,
+    pub outcome: SetOnce<FlightOutcome>,
     /// Each reader holds a clone while it waits.
     pub readers: Arc<()>,
     is_joined: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+enum FlightStage {
     Begun,
     /// Its fetch will begin anew, after every reader who joins meanwhile has come. So unconfirmed ones may join too.
     Held,
@@ -53,7 +53,7 @@ enum Stage {
     GivenUp,
 }
 
-pub enum Outcome {
+pub enum FlightOutcome {
     /// Each reader must still ask the gate. The fill is held so that they can open it.
     Shared {
         object: Arc<Object>,
@@ -74,12 +74,12 @@ pub enum Outcome {
     /// A 304 for a copy that can no longer be served. Its readers start over.
     Void,
     Failed {
-        failure: Failure,
+        failure: OriginFailure,
         had_credentials: bool,
     },
 }
 
-impl Outcome {
+impl FlightOutcome {
     pub fn serves_others(&self) -> bool {
         matches!(self, Self::Shared { object, .. } if !object.freshness.is_single_use())
     }
@@ -88,7 +88,7 @@ impl Outcome {
 impl Flight {
     pub fn new(fetch: Fetch) -> Arc<Self> {
         Arc::new(Self {
-            progress: Mutex::new((Stage::Begun, Arc::new(fetch))),
+            progress: Mutex::new((FlightStage::Begun, Arc::new(fetch))),
             outcome: SetOnce::new(),
             readers: Arc::default(),
             is_joined: AtomicBool::new(false),
@@ -101,33 +101,33 @@ impl Flight {
 
     /// It must wait for a turn. Returns what counts its readers.
     pub fn hold(&self) -> Weak<()> {
-        self.progress.lock().0 = Stage::Held;
+        self.progress.lock().0 = FlightStage::Held;
         Arc::downgrade(&self.readers)
     }
 
     pub fn leave_for_origin(&self, begin: impl FnOnce() -> Fetch) {
         let (stage, fetch) = &mut *self.progress.lock();
-        if std::mem::replace(stage, Stage::AtOrigin) == Stage::Held {
+        if std::mem::replace(stage, FlightStage::AtOrigin) == FlightStage::Held {
             *fetch = Arc::new(begin());
         }
     }
 
     pub fn is_at_origin(&self) -> bool {
-        matches!(self.progress.lock().0, Stage::AtOrigin | Stage::GivenUp)
+        matches!(self.progress.lock().0, FlightStage::AtOrigin | FlightStage::GivenUp)
     }
 
     pub fn give_up(&self) {
-        self.progress.lock().0 = Stage::GivenUp;
+        self.progress.lock().0 = FlightStage::GivenUp;
     }
 
     /// What a reader does who finds this flight listed.
-    pub fn step_for(&self, reader: &mut Reader, now: Time) -> Step {
+    pub fn step_for(&self, reader: &mut WaitingReader, now: Time) -> ReaderStep {
         let (stage, fetch) = &*self.progress.lock();
-        if *stage == Stage::Held && reader.clone().next_step(now, None) == Step::Lead {
-            return Step::Join;
+        if *stage == FlightStage::Held && reader.clone().next_step(now, None) == ReaderStep::Lead {
+            return ReaderStep::Join;
         }
         let state = if self.outcome.initialized() { FetchState::Answered } else { FetchState::InFlight };
-        reader.next_step(now, (*stage != Stage::GivenUp).then_some((fetch, state)))
+        reader.next_step(now, (*stage != FlightStage::GivenUp).then_some((fetch, state)))
     }
 
     pub fn join(self: &Arc<Self>) -> Arc<Self> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use http::header::{CACHE_CONTROL, RETRY_AFTER};
 use http::{HeaderValue, StatusCode};
-use larkspur_gate::{self as gate, Delivery, Doubt, Reader, Verdict};
+use larkspur_gate::{self as gate, Delivery, Doubt, Verdict, WaitingReader};
 use larkspur_policy::{Forward, Occasion, Reason};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
@@ -15,19 +15,19 @@ use tokio::time::sleep;
 use crate::Proxy;
 use crate::cache::{Object, Resource};
 use crate::children::sparing_origin;
-use crate::fetch::Job;
-use crate::flight::{Flight, FlightKey, Outcome};
-use crate::origin::Failure;
+use crate::fetch::FetchJob;
+use crate::flight::{Flight, FlightKey, FlightOutcome};
+use crate::origin::OriginFailure;
 use crate::read::Read;
 use crate::reply::{self, Refusal, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
-use crate::waiting::Place;
+use crate::waiting::WaitingPlace;
 
 /// A reader who has waited less for a fetch that seems lost starts over.
 const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
 
-enum Step {
+enum MissStep {
     Answer(Response),
     Gather(Duration),
     Join(Arc<Flight>),
@@ -37,12 +37,12 @@ enum Step {
 struct Miss {
     proxy: Arc<Proxy>,
     read: Arc<Read>,
-    reader: Reader,
+    reader: WaitingReader,
     came: Time,
     /// Set when the reader first has to wait.
     reason: Option<Reason>,
     /// Taken before it waits for a fetch, or for a body that is still arriving.
-    place: Option<Place>,
+    place: Option<WaitingPlace>,
     /// Learned from a reply that turned out to be another variant.
     variant: Option<Variant>,
     /// The origin has failed one fetch that this reader waited for.
@@ -60,13 +60,13 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
     }
     loop {
         let response = match miss.next_step(recalled.take()) {
-            Step::Answer(response) => Some(response),
-            Step::Gather(time) => {
+            MissStep::Answer(response) => Some(response),
+            MissStep::Gather(time) => {
                 sleep(time).await;
                 None
             }
-            Step::Join(flight) => miss.follow(&flight, None).await,
-            Step::Lead(flight, own) => miss.follow(&flight, Some(own)).await,
+            MissStep::Join(flight) => miss.follow(&flight, None).await,
+            MissStep::Lead(flight, own) => miss.follow(&flight, Some(own)).await,
         };
         if let Some(response) = response {
             miss.proxy.outlast_crash(&miss.read).await;
@@ -91,7 +91,7 @@ impl Miss {
             () = self.proxy.throttles.silence(&self.read, flight, self.came, is_impatient) => {
                 flight.give_up();
                 let has_time = self.proxy.clock.now() - self.came < TIME_FOR_ANOTHER_TRY;
-                return (!has_time).then(|| self.fail(Failure::Silent));
+                return (!has_time).then(|| self.fail(OriginFailure::Silent));
             }
         };
         match own {
@@ -109,7 +109,7 @@ impl Miss {
         self.unchecked(held, now, reply::HIT, &proxy.metrics.hits)
     }
 
-    fn next_step(&mut self, recalled: Option<Arc<Resource>>) -> Step {
+    fn next_step(&mut self, recalled: Option<Arc<Resource>>) -> MissStep {
         let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
         // A fetch stores its copy before it leaves this table, so a look under the lock finds one or the other.
         let mut flights = proxy.flights.lock();
@@ -122,7 +122,7 @@ impl Miss {
         let held = held.filter(|held| self.may_open(held));
         let hit = held.filter(|held| held.is_hit(now));
         if let Some(response) = self.unchecked(hit, now, reply::HIT, &proxy.metrics.hits) {
-            return Step::Answer(response);
+            return MissStep::Answer(response);
         }
         let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
         let variant = self.variant.clone().or_else(expected).unwrap_or_default();
@@ -137,10 +137,10 @@ impl Miss {
             if !flights.contains_key(&key) {
                 flights.insert(key.clone(), self.begin(now, Some(key), false).0);
             }
-            return Step::Answer(response);
+            return MissStep::Answer(response);
         }
         if read.child.is_none() && fields::has_member(&read.headers, &CACHE_CONTROL, "only-if-cached") {
-            return Step::Answer(
+            return MissStep::Answer(
                 Refusal(StatusCode::GATEWAY_TIMEOUT, "no copy can be served unchecked").response(),
             );
         }
@@ -150,28 +150,28 @@ impl Miss {
             self.reason = Some(reason);
         }
         if self.place.is_none() {
-            return Step::Answer(self.fail(Failure::Overloaded));
+            return MissStep::Answer(self.fail(OriginFailure::Overloaded));
         }
 
         let as_sent = held.is_none() && resource.is_unshared(&read.headers, now);
         let step = if as_sent || held.is_some_and(|held| held.freshness.is_single_use()) {
-            gate::Step::FetchAlone
+            gate::ReaderStep::FetchAlone
         } else if let Some(flight) = flights.get(&key) {
             flight.step_for(&mut self.reader, now)
         } else {
             self.reader.next_step(now, None)
         };
         match step {
-            gate::Step::Join => Step::Join(flights[&key].join()),
-            gate::Step::Gather(time) => Step::Gather(time),
-            gate::Step::Lead => {
+            gate::ReaderStep::Join => MissStep::Join(flights[&key].join()),
+            gate::ReaderStep::Gather(time) => MissStep::Gather(time),
+            gate::ReaderStep::Lead => {
                 let (flight, own) = self.begin(now, Some(key.clone()), false);
                 flights.insert(key, Arc::clone(&flight));
-                Step::Lead(flight, own)
+                MissStep::Lead(flight, own)
             }
-            gate::Step::FetchAlone => {
+            gate::ReaderStep::FetchAlone => {
                 let (flight, own) = self.begin(now, None, as_sent);
-                Step::Lead(flight, own)
+                MissStep::Lead(flight, own)
             }
         }
     }
@@ -185,7 +185,7 @@ impl Miss {
     ) -> (Arc<Flight>, oneshot::Receiver<Response>) {
         let flight = Flight::new(self.proxy.begin_fetch(&self.read, now));
         let (leader, own) = oneshot::channel();
-        let job = Job {
+        let job = FetchJob {
             proxy: Arc::clone(&self.proxy),
             read: Arc::clone(&self.read),
             flight: Arc::clone(&flight),
@@ -254,19 +254,19 @@ impl Miss {
         Forward::new(self.reason.unwrap_or(Reason::UriMiss), origin_status.map(u16::from))
     }
 
-    fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
+    fn take_own(&mut self, outcome: &FlightOutcome, own: Option<Response>) -> Option<Response> {
         match *outcome {
-            Outcome::Failed { failure, .. } => Some(self.fail(failure)),
+            FlightOutcome::Failed { failure, .. } => Some(self.fail(failure)),
             // A purge that has overtaken the reply will reach the child too, whose own rules then decide.
-            Outcome::Shared { ref object, .. } if self.read.child.is_some() => {
+            FlightOutcome::Shared { ref object, .. } if self.read.child.is_some() => {
                 Some(self.wait_for_body(object, own?))
             }
             _ if self.read.child.is_some() => own,
-            Outcome::Void => None,
-            Outcome::Unshared { origin_status, .. } | Outcome::Declined { origin_status, .. } => {
+            FlightOutcome::Void => None,
+            FlightOutcome::Unshared { origin_status, .. } | FlightOutcome::Declined { origin_status, .. } => {
                 Some(reply::label(own?, self.forward(Some(origin_status))))
             }
-            Outcome::Shared { ref object, origin_status, stored, .. } => {
+            FlightOutcome::Shared { ref object, origin_status, stored, .. } => {
                 let forward = Forward { stored, ..self.forward(Some(origin_status)) };
                 own.filter(|_| self.accepts(object))
                     .map(|response| reply::label(self.wait_for_body(object, response), forward))
@@ -274,27 +274,27 @@ impl Miss {
         }
     }
 
-    fn take_shared(&mut self, outcome: &Outcome) -> Option<Response> {
+    fn take_shared(&mut self, outcome: &FlightOutcome) -> Option<Response> {
         match *outcome {
-            Outcome::Failed { failure, had_credentials } => {
+            FlightOutcome::Failed { failure, had_credentials } => {
                 // A page for one account may fail where another's does not.
-                let may_differ = failure != Failure::HeldBack
+                let may_differ = failure != OriginFailure::HeldBack
                     && (had_credentials || credentials::are_in(&self.read.headers));
                 if !may_differ || std::mem::replace(&mut self.saw_failure, true) {
                     return Some(self.fail(failure));
                 }
                 return self.fallback();
             }
-            Outcome::Shared { ref object, .. } if !object.variant.matches(&self.read.headers) => {
+            FlightOutcome::Shared { ref object, .. } if !object.variant.matches(&self.read.headers) => {
                 self.variant = Some(object.variant.expected_for(&self.read.headers));
             }
-            Outcome::Shared { ref object, origin_status, .. } if !object.freshness.is_single_use() => {
+            FlightOutcome::Shared { ref object, origin_status, .. } if !object.freshness.is_single_use() => {
                 if self.accepts(object) {
                     let response = self.reply_from(object, self.proxy.clock.now(), None)?;
                     return Some(self.collapsed(response, Some(origin_status)));
                 }
             }
-            Outcome::Declined { origin_status, ref retry_after } => {
+            FlightOutcome::Declined { origin_status, ref retry_after } => {
                 let fallback = self.fallback();
                 // The other reader may have caused it, so the first time these readers ask again, together.
                 if fallback.is_some() || !std::mem::replace(&mut self.saw_failure, true) {
@@ -306,10 +306,11 @@ impl Miss {
                 }
                 return Some(self.collapsed(sparing_origin(response), Some(origin_status)));
             }
-            Outcome::Void => {}
+            FlightOutcome::Void => {}
             // Guests may still share a fetch of their own.
-            Outcome::Unshared { had_credentials: true, .. } if !credentials::are_in(&self.read.headers) => {}
-            Outcome::Shared { .. } | Outcome::Unshared { .. } => self.reader.stop_joining(),
+            FlightOutcome::Unshared { had_credentials: true, .. }
+                if !credentials::are_in(&self.read.headers) => {}
+            FlightOutcome::Shared { .. } | FlightOutcome::Unshared { .. } => self.reader.stop_joining(),
         }
         None
     }
@@ -327,15 +328,17 @@ impl Miss {
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }
 
-    fn fail(&mut self, failure: Failure) -> Response {
+    fn fail(&mut self, failure: OriginFailure) -> Response {
         let forward = self.forward(None);
         let refusal = Refusal::of(failure, forward.reason).response();
         self.fallback().unwrap_or_else(|| match failure {
-            Failure::Overloaded | Failure::HeldBack | Failure::Silent => {
+            OriginFailure::Overloaded | OriginFailure::HeldBack | OriginFailure::Silent => {
                 self.describe(forward, sparing_origin(refusal))
             }
             // The trouble may lie between this edge and the origin, so a child tries for itself.
-            Failure::Unreachable | Failure::BadReply | Failure::Timeout => reply::label(refusal, forward),
+            OriginFailure::Unreachable | OriginFailure::BadReply | OriginFailure::Timeout => {
+                reply::label(refusal, forward)
+            }
         })
     }
 }

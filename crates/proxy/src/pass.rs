@@ -15,14 +15,16 @@ use larkspur_types::Purge;
 
 use crate::Proxy;
 use crate::body::Body;
-use crate::origin::Failure;
+use crate::origin::OriginFailure;
 use crate::read::Read;
 use crate::reply::{self, Refusal, Response};
 use crate::rules::fields;
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Response {
     proxy.metrics.forwarded(Reason::Bypass).inc();
-    let Some(place) = proxy.waiting.admit(&read).map(Arc::new) else { return fail(Failure::Overloaded) };
+    let Some(place) = proxy.waiting.admit(&read).map(Arc::new) else {
+        return fail(OriginFailure::Overloaded);
+    };
     let mut headers = read.headers.clone();
     // The framing is stated anew, so the origin cannot read the body differently from the edge.
     match body.size_hint().exact() {
@@ -60,7 +62,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
     }
 }
 
-fn fail(failure: Failure) -> Response {
+fn fail(failure: OriginFailure) -> Response {
     reply::label(Refusal::of(failure, Reason::Bypass).response(), Forward::new(Reason::Bypass, None))
 }
 

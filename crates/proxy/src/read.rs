@@ -11,7 +11,7 @@ use larkspur_publishers::Site;
 use larkspur_types::Fingerprint;
 use smallvec::SmallVec;
 
-use crate::cache::{Key, Object};
+use crate::cache::{CacheKey, Object};
 use crate::children::Child;
 use crate::forwarding::{self, Peer};
 use crate::reply::Refusal;
@@ -75,7 +75,7 @@ pub fn store_key(
 /// A request that may have to go to the origin.
 pub struct Read {
     pub method: Method,
-    pub key: Key,
+    pub key: CacheKey,
     pub url: Url,
     pub origin_uri: Uri,
     /// As the origin is to see them.
@@ -100,7 +100,7 @@ impl Read {
         let authority = HeaderValue::from_bytes(&aim.authority.to_ascii_lowercase()).map_err(|_| invalid)?;
         Ok(Self {
             method: request.method.clone(),
-            key: Key::from(&aim.key(site, peer, child.map(Arc::as_ref))[..]),
+            key: CacheKey::from(&aim.key(site, peer, child.map(Arc::as_ref))[..]),
             origin_uri: origin_uri(&site.publisher.origin, aim.target).ok_or(invalid)?,
             headers: match child {
                 None => forwarding::headers(request, authority, peer),
@@ -118,7 +118,7 @@ impl Read {
         self.publisher.url(&self.url)
     }
 
-    pub fn disk_name(&self) -> Key {
+    pub fn disk_name(&self) -> CacheKey {
         crate::disk::name(&self.key, &self.publisher, &self.origin_uri)
     }
 

@@ -11,7 +11,7 @@ use larkspur_types::Time;
 
 use crate::body::Body;
 use crate::cache::Object;
-use crate::origin::Failure;
+use crate::origin::OriginFailure;
 use crate::rules::range::{self, Part};
 use crate::rules::{conditional, fields};
 
@@ -37,22 +37,26 @@ fn ascii(text: String) -> HeaderValue {
 pub struct Refusal(pub StatusCode, pub &'static str);
 
 impl Refusal {
-    pub fn of(failure: Failure, reason: Reason) -> Self {
+    pub fn of(failure: OriginFailure, reason: Reason) -> Self {
         match (failure, reason) {
-            (Failure::Overloaded, _) => {
+            (OriginFailure::Overloaded, _) => {
                 Self(StatusCode::SERVICE_UNAVAILABLE, "this edge has too many origin requests in progress")
             }
-            (Failure::HeldBack, _) => {
+            (OriginFailure::HeldBack, _) => {
                 Self(StatusCode::SERVICE_UNAVAILABLE, "the origin can take no more requests now")
             }
             (_, Reason::Unconfirmed) => Self(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "this edge cannot confirm that it holds every purge, and the origin did not answer",
             ),
-            (Failure::Silent, _) => Self(StatusCode::SERVICE_UNAVAILABLE, "the origin has stopped answering"),
-            (Failure::Timeout, _) => Self(StatusCode::GATEWAY_TIMEOUT, "the origin did not reply in time"),
-            (Failure::Unreachable, _) => Self(StatusCode::BAD_GATEWAY, "the origin cannot be reached"),
-            (Failure::BadReply, _) => Self(StatusCode::BAD_GATEWAY, "the origin gave no valid reply"),
+            (OriginFailure::Silent, _) => {
+                Self(StatusCode::SERVICE_UNAVAILABLE, "the origin has stopped answering")
+            }
+            (OriginFailure::Timeout, _) => {
+                Self(StatusCode::GATEWAY_TIMEOUT, "the origin did not reply in time")
+            }
+            (OriginFailure::Unreachable, _) => Self(StatusCode::BAD_GATEWAY, "the origin cannot be reached"),
+            (OriginFailure::BadReply, _) => Self(StatusCode::BAD_GATEWAY, "the origin gave no valid reply"),
         }
     }
 

@@ -10,7 +10,7 @@ use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::{HOST, TE};
 use http::{HeaderMap, HeaderValue, Method};
-use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, Label};
+use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, ShieldLabel};
 use larkspur_types::Fingerprint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -18,7 +18,7 @@ use url::Url;
 
 use crate::body::{Body, Chunks};
 use crate::detours::Detours;
-use crate::origin::{Failure, Origins, Reply};
+use crate::origin::{OriginFailure, OriginReply, Origins};
 use crate::read::{Read, origin_uri};
 
 /// A shield that keeps a request this long may be waiting for the origin, or may be frozen. A probe tells which.
@@ -86,7 +86,7 @@ impl Shield {
         read: &Read,
         demand: &Demand,
         mut headers: HeaderMap,
-    ) -> Result<Result<Reply, Failure>, PassedOver> {
+    ) -> Result<Result<OriginReply, OriginFailure>, PassedOver> {
         headers.insert(DEMAND_HEADER, demand.to_text().try_into().expect("a demand is ASCII"));
         // Its trailer says if the origin's had tags.
         headers.insert(TE, HeaderValue::from_static("trailers"));
@@ -97,20 +97,20 @@ impl Shield {
         };
         let mut reply = match outcome {
             Ok(reply) => reply,
-            Err(failure @ (Failure::Overloaded | Failure::HeldBack | Failure::Silent)) => {
+            Err(failure @ (OriginFailure::Overloaded | OriginFailure::HeldBack | OriginFailure::Silent)) => {
                 return Ok(Err(failure));
             }
-            Err(Failure::Timeout) => {
+            Err(OriginFailure::Timeout) => {
                 self.doubt();
-                return Ok(Err(Failure::Timeout));
+                return Ok(Err(OriginFailure::Timeout));
             }
-            Err(Failure::Unreachable | Failure::BadReply) => {
+            Err(OriginFailure::Unreachable | OriginFailure::BadReply) => {
                 self.doubt();
                 return Err(PassedOver::Down);
             }
         };
         let Some(label) =
-            reply.headers.remove(LABEL_HEADER).and_then(|text| Label::parse(text.as_bytes(), demand))
+            reply.headers.remove(LABEL_HEADER).and_then(|text| ShieldLabel::parse(text.as_bytes(), demand))
         else {
             tracing::debug!(shield = %self.url, status = reply.status.as_u16(), "a shield has refused");
             reply.discard();
@@ -134,8 +134,13 @@ impl Shield {
         stream::try_unfold((body, Arc::clone(self)), next).boxed()
     }
 
-    async fn send(&self, publisher: Fingerprint, target: &str, headers: HeaderMap) -> Result<Reply, Failure> {
-        let uri = origin_uri(&self.url, target).ok_or(Failure::Unreachable)?;
+    async fn send(
+        &self,
+        publisher: Fingerprint,
+        target: &str,
+        headers: HeaderMap,
+    ) -> Result<OriginReply, OriginFailure> {
+        let uri = origin_uri(&self.url, target).ok_or(OriginFailure::Unreachable)?;
         self.origins.send_to(publisher, &uri, Method::GET, headers, Body::EMPTY).await
     }
 
@@ -174,6 +179,6 @@ impl Shield {
         headers.extend(HeaderValue::try_from(self.url.authority()).map(|host| (HOST, host)));
         headers.insert(DEMAND_HEADER, HeaderValue::from_static("probe"));
         let reply = timeout(PROBE_TIMEOUT, self.send(Fingerprint::from_hash(0), "/", headers)).await;
-        reply.is_ok_and(|reply| reply.map(Reply::discard).is_ok())
+        reply.is_ok_and(|reply| reply.map(OriginReply::discard).is_ok())
     }
 }

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::Settings;
 use crate::flight::Flight;
-use crate::origin::{Failure, Reply};
+use crate::origin::{OriginFailure, OriginReply};
 use crate::read::Read;
 use crate::rules::{fields, freshness};
 
@@ -26,18 +26,18 @@ use crate::rules::{fields, freshness};
 const IDLE_TIME: Duration = Duration::from_secs(3600);
 const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-struct Waiter {
+struct ThrottleWaiter {
     /// Each reader who waits for the request holds a strong reference.
     readers: Weak<()>,
     turn: oneshot::Sender<Turn>,
 }
 
-type Shared = Arc<Mutex<Throttle<Waiter>>>;
+type SharedThrottle = Arc<Mutex<Throttle<ThrottleWaiter>>>;
 type OriginKey = (Fingerprint, Option<Authority>);
 
 pub struct Throttles {
     /// Each with the time when it was last used.
-    by_origin: Mutex<HashMap<OriginKey, (Shared, Time)>>,
+    by_origin: Mutex<HashMap<OriginKey, (SharedThrottle, Time)>>,
     sweep_at: AtomicUsize,
     hasher: RandomState,
     timeout: Duration,
@@ -62,12 +62,12 @@ impl Throttles {
         read: &Read,
         flight: &Flight,
         begin: impl FnOnce() -> Fetch,
-        request: impl Future<Output = Result<Reply, Failure>>,
-    ) -> Result<Reply, Failure> {
+        request: impl Future<Output = Result<OriginReply, OriginFailure>>,
+    ) -> Result<OriginReply, OriginFailure> {
         let throttle = self.of(read);
         let turn = match self.ask(&throttle, self.traits(read), flight) {
             Ok(turn) => turn,
-            Err(later) => later.await.map_err(|_| Failure::HeldBack)?,
+            Err(later) => later.await.map_err(|_| OriginFailure::HeldBack)?,
         };
         flight.leave_for_origin(begin);
         let outcome = request.await;
@@ -85,7 +85,12 @@ impl Throttles {
         }
     }
 
-    fn ask(&self, shared: &Shared, traits: Traits, flight: &Flight) -> Result<Turn, oneshot::Receiver<Turn>> {
+    fn ask(
+        &self,
+        shared: &SharedThrottle,
+        traits: Traits,
+        flight: &Flight,
+    ) -> Result<Turn, oneshot::Receiver<Turn>> {
         let mut throttle = shared.lock();
         let now = self.clock.now();
         throttle.try_send(now, traits).ok_or_else(|| {
@@ -93,12 +98,12 @@ impl Throttles {
                 tokio::spawn(give_turns(Arc::clone(shared), self.clock.clone()));
             }
             let (turn, later) = oneshot::channel();
-            throttle.enqueue(now, traits, Waiter { readers: flight.hold(), turn });
+            throttle.enqueue(now, traits, ThrottleWaiter { readers: flight.hold(), turn });
             later
         })
     }
 
-    fn of(&self, read: &Read) -> Shared {
+    fn of(&self, read: &Read) -> SharedThrottle {
         let (mut all, now) = (self.by_origin.lock(), self.clock.now());
         if all.len() > self.sweep_at.load(Ordering::Relaxed) {
             all.retain(|_, (_, used)| now - *used < IDLE_TIME);
@@ -125,7 +130,7 @@ impl Throttles {
 }
 
 /// One runs for each throttle, exactly while that has requests waiting.
-async fn give_turns(shared: Shared, clock: Clock) {
+async fn give_turns(shared: SharedThrottle, clock: Clock) {
     loop {
         sleep(POLL_INTERVAL).await;
         let mut throttle = shared.lock();
@@ -138,12 +143,12 @@ async fn give_turns(shared: Shared, clock: Clock) {
     }
 }
 
-fn feedback(outcome: &Result<Reply, Failure>) -> Feedback {
+fn feedback(outcome: &Result<OriginReply, OriginFailure>) -> Feedback {
     match outcome {
-        Err(Failure::Overloaded | Failure::HeldBack | Failure::Silent) => Feedback::Unsent,
-        Err(Failure::Unreachable) => Feedback::Broken,
-        Err(Failure::Timeout) => Feedback::TimedOut,
-        Err(Failure::BadReply) => Feedback::Failed { retry_after: Duration::ZERO },
+        Err(OriginFailure::Overloaded | OriginFailure::HeldBack | OriginFailure::Silent) => Feedback::Unsent,
+        Err(OriginFailure::Unreachable) => Feedback::Broken,
+        Err(OriginFailure::Timeout) => Feedback::TimedOut,
+        Err(OriginFailure::BadReply) => Feedback::Failed { retry_after: Duration::ZERO },
         Ok(reply) if matches!(reply.status.as_u16(), 408 | 429 | 502..=504) => {
             Feedback::Failed { retry_after: retry_after(reply) }
         }
@@ -152,7 +157,7 @@ fn feedback(outcome: &Result<Reply, Failure>) -> Feedback {
     }
 }
 
-fn retry_after(Reply { headers, .. }: &Reply) -> Duration {
+fn retry_after(OriginReply { headers, .. }: &OriginReply) -> Duration {
     let seconds = headers.get(RETRY_AFTER).and_then(|value| fields::number(value.as_bytes()));
     let until_date = || fields::date(headers, RETRY_AFTER)?.duration_since(fields::date(headers, DATE)?).ok();
     seconds.map(Duration::from_secs).or_else(until_date).unwrap_or_default()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::future::select;
-use larkspur_service::pool::{Lease, Pool};
+use larkspur_service::pool::{FairPool, PoolShare};
 use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
 
@@ -16,32 +16,32 @@ use crate::reply::Response;
 use crate::shares::Shares;
 
 pub struct Waiting {
-    files: Pool<Fingerprint>,
-    memory: Pool<Fingerprint>,
+    files: FairPool<Fingerprint>,
+    memory: FairPool<Fingerprint>,
 }
 
-pub struct Place {
-    _leases: [Lease<Fingerprint>; 2],
+pub struct WaitingPlace {
+    _leases: [PoolShare<Fingerprint>; 2],
 }
 
 impl Waiting {
     pub fn new(shares: Shares) -> Self {
-        Self { files: Pool::new(shares.reader_files), memory: Pool::new(shares.readers) }
+        Self { files: FairPool::new(shares.reader_files), memory: FairPool::new(shares.readers) }
     }
 
     pub fn resize(&self, bytes: usize) {
         self.memory.resize(bytes);
     }
 
-    pub fn admit(&self, read: &Read) -> Option<Place> {
+    pub fn admit(&self, read: &Read) -> Option<WaitingPlace> {
         let publisher = read.publisher.everything();
-        Some(Place {
+        Some(WaitingPlace {
             _leases: [self.files.lease(publisher, 1)?, self.memory.lease(publisher, read.held_bytes)?],
         })
     }
 }
 
-impl Place {
+impl WaitingPlace {
     /// A reader who joins a body waits until that has arrived, or the reader has gone.
     pub fn keep_while_arriving(self, object: &Object, response: Response) -> Response {
         let (body, (reader, gone)) = (Arc::clone(&object.body), oneshot::channel::<()>());

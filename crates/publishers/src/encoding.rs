@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::append;
 use crate::former::UnlistedHost;
 use crate::items::{
-    Origins, Public, PublicField, Secret, fill_in, operator_of, public_of, secret_of, token_from,
+    OriginInterner, PublicField, PublicItem, SecretItem, fill_in, operator_of, public_of, secret_of,
+    token_from,
 };
 use crate::snapshot::Snapshot;
 use crate::{Change, OperatorToken, Publisher, Publishers, TokenHash, legacy};
@@ -64,21 +65,21 @@ impl Change {
     pub fn encode(&self) -> Encoded {
         let updates = self.updates.iter().map(|(id, publisher)| match publisher {
             Some(publisher) => public_of(publisher, None),
-            None => Public::Removed(id),
+            None => PublicItem::Removed(id),
         });
         let secrets = (self.updates.iter().flat_map(|(_, publisher)| publisher).map(|it| secret_of(it)))
-            .chain(self.revoked.iter().map(|token| Secret::RevokedToken(token.0)))
-            .chain(self.former_publishers.iter().map(|it| Secret::FormerPublisher(Cow::Borrowed(it))))
-            .chain(self.former_hosts.iter().map(|it| Secret::FormerHost(Cow::Borrowed(it))))
-            .chain(self.descent.map(Secret::Descent))
-            .chain(self.requests.iter().copied().map(Secret::Request))
-            .chain(self.file.map(Secret::File))
-            .chain(self.is_approval.then_some(Secret::Approval))
-            .chain(self.rerouted.iter().map(|id| Secret::Rerouted(id)))
+            .chain(self.revoked.iter().map(|token| SecretItem::RevokedToken(token.0)))
+            .chain(self.former_publishers.iter().map(|it| SecretItem::FormerPublisher(Cow::Borrowed(it))))
+            .chain(self.former_hosts.iter().map(|it| SecretItem::FormerHost(Cow::Borrowed(it))))
+            .chain(self.descent.map(SecretItem::Descent))
+            .chain(self.requests.iter().copied().map(SecretItem::Request))
+            .chain(self.file.map(SecretItem::File))
+            .chain(self.is_approval.then_some(SecretItem::Approval))
+            .chain(self.rerouted.iter().map(|id| SecretItem::Rerouted(id)))
             .chain(self.operators.iter().map(operator_of))
-            .chain(self.audit.iter().map(Cow::Borrowed).map(Secret::AuditEntry));
-        let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
-        let drains = self.drains.iter().cloned().map(Public::Drain);
+            .chain(self.audit.iter().map(Cow::Borrowed).map(SecretItem::AuditEntry));
+        let edges = self.revoked_edges.names().into_iter().map(PublicItem::RevokedEdge);
+        let drains = self.drains.iter().cloned().map(PublicItem::Drain);
         Encoded {
             public: compressed(part(updates.chain(edges).chain(drains))),
             secret: compressed(part(secrets)),
@@ -120,36 +121,43 @@ impl Publishers {
     pub fn snapshot(&self) -> Encoded {
         let (entries, provenance) = (self.entries(), &self.provenance);
         let publishers = entries.iter().map(|entry| public_of(&entry.publisher, Some(self.dates(entry))));
-        let edges = self.revoked_edges.names().into_iter().map(Public::RevokedEdge);
-        let drains = self.drains.iter().map(Public::Drain);
+        let edges = self.revoked_edges.names().into_iter().map(PublicItem::RevokedEdge);
+        let drains = self.drains.iter().map(PublicItem::Drain);
         let unlisted = self.unlisted.sorted();
-        let unlisted = unlisted.iter().map(|it| Public::UnlistedHost { name: &it.name, version: it.version });
+        let unlisted =
+            unlisted.iter().map(|it| PublicItem::UnlistedHost { name: &it.name, version: it.version });
         let public = compressed(part(publishers.chain(edges).chain(drains).chain(unlisted)));
         if self.is_public {
             return Encoded { public, secret: Vec::new() };
         }
         let (id, changed_at, is_edited) = (provenance.id, provenance.changed_at, provenance.is_edited);
         let secrets = (entries.iter().map(|entry| secret_of(&entry.publisher)))
-            .chain(self.revoked.sorted().into_iter().map(|token| Secret::RevokedToken(token.0)))
+            .chain(self.revoked.sorted().into_iter().map(|token| SecretItem::RevokedToken(token.0)))
             .chain(
-                self.former_publishers.sorted().into_iter().map(Cow::Borrowed).map(Secret::FormerPublisher),
+                self.former_publishers
+                    .sorted()
+                    .into_iter()
+                    .map(Cow::Borrowed)
+                    .map(SecretItem::FormerPublisher),
             )
-            .chain(self.former_hosts.sorted().into_iter().map(Cow::Borrowed).map(Secret::FormerHost))
-            .chain([Secret::Descent(provenance.descent), Secret::Table { id, changed_at, is_edited }])
+            .chain(self.former_hosts.sorted().into_iter().map(Cow::Borrowed).map(SecretItem::FormerHost))
+            .chain([SecretItem::Descent(provenance.descent), SecretItem::Table { id, changed_at, is_edited }])
             .chain(
                 provenance
                     .requests
                     .iter()
-                    .map(|&(request, version)| Secret::MadeRequest { request, version }),
+                    .map(|&(request, version)| SecretItem::MadeRequest { request, version }),
             )
             .chain(
-                provenance.last_file.map(|(fingerprint, version)| Secret::LastFile { fingerprint, version }),
+                provenance
+                    .last_file
+                    .map(|(fingerprint, version)| SecretItem::LastFile { fingerprint, version }),
             )
             .chain(self.operators().map(operator_of))
-            .chain(self.audit().next().map(|_| Secret::Audit(Arc::clone(&self.audit))))
-            .chain(provenance.lost_after.map(Secret::LostAfter))
-            .chain(self.rerouted.iter().map(|(id, &version)| Secret::ReroutedAt(id, version)))
-            .chain(self.former_graces.iter().map(|(id, graces)| Secret::FormerGraces(id, graces.into())));
+            .chain(self.audit().next().map(|_| SecretItem::Audit(Arc::clone(&self.audit))))
+            .chain(provenance.lost_after.map(SecretItem::LostAfter))
+            .chain(self.rerouted.iter().map(|(id, &version)| SecretItem::ReroutedAt(id, version)))
+            .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())));
         Encoded { public, secret: part(secrets) }
     }
 }
@@ -157,11 +165,11 @@ impl Publishers {
 /// A change reads as a snapshot that has only its content.
 fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let public = decompressed(public)?;
-    let (mut snapshot, mut origins) = (Snapshot::default(), Origins::default());
+    let (mut snapshot, mut origins) = (Snapshot::default(), OriginInterner::default());
     let Snapshot { content, dates, provenance, audit, rerouted, former_graces, unlisted } = &mut snapshot;
     for item in items(&public)? {
         match item? {
-            Public::Publisher { id, hosts, origin, fields } => {
+            PublicItem::Publisher { id, hosts, origin, fields } => {
                 let mut publisher = Publisher::sharing(id, hosts.into_owned(), origins.get(origin));
                 for field in fields {
                     match field {
@@ -172,10 +180,10 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
                 }
                 content.updates.push((id.into(), Some(Arc::new(publisher))));
             }
-            Public::Removed(id) => content.updates.push((id.into(), None)),
-            Public::RevokedEdge(name) => content.revoked_edges.extend([name]),
-            Public::Drain(drain) => content.drains.push(drain),
-            Public::UnlistedHost { name, version } => {
+            PublicItem::Removed(id) => content.updates.push((id.into(), None)),
+            PublicItem::RevokedEdge(name) => content.revoked_edges.extend([name]),
+            PublicItem::Drain(drain) => content.drains.push(drain),
+            PublicItem::UnlistedHost { name, version } => {
                 _ = unlisted.replace(UnlistedHost { name: name.into(), version })
             }
         }
@@ -183,33 +191,35 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let mut publishers = content.updates.iter_mut().flat_map(|(_, publisher)| publisher).map(Arc::make_mut);
     for item in items(&decompressed(secret)?)? {
         match item? {
-            Secret::Publisher(fields) => match publishers.next() {
+            SecretItem::Publisher(fields) => match publishers.next() {
                 Some(publisher) => fill_in(publisher, fields),
                 None => bail!(UNREADABLE),
             },
-            Secret::RevokedToken(hash) => content.revoked.push(TokenHash(hash)),
-            Secret::FormerPublisher(former) => content.former_publishers.push(former.into_owned()),
-            Secret::FormerHost(former) => content.former_hosts.push(former.into_owned()),
-            Secret::Descent(descent) => content.descent = Some(descent),
-            Secret::Request(request) => content.requests.push(request),
-            Secret::File(fingerprint) => content.file = Some(fingerprint),
-            Secret::Approval => content.is_approval = true,
-            Secret::Rerouted(id) => content.rerouted.push(id.into()),
-            Secret::Table { id, changed_at, is_edited } => {
+            SecretItem::RevokedToken(hash) => content.revoked.push(TokenHash(hash)),
+            SecretItem::FormerPublisher(former) => content.former_publishers.push(former.into_owned()),
+            SecretItem::FormerHost(former) => content.former_hosts.push(former.into_owned()),
+            SecretItem::Descent(descent) => content.descent = Some(descent),
+            SecretItem::Request(request) => content.requests.push(request),
+            SecretItem::File(fingerprint) => content.file = Some(fingerprint),
+            SecretItem::Approval => content.is_approval = true,
+            SecretItem::Rerouted(id) => content.rerouted.push(id.into()),
+            SecretItem::Table { id, changed_at, is_edited } => {
                 (provenance.id, provenance.changed_at, provenance.is_edited) = (id, changed_at, is_edited);
             }
-            Secret::MadeRequest { request, version } => {
+            SecretItem::MadeRequest { request, version } => {
                 Arc::make_mut(&mut provenance.requests).push_back((request, version))
             }
-            Secret::LastFile { fingerprint, version } => provenance.last_file = Some((fingerprint, version)),
-            Secret::Audit(log) => *audit = log,
-            Secret::AuditEntry(entry) => content.audit.push(entry.into_owned()),
-            Secret::Operator(hash, role, fields) => {
+            SecretItem::LastFile { fingerprint, version } => {
+                provenance.last_file = Some((fingerprint, version))
+            }
+            SecretItem::Audit(log) => *audit = log,
+            SecretItem::AuditEntry(entry) => content.audit.push(entry.into_owned()),
+            SecretItem::Operator(hash, role, fields) => {
                 content.operators.push(OperatorToken { token: token_from(hash, fields), role })
             }
-            Secret::LostAfter(version) => provenance.lost_after = Some(version),
-            Secret::ReroutedAt(id, version) => _ = rerouted.insert(id.into(), version),
-            Secret::FormerGraces(id, graces) => _ = former_graces.insert(id.into(), graces.into()),
+            SecretItem::LostAfter(version) => provenance.lost_after = Some(version),
+            SecretItem::ReroutedAt(id, version) => _ = rerouted.insert(id.into(), version),
+            SecretItem::FormerGraces(id, graces) => _ = former_graces.insert(id.into(), graces.into()),
         }
     }
     ensure!(secret.is_empty() || publishers.next().is_none(), UNREADABLE);

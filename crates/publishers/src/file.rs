@@ -13,7 +13,7 @@ use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher};
 use crate::items::RECENT_ORIGINS;
 use crate::revoked_edges::check_revoked_name;
-use crate::{Operation, OperatorToken, Publisher, Publishers, Revision, TokenHash};
+use crate::{FileRevision, Operation, OperatorToken, Publisher, Publishers, TokenHash};
 
 /// Follows the revision on the first line. A file that lacks the last line, which repeats it, is cut short.
 const CONTINUES: &str = "...";
@@ -24,7 +24,7 @@ const OTHER_KEYS: [&str; 6] =
 #[derive(Clone, Default)]
 pub struct PublishersFile {
     pub publishers: Publishers,
-    pub revision: Option<Revision>,
+    pub revision: Option<FileRevision>,
     /// Publishers whose change of origin was still waited for. Only a restore reads it.
     pub rerouted: Vec<String>,
     /// The checksum of the publishers as a command left them that edited only the file, and added to `rerouted`.
@@ -56,7 +56,7 @@ impl PublishersFile {
 
     /// The file as the commands write it from this version.
     pub fn of(table: &Publishers) -> Self {
-        Self { revision: Some(Revision::of(table)), ..Self::new(table.clone()) }
+        Self { revision: Some(FileRevision::of(table)), ..Self::new(table.clone()) }
     }
 
     /// The file as a command leaves it when it has no intake at hand. That is an edit like any other.
@@ -67,7 +67,7 @@ impl PublishersFile {
         publishers.check_limits()?;
         let is_backup = self.revision.is_some_and(|revision| revision.version > 0);
         Ok(Self {
-            revision: self.revision.or(Some(Revision::default())),
+            revision: self.revision.or(Some(FileRevision::default())),
             rerouted: publishers.rerouted_after(0).filter(|_| is_backup).cloned().collect(),
             rerouted_as_of: self.lists_every_reroute().then(|| publishers.checksum()),
             publishers,

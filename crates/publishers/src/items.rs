@@ -32,16 +32,16 @@ pub const RECENT_ORIGINS: usize = 4096;
 /// No name under `.invalid` ever resolves.
 const UNREADABLE_ORIGIN: &str = "http://unreadable.invalid/";
 
-/// The versions in a publisher's [`crate::Entry`], and its hosts' generations.
+/// The versions in a publisher's [`crate::PublisherEntry`], and its hosts' generations.
 #[derive(Serialize, Deserialize)]
-pub struct Dates {
+pub struct EntryVersions {
     pub generations: Vec<u64>,
     pub since: u64,
     pub bound_since: u64,
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Public<'a> {
+pub enum PublicItem<'a> {
     Publisher { id: &'a str, hosts: Cow<'a, [String]>, origin: &'a str, fields: Vec<PublicField> },
     Removed(&'a str),
     RevokedEdge(&'a str),
@@ -53,13 +53,13 @@ pub enum Public<'a> {
 #[derive(Serialize, Deserialize)]
 pub enum PublicField {
     /// In snapshots.
-    Dates(Dates),
+    Dates(EntryVersions),
     StalenessBoundS(u32),
     ServeStaleS(u32),
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Secret<'a> {
+pub enum SecretItem<'a> {
     Publisher(Vec<SecretField<'a>>),
     RevokedToken([u8; 32]),
     FormerPublisher(Cow<'a, FormerPublisher>),
@@ -129,15 +129,15 @@ pub fn token_from(hash: [u8; 32], fields: Vec<TokenField>) -> Token {
     Token::new(TokenHash(hash), terms)
 }
 
-pub fn public_of<'a>(publisher: &'a Publisher, dates: Option<Dates>) -> Public<'a> {
+pub fn public_of<'a>(publisher: &'a Publisher, dates: Option<EntryVersions>) -> PublicItem<'a> {
     let bound = publisher.staleness_bound_s.map(PublicField::StalenessBoundS);
     let stale = publisher.serve_stale_s.map(PublicField::ServeStaleS);
     let fields = dates.map(PublicField::Dates).into_iter().chain(bound).chain(stale).collect();
     let Publisher { id, hosts, origin, .. } = publisher;
-    Public::Publisher { id, hosts: hosts.into(), origin: origin.as_str(), fields }
+    PublicItem::Publisher { id, hosts: hosts.into(), origin: origin.as_str(), fields }
 }
 
-pub fn secret_of(publisher: &Publisher) -> Secret<'_> {
+pub fn secret_of(publisher: &Publisher) -> SecretItem<'_> {
     let Publisher { tokens, purges_per_s, purge_from, purge_at_edges, www_alias, .. } = publisher;
     let tokens = tokens.iter().map(|token| SecretField::Token(token.hash.0, fields_of(token)));
     let others = [
@@ -146,11 +146,11 @@ pub fn secret_of(publisher: &Publisher) -> Secret<'_> {
         purge_at_edges.then_some(SecretField::PurgeAtEdges),
         www_alias.then_some(SecretField::WwwAlias),
     ];
-    Secret::Publisher(tokens.chain(others.into_iter().flatten()).collect())
+    SecretItem::Publisher(tokens.chain(others.into_iter().flatten()).collect())
 }
 
-pub fn operator_of(OperatorToken { token, role }: &OperatorToken) -> Secret<'_> {
-    Secret::Operator(token.hash.0, *role, fields_of(token))
+pub fn operator_of(OperatorToken { token, role }: &OperatorToken) -> SecretItem<'_> {
+    SecretItem::Operator(token.hash.0, *role, fields_of(token))
 }
 
 /// One publisher's share of [`crate::Publishers::digest`], and the most that it takes in a snapshot, now or once removed.
@@ -162,9 +162,9 @@ pub fn measure(publisher: &Publisher) -> (u64, usize) {
 
 /// Lets publishers with the same origin share one copy of it.
 #[derive(Default)]
-pub struct Origins<'a>(FxHashMap<&'a str, Arc<Url>>);
+pub struct OriginInterner<'a>(FxHashMap<&'a str, Arc<Url>>);
 
-impl<'a> Origins<'a> {
+impl<'a> OriginInterner<'a> {
     /// Earlier releases could save an origin that cannot be read back. That must cost its publisher alone.
     pub fn get(&mut self, text: &'a str) -> Arc<Url> {
         let parse = || text.parse().or_else(|_| UNREADABLE_ORIGIN.parse()).expect("the stand-in is a URL");

@@ -13,8 +13,8 @@ use serde::Deserialize;
 
 use crate::change::Descent;
 use crate::former::{FormerHost, FormerPublisher};
-use crate::items::{Dates, Origins};
-use crate::provenance::Provenance;
+use crate::items::{EntryVersions, OriginInterner};
+use crate::provenance::TableProvenance;
 use crate::snapshot::Snapshot;
 use crate::{Change, Publisher, Publishers, TokenHash};
 
@@ -24,17 +24,17 @@ const DAMAGED: &str = "the encoded publishers are damaged";
 const MORE_FOLLOWS: [u8; 8] = *b"\0\0\0\0more";
 
 /// Hosts, origin and staleness bound.
-type Public<'a> = (Vec<String>, &'a str, Option<u32>);
+type LegacyPublic<'a> = (Vec<String>, &'a str, Option<u32>);
 /// Tokens, rate, `purge_from` and `www_alias`.
-type Secret = (Vec<[u8; 32]>, Option<u32>, Vec<IpNet>, bool);
-type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
+type LegacySecret = (Vec<[u8; 32]>, Option<u32>, Vec<IpNet>, bool);
+type PublicUpdates<'a> = Vec<(&'a str, Option<LegacyPublic<'a>>)>;
 /// What came between a kept head and a kept tail of a list.
 type Splice<T> = (usize, Vec<T>, usize);
 /// What a change took from a publisher: hosts, tokens and `purge_from`, and then its other fields.
 type Patch<'a> = (Splice<String>, Splice<[u8; 32]>, Splice<IpNet>, &'a str, Option<u32>, Option<u32>, bool);
 type Patches<'a> = Vec<(&'a str, Option<Patch<'a>>)>;
 /// The version, the request, a digest, and what the change replaced.
-type Step<Undo> = (u64, u64, u64, Undo);
+type LegacyStep<Undo> = (u64, u64, u64, Undo);
 type Times = BTreeMap<String, u64>;
 
 #[derive(Deserialize)]
@@ -57,18 +57,18 @@ impl TakenFile<'_> {
 struct SecretChange {
     request: u64,
     is_takeover: bool,
-    records: Vec<Secret>,
+    records: Vec<LegacySecret>,
     revoked: Vec<[u8; 32]>,
     settles_loss: bool,
 }
 
 #[derive(Default, Deserialize)]
 struct SecretSnapshot<'a> {
-    records: Vec<Secret>,
+    records: Vec<LegacySecret>,
     revoked: Vec<[u8; 32]>,
     /// From 0.4.0 on, a fuller list follows the snapshot.
     #[serde(borrow)]
-    steps: Vec<Step<(PublicUpdates<'a>, Vec<Secret>)>>,
+    steps: Vec<LegacyStep<(PublicUpdates<'a>, Vec<LegacySecret>)>>,
     _earliest: u64,
     table_id: u64,
     is_edited: bool,
@@ -84,10 +84,10 @@ fn take<'a, T: Default + Deserialize<'a>>(part: &'a [u8]) -> Result<(T, &'a [u8]
 fn content(
     updates: PublicUpdates,
     rest: &[u8],
-    secrets: Vec<Secret>,
+    secrets: Vec<LegacySecret>,
     revoked: Vec<[u8; 32]>,
 ) -> Result<Change> {
-    let (mut origins, mut secrets) = (Origins::default(), secrets.into_iter());
+    let (mut origins, mut secrets) = (OriginInterner::default(), secrets.into_iter());
     let mut change = Change { revoked: hashes(revoked), is_legacy: true, ..Change::default() };
     for (id, record) in updates {
         let publisher = record.map(|(hosts, origin, staleness_bound_s)| {
@@ -135,12 +135,12 @@ pub fn change(table: &Publishers, public: &[u8], secret: &[u8]) -> Result<Change
 }
 
 pub fn snapshot(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
-    let (entries, rest) = take::<Vec<(&str, Public, Dates)>>(public)?;
+    let (entries, rest) = take::<Vec<(&str, LegacyPublic, EntryVersions)>>(public)?;
     let (updates, dates) = entries.into_iter().map(|(id, record, dates)| ((id, Some(record)), dates)).unzip();
     let (stored, more) = take::<SecretSnapshot>(secret)?;
     let SecretSnapshot { records, revoked, steps, table_id: id, is_edited, lost_after, .. } = stored;
     let ((_, patched, files, [former, rerouted]), ending) =
-        take::<(u64, Vec<Step<Patches>>, Vec<TakenFile>, [Times; 2])>(more)?;
+        take::<(u64, Vec<LegacyStep<Patches>>, Vec<TakenFile>, [Times; 2])>(more)?;
     let steps = if more.is_empty() { steps.into_iter().map(as_patches).collect() } else { patched };
 
     let follows_lost_table = ending == [1] || lost_after == Some(0);
@@ -155,15 +155,16 @@ pub fn snapshot(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let requests = Arc::new(steps.iter().map(|&(version, request, ..)| (request, version)).collect());
     let changed_at = steps.last().map_or(0, |step| step.0);
     add_departures(&mut content, steps);
-    let provenance = Provenance { id, changed_at, is_edited, lost_after, requests, ..Provenance::default() };
+    let provenance =
+        TableProvenance { id, changed_at, is_edited, lost_after, requests, ..TableProvenance::default() };
     Ok(Snapshot { content, dates, provenance, rerouted, ..Snapshot::default() })
 }
 
 /// Releases before 0.4.0 kept the whole of each record that a change replaced.
-fn as_patches<'a>(step: Step<(PublicUpdates<'a>, Vec<Secret>)>) -> Step<Patches<'a>> {
+fn as_patches<'a>(step: LegacyStep<(PublicUpdates<'a>, Vec<LegacySecret>)>) -> LegacyStep<Patches<'a>> {
     let (version, request, digest, (updates, secrets)) = step;
     let mut tokens = secrets.into_iter().map(|secret| secret.0);
-    let mut patch = |(hosts, origin, _): Public<'a>| {
+    let mut patch = |(hosts, origin, _): LegacyPublic<'a>| {
         let tokens = tokens.next().unwrap_or_default();
         ((0, hosts, 0), (0, tokens, 0), (0, Vec::new(), 0), origin, None, None, false)
     };
@@ -171,7 +172,7 @@ fn as_patches<'a>(step: Step<(PublicUpdates<'a>, Vec<Secret>)>) -> Step<Patches<
 }
 
 /// Finds the former hosts and publishers among all that the remembered changes replaced.
-fn add_departures(content: &mut Change, steps: Vec<Step<Patches>>) {
+fn add_departures(content: &mut Change, steps: Vec<LegacyStep<Patches>>) {
     let present = content.updates.iter().flat_map(|(_, publisher)| publisher);
     let ids = FxHashSet::from_iter(present.clone().map(|publisher| &*publisher.id));
     let owners = FxHashMap::from_iter(present.flat_map(|it| it.hosts.iter().map(|host| (host, &*it.id))));

@@ -11,7 +11,7 @@ use crate::change::{Change, Descent};
 const REQUESTS_KEPT: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Provenance {
+pub(crate) struct TableProvenance {
     /// The first change's request. It tells this table's versions from another network's.
     pub id: u64,
     /// The version that the last change made. Later ones, as for a new intake, have the same content.
@@ -26,7 +26,7 @@ pub(crate) struct Provenance {
     pub requests: Arc<VecDeque<(u64, u64)>>,
 }
 
-impl Provenance {
+impl TableProvenance {
     /// `was_unused` tells whether the table before the change [was unused](crate::Publishers::is_unused).
     pub fn note(&mut self, version: u64, change: &Change, was_unused: bool) {
         if self.changed_at == 0 {

@@ -10,7 +10,7 @@ use crate::checksum::checksum;
 
 /// Written like `57@9c1f03ab-5d41402abc4b2a76`. An edit leaves it as it was. The default, `0@00000000`, is no version's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Revision {
+pub struct FileRevision {
     pub version: u64,
     /// Part of [`Publishers::id`].
     pub(crate) table: u32,
@@ -18,7 +18,7 @@ pub struct Revision {
     pub(crate) checksum: Option<u64>,
 }
 
-impl Revision {
+impl FileRevision {
     pub fn of(table: &Publishers) -> Self {
         Self { version: table.version(), table: table.id() as u32, checksum: Some(table.checksum()) }
     }
@@ -44,14 +44,14 @@ impl Publishers {
     }
 }
 
-impl fmt::Display for Revision {
+impl fmt::Display for FileRevision {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}@{:08x}", self.version, self.table)?;
         self.checksum.iter().try_for_each(|checksum| write!(formatter, "-{checksum:016x}"))
     }
 }
 
-impl FromStr for Revision {
+impl FromStr for FileRevision {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {

@@ -33,12 +33,12 @@ pub(crate) struct Shards<T> {
 /// it finds.
 #[derive(Clone)]
 struct Shard<T> {
-    slots: HashTable<Slot>,
+    slots: HashTable<ShardSlot>,
     items: Vec<T>,
 }
 
 #[derive(Clone, Copy)]
-struct Slot {
+struct ShardSlot {
     hash: u32,
     item: u32,
 }
@@ -115,7 +115,7 @@ impl<T: Keyed> Shards<T> {
     pub fn insert(&mut self, item: T) {
         let (shard, hash) = locate(item.key());
         let Shard { slots, items } = self.shard_mut(shard);
-        slots.insert_unique(widen(hash), Slot { hash, item: items.len() as u32 }, |it| widen(it.hash));
+        slots.insert_unique(widen(hash), ShardSlot { hash, item: items.len() as u32 }, |it| widen(it.hash));
         items.push(item);
         self.len += 1;
     }

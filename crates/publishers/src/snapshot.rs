@@ -7,18 +7,18 @@ use anyhow::{Context, Result, ensure};
 
 use crate::audit::AuditLog;
 use crate::former::UnlistedHost;
-use crate::items::Dates;
-use crate::provenance::Provenance;
+use crate::items::EntryVersions;
+use crate::provenance::TableProvenance;
 use crate::shards::Shards;
-use crate::{Change, Entry, FormerGrace, Publishers};
+use crate::{Change, FormerGrace, PublisherEntry, Publishers};
 
 #[derive(Default)]
 pub(crate) struct Snapshot {
     /// What makes the table out of an empty one.
     pub content: Change,
     /// One for each of its publishers.
-    pub dates: Vec<Dates>,
-    pub provenance: Provenance,
+    pub dates: Vec<EntryVersions>,
+    pub provenance: TableProvenance,
     pub audit: Arc<AuditLog>,
     pub rerouted: BTreeMap<String, u64>,
     pub former_graces: BTreeMap<String, Vec<FormerGrace>>,
@@ -42,10 +42,12 @@ impl Snapshot {
             ..Publishers::default()
         };
         let mut table = empty.updated(version, &content)?;
-        for ((_, publisher), Dates { generations, since, bound_since }) in publishers.into_iter().zip(dates) {
+        for ((_, publisher), EntryVersions { generations, since, bound_since }) in
+            publishers.into_iter().zip(dates)
+        {
             let publisher = publisher.context("a snapshot removes a publisher")?;
             table.index(
-                Entry { publisher, since, bound_since, place: table.added },
+                PublisherEntry { publisher, since, bound_since, place: table.added },
                 generations.into_iter(),
             )?;
             table.added += 1;
@@ -55,9 +57,12 @@ impl Snapshot {
 }
 
 impl Publishers {
-    pub(crate) fn dates(&self, Entry { publisher, since, bound_since, .. }: &Entry) -> Dates {
+    pub(crate) fn dates(
+        &self,
+        PublisherEntry { publisher, since, bound_since, .. }: &PublisherEntry,
+    ) -> EntryVersions {
         let sites = publisher.hosts.iter().filter_map(|host| self.listed(host));
-        Dates {
+        EntryVersions {
             generations: sites.map(|site| site.generation).collect(),
             since: *since,
             bound_since: *bound_since,

@@ -11,7 +11,7 @@ use crate::audit::{AuditEntry, AuditLog};
 use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher, UnlistedHost};
 use crate::items::{measure, operator_of};
-use crate::provenance::Provenance;
+use crate::provenance::TableProvenance;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
 use crate::{
@@ -22,8 +22,8 @@ use crate::{
 #[derive(Clone, Default)]
 pub struct Publishers {
     pub(crate) version: u64,
-    pub(crate) ids: Shards<Entry>,
-    pub(crate) hosts: Shards<HostEntry>,
+    pub(crate) ids: Shards<PublisherEntry>,
+    pub(crate) hosts: Shards<HostOwner>,
     pub(crate) tokens: Shards<TokenEntry>,
     /// How many publishers have ever been added.
     pub(crate) added: u64,
@@ -43,17 +43,17 @@ pub struct Publishers {
     /// See [`Self::rerouted_at`].
     pub(crate) rerouted: Arc<BTreeMap<String, u64>>,
     pub(crate) former_graces: Arc<BTreeMap<String, Vec<FormerGrace>>>,
-    pub(crate) serving_stale: Shards<Entry>,
+    pub(crate) serving_stale: Shards<PublisherEntry>,
     /// See [`Site::lineage`]. It is not stored.
     pub(crate) lineage: u64,
-    pub(crate) provenance: Provenance,
+    pub(crate) provenance: TableProvenance,
     /// Built when first needed.
     pub(crate) sources: Arc<OnceLock<Sources>>,
 }
 
 /// A publisher, and what the table knows of its past.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Entry {
+pub struct PublisherEntry {
     pub publisher: Arc<Publisher>,
     /// The version at which it was added, or its hosts or origin last changed, or else `bound_since`.
     pub since: u64,
@@ -63,7 +63,7 @@ pub struct Entry {
     pub(crate) place: u64,
 }
 
-impl Entry {
+impl PublisherEntry {
     /// Its `serve_stale_s`, and whether these terms directly follow those in `old`, with no longer bound.
     pub fn grace_after(&self, old: &Publishers) -> (u32, bool) {
         let old_bound = old.by_id(&self.publisher.id).map(|was| was.staleness_bound());
@@ -120,7 +120,7 @@ impl Publishers {
         self.ids.iter().map(Keyed::key)
     }
 
-    pub fn entry(&self, id: &str) -> Option<&Entry> {
+    pub fn entry(&self, id: &str) -> Option<&PublisherEntry> {
         self.ids.get(id)
     }
 
@@ -143,7 +143,7 @@ impl Publishers {
         self.by_host(host.as_str()).is_some_and(|site| site.publisher.id == publisher.id)
     }
 
-    fn wildcard_over(&self, host: &str) -> Option<&HostEntry> {
+    fn wildcard_over(&self, host: &str) -> Option<&HostOwner> {
         Host::parse_pattern(host).ok()?.wildcards().find_map(|wildcard| self.hosts.get(wildcard.as_str()))
     }
 
@@ -193,18 +193,19 @@ impl Publishers {
 
     /// What turns `old` into this table: removals, and then the rest in the order of addition.
     pub fn updates_since(&self, old: &Self) -> Vec<Update> {
-        let differs = |entry: &&Entry| old.by_id(entry.key()) != Some(&entry.publisher);
+        let differs = |entry: &&PublisherEntry| old.by_id(entry.key()) != Some(&entry.publisher);
         let kept = in_order(self.ids.unshared(&old.ids).filter(differs));
         let removals = self.removed_since(old).into_iter().map(|entry| (entry.key().to_owned(), None));
-        let put = |entry: &Entry| (entry.key().to_owned(), Some(Arc::clone(&entry.publisher)));
+        let put = |entry: &PublisherEntry| (entry.key().to_owned(), Some(Arc::clone(&entry.publisher)));
         removals.chain(kept.into_iter().map(put)).collect()
     }
 
     /// Each publisher whose bound has changed since `old`, even if it changed back. One that had a
     /// bound and is gone comes with no entry.
-    pub fn bounds_since<'a>(&'a self, old: &'a Self) -> Vec<(&'a str, Option<&'a Entry>)> {
-        let was = |entry: &Entry| if old.is_empty() { None } else { old.entry(entry.key()) };
-        let changed = |entry: &&Entry| was(entry).map_or(0, |old| old.bound_since) != entry.bound_since;
+    pub fn bounds_since<'a>(&'a self, old: &'a Self) -> Vec<(&'a str, Option<&'a PublisherEntry>)> {
+        let was = |entry: &PublisherEntry| if old.is_empty() { None } else { old.entry(entry.key()) };
+        let changed =
+            |entry: &&PublisherEntry| was(entry).map_or(0, |old| old.bound_since) != entry.bound_since;
         let kept = self.ids.unshared(&old.ids).filter(changed).map(|entry| (entry.key(), Some(entry)));
         let removed = self.removed_since(old).into_iter().filter(|entry| entry.bound_since > 0);
         kept.chain(removed.map(|entry| (entry.key(), None))).collect()
@@ -225,11 +226,11 @@ impl Publishers {
         self.lineage = old.lineage + u64::from(self.version < old.version || self.rewinds(old));
     }
 
-    fn removed_since<'a>(&'a self, old: &'a Self) -> Vec<&'a Entry> {
+    fn removed_since<'a>(&'a self, old: &'a Self) -> Vec<&'a PublisherEntry> {
         in_order(old.ids.unshared(&self.ids).filter(|entry| self.entry(entry.key()).is_none()))
     }
 
-    pub(crate) fn entries(&self) -> Vec<&Entry> {
+    pub(crate) fn entries(&self) -> Vec<&PublisherEntry> {
         in_order(self.ids.iter())
     }
 
@@ -286,9 +287,9 @@ impl Publishers {
         }
         self.unlisted.replace(UnlistedHost { name: host.into(), version: self.version });
         let Some(wildcard) = self.wildcard_over(host) else { return };
-        let wildcard = HostEntry { generation: self.version, ..wildcard.clone() };
+        let wildcard = HostOwner { generation: self.version, ..wildcard.clone() };
         let entry = self.ids.remove(&wildcard.publisher.id).expect("every host has a publisher");
-        self.ids.insert(Entry { since: self.version, ..entry });
+        self.ids.insert(PublisherEntry { since: self.version, ..entry });
         self.hosts.remove(wildcard.key());
         self.hosts.insert(wildcard);
     }
@@ -298,10 +299,10 @@ impl Publishers {
         let (version, was) = (self.version, old.and_then(|old| old.entry(&publisher.id)));
         let same_bound = was.and_then(|was| was.publisher.staleness_bound_s) == publisher.staleness_bound_s
             && was.and_then(|was| was.publisher.serve_stale_s) == publisher.serve_stale_s;
-        let same_terms = |was: &&Entry| {
+        let same_terms = |was: &&PublisherEntry| {
             same_bound && was.publisher.hosts == publisher.hosts && same_source(&was.publisher, &publisher)
         };
-        let entry = Entry {
+        let entry = PublisherEntry {
             publisher: Arc::clone(&publisher),
             since: was.filter(same_terms).map_or(version, |was| was.since),
             bound_since: if same_bound { was.map_or(0, |was| was.bound_since) } else { version },
@@ -316,13 +317,17 @@ impl Publishers {
         self.index(entry, generations)
     }
 
-    pub(crate) fn index(&mut self, entry: Entry, generations: impl Iterator<Item = u64>) -> Result<()> {
+    pub(crate) fn index(
+        &mut self,
+        entry: PublisherEntry,
+        generations: impl Iterator<Item = u64>,
+    ) -> Result<()> {
         let publisher = &entry.publisher;
         for ((index, host), generation) in publisher.hosts.iter().enumerate().zip(generations) {
             if let Some(site) = self.listed(host) {
                 bail!(taken("host", host, &site.publisher.id));
             }
-            self.hosts.insert(HostEntry { publisher: Arc::clone(publisher), index, generation });
+            self.hosts.insert(HostOwner { publisher: Arc::clone(publisher), index, generation });
         }
         for (index, token) in publisher.tokens.iter().map(|token| &token.hash).enumerate() {
             self.require_unused(token)?;
@@ -349,7 +354,7 @@ impl Publishers {
     }
 
     fn take_out(&mut self, id: &str) {
-        let Some(Entry { publisher, .. }) = self.ids.remove(id) else { return };
+        let Some(PublisherEntry { publisher, .. }) = self.ids.remove(id) else { return };
         self.serving_stale.remove(id);
         publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
         publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(&token.hash));
@@ -425,13 +430,13 @@ fn same_source(one: &Publisher, other: &Publisher) -> bool {
     one.id == other.id && one.origin == other.origin
 }
 
-fn in_order<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a Entry> {
+fn in_order<'a>(entries: impl Iterator<Item = &'a PublisherEntry>) -> Vec<&'a PublisherEntry> {
     let mut entries: Vec<_> = entries.collect();
     entries.sort_unstable_by_key(|entry| entry.place);
     entries
 }
 
-impl Keyed for Entry {
+impl Keyed for PublisherEntry {
     type Key = str;
 
     fn key(&self) -> &str {
@@ -445,13 +450,13 @@ impl Keyed for Entry {
 }
 
 #[derive(Clone)]
-pub(crate) struct HostEntry {
+pub(crate) struct HostOwner {
     publisher: Arc<Publisher>,
     index: usize,
     generation: u64,
 }
 
-impl Keyed for HostEntry {
+impl Keyed for HostOwner {
     type Key = str;
 
     fn key(&self) -> &str {

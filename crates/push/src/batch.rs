@@ -27,9 +27,9 @@ pub(crate) const LARGE_BYTES: usize = 256;
 
 /// 12 bits of a frame's position and 20 of its link. The link's are for a receiver that is thousands of frames out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Name(u32);
+pub struct FrameName(u32);
 
-impl Name {
+impl FrameName {
     const LINK_BITS: u32 = 20;
     /// A frame that is further than this from the link's last whole one is not looked for.
     const REACH: u32 = 1024;
@@ -45,15 +45,15 @@ impl Name {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Start<'a> {
+pub(crate) enum RunStart<'a> {
     Whole(FrameRef<'a>),
-    After(Name),
+    After(FrameName),
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Run<'a> {
+pub(crate) struct FrameRun<'a> {
     pub stream: u8,
-    pub start: Start<'a>,
+    pub start: RunStart<'a>,
     /// The further frames, for [`take_further`].
     pub rest: &'a [u8],
 }
@@ -67,35 +67,35 @@ pub(crate) fn take_further<'a>(bytes: &mut &'a [u8]) -> Option<(u16, &'a [u8])> 
     Some((u16::from_le_bytes([low, high]), payload))
 }
 
-fn take_run<'a>(bytes: &mut &'a [u8], streams: usize) -> Option<Run<'a>> {
+fn take_run<'a>(bytes: &mut &'a [u8], streams: usize) -> Option<FrameRun<'a>> {
     let (&first, fields) = std::mem::take(bytes).split_first()?;
     let stream = Some(first & STREAM_BITS).filter(|&stream| usize::from(stream) < streams)?;
     let (start, rest) = match first & !STREAM_BITS {
         WHOLE => {
             let ((position, skipped, stamp_us, payload), rest) = postcard::take_from_bytes(fields).ok()?;
             let frame: FrameRef = Frame { stream, position, skipped, stamp_us, payload };
-            is_payload_length(frame.payload.0.len()).then_some((Start::Whole(frame), rest))?
+            is_payload_length(frame.payload.0.len()).then_some((RunStart::Whole(frame), rest))?
         }
         NAMED => {
             let (&name, rest) = fields.split_first_chunk()?;
-            (Start::After(Name(u32::from_le_bytes(name))), rest)
+            (RunStart::After(FrameName(u32::from_le_bytes(name))), rest)
         }
         _ => return None,
     };
     *bytes = rest;
     while take_further(bytes).is_some() {}
-    Some(Run { stream, start, rest: &rest[..rest.len() - bytes.len()] })
+    Some(FrameRun { stream, start, rest: &rest[..rest.len() - bytes.len()] })
 }
 
 /// A malformed run yields `None`, and ends the batch.
-pub(crate) fn runs(mut bytes: &[u8], streams: usize) -> impl Iterator<Item = Option<Run<'_>>> {
+pub(crate) fn runs(mut bytes: &[u8], streams: usize) -> impl Iterator<Item = Option<FrameRun<'_>>> {
     std::iter::from_fn(move || (!matches!(bytes, [] | [0, ..])).then(|| take_run(&mut bytes, streams)))
 }
 
 /// Reads a batch that was made by [`Batches::add_whole`]. Anything else yields `None`.
 pub fn whole_frames(bytes: &[u8], streams: usize) -> impl Iterator<Item = Option<FrameRef<'_>>> {
     runs(bytes, streams).map(|run| match run? {
-        Run { start: Start::Whole(frame), rest: [], .. } => Some(frame),
+        FrameRun { start: RunStart::Whole(frame), rest: [], .. } => Some(frame),
         _ => None,
     })
 }
@@ -119,12 +119,12 @@ impl LastWhole {
 }
 
 /// The stream and the frame that a batch ends in, if a run may go on from that.
-type End = Option<(u8, Tip)>;
+type BatchEnd = Option<(u8, Tip)>;
 
 /// Fills few batches with frames, by putting each into the first that has room.
 pub struct Batches {
     most_bytes: usize,
-    all: Vec<(Vec<u8>, End)>,
+    all: Vec<(Vec<u8>, BatchEnd)>,
 }
 
 impl Batches {
@@ -150,7 +150,7 @@ impl Batches {
                 Some(before) if end == Some((stream, before)) => {}
                 Some(before) if payload.0.len() < LARGE_BYTES => {
                     bytes.push(NAMED | stream);
-                    bytes.extend(Name::of(before).0.to_le_bytes());
+                    bytes.extend(FrameName::of(before).0.to_le_bytes());
                 }
                 _ => {
                     is_whole = true;
@@ -166,7 +166,7 @@ impl Batches {
         }
     }
 
-    fn place(&mut self, new_end: End, mut write: impl FnMut(&mut Vec<u8>, End)) -> usize {
+    fn place(&mut self, new_end: BatchEnd, mut write: impl FnMut(&mut Vec<u8>, BatchEnd)) -> usize {
         // Looking further back would make a long backlog take quadratic time.
         for index in self.all.len().saturating_sub(4).. {
             if index == self.all.len() {

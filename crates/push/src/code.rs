@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::field::{add_multiple, inverse, scale};
-use crate::packet::{Packet, Sum};
+use crate::packet::{PushPacket, Sum};
 
 /// How many packets a decoder remembers. It is more than any sum reaches back, so packets may be reordered.
 const SLOTS: usize = 32;
@@ -17,7 +17,7 @@ fn factor(sum: u32, batch: u32) -> u8 {
     inverse((sum ^ batch) as u8)
 }
 
-pub(crate) struct Encoder {
+pub(crate) struct SumEncoder {
     /// Of the next packet.
     number: u32,
     /// Recent batches with their packets' numbers, oldest first.
@@ -27,7 +27,7 @@ pub(crate) struct Encoder {
     is_covered: bool,
 }
 
-impl Encoder {
+impl SumEncoder {
     pub fn new(number: u32) -> Self {
         Self { number, window: VecDeque::new(), longest: 0, is_covered: true }
     }
@@ -56,7 +56,7 @@ impl Encoder {
             (self.longest, self.is_covered) = (bytes.len(), true);
         }
         let sum = (covers != 0).then_some(Sum { covers, bytes: &bytes });
-        let packet = Packet { number, next_ms, sum, batch: &batch }.encode();
+        let packet = PushPacket { number, next_ms, sum, batch: &batch }.encode();
         if !batch.is_empty() {
             let uncovered = if std::mem::take(&mut self.is_covered) { 0 } else { self.longest };
             self.longest = uncovered.max(batch.len());
@@ -114,7 +114,7 @@ fn slot(number: u32) -> usize {
 impl Decoder {
     /// Hands each batch that the packet lets it rebuild to `rebuilt`. Returns how many packets further the link is now,
     /// unless this one is a copy or far from the last.
-    pub fn take(&mut self, packet: &Packet, mut rebuilt: impl FnMut(&[u8])) -> Option<u32> {
+    pub fn take(&mut self, packet: &PushPacket, mut rebuilt: impl FnMut(&[u8])) -> Option<u32> {
         let step = packet.number.wrapping_sub(self.newest) as i32;
         let is_near = step.unsigned_abs() < SLOTS as u32;
         if !is_near {
@@ -182,7 +182,7 @@ mod tests {
 
     /// The share of batches that never arrive at 10% loss, with a sum after every `every`.
     fn residual_loss(every: u32, is_shuffled: bool) -> f64 {
-        let (mut encoder, mut random) = (Encoder::new(u32::MAX - 99), fastrand::Rng::with_seed(1));
+        let (mut encoder, mut random) = (SumEncoder::new(u32::MAX - 99), fastrand::Rng::with_seed(1));
         let (mut sent, mut packets) = (BTreeSet::new(), Vec::new());
         for count in 1..=20_000 {
             let batch = Vec::from_iter((0..random.usize(200..240)).map(|_| random.u8(1..)));
@@ -195,7 +195,7 @@ mod tests {
             packets.chunks_mut(5).for_each(|packets| random.shuffle(packets));
         }
         let (mut decoder, mut arrived) = (Decoder::default(), BTreeSet::new());
-        for packet in packets.iter().map(|bytes| Packet::decode(bytes).unwrap()) {
+        for packet in packets.iter().map(|bytes| PushPacket::decode(bytes).unwrap()) {
             let mut take = |batch: &[u8]| {
                 let batch = Vec::from_iter(batch.iter().copied().filter(|&byte| byte != 0));
                 assert!(batch.is_empty() || sent.contains(&batch), "a batch was made up");

@@ -2,7 +2,7 @@
 //!
 //! No promise of safety rests on it. It may lose a frame or make a false one, as any relay may.
 //!
-//! A [`Sender`] gathers frames into *batches*, one to a datagram, and numbers the datagrams of each link. Among them
+//! A [`PushSender`] gathers frames into *batches*, one to a datagram, and numbers the datagrams of each link. Among them
 //! it sends *sums* of the last few batches, which are a sliding-window erasure code: a [`Receiver`] rebuilds as many
 //! lost batches as it gets sums. How many are sent follows the loss that the receiver measures, and the room on the links.
 //! The [`Puller`] asks for whatever is still missing.
@@ -25,8 +25,8 @@ pub mod timing;
 
 pub use direct::Direct;
 pub use overflow::Overflow;
-pub use packet::{Packet, Sum};
-pub use pull::{LONG_GAP_FRAMES, Need, Puller, Pulls, Source, Stock};
-pub use receiver::{Holder, Receiver};
-pub use sender::{Outgoing, Sender, Subscriber};
+pub use packet::{PushPacket, Sum};
+pub use pull::{FrameStock, LONG_GAP_FRAMES, PullReason, Puller, Pulls, Source};
+pub use receiver::{FrameConsumer, Receiver};
+pub use sender::{Outgoing, PushSender, Subscriber};
 pub use subscription::{Feed, Spacing, Subscription};

@@ -8,7 +8,7 @@
 pub(crate) const PACKET_HEADER_BYTES: usize = 11;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Packet<'a> {
+pub struct PushPacket<'a> {
     /// Each link counts from a random start, so the packets of two are never taken for one's.
     pub number: u32,
     /// Another packet follows within this time, unless it is zero.
@@ -26,7 +26,7 @@ pub struct Sum<'a> {
     pub bytes: &'a [u8],
 }
 
-impl<'a> Packet<'a> {
+impl<'a> PushPacket<'a> {
     pub fn encode(&self) -> Vec<u8> {
         let sum_bytes = self.sum.map_or(0, |sum| sum.bytes.len());
         let mut bytes = Vec::with_capacity(PACKET_HEADER_BYTES + sum_bytes + self.batch.len());

@@ -37,7 +37,7 @@ const SHORT_GAP_FRAMES: u64 = 64;
 pub type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
 
 /// What a node holds of each stream.
-pub trait Stock {
+pub trait FrameStock {
     fn streams(&self) -> usize;
 
     fn held(&self, stream: u8) -> &SpanSet;
@@ -55,7 +55,7 @@ pub struct Source {
 
 /// What a pull is for.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Need {
+pub enum PullReason {
     /// Frames that are known to exist.
     Gap { stream: u8, through: Position },
     /// Whatever a parent that has fallen silent would have brought.
@@ -64,7 +64,7 @@ pub enum Need {
 
 /// Notices when the parent that brings a stream falls silent.
 #[derive(Clone, Copy)]
-struct Watch {
+struct SilenceWatch {
     /// Who last pushed a new frame, and when.
     parent: Option<SocketAddr>,
     last_pushed: Time,
@@ -77,7 +77,7 @@ struct Watch {
     stand_in: Option<SocketAddr>,
 }
 
-impl Default for Watch {
+impl Default for SilenceWatch {
     fn default() -> Self {
         Self {
             parent: None,
@@ -90,7 +90,7 @@ impl Default for Watch {
     }
 }
 
-struct Want {
+struct WantedSpan {
     stream: u8,
     span: Span,
     /// Who offered it, and so is asked first.
@@ -103,16 +103,16 @@ struct Want {
     ordered_bytes: usize,
 }
 
-impl Want {
-    fn need(&self) -> Need {
-        Need::Gap { stream: self.stream, through: self.span.through }
+impl WantedSpan {
+    fn need(&self) -> PullReason {
+        PullReason::Gap { stream: self.stream, through: self.span.through }
     }
 }
 
 #[derive(Default)]
 pub struct Puller {
     /// The most urgent is last.
-    wants: Vec<Want>,
+    wants: Vec<WantedSpan>,
     /// For each stream, how long the other way may take to bring a frame that one has lost.
     spacings: PerIntake<Spacing>,
     /// Pulls share datagrams as pushes do, so each round of them is followed by a short rest.
@@ -134,7 +134,7 @@ pub struct Puller {
     repaired_frames: usize,
     /// A feeder or an intake has other parents for each stream, so a packet from one says nothing of the rest.
     pub is_in_overlay: bool,
-    watches: [Watch; MAX_INTAKES],
+    watches: [SilenceWatch; MAX_INTAKES],
 }
 
 impl Puller {
@@ -183,7 +183,7 @@ impl Puller {
         from: SocketAddr,
         stream: u8,
         overtook: Span,
-        stock: &impl Stock,
+        stock: &impl FrameStock,
     ) {
         let watch = &mut self.watches[usize::from(stream)];
         (watch.parent, watch.last_pushed) = (Some(from), now);
@@ -197,7 +197,7 @@ impl Puller {
     }
 
     /// Follows the frames of each packet. Another is to come within `next_ms`, unless that is zero. Returns when it is overdue.
-    pub fn hear_packet(&mut self, now: Time, from: SocketAddr, next_ms: u8, stock: &impl Stock) -> Time {
+    pub fn hear_packet(&mut self, now: Time, from: SocketAddr, next_ms: u8, stock: &impl FrameStock) -> Time {
         let overdue = now + Duration::from_millis(next_ms.into()) + self.loss_delay();
         let due = match (next_ms, self.is_in_overlay) {
             (0, _) => Time::NEVER,
@@ -206,7 +206,7 @@ impl Puller {
         };
         for watch in &mut self.watches[..stock.streams()] {
             if !self.is_in_overlay || watch.parent == Some(from) {
-                *watch = Watch { parent: Some(from), due, probes: 0, stand_in: None, ..*watch };
+                *watch = SilenceWatch { parent: Some(from), due, probes: 0, stand_in: None, ..*watch };
             }
         }
         due
@@ -226,12 +226,12 @@ impl Puller {
             self.leave_older(stream, position);
         }
         // While probes bring what the parent does not, they go on.
-        let Watch { parent, round_trip, .. } = self.watches[usize::from(stream)];
+        let SilenceWatch { parent, round_trip, .. } = self.watches[usize::from(stream)];
         // Another city may be late with the other streams.
         let is_near = round_trip < BEAT;
         let soon = now + self.timeout(self.between_probes(round_trip), 0);
         for watch in self.watches.iter_mut().filter(|watch| watch.probes > 0 && watch.parent == parent) {
-            *watch = Watch {
+            *watch = SilenceWatch {
                 due: watch.due.min(soon),
                 probes: 1,
                 stand_in: watch.stand_in.or(Some(from).filter(|_| is_near)),
@@ -245,7 +245,8 @@ impl Puller {
     /// A backlog is pulled only as far back as its frames can still be on time. A chunk crosses a link once for a whole
     /// region, and a repair once for each feeder.
     fn leave_older(&mut self, stream: u8, stale: Position) {
-        let is_older = |want: &Want| want.is_backlog && want.stream == stream && want.span.after < stale;
+        let is_older =
+            |want: &WantedSpan| want.is_backlog && want.stream == stream && want.span.after < stale;
         if self.wants.iter().any(is_older) {
             let newest_stale = &mut self.newest_stale[usize::from(stream)];
             *newest_stale = stale.max(*newest_stale);
@@ -255,7 +256,7 @@ impl Puller {
     }
 
     /// A digest has offered these frames.
-    pub fn hear_offer(&mut self, now: Time, holder: Source, stream: u8, span: Span, stock: &impl Stock) {
+    pub fn hear_offer(&mut self, now: Time, holder: Source, stream: u8, span: Span, stock: &impl FrameStock) {
         // While the push is flowing, frames beyond the newest are merely on their way.
         let last_pushed = self.watches[usize::from(stream)].last_pushed;
         let is_flowing = now < last_pushed + PUSH_FLOWING_FOR * (1 << self.backoff);
@@ -267,7 +268,7 @@ impl Puller {
     }
 
     /// These frames exist.
-    fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, stock: &impl Stock) {
+    fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, stock: &impl FrameStock) {
         let held = stock.held(index);
         if span.is_empty() || held.contains(span) {
             return;
@@ -277,7 +278,7 @@ impl Puller {
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index).min(OTHER_WAY_AWAITED_FOR) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| held.gaps(span));
-        let wants = lacking.map(|span| Want {
+        let wants = lacking.map(|span| WantedSpan {
             stream: index,
             span,
             // Both feeders hear such offers, and a thin link has room for one answer.
@@ -329,8 +330,8 @@ impl Puller {
     pub fn take_due(
         &mut self,
         now: Time,
-        stock: &impl Stock,
-        source: impl Fn(Need, u8) -> Option<Source>,
+        stock: &impl FrameStock,
+        source: impl Fn(PullReason, u8) -> Option<Source>,
     ) -> Pulls {
         let mut pulls = Pulls::new();
         self.wants.retain(|want| {
@@ -383,7 +384,7 @@ impl Puller {
             }
             if want.span.len() > frames {
                 let cut = Position(want.span.through.0 - frames);
-                remainders.push(Want { span: Span { through: cut, ..want.span }, ..*want });
+                remainders.push(WantedSpan { span: Span { through: cut, ..want.span }, ..*want });
                 want.span.after = cut;
             }
             let is_offered = want.holder.is_some();
@@ -417,7 +418,7 @@ impl Puller {
         &mut self,
         now: Time,
         stream: u8,
-        source: impl Fn(Need, u8) -> Option<Source>,
+        source: impl Fn(PullReason, u8) -> Option<Source>,
     ) -> Option<SocketAddr> {
         let watch = Some(self.watches[usize::from(stream)]).filter(|watch| watch.due <= now)?;
         self.watches[usize::from(stream)].due = Time::NEVER;
@@ -430,10 +431,11 @@ impl Puller {
         }
         let Source { address, round_trip } = match watch.stand_in.filter(|_| watch.probes < MAX_TRIES / 2) {
             Some(address) => Source { address, round_trip: watch.round_trip },
-            None => source(Need::News { stream }, watch.probes)?,
+            None => source(PullReason::News { stream }, watch.probes)?,
         };
         let due = now + self.timeout(self.between_probes(round_trip), watch.probes);
-        self.watches[usize::from(stream)] = Watch { due, probes: watch.probes + 1, round_trip, ..watch };
+        self.watches[usize::from(stream)] =
+            SilenceWatch { due, probes: watch.probes + 1, round_trip, ..watch };
         Some(address)
     }
 
@@ -455,7 +457,7 @@ fn has_long_gap(held: &SpanSet, newest: Position) -> bool {
 mod tests {
     use super::*;
 
-    impl Stock for SpanSet {
+    impl FrameStock for SpanSet {
         fn streams(&self) -> usize {
             2
         }

@@ -9,7 +9,7 @@ use larkspur_frame::trailer::Link;
 use larkspur_types::Time;
 
 use crate::batch::{Batches, LARGE_BYTES, LastWhole};
-use crate::code::Encoder;
+use crate::code::SumEncoder;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::{Loss, Room};
 use crate::subscription::Spacing;
@@ -36,7 +36,7 @@ pub(crate) struct SendQueue {
     waiting: Vec<(Frame, Link)>,
     waiting_bytes: usize,
     last_whole: LastWhole,
-    encoder: Encoder,
+    encoder: SumEncoder,
     /// How many sums are owed.
     owed: f32,
     /// When frames last left, and how many sums have since. Those do not make a link busy.
@@ -55,7 +55,7 @@ impl SendQueue {
             waiting: Vec::new(),
             waiting_bytes: 0,
             last_whole: LastWhole::default(),
-            encoder: Encoder::new(first_number),
+            encoder: SumEncoder::new(first_number),
             owed: 0.0,
             last_sent: Time::ZERO,
             lone_sums: 0,

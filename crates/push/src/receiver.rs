@@ -10,9 +10,9 @@ use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Position};
 use rustc_hash::FxHashMap;
 
-use crate::batch::{Name, Run, Start, runs, take_further};
+use crate::batch::{FrameName, FrameRun, RunStart, runs, take_further};
 use crate::code::Decoder;
-use crate::packet::Packet;
+use crate::packet::PushPacket;
 use crate::timing::{LEAST_SPACING, LINK_KEPT_FOR, LONGEST_QUEUE, LONGEST_REST, UNLINKED_KEPT_FOR};
 
 /// Several times the parents that a node has. Further senders' packets are read one by one, without their sums.
@@ -22,7 +22,7 @@ const MAX_UNLINKED: usize = 128;
 const LOSS_MEASURED_OVER: u32 = 512;
 
 /// The node that takes the frames.
-pub trait Holder {
+pub trait FrameConsumer {
     fn streams(&self) -> usize;
 
     /// The stamp and the link of each recent frame at a position. There are several only if some are false.
@@ -73,7 +73,7 @@ impl Incoming {
 struct Unlinked {
     stream: u8,
     position: Position,
-    name: Name,
+    name: FrameName,
     rest: Vec<u8>,
     came: Time,
 }
@@ -90,7 +90,13 @@ pub struct Receiver {
 
 impl Receiver {
     /// Returns whether all of it was well formed.
-    pub fn take(&mut self, now: Time, from: SocketAddr, packet: &Packet, holder: &mut impl Holder) -> bool {
+    pub fn take(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        packet: &PushPacket,
+        holder: &mut impl FrameConsumer,
+    ) -> bool {
         let Self { links, unlinked, payload, last_packet } = self;
         let mut unknown = None;
         let link = match links.len() < MAX_LINKS || links.contains_key(&from) {
@@ -100,15 +106,15 @@ impl Receiver {
         let mut is_well_formed = true;
         let mut read = |batch: &[u8]| {
             for run in runs(batch, holder.streams()) {
-                let Some(Run { stream, start, rest }) = run else { return is_well_formed = false };
+                let Some(FrameRun { stream, start, rest }) = run else { return is_well_formed = false };
                 let last = &mut link.positions[usize::from(stream)];
                 match start {
-                    Start::Whole(frame) => {
+                    RunStart::Whole(frame) => {
                         let tip = Tip { position: frame.position, link: holder.take(frame) };
                         read_further(stream, tip, frame.stamp_us, rest, payload, holder);
                         *last = frame.position;
                     }
-                    Start::After(name) => {
+                    RunStart::After(name) => {
                         let Some(position) = name.position_near(*last) else { continue };
                         if !read_after(stream, position, name, rest, payload, holder) {
                             holder.miss(stream, position);
@@ -135,7 +141,7 @@ impl Receiver {
     }
 
     /// Reads the runs that waited for frames that have come since, by whatever way.
-    pub fn link_up(&mut self, holder: &mut impl Holder) {
+    pub fn link_up(&mut self, holder: &mut impl FrameConsumer) {
         let mut waiting = usize::MAX;
         while std::mem::replace(&mut waiting, self.unlinked.len()) > waiting {
             self.unlinked.retain(|run| {
@@ -171,12 +177,13 @@ impl Receiver {
 fn read_after(
     stream: u8,
     position: Position,
-    name: Name,
+    name: FrameName,
     rest: &[u8],
     payload: &mut Vec<u8>,
-    holder: &mut impl Holder,
+    holder: &mut impl FrameConsumer,
 ) -> bool {
-    let named = holder.find(stream, position).find(|&(_, link)| Name::of(Tip { position, link }) == name);
+    let named =
+        holder.find(stream, position).find(|&(_, link)| FrameName::of(Tip { position, link }) == name);
     named
         .map(|(stamp_us, link)| read_further(stream, Tip { position, link }, stamp_us, rest, payload, holder))
         .is_some()
@@ -189,7 +196,7 @@ fn read_further(
     mut stamp_us: u64,
     mut rest: &[u8],
     payload: &mut Vec<u8>,
-    holder: &mut impl Holder,
+    holder: &mut impl FrameConsumer,
 ) {
     while let Some((low_us, abridged)) = take_further(&mut rest) {
         position = position.next();

@@ -34,9 +34,9 @@ struct Rate {
 
 /// What one copy of each stream takes. It goes by the frames' stamps, so the backlog of a stall is no burst.
 #[derive(Default)]
-pub(crate) struct Rates([Rate; MAX_INTAKES]);
+pub(crate) struct StreamRates([Rate; MAX_INTAKES]);
 
-impl Rates {
+impl StreamRates {
     pub fn count(&mut self, now: Time, frame: FrameRef) {
         let (rate, over_s) = (&mut self.0[usize::from(frame.stream)], RATE_AVERAGED_OVER.as_secs_f32());
         let elapsed_s = frame.stamp_us.wrapping_sub(rate.stamp_us) as i64 as f32 / 1e6;

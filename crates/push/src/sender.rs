@@ -9,7 +9,7 @@ use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 
 use crate::queue::{Conditions, SendQueue};
-use crate::room::{Inflow, Loss, Outflow, Rates, Room, on_the_wire};
+use crate::room::{Inflow, Loss, Outflow, Room, StreamRates, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
 use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS};
 
@@ -40,7 +40,7 @@ pub struct Outgoing<'a> {
 }
 
 /// Subscribers who get the very same packets.
-struct Group {
+struct SubscriberGroup {
     /// With no loss, since that is each member's own.
     wants: Subscription,
     has_beat: bool,
@@ -54,7 +54,7 @@ struct Group {
     queue: SendQueue,
 }
 
-impl Group {
+impl SubscriberGroup {
     fn remove(&mut self, index: usize) {
         self.addresses.swap_remove(index);
         self.members.swap_remove(index);
@@ -88,10 +88,10 @@ impl Group {
     }
 }
 
-pub struct Sender {
+pub struct PushSender {
     /// Those who subscribed earlier are first.
-    groups: Vec<Group>,
-    rates: Rates,
+    groups: Vec<SubscriberGroup>,
+    rates: StreamRates,
     /// The one that starts here.
     pub own_stream: Option<u8>,
     /// This node's share of its site's link to other cities, unless that is ample.
@@ -101,12 +101,12 @@ pub struct Sender {
     due: Time,
 }
 
-impl Sender {
+impl PushSender {
     /// No two processes may have the same `seed`.
     pub fn new(seed: u64) -> Self {
         Self {
             groups: Vec::new(),
-            rates: Rates::default(),
+            rates: StreamRates::default(),
             own_stream: None,
             site_bytes_per_s: None,
             next_review: Time::ZERO,
@@ -132,8 +132,9 @@ impl Sender {
     ) {
         let member = (until, wants.loss_percent);
         let wants = Subscription { loss_percent: 0, ..wants.clone() };
-        let suits =
-            |group: &Group| group.wants == wants && (group.has_beat, group.is_far) == (has_beat, is_far);
+        let suits = |group: &SubscriberGroup| {
+            group.wants == wants && (group.has_beat, group.is_far) == (has_beat, is_far)
+        };
         let mut unsent = (Vec::new(), Time::NEVER);
         let place = self.groups.iter().position(|group| group.addresses.contains(&address));
         if let Some((group, index)) = Self::find(&mut self.groups, address) {
@@ -149,14 +150,17 @@ impl Sender {
         if wants.is_empty() || self.subscribers().count() >= MAX_SUBSCRIBERS {
             return;
         }
-        let is_open =
-            |group: &Group| suits(group) && (!is_far || group.addresses.len() < MOST_IN_A_FAR_GROUP);
+        let is_open = |group: &SubscriberGroup| {
+            suits(group) && (!is_far || group.addresses.len() < MOST_IN_A_FAR_GROUP)
+        };
         let index = self.groups.iter().position(is_open).unwrap_or_else(|| {
             let queue = SendQueue::new(self.random.u32(..));
             let ((addresses, members, is_fed), room) = (Default::default(), Room::AMPLE);
             let place = place.unwrap_or(usize::MAX).min(self.groups.len());
-            self.groups
-                .insert(place, Group { wants, has_beat, is_far, addresses, members, is_fed, room, queue });
+            self.groups.insert(
+                place,
+                SubscriberGroup { wants, has_beat, is_far, addresses, members, is_fed, room, queue },
+            );
             place
         });
         let group = &mut self.groups[index];
@@ -166,7 +170,7 @@ impl Sender {
         self.next_review = Time::ZERO;
     }
 
-    fn find(groups: &mut [Group], address: SocketAddr) -> Option<(&mut Group, usize)> {
+    fn find(groups: &mut [SubscriberGroup], address: SocketAddr) -> Option<(&mut SubscriberGroup, usize)> {
         groups.iter_mut().find_map(|group| {
             let index = group.addresses.iter().position(|&known| known == address)?;
             Some((group, index))
@@ -211,8 +215,9 @@ impl Sender {
     fn review_room(&mut self, now: Time) {
         self.next_review = now + BEAT;
         let rates = self.rates.bytes_per_s(now);
-        let inflow =
-            |group: &Group| Some(Inflow::new(group.wants.link_bytes_per_s.filter(|_| group.is_far)?, rates));
+        let inflow = |group: &SubscriberGroup| {
+            Some(Inflow::new(group.wants.link_bytes_per_s.filter(|_| group.is_far)?, rates))
+        };
         let mut feeds = Vec::new();
         for (index, group) in self.groups.iter_mut().enumerate() {
             group.room = Room::AMPLE;

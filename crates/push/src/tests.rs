@@ -23,7 +23,7 @@ struct Child {
     frames: BTreeMap<Position, (Frame, u64)>,
 }
 
-impl Holder for Child {
+impl FrameConsumer for Child {
     fn streams(&self) -> usize {
         1
     }
@@ -42,7 +42,7 @@ impl Holder for Child {
 }
 
 struct Hop {
-    sender: Sender,
+    sender: PushSender,
     receiver: Receiver,
     child: Child,
     wants: Subscription,
@@ -54,7 +54,7 @@ impl Hop {
     fn new(feed: Feed, link_bytes_per_s: Option<u32>) -> Self {
         let (receiver, child, sealed, packets) = Default::default();
         let wants = Subscription::new([Some(feed)].into_iter().collect(), link_bytes_per_s);
-        Self { sender: Sender::new(1), receiver, child, wants, sealed, packets }
+        Self { sender: PushSender::new(1), receiver, child, wants, sealed, packets }
     }
 
     /// Seals a frame of so many purges in each millisecond. Returns the bytes sent for each byte of purges.
@@ -87,7 +87,7 @@ impl Hop {
                     assert!(self.receiver.take(
                         now,
                         PARENT,
-                        &Packet::decode(packet).unwrap(),
+                        &PushPacket::decode(packet).unwrap(),
                         &mut self.child
                     ));
                 }
@@ -152,7 +152,7 @@ fn a_link_with_room_for_twice_the_purges_takes_one_way_and_needs_few_pulls() {
 fn a_link_with_no_room_gets_every_frame_and_no_sum() {
     let mut hop = Hop::new(FIRST, Some(1000));
     assert!(hop.run(2000, 100, 30) < 1.1);
-    let packets = || hop.packets.iter().map(|bytes| Packet::decode(bytes).unwrap());
+    let packets = || hop.packets.iter().map(|bytes| PushPacket::decode(bytes).unwrap());
     assert!(packets().all(|packet| packet.sum.is_none()));
     // The last frames are waiting for company.
     hop.run(12, 0, 30);
@@ -209,7 +209,7 @@ fn no_damage_to_packets_upsets_a_receiver() {
             bytes[at] = random.u8(..);
         }
         let take = |packet| hop.receiver.take(Time::ZERO, PARENT, &packet, &mut hop.child);
-        malformed += u32::from(!Packet::decode(&bytes).is_some_and(take));
+        malformed += u32::from(!PushPacket::decode(&bytes).is_some_and(take));
     }
     assert!((100..15_000).contains(&malformed), "{malformed}");
 }

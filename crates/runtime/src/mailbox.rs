@@ -15,7 +15,7 @@ const MAX_QUEUED: usize = 65_536;
 
 pub(crate) type Call<M> = Box<dyn FnOnce(&mut Driver<M>) + Send>;
 
-pub(crate) enum Job<M: Machine> {
+pub(crate) enum Mail<M: Machine> {
     Command(M::Command),
     Call(Call<M>),
     Stop,
@@ -31,14 +31,14 @@ pub(crate) enum Sleep {
     Awake,
 }
 
-struct Queue<M: Machine> {
-    jobs: Vec<Job<M>>,
+struct MailQueue<M: Machine> {
+    jobs: Vec<Mail<M>>,
     sleep: Sleep,
     closed: bool,
 }
 
 struct Mailbox<M: Machine> {
-    queue: Mutex<Queue<M>>,
+    queue: Mutex<MailQueue<M>>,
     bell: Bell,
     stopped: CancellationToken,
 }
@@ -62,7 +62,7 @@ impl<M: Machine> Protocol<M> {
     /// A handle that queues what it is sent until [`crate::spawn`] starts the thread.
     pub fn new() -> Self {
         Self(Arc::new(Mailbox {
-            queue: Mutex::new(Queue { jobs: Vec::new(), sleep: Sleep::Awake, closed: false }),
+            queue: Mutex::new(MailQueue { jobs: Vec::new(), sleep: Sleep::Awake, closed: false }),
             bell: Bell::new().expect("a descriptor is free at the start"),
             stopped: CancellationToken::new(),
         }))
@@ -71,15 +71,15 @@ impl<M: Machine> Protocol<M> {
     /// Gives the command back if the queue is full or the thread has stopped.
     /// Under load it may wait a fraction of a millisecond, to share a wake-up with others.
     pub fn try_send(&self, command: M::Command) -> Result<(), M::Command> {
-        match self.post(Job::Command(command), MAX_QUEUED, Sleep::Deep) {
-            Some(Job::Command(command)) => Err(command),
+        match self.post(Mail::Command(command), MAX_QUEUED, Sleep::Deep) {
+            Some(Mail::Command(command)) => Err(command),
             _ => Ok(()),
         }
     }
 
     /// Wakes the thread at once, and is never refused. The caller bounds how many it sends.
     pub fn send(&self, command: M::Command) {
-        self.post(Job::Command(command), usize::MAX, Sleep::Nap);
+        self.post(Mail::Command(command), usize::MAX, Sleep::Nap);
     }
 
     /// Has the machine polled at once.
@@ -101,13 +101,13 @@ impl<M: Machine> Protocol<M> {
         run: impl FnOnce(&mut Driver<M>) -> T + Send + 'static,
     ) -> Option<T> {
         let (sender, receiver) = oneshot::channel();
-        self.post(Job::Call(Box::new(|driver| _ = sender.send(run(driver)))), MAX_QUEUED, Sleep::Deep);
+        self.post(Mail::Call(Box::new(|driver| _ = sender.send(run(driver)))), MAX_QUEUED, Sleep::Deep);
         receiver.await.ok()
     }
 
     /// Runs what is queued, then [`Machine::stop`], and waits until its last datagrams have been sent.
     pub async fn stop(&self) {
-        self.post(Job::Stop, usize::MAX, Sleep::Nap);
+        self.post(Mail::Stop, usize::MAX, Sleep::Nap);
         self.0.stopped.cancelled().await;
     }
 
@@ -117,7 +117,7 @@ impl<M: Machine> Protocol<M> {
     }
 
     /// Returns the job if it is refused.
-    fn post(&self, job: Job<M>, limit: usize, wakes_from: Sleep) -> Option<Job<M>> {
+    fn post(&self, job: Mail<M>, limit: usize, wakes_from: Sleep) -> Option<Mail<M>> {
         let mut queue = self.0.queue.lock();
         if queue.closed || queue.jobs.len() >= limit {
             return Some(job);
@@ -143,7 +143,7 @@ impl<M: Machine> Protocol<M> {
     }
 
     /// Swaps the waiting jobs for an empty list.
-    pub(crate) fn take(&self, jobs: &mut Vec<Job<M>>) {
+    pub(crate) fn take(&self, jobs: &mut Vec<Mail<M>>) {
         let mut queue = self.0.queue.lock();
         queue.sleep = Sleep::Awake;
         std::mem::swap(&mut queue.jobs, jobs);

@@ -12,7 +12,7 @@ use crate::batch::{Inbox, RECEIVE_BATCH};
 use crate::bulk::{BulkMachine, BulkThread};
 use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
-use crate::mailbox::{Job, Protocol, Sleep};
+use crate::mailbox::{Mail, Protocol, Sleep};
 use crate::outbox::{Outbox, Wire};
 use crate::rest::{LONGEST_SLEEP, Rest};
 use crate::seal::{Keyring, Unsealed};
@@ -103,12 +103,12 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         let now = driver.clock.at(real);
         for job in jobs.drain(..) {
             match job {
-                Job::Command(command) => {
+                Mail::Command(command) => {
                     driver.rest.took_command(real);
                     driver.machine.handle_command(now, command, &mut driver.outbox);
                 }
-                Job::Call(call) => call(&mut driver),
-                Job::Stop => return driver.stop(),
+                Mail::Call(call) => call(&mut driver),
+                Mail::Stop => return driver.stop(),
             }
         }
         let deadline = driver.machine.poll(driver.clock.now(), &mut driver.outbox);

@@ -13,13 +13,13 @@ const MAX_VALUE_BYTES: usize = 200;
 /// The answer is an [`EdgeView`], or null from an edge that does not have the name.
 #[derive(Serialize, Deserialize)]
 pub struct Inquiry {
-    pub page: Page,
+    pub page: RequestedPage,
     pub name: Option<String>,
 }
 
 /// As a reader asks for it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Page {
+pub struct RequestedPage {
     /// The host's owner, by the intake's table.
     pub publisher: String,
     /// The host, and perhaps a port.
@@ -27,7 +27,7 @@ pub struct Page {
     pub target: String,
 }
 
-impl Page {
+impl RequestedPage {
     /// An edge whose table is behind may still hold the copies of the host's last owner, and must not show them.
     pub fn site<'a>(&self, publishers: &'a Publishers, host: &str) -> Option<Site<'a>> {
         publishers.by_host(host).filter(|site| site.publisher.id == self.publisher)
@@ -37,12 +37,12 @@ impl Page {
 #[derive(Serialize, Deserialize)]
 pub struct EdgeView {
     pub name: String,
-    pub holding: Holding,
+    pub holding: PageState,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Holding {
+pub enum PageState {
     /// The edge's table gives the host to nobody, or to another publisher.
     UnknownHost,
     Copies(Vec<CopyView>),

@@ -17,9 +17,9 @@ const MAX_QUEUED_BYTES: usize = 4 << 20;
 const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Dropping it waits a moment for the lines that are still queued.
-pub struct Log(Arc<Queue>);
+pub struct Log(Arc<LineQueue>);
 
-struct Queue {
+struct LineQueue {
     lines: Sender<String>,
     bytes: AtomicUsize,
     dropped_lines: AtomicUsize,
@@ -30,7 +30,7 @@ impl Log {
     /// `LARKSPUR_LOG` names the least level, and `info` is the default.
     pub fn start() -> io::Result<Self> {
         let (lines, queued) = channel();
-        let queue = Arc::new(Queue { lines, bytes: 0.into(), dropped_lines: 0.into() });
+        let queue = Arc::new(LineQueue { lines, bytes: 0.into(), dropped_lines: 0.into() });
         let drained = Arc::clone(&queue);
         thread::Builder::new().name("log".into()).spawn(move || drained.drain(queued))?;
         let level =
@@ -59,7 +59,7 @@ impl Drop for Log {
     }
 }
 
-impl Queue {
+impl LineQueue {
     fn push(&self, line: &str) {
         if self.bytes.load(SeqCst) >= MAX_QUEUED_BYTES {
             self.dropped_lines.fetch_add(1, SeqCst);
@@ -82,7 +82,7 @@ impl Queue {
 }
 
 /// The subscriber writes each line in one call.
-impl Write for &Queue {
+impl Write for &LineQueue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         self.push(&String::from_utf8_lossy(line));
         Ok(line.len())

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use crate::{Config, Key, NodeKeys, RoleSettings, files};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Contents {
+struct Remembered {
     /// A file that was written under other secrets gives only addresses.
     #[serde(rename = "network")]
     secrets: String,
@@ -38,7 +38,7 @@ struct Contents {
 
 pub struct Memory {
     path: Option<PathBuf>,
-    contents: Contents,
+    contents: Remembered,
     /// Whether there is anything to keep.
     is_needed: bool,
     is_failing: bool,
@@ -57,8 +57,9 @@ impl Memory {
     }
 
     fn new(path: Option<PathBuf>, secrets: String, public_key: Key, packet_key: Key) -> Self {
-        let stored =
-            path.as_ref().and_then(|path| serde_json::from_slice::<Contents>(&files::read(path).ok()?).ok());
+        let stored = path
+            .as_ref()
+            .and_then(|path| serde_json::from_slice::<Remembered>(&files::read(path).ok()?).ok());
         // After the intake key is replaced nothing else holds, but the intakes are where they were.
         let members =
             stored.iter().flat_map(|stored| &stored.roster).flat_map(|signed| &signed.roster.members);
@@ -66,8 +67,8 @@ impl Memory {
         let intakes_public_key = Some(public_key);
         let stored = stored
             .filter(|stored| stored.secrets == secrets || stored.intakes_public_key == intakes_public_key)
-            .map(|stored| Contents { intakes_public_key, ..stored });
-        let blank = Contents {
+            .map(|stored| Remembered { intakes_public_key, ..stored });
+        let blank = Remembered {
             secrets,
             intakes_public_key,
             network_id: 0,
@@ -125,7 +126,7 @@ impl Memory {
     }
 
     /// It writes again after a failure, and if the file has gone.
-    async fn keep(&mut self, contents: Contents) {
+    async fn keep(&mut self, contents: Remembered) {
         let has_changed = contents != self.contents;
         (self.contents, self.is_needed) = (contents.clone(), self.is_needed || has_changed);
         self.is_unwritten |= has_changed;
@@ -162,7 +163,7 @@ mod tests {
     use super::*;
 
     impl Memory {
-        async fn write(&mut self, contents: Contents) {
+        async fn write(&mut self, contents: Remembered) {
             self.keep(contents).await;
             self.finish_writing().await;
         }
@@ -177,7 +178,7 @@ mod tests {
         runtime.spawn_blocking(move || thawed.recv());
         runtime.block_on(async move {
             for version in [7, 8] {
-                let kept = memory.keep(Contents { version, ..memory.contents.clone() }).now_or_never();
+                let kept = memory.keep(Remembered { version, ..memory.contents.clone() }).now_or_never();
                 assert!(kept.is_some(), "it waits for the disk");
             }
             drop(thaw);
@@ -197,7 +198,7 @@ mod tests {
         let roster = larkspur_protocol::Roster::founding([("oslo".into(), address)]);
         let signed = postcard::to_stdvec(&(roster, larkspur_credentials::Signature([0; 64]))).unwrap();
         let mut old = open("old");
-        old.write(Contents { roster: postcard::from_bytes(&signed).ok(), ..old.contents.clone() }).await;
+        old.write(Remembered { roster: postcard::from_bytes(&signed).ok(), ..old.contents.clone() }).await;
         let new = open("new");
         assert_eq!((new.roster(), new.peers()), (None, &[address][..]));
     }
@@ -209,7 +210,7 @@ mod tests {
             Memory::new(Some(file.path().into()), secrets.into(), public_key, Key::generate())
         };
         let mut old = open("old");
-        old.write(Contents { network_id: 7, ..old.contents.clone() }).await;
+        old.write(Remembered { network_id: 7, ..old.contents.clone() }).await;
         assert_eq!(open("new").network(), NetworkId(7));
     }
 
@@ -220,7 +221,7 @@ mod tests {
         let path = obstacle.join("edge-memory.json");
         let mut memory = Memory::new(Some(path.clone()), String::new(), key, key);
         std::fs::write(&obstacle, "").unwrap();
-        let contents = Contents { version: 7, ..memory.contents.clone() };
+        let contents = Remembered { version: 7, ..memory.contents.clone() };
         memory.write(contents.clone()).await;
         for obstacle in [&obstacle, &path] {
             std::fs::remove_file(obstacle).unwrap();

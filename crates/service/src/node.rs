@@ -67,14 +67,14 @@ pub struct Node {
     /// For the role's own metrics. Their names get the prefix `larkspur_`.
     pub registry: Registry,
     /// Taken by `run`.
-    idle: Option<Idle>,
+    idle: Option<Unstarted>,
 }
 
-struct Idle {
+struct Unstarted {
     wiring: Wiring,
     work: Work,
     reloader: Reloader,
-    rekeying: rekeying::Parts,
+    rekeying: rekeying::RekeyerParts,
     admin: TcpListener,
     intakes: watch::Sender<Vec<(u8, SocketAddr)>>,
 }
@@ -106,7 +106,7 @@ impl Node {
         };
         let reloader = Reloader { file: secrets_file, keys: keys.clone(), error: watch::Sender::default() };
         let publishers = LivePublishers::default();
-        let rekeying = rekeying::Parts {
+        let rekeying = rekeying::RekeyerParts {
             address: config.address,
             memory,
             configured_intakes: config.intakes.iter().map(|intake| intake.address).collect(),
@@ -156,7 +156,7 @@ impl Node {
             shutdown,
             observer: wiring.seams.observer.clone(),
             registry: Registry::with_prefix(METRIC_PREFIX),
-            idle: Some(Idle { wiring, work, reloader, rekeying, admin, intakes }),
+            idle: Some(Unstarted { wiring, work, reloader, rekeying, admin, intakes }),
         })
     }
 
@@ -173,7 +173,7 @@ impl Node {
         machine: M,
         admin: Admin,
     ) -> Result<Protocol<M>> {
-        let Idle { mut wiring, mut work, reloader, rekeying, admin: listener, intakes } =
+        let Unstarted { mut wiring, mut work, reloader, rekeying, admin: listener, intakes } =
             self.idle.take().context("this node is already running")?;
         let woken = protocol.clone();
         (work.host, work.wake_protocol) = (self.chunk_host.take(), Box::new(move || woken.wake()));

@@ -16,24 +16,24 @@ const SHARDS: usize = 32;
 
 /// `N` counters for each publisher. Clones share them.
 #[derive(Clone)]
-pub struct PerPublisher<const N: usize>(Arc<Shared<N>>);
+pub struct PerPublisher<const N: usize>(Arc<CounterTable<N>>);
 
-struct Shared<const N: usize> {
+struct CounterTable<const N: usize> {
     /// Each with its help.
     names: [(&'static str, &'static str); N],
     /// What each thread has counted since the last export. So threads do not contend for a busy publisher.
-    shards: [Shard<N>; SHARDS],
+    shards: [CounterShard<N>; SHARDS],
     /// With a measure of recent activity, which halves at each export.
     totals: Mutex<FxHashMap<String, ([u64; N], f64)>>,
 }
 
 #[derive(Default)]
 #[repr(align(64))]
-struct Shard<const N: usize>(Mutex<FxHashMap<String, [u64; N]>>);
+struct CounterShard<const N: usize>(Mutex<FxHashMap<String, [u64; N]>>);
 
 impl<const N: usize> PerPublisher<N> {
     pub fn new(names: [(&'static str, &'static str); N]) -> Self {
-        Self(Arc::new(Shared { names, shards: Default::default(), totals: Mutex::default() }))
+        Self(Arc::new(CounterTable { names, shards: Default::default(), totals: Mutex::default() }))
     }
 
     pub fn register(&self, registry: &mut Registry) {

@@ -9,24 +9,24 @@ use rustc_hash::FxHashMap;
 /// An owner may hold no more than it leaves free. One alone gets half, the next a quarter, and so on, so
 /// there is always room for a newcomer. Clones share the resource.
 #[derive(Clone)]
-pub struct Pool<K>(Arc<Mutex<Holdings<K>>>);
+pub struct FairPool<K>(Arc<Mutex<PoolUsage<K>>>);
 
-struct Holdings<K> {
+struct PoolUsage<K> {
     size: usize,
     used: usize,
     by_owner: FxHashMap<K, usize>,
 }
 
 /// Gives its amount back when dropped.
-pub struct Lease<K: Clone + Eq + Hash> {
-    pool: Pool<K>,
+pub struct PoolShare<K: Clone + Eq + Hash> {
+    pool: FairPool<K>,
     owner: K,
     amount: usize,
 }
 
-impl<K: Clone + Eq + Hash> Pool<K> {
+impl<K: Clone + Eq + Hash> FairPool<K> {
     pub fn new(size: usize) -> Self {
-        Self(Arc::new(Mutex::new(Holdings { size, used: 0, by_owner: FxHashMap::default() })))
+        Self(Arc::new(Mutex::new(PoolUsage { size, used: 0, by_owner: FxHashMap::default() })))
     }
 
     /// Leases already given stay valid.
@@ -35,17 +35,17 @@ impl<K: Clone + Eq + Hash> Pool<K> {
     }
 
     /// A lease of nothing, which can grow.
-    pub fn open(&self, owner: K) -> Lease<K> {
-        Lease { pool: self.clone(), owner, amount: 0 }
+    pub fn open(&self, owner: K) -> PoolShare<K> {
+        PoolShare { pool: self.clone(), owner, amount: 0 }
     }
 
-    pub fn lease(&self, owner: K, amount: usize) -> Option<Lease<K>> {
+    pub fn lease(&self, owner: K, amount: usize) -> Option<PoolShare<K>> {
         let mut lease = self.open(owner);
         lease.grow(amount).then_some(lease)
     }
 }
 
-impl<K: Clone + Eq + Hash> Holdings<K> {
+impl<K: Clone + Eq + Hash> PoolUsage<K> {
     fn held(&self, owner: &K) -> usize {
         self.by_owner.get(owner).copied().unwrap_or(0)
     }
@@ -62,7 +62,7 @@ impl<K: Clone + Eq + Hash> Holdings<K> {
     }
 }
 
-impl<K: Clone + Eq + Hash> Lease<K> {
+impl<K: Clone + Eq + Hash> PoolShare<K> {
     pub fn amount(&self) -> usize {
         self.amount
     }
@@ -91,7 +91,7 @@ impl<K: Clone + Eq + Hash> Lease<K> {
     }
 }
 
-impl<K: Clone + Eq + Hash> Drop for Lease<K> {
+impl<K: Clone + Eq + Hash> Drop for PoolShare<K> {
     fn drop(&mut self) {
         if self.amount > 0 {
             let holdings = &mut *self.pool.0.lock();
@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn each_greedy_owner_leaves_room_for_the_next() {
-        let pool = Pool::new(64);
+        let pool = FairPool::new(64);
         let grab = |owner| std::iter::from_fn(|| pool.lease(owner, 1)).collect::<Vec<_>>();
         let leases = [grab("a"), grab("b"), grab("c")];
         assert_eq!(leases.each_ref().map(Vec::len), [32, 16, 8]);
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn nothing_is_leased_while_the_pool_is_overdrawn_or_shrunk_below_its_use() {
-        let pool = Pool::new(64);
+        let pool = FairPool::new(64);
         let mut lease = pool.open("a");
         lease.overdraw(100);
         assert!(pool.lease("b", 1).is_none());

@@ -15,7 +15,7 @@ const QUESTION: &str = "question";
 const ANSWER: &str = "answer";
 
 /// Begins a question and its answer, so that an answer fits no other question.
-type Nonce = [u8; 16];
+type QuestionNonce = [u8; 16];
 
 /// Clones share it.
 #[derive(Clone)]
@@ -46,7 +46,7 @@ impl Questions {
                     Credentials::Intake(keys) => Cipher::new(keys.shared()),
                 };
                 let opened = cipher.open(QUESTION, &sealed).unwrap_or_default();
-                let Some((nonce, question)) = opened.split_at_checked(size_of::<Nonce>()) else {
+                let Some((nonce, question)) = opened.split_at_checked(size_of::<QuestionNonce>()) else {
                     return Vec::new();
                 };
                 cipher.seal(ANSWER, &[nonce, &handler(question.to_vec()).await].concat())
@@ -76,7 +76,7 @@ impl Questions {
         question: &[u8],
         patience: Duration,
     ) -> Option<Vec<u8>> {
-        let (cipher, nonce): (_, Nonce) = (Cipher::new(key), random_bytes());
+        let (cipher, nonce): (_, QuestionNonce) = (Cipher::new(key), random_bytes());
         let sealed =
             self.calls.call(to, cipher.seal(QUESTION, &[&nonce, question].concat()), patience).await?;
         cipher.open(ANSWER, &sealed)?.strip_prefix(&nonce).map(<[u8]>::to_vec)

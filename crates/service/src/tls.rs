@@ -43,7 +43,7 @@ impl TlsFiles {
 
     /// It takes up new and renewed certificates without a restart, which would cost an edge its cache.
     pub fn acceptor(&self) -> Result<TlsAcceptor> {
-        let mut default = Identity::new([&*self.certificate, &self.key]);
+        let mut default = TlsIdentity::new([&*self.certificate, &self.key]);
         default.load(read_identity)?;
         if let Some(folder) = &self.hosts {
             folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
@@ -99,7 +99,7 @@ impl<T: Clone> Followed<T> {
 }
 
 /// Follows a certificate's file and its key's, in that order.
-type Identity = Followed<Arc<CertifiedKey>>;
+type TlsIdentity = Followed<Arc<CertifiedKey>>;
 
 fn read_identity(files: &[Watch]) -> Result<Arc<CertifiedKey>> {
     let (certificate, key) = (&files[0].path, &files[1].path);
@@ -114,10 +114,10 @@ fn read_identity(files: &[Watch]) -> Result<Arc<CertifiedKey>> {
 
 #[derive(Debug)]
 struct Identities {
-    default: Mutex<Identity>,
+    default: Mutex<TlsIdentity>,
     folder: Option<PathBuf>,
     /// Loaded at first use. Only files have entries, so clients cannot grow it by making up names.
-    hosts: Mutex<HashMap<PathBuf, Identity>>,
+    hosts: Mutex<HashMap<PathBuf, TlsIdentity>>,
 }
 
 impl Identities {
@@ -130,7 +130,7 @@ impl Identities {
         self.hosts
             .lock()
             .entry(path)
-            .or_insert_with_key(|path| Identity::new([&**path; 2]))
+            .or_insert_with_key(|path| TlsIdentity::new([&**path; 2]))
             .current(read_identity)
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use larkspur_clock::boot_time;
 use larkspur_gate::{Quota, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
-use larkspur_shm::{Gate, HeaderLine, Layout, Request, Spelling, Writer};
+use larkspur_shm::{Gate, GateWriter, HeaderLine, Layout, Request, Spelling};
 use larkspur_types::{Fingerprint, Purge};
 use rustc_hash::FxHashMap;
 
@@ -25,9 +25,9 @@ fn owner() -> PublisherKeys {
     Fingerprinter::new([7; 32]).publisher("news")
 }
 
-fn open(gate: &Path, checkpoint: &Path) -> (Writer, Gate) {
+fn open(gate: &Path, checkpoint: &Path) -> (GateWriter, Gate) {
     let layout = Layout { quota: Quota::default(), network: 1, former_network: 1 };
-    let mut agent = Writer::open(gate, layout, Some(checkpoint)).unwrap().0;
+    let mut agent = GateWriter::open(gate, layout, Some(checkpoint)).unwrap().0;
     assert!(agent.set_owner(&Host::parse(HOST).unwrap(), owner(), 1));
     agent.confirm(boot_time() + Duration::from_secs(3600));
     (agent, Gate::new(gate.into()))
@@ -48,7 +48,7 @@ fn fetch(cache: &Gate, object: u64) -> String {
 }
 
 struct Server {
-    agent: Writer,
+    agent: GateWriter,
     cache: Gate,
     objects: u64,
     /// Only of the objects that will be read. Each has its stamp, and whether it has been purged.

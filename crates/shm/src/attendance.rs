@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 
-use crate::note::Note;
+use crate::note::ShortText;
 
 /// A cache repeats its fault twenty times as often.
 const FAULT_LASTS: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ pub enum Attendance {
 #[repr(C)]
 pub struct Fault {
     until: AtomicU64,
-    text: Note,
+    text: ShortText,
 }
 
 impl Fault {

@@ -18,9 +18,9 @@ use larkspur_gate::raw::{Tables, Volume};
 use rustc_hash::FxBuildHasher;
 
 use crate::chunks::{self, Appender, DRAFT};
-use crate::commit::{Chunk, Closing, Commit, SealedVolume, Sheet};
+use crate::commit::{CheckpointCommit, CheckpointRecord, Closing, SealedVolume, Sheet};
 use crate::region::Region;
-use crate::volumes::Shelf;
+use crate::volumes::VolumeFolder;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// The file is written afresh when it has grown by its first length, and this much more.
@@ -33,12 +33,12 @@ pub struct Checkpoints {
     region: Option<Arc<Region>>,
     path: PathBuf,
     /// `None` until the first checkpoint, and after a failure.
-    journal: Option<Journal>,
+    journal: Option<CheckpointJournal>,
 }
 
-struct Journal {
+struct CheckpointJournal {
     file: Appender,
-    shelf: Shelf,
+    shelf: VolumeFolder,
     full_at_bytes: u64,
     /// A hash of each block of each sheet, as the file has it. Flagging blocks as they change would slow every purge.
     hashes: [Vec<u64>; Sheet::COUNT],
@@ -62,8 +62,9 @@ impl Checkpoints {
     }
 
     /// Returns how many bytes it wrote. If it fails or is cut short, the last checkpoint stands.
-    pub fn save(&mut self, commit: Commit) -> io::Result<u64> {
-        let is_in_use = |it: &Journal| it.file.bytes < it.full_at_bytes && it.file.is_at(&self.path);
+    pub fn save(&mut self, commit: CheckpointCommit) -> io::Result<u64> {
+        let is_in_use =
+            |it: &CheckpointJournal| it.file.bytes < it.full_at_bytes && it.file.is_at(&self.path);
         let (bytes, journal) = match self.journal.take().filter(is_in_use) {
             Some(mut journal) => (journal.append(&self.tables, self.region.as_deref(), commit)?, journal),
             None => self.begin_file(commit)?,
@@ -73,14 +74,14 @@ impl Checkpoints {
         Ok(bytes)
     }
 
-    fn begin_file(&self, commit: Commit) -> io::Result<(u64, Journal)> {
+    fn begin_file(&self, commit: CheckpointCommit) -> io::Result<(u64, CheckpointJournal)> {
         // A mistyped path must not cost another file.
         File::open(&self.path).iter().try_for_each(chunks::check_magic)?;
         let draft = self.path.with_added_extension(DRAFT);
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        let mut journal = Journal {
+        let mut journal = CheckpointJournal {
             file: Appender::new(file)?,
-            shelf: Shelf::beside(&self.path),
+            shelf: VolumeFolder::beside(&self.path),
             full_at_bytes: 0,
             hashes: Default::default(),
             open_edition: None,
@@ -96,8 +97,13 @@ impl Checkpoints {
     }
 }
 
-impl Journal {
-    fn append(&mut self, tables: &Tables, region: Option<&Region>, commit: Commit) -> io::Result<u64> {
+impl CheckpointJournal {
+    fn append(
+        &mut self,
+        tables: &Tables,
+        region: Option<&Region>,
+        commit: CheckpointCommit,
+    ) -> io::Result<u64> {
         let bytes_before = self.file.bytes;
         if let Some(region) = region {
             let hosts = region.hosts().iter().map(|host| host.words().map(|it| it.load(Acquire)));
@@ -118,7 +124,7 @@ impl Journal {
             skipped_until: region.map(Region::skipped_until).unwrap_or_default(),
             ended: tables.lineage().time(boot_time()),
         };
-        self.file.append(&Chunk::Commit(commit, closing))?;
+        self.file.append(&CheckpointRecord::Commit(commit, closing))?;
         self.file.sync()?;
         Ok(self.file.bytes - bytes_before + shelved)
     }
@@ -127,7 +133,7 @@ impl Journal {
         let (edition, words) = (volume.map(|it| it.edition), volume.map_or(&[][..], |it| it.words));
         if std::mem::replace(&mut self.open_edition, edition) != edition {
             self.hashes[Sheet::OpenVolume as usize] = Vec::new();
-            self.file.append(&Chunk::NewVolume(words.len()))?;
+            self.file.append(&CheckpointRecord::NewVolume(words.len()))?;
         }
         self.append_changes(Sheet::OpenVolume, rows(words))
     }
@@ -156,9 +162,9 @@ impl Journal {
             if bytes.len() < CHUNK_BYTES {
                 return Ok(());
             }
-            self.file.append(&Chunk::Blocks(sheet, std::mem::take(&mut bytes)))
+            self.file.append(&CheckpointRecord::Blocks(sheet, std::mem::take(&mut bytes)))
         })?;
-        if bytes.is_empty() { Ok(()) } else { self.file.append(&Chunk::Blocks(sheet, bytes)) }
+        if bytes.is_empty() { Ok(()) } else { self.file.append(&CheckpointRecord::Blocks(sheet, bytes)) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a fetch knows as the child of a shield.
 
-use larkspur_tier::{Demand, Provenance};
+use larkspur_tier::{CopyProvenance, Demand};
 use larkspur_types::{Fingerprint, Purge, Time};
 
 use crate::inbox::Errand;
@@ -19,7 +19,7 @@ pub struct Wishes {
 }
 
 #[derive(Default)]
-pub(crate) struct Child {
+pub(crate) struct ChildRequest {
     /// The gate keeps under this key when the page was last fetched past the shield, even once that copy is evicted.
     page: Option<Fingerprint>,
     pub cache_key: u64,
@@ -29,11 +29,11 @@ pub(crate) struct Child {
     /// The reply is a shield's, and so from the origin that the table has for its host.
     pub is_answered: bool,
     /// `None` unless the reply is a copy of the shield's.
-    pub shields_copy: Option<Provenance>,
+    pub shields_copy: Option<CopyProvenance>,
     pub has_passed_shield: bool,
 }
 
-impl Child {
+impl ChildRequest {
     pub fn new(page: Option<Fingerprint>) -> Self {
         Self { page, ..Self::default() }
     }

@@ -12,16 +12,16 @@ pub const FORMAT: u32 = 2;
 pub type FormerBlock<const WORDS: usize> = (u32, [[u64; WORDS]; 4]);
 
 #[derive(Serialize, Deserialize)]
-pub enum Chunk {
+pub enum CheckpointRecord {
     FormerHosts(Vec<FormerBlock<4>>),
     FormerSlots(Vec<FormerBlock<3>>),
     /// With a time after every purge in the blocks.
-    FormerCommit(Commit, Time),
+    FormerCommit(CheckpointCommit, Time),
     /// Each is its number in four bytes, and then its words.
     Blocks(Sheet, #[serde(with = "serde_bytes")] Vec<u8>),
     /// [`Sheet::OpenVolume`] is now so many zeros.
     NewVolume(usize),
-    Commit(Commit, Closing),
+    Commit(CheckpointCommit, Closing),
 }
 
 /// An array of words, of which a checkpoint appends the blocks that have changed.
@@ -49,7 +49,7 @@ impl Sheet {
 
 /// The gate's header as a checkpoint begins.
 #[derive(Serialize, Deserialize)]
-pub struct Commit {
+pub struct CheckpointCommit {
     pub(crate) format: u32,
     /// The index of format 1 had a fixed size.
     pub(crate) former_slots: u64,
@@ -60,7 +60,7 @@ pub struct Commit {
     pub(crate) ancestors: Vec<(u64, Time)>,
 }
 
-impl Commit {
+impl CheckpointCommit {
     /// Begins a checkpoint of tables that have every purge up to these positions.
     pub fn new(tables: &Tables, network: u64, positions: Vec<u64>) -> Self {
         let ancestors = tables.lineage().bequest(boot_time());

@@ -10,7 +10,7 @@ use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
-use crate::child::Child;
+use crate::child::ChildRequest;
 use crate::inbox::Errand;
 use crate::inherited::shortened;
 use crate::region::Region;
@@ -37,7 +37,7 @@ pub struct Fetch {
     pub(crate) variant_key: Option<Fingerprint>,
     is_variant: bool,
     pub(crate) reply: ReplyLines,
-    pub(crate) child: Child,
+    pub(crate) child: ChildRequest,
 }
 
 /// What the headers of a reply have said so far.
@@ -110,7 +110,7 @@ impl Fetch {
             epoch,
             began,
             digests: region.as_ref().map(|region| request.digests(region)),
-            child: Child::new(region.as_ref().map(|region| request.page(region))),
+            child: ChildRequest::new(region.as_ref().map(|region| request.page(region))),
             region,
             asked,
             inherited: Vec::new(),

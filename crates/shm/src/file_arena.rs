@@ -21,7 +21,7 @@ const ALL_PARTS: usize = PARTS + 16;
 pub const CONTENTS_END: usize = 2 * PAGE_BYTES;
 
 /// Each part's offset, and its length in words. The length is written last.
-type Contents = [[AtomicU64; 2]; ALL_PARTS];
+type PartOffsets = [[AtomicU64; 2]; ALL_PARTS];
 
 pub struct FileArena {
     map: Mapping,
@@ -54,7 +54,7 @@ impl FileArena {
         self.array(offset.load(Acquire) as usize, bytes / size_of::<T>())
     }
 
-    fn contents(&self) -> &Contents {
+    fn contents(&self) -> &PartOffsets {
         &self.array(PAGE_BYTES, 1)[0]
     }
 

@@ -23,7 +23,7 @@ pub enum Errand {
 }
 
 #[repr(C, align(64))]
-pub struct Inbox {
+pub struct ErrandInbox {
     /// How many entries have ever been given out, and taken.
     head: AtomicU64,
     tail: AtomicU64,
@@ -37,7 +37,7 @@ fn seal(number: u64, first: u64, second: u64) -> u64 {
     FxBuildHasher.hash_one((number + 1, first, second))
 }
 
-impl Inbox {
+impl ErrandInbox {
     fn cell(&self, key: Fingerprint) -> &[AtomicU64; 2] {
         &self.pending[(key.to_bits() >> 1) as usize % CELLS]
     }

@@ -1,6 +1,6 @@
 //! The purge gate in shared memory, for a cache in another process. Its tables and rules are `larkspur_gate`'s.
 //!
-//! The agent has the one [`Writer`]. A cache's workers each use a [`Gate`], and keep a stamp, which is text, in
+//! The agent has the one [`GateWriter`]. A cache's workers each use a [`Gate`], and keep a stamp, which is text, in
 //! each copy. No process waits for another, and the state is sound after every atomic write. So any
 //! process can be killed or frozen at any instruction. The file holds no pointers.
 //!
@@ -62,14 +62,14 @@ mod writer;
 pub use attendance::Attendance;
 pub use checkpoint::Checkpoints;
 pub use child::Wishes;
-pub use commit::Commit;
+pub use commit::CheckpointCommit;
 pub use fetch::{Fetch, Renewal, parse_date};
 pub use gate::{Finding, Gate};
 pub use purger::Purger;
 pub use readiness::Readiness;
 pub use region::Layout;
 pub use request::{HeaderLine, Request, Spelling};
-pub use restore::Saved;
+pub use restore::SavedGate;
 pub use sightings::{JudgedSighting, Sighting};
 pub use slices::{Joint, Likeness};
-pub use writer::{Inheritance, Usage, Writer};
+pub use writer::{GateWriter, Inheritance, SharedUsage};

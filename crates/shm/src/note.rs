@@ -8,9 +8,9 @@ const BYTES: usize = 160;
 
 /// Printable ASCII, and then zeros. It is in words, because every hit copies the edge's name.
 #[repr(C)]
-pub struct Note([AtomicU64; BYTES / 8]);
+pub struct ShortText([AtomicU64; BYTES / 8]);
 
-impl Note {
+impl ShortText {
     pub fn set(&self, text: &[u8]) {
         let mut bytes = [0; BYTES];
         let printable = text.iter().take_while(|byte| (b' '..=b'~').contains(byte));
@@ -35,7 +35,7 @@ impl Note {
     }
 }
 
-impl fmt::Display for Note {
+impl fmt::Display for ShortText {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = [0; BYTES];
         let length = self.copy_to(&mut bytes);

@@ -9,17 +9,17 @@ const COPIES: usize = 64;
 
 #[derive(Default)]
 #[repr(align(64))]
-struct Place<T>(RwLock<T>);
+struct CoreCell<T>(RwLock<T>);
 
-pub struct PerCore<T>([Place<T>; COPIES]);
+pub struct PerCore<T>([CoreCell<T>; COPIES]);
 
 impl<T: Default> Default for PerCore<T> {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| Place::default()))
+        Self(std::array::from_fn(|_| CoreCell::default()))
     }
 }
 
-impl<T> Place<T> {
+impl<T> CoreCell<T> {
     fn read(&self) -> RwLockReadGuard<'_, T> {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
     }

@@ -16,7 +16,7 @@ const LAPS: usize = 8;
 const TRAILER_WORDS: u64 = 4;
 
 #[repr(C, align(64))]
-pub struct Ring {
+pub struct PurgeRing {
     /// How many words have ever been pushed.
     end: AtomicU64,
     /// A time after every purge so far, as of the start of each eighth. The ring reaches back to the least of them.
@@ -24,7 +24,7 @@ pub struct Ring {
     words: [AtomicU64; WORDS as usize],
 }
 
-impl Ring {
+impl PurgeRing {
     fn word(&self, number: u64) -> &AtomicU64 {
         &self.words[(number % WORDS) as usize]
     }

@@ -22,10 +22,10 @@ use crate::attendance::{Fault, Heartbeat, SocketBeats, Sockets};
 use crate::file_arena::{CONTENTS_END, FileArena, allocate};
 use crate::file_id::FileId;
 use crate::hosts::{HOST_TABLES, HostEntry, Hosts};
-use crate::inbox::{Errand, Inbox};
+use crate::inbox::{Errand, ErrandInbox};
 use crate::inherited::FormerIndex;
-use crate::note::Note;
-use crate::recent::Ring;
+use crate::note::ShortText;
+use crate::recent::PurgeRing;
 use crate::sightings::{LOOKOUTS, Lookout};
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
@@ -34,7 +34,7 @@ const FIXED_BYTES: usize = CONTENTS_END + size_of::<Fixtures>();
 const FORMER_INDEX_PART: usize = HOST_TABLES.end;
 const LOOKOUTS_PART: usize = FORMER_INDEX_PART + 1;
 const HEADER_BYTES: usize = 4096;
-const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
+const _: () = assert!(size_of::<RegionHeader>() <= HEADER_BYTES);
 
 /// Tells this machine's clock from that of another boot or time namespace, whose times mean nothing here.
 pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
@@ -49,12 +49,12 @@ pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
 #[repr(C)]
 struct Fixtures {
     holdings: Holdings,
-    recent: Ring,
-    inbox: Inbox,
+    recent: PurgeRing,
+    inbox: ErrandInbox,
 }
 
 #[repr(C)]
-pub struct Header {
+pub struct RegionHeader {
     magic: AtomicU64,
     clock_id: AtomicU64,
     network: AtomicU64,
@@ -64,11 +64,11 @@ pub struct Header {
     /// Purges dated before this may never have been applied.
     pub skipped_until: AtomicU64,
     /// Every hit reads the fields above, so those that change often lie apart.
-    pub bookmark: Bookmark,
+    pub bookmark: AgentBookmark,
     /// The one that signs. Keys are zero until the agent has set them.
     tier_key: SharedKey,
     /// The edge's.
-    pub name: Note,
+    pub name: ShortText,
     pub fault: Fault,
     /// Fetches whose hosts had no publisher.
     pub unowned_fetches: AtomicU64,
@@ -82,7 +82,7 @@ pub struct Header {
     pub draining: AtomicU64,
 }
 
-impl Header {
+impl RegionHeader {
     pub fn tier_keys(&self) -> [&SharedKey; 3] {
         [&self.tier_key, &self.other_tier_keys[0], &self.other_tier_keys[1]]
     }
@@ -106,7 +106,7 @@ impl SharedKey {
 
 /// How far the agent has come. No word is ever ahead of the index, so any mix of old and new words is true.
 #[repr(C, align(64))]
-pub struct Bookmark {
+pub struct AgentBookmark {
     /// Zero if the positions are not known.
     pub streams: AtomicU64,
     pub positions: [AtomicU64; 32],
@@ -114,7 +114,7 @@ pub struct Bookmark {
     pub table: AtomicU64,
 }
 
-impl Bookmark {
+impl AgentBookmark {
     pub fn positions(&self) -> Vec<u64> {
         let positions = self.positions.iter().take(self.streams.load(Acquire) as usize);
         positions.map(|word| word.load(Acquire)).collect()
@@ -196,14 +196,14 @@ impl Region {
         let require = |holds: bool, or_else| holds.then_some(()).ok_or_else(|| io::Error::other(or_else));
         require(file.metadata()?.len() >= CONTENTS_END as u64, "it is not an agent's gate")?;
         let arena = FileArena::of(file.try_clone()?, may_grow)?;
-        let (header, end): (&Header, _) = (&arena.array(0, 1)[0], arena.end().max(FIXED_BYTES as u64));
+        let (header, end): (&RegionHeader, _) = (&arena.array(0, 1)[0], arena.end().max(FIXED_BYTES as u64));
         require(header.magic.load(Acquire) == MAGIC, "it is not the gate of an agent of this release")?;
         require(header.clock_id.load(Relaxed) == *CLOCK_ID, "it is from another boot or time namespace")?;
         require(file.metadata()?.len() >= end, "it has the wrong length")?;
         Self::over(arena, FileId::of(&file.metadata()?)).ok_or_else(|| io::Error::other("it is damaged"))
     }
 
-    pub fn header(&self) -> &Header {
+    pub fn header(&self) -> &RegionHeader {
         &self.arena.array(0, 1)[0]
     }
 
@@ -211,11 +211,11 @@ impl Region {
         &self.arena.array(CONTENTS_END, 1)[0]
     }
 
-    pub fn recent(&self) -> &Ring {
+    pub fn recent(&self) -> &PurgeRing {
         &self.fixtures().recent
     }
 
-    pub fn inbox(&self) -> &Inbox {
+    pub fn inbox(&self) -> &ErrandInbox {
         &self.fixtures().inbox
     }
 

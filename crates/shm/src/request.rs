@@ -179,14 +179,14 @@ impl Request<'_> {
 
 /// A name under which a publisher might list a host.
 #[derive(Clone, Copy)]
-pub(crate) struct Listing {
+pub(crate) struct HostListing {
     pub tenure: Fingerprint,
     pub owner: Option<PublisherKeys>,
 }
 
 #[derive(Default)]
 pub(crate) struct RequestKeys {
-    pub hosts: SmallVec<[Listing; 4]>,
+    pub hosts: SmallVec<[HostListing; 4]>,
     /// Those that publishers can purge. Some may be there twice.
     pub keys: SmallVec<[Fingerprint; 24]>,
     /// The publisher of a canonical URL.
@@ -211,7 +211,7 @@ impl RequestKeys {
         for tenure in region.tenure_keys(&host) {
             let owner = region.hosts().find(tenure).map(|entry| entry.owner());
             if self.hosts.iter().all(|known| known.tenure != tenure) {
-                self.hosts.push(Listing { tenure, owner });
+                self.hosts.push(HostListing { tenure, owner });
             }
             if let Some(owner) = owner {
                 return owner

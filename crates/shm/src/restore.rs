@@ -13,17 +13,17 @@ use larkspur_gate::raw::{Ledger, Tables};
 use larkspur_types::{Fingerprint, Time};
 
 use crate::chunks;
-use crate::commit::{Chunk, Closing, Commit, FORMAT, FormerBlock, Sheet};
+use crate::commit::{CheckpointCommit, CheckpointRecord, Closing, FORMAT, FormerBlock, Sheet};
 use crate::inherited::shortened;
 use crate::region::{Layout, Region};
-use crate::volumes::Shelf;
+use crate::volumes::VolumeFolder;
 
 /// A gate as it was saved.
-pub struct Saved {
-    commit: Commit,
+pub struct SavedGate {
+    commit: CheckpointCommit,
     closing: Closing,
     sheets: Sheets,
-    shelf: Shelf,
+    shelf: VolumeFolder,
 }
 
 #[derive(Default)]
@@ -44,24 +44,24 @@ impl Sheets {
         blocks.into_iter().for_each(|(number, rows)| self.put(sheet, number, rows.into_iter().flatten()));
     }
 
-    fn take(&mut self, chunk: Chunk) {
+    fn take(&mut self, chunk: CheckpointRecord) {
         match chunk {
-            Chunk::FormerHosts(blocks) => self.put_former(Sheet::Hosts, blocks),
-            Chunk::FormerSlots(blocks) => self.put_former(Sheet::Slots, blocks),
-            Chunk::Blocks(sheet, bytes) => {
+            CheckpointRecord::FormerHosts(blocks) => self.put_former(Sheet::Hosts, blocks),
+            CheckpointRecord::FormerSlots(blocks) => self.put_former(Sheet::Slots, blocks),
+            CheckpointRecord::Blocks(sheet, bytes) => {
                 let blocks = bytes.chunks_exact(4 + 8 * sheet.block_words());
                 for (number, words) in blocks.filter_map(<[u8]>::split_first_chunk) {
                     let words = words.as_chunks().0.iter().copied().map(u64::from_le_bytes);
                     self.put(sheet, u32::from_le_bytes(*number), words);
                 }
             }
-            Chunk::NewVolume(words) => self.0[Sheet::OpenVolume as usize] = vec![0; words],
-            Chunk::FormerCommit(..) | Chunk::Commit(..) => {}
+            CheckpointRecord::NewVolume(words) => self.0[Sheet::OpenVolume as usize] = vec![0; words],
+            CheckpointRecord::FormerCommit(..) | CheckpointRecord::Commit(..) => {}
         }
     }
 
     /// From format 1, in which a slot was its tenant and two dates. See [`crate::inherited`].
-    fn upgrade(&mut self, commit: &Commit) {
+    fn upgrade(&mut self, commit: &CheckpointCommit) {
         let mut former = vec![commit.ancestors.first().map_or(0, |&(epoch, _)| epoch)];
         for [tenant, hard, _] in self.0[Sheet::Slots as usize].as_chunks_mut().0 {
             former.push(*tenant);
@@ -86,14 +86,14 @@ fn fill(words: &[AtomicU64], saved: &[u64]) {
     words.iter().zip(saved).for_each(|(word, &value)| word.store(value, Relaxed));
 }
 
-impl Saved {
+impl SavedGate {
     /// The last whole checkpoint in a file.
     pub fn open(path: &Path) -> io::Result<Self> {
         let mut file = File::open(path)?;
         chunks::check_magic(&file)?;
         let commits = chunks::read(&file).enumerate().filter_map(|(number, chunk)| match chunk {
-            Chunk::FormerCommit(commit, ended) => Some((number, commit, former_closing(ended))),
-            Chunk::Commit(commit, closing) => Some((number, commit, closing)),
+            CheckpointRecord::FormerCommit(commit, ended) => Some((number, commit, former_closing(ended))),
+            CheckpointRecord::Commit(commit, closing) => Some((number, commit, closing)),
             _ => None,
         });
         let last = commits.last().filter(|(_, commit, _)| commit.format <= FORMAT);
@@ -108,7 +108,7 @@ impl Saved {
         if commit.format < FORMAT {
             sheets.upgrade(&commit);
         }
-        Ok(Self { commit, closing, sheets, shelf: Shelf::beside(path) })
+        Ok(Self { commit, closing, sheets, shelf: VolumeFolder::beside(path) })
     }
 
     pub fn fitting(self, layout: Layout) -> io::Result<Self> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_tier::{Label, Provenance, Terms, TierKeys};
+use larkspur_tier::{CopyProvenance, CopyTerms, ShieldLabel, TierKeys};
 use larkspur_types::{Fingerprint, Time};
 
 use crate::child::Wishes;
@@ -47,7 +47,7 @@ impl Fetch {
         region.is_confirmed_for(boot_time(), self.asked.tenures())
     }
 
-    fn terms(&self, region: &Region) -> Terms {
+    fn terms(&self, region: &Region) -> CopyTerms {
         let (began, is_confirmed) = (region.lineage().time(self.began), self.is_confirmed(region));
         let keys = distinct(self.asked.keys.iter().copied());
         let clean_from = keys.iter().map(|&key| region.clean_from(key, Time::ZERO)).max().unwrap_or_default();
@@ -59,7 +59,7 @@ impl Fetch {
         let last_had = self.replaced.iter().filter(is_outdated).map(|old| old.stamped);
         let last_had =
             last_had.chain(self.child.last_detour(region)).chain(self.child.wishes.insists.then_some(began));
-        Terms {
+        CopyTerms {
             cache_key: self.child.cache_key,
             owners: self.asked.owners().map(|owner| owner.everything()).collect(),
             keys,
@@ -77,9 +77,9 @@ impl Fetch {
     /// Takes the label of a shield's reply. If it returns false, the reply must not be used.
     #[must_use]
     pub fn accept_label(&mut self, text: &[u8]) -> bool {
-        let label = self.child.demand.as_ref().and_then(|(demand, _)| Label::parse(text, demand));
+        let label = self.child.demand.as_ref().and_then(|(demand, _)| ShieldLabel::parse(text, demand));
         self.child.is_answered = label.is_some();
-        self.child.shields_copy = label.and_then(Label::into_copy);
+        self.child.shields_copy = label.and_then(ShieldLabel::into_copy);
         self.child.is_answered
     }
 
@@ -106,7 +106,7 @@ impl Fetch {
     }
 
     /// The shield's copy lacks the tags that this cache's config adds, so only its age shows that it has escaped no purge.
-    fn is_clean_of_added_tags(&self, region: &Region, copy: &Provenance) -> bool {
+    fn is_clean_of_added_tags(&self, region: &Region, copy: &CopyProvenance) -> bool {
         let carried = distinct(copy.keys.iter().copied());
         let tags =
             self.asked.owners().flat_map(|owner| self.reply.tags.iter().map(move |tag| owner.tag(tag)));

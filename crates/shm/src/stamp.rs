@@ -65,7 +65,7 @@ pub struct Stamp {
     pub at_origin: Time,
     pub request: Option<Digests>,
     pub trust: Trust,
-    /// If the body is from a shield's copy. See [`larkspur_tier::Provenance::headers`].
+    /// If the body is from a shield's copy. See [`larkspur_tier::CopyProvenance::headers`].
     pub shields_headers: Option<u64>,
     /// The body is older than `began`: it is a shield's, or a 304 has renewed it.
     pub is_second_hand: bool,

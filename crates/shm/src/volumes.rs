@@ -14,9 +14,9 @@ use crate::chunks::DRAFT;
 const EXTENSION: &str = "volume";
 const WORDS_AT_ONCE: usize = 1 << 15;
 
-pub struct Shelf(PathBuf);
+pub struct VolumeFolder(PathBuf);
 
-impl Shelf {
+impl VolumeFolder {
     pub fn beside(checkpoint: &Path) -> Self {
         Self(checkpoint.with_added_extension("ledger"))
     }

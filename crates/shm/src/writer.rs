@@ -13,22 +13,22 @@ use larkspur_gate::Verdict;
 use larkspur_gate::raw::Lapses;
 use larkspur_gate::{Occupancy, rule};
 use larkspur_keys::{Host, PublisherKeys};
-use larkspur_tier::{Holdings, Source, TierKeys};
+use larkspur_tier::{HeldStream, Holdings, TierKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::attendance::Attendance;
 use crate::checkpoint::Checkpoints;
 use crate::chunks::DRAFT;
-use crate::commit::Commit;
+use crate::commit::CheckpointCommit;
 use crate::purger::Purger;
 use crate::region::{Layout, Region, no_room};
-use crate::restore::Saved;
+use crate::restore::SavedGate;
 use crate::sightings::JudgedSighting;
 use crate::stamp::Stamp;
 
 /// Every time that it is given must come from [`boot_time`].
-pub struct Writer {
+pub struct GateWriter {
     region: Arc<Region>,
     purger: Purger,
     /// Bounds that wait for a confirmation, each with the time at which it was set.
@@ -40,7 +40,7 @@ pub struct Writer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Usage {
+pub struct SharedUsage {
     pub tables: Occupancy,
     /// Fetches for hosts that no publisher has. No purge can reach those copies.
     pub unowned_fetches: u64,
@@ -56,7 +56,7 @@ pub enum Inheritance {
     Nothing(io::Error),
 }
 
-impl Writer {
+impl GateWriter {
     /// Takes over the gate at `path`, or else rebuilds it from the checkpoint, or else makes an empty one in
     /// which every earlier stamp is dead. It is unconfirmed. Apply every purge after [`Self::bookmark`] before
     /// confirming it, each dated no earlier than now, or else call [`Self::invalidate_all`].
@@ -85,7 +85,7 @@ impl Writer {
             fs::rename(draft, path)?;
             (region, inheritance)
         };
-        region.holdings().expect_through(Source::Table, region.header().bookmark.table.load(Relaxed));
+        region.holdings().expect_through(HeldStream::Table, region.header().bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
         let (purger, file) =
             (Purger::new(Arc::clone(&region)), File::options().read(true).write(true).open(path)?);
@@ -124,7 +124,7 @@ impl Writer {
 
     pub fn set_table_version(&mut self, version: u64) {
         self.region.header().bookmark.table.store(version, Relaxed);
-        self.holdings().hold_through(Source::Table, version);
+        self.holdings().hold_through(HeldStream::Table, version);
     }
 
     pub fn checkpoints(&self, path: PathBuf) -> Checkpoints {
@@ -132,12 +132,12 @@ impl Writer {
     }
 
     /// Begins a checkpoint. The rest of the work needs no writer.
-    pub fn commit(&self) -> Commit {
+    pub fn commit(&self) -> CheckpointCommit {
         let header = self.region.header();
-        let commit = Commit {
+        let commit = CheckpointCommit {
             nobody: header.nobody.each_ref().map(|word| word.load(Relaxed)),
             table: header.bookmark.table.load(Relaxed),
-            ..Commit::new(&self.region.tables, self.region.network(), header.bookmark.positions())
+            ..CheckpointCommit::new(&self.region.tables, self.region.network(), header.bookmark.positions())
         };
         self.purger.empty_inbox();
         commit
@@ -297,9 +297,9 @@ impl Writer {
         self.region.header().cache_sockets.inodes()
     }
 
-    pub fn usage(&self) -> Usage {
+    pub fn usage(&self) -> SharedUsage {
         self.purger.empty_inbox();
-        Usage {
+        SharedUsage {
             tables: self.region.tables.occupancy(),
             unowned_fetches: self.region.header().unowned_fetches.load(Relaxed),
             is_confirmed: !self.region.confirmed_for(boot_time()).is_zero(),
@@ -310,7 +310,7 @@ impl Writer {
 /// Fills a new gate from the checkpoint.
 fn inherit(region: &Region, layout: Layout, checkpoint: Option<&Path>) -> io::Result<Inheritance> {
     let checkpoint = checkpoint.ok_or_else(|| io::Error::other("none is configured"));
-    match checkpoint.and_then(Saved::open).and_then(|saved| saved.fitting(layout)) {
+    match checkpoint.and_then(SavedGate::open).and_then(|saved| saved.fitting(layout)) {
         Ok(saved) => saved.restore(region, layout).map(|()| Inheritance::Checkpoint),
         Err(error) => {
             region.header().skipped_until.store(region.now().as_nanos(), SeqCst);

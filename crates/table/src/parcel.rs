@@ -4,13 +4,13 @@
 use bytes::Bytes;
 use larkspur_base::MAX_WHOLE_BYTES;
 use larkspur_credentials::{Cipher, Mac};
-use larkspur_transport::{Fetch, Limits, Piece};
+use larkspur_transport::{Piece, PieceRequest, TransferLimits};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Base, MAX_TABLE_BYTES, TableEntry};
 use crate::rules::{Ballot, RevisionId};
 
-pub(super) const LIMITS: Limits = Limits {
+pub(super) const LIMITS: TransferLimits = TransferLimits {
     // Room for a header, for a second one when the message is forwarded, and for its secrecy and proof.
     piece_bytes: MAX_WHOLE_BYTES - 160 - Cipher::OVERHEAD_BYTES - size_of::<Mac>(),
     // A snapshot, changes that weigh as much, and the change that tipped the balance.
@@ -50,7 +50,7 @@ pub struct TablePiece {
 /// What a replica has to send.
 pub enum TableMessage<'a> {
     Request(TableRequest),
-    Fetch(&'a Fetch<Parcel>),
+    Fetch(&'a PieceRequest<Parcel>),
     Piece(TablePiece, &'a [u8]),
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use larkspur_base::timing::LONGEST_ROUND_TRIP_ALLOWANCE;
 use larkspur_base::{Config, Roster, Source};
 use larkspur_credentials::{IntakeKeys, Mac, PublicKey};
-use larkspur_transport::{Fetch, Piece, Received};
+use larkspur_transport::{Piece, PieceRequest, Received};
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use crate::entry::{Base, TableContent, TableEntry};
@@ -238,7 +238,7 @@ impl Replica {
         }
     }
 
-    pub fn handle_fetch(&mut self, now: Time, from: SocketAddr, fetch: Fetch<Parcel>) {
+    pub fn handle_fetch(&mut self, now: Time, from: SocketAddr, fetch: PieceRequest<Parcel>) {
         self.server.handle_fetch(now, from, fetch);
     }
 

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use larkspur_base::timing::SOURCE_SILENT_AFTER;
-use larkspur_transport::{Content, Fetch, MOST_WAITING, PIECES_IN_A_FETCH, Stock, Uploads};
+use larkspur_transport::{Availability, BlobParts, MOST_WAITING, PIECES_IN_A_FETCH, PieceRequest, Uploads};
 use larkspur_types::Time;
 
 use crate::entry::TableEntry;
@@ -20,7 +20,7 @@ fn is_large(parcel: Parcel) -> bool {
 struct ServedParcel {
     reader: SocketAddr,
     parcel: Parcel,
-    content: Content,
+    content: BlobParts,
     last_used: Time,
 }
 
@@ -60,14 +60,14 @@ impl ParcelServer {
         }
         let known =
             self.offers.iter().find(|offer| offer.parcel == parcel).map(|offer| offer.content.clone());
-        let content = known.unwrap_or_else(|| Content::new(parcel.parts(entries)));
+        let content = known.unwrap_or_else(|| BlobParts::new(parcel.parts(entries)));
         self.offers.retain(|offer| (offer.reader, offer.parcel) != (reader, parcel));
         self.offers.push(ServedParcel { reader, parcel, content, last_used: now });
         Some((announcement, Vec::new()))
     }
 
     /// Only a parcel that was offered to this reader is sent.
-    pub fn handle_fetch(&mut self, now: Time, reader: SocketAddr, fetch: Fetch<Parcel>) {
+    pub fn handle_fetch(&mut self, now: Time, reader: SocketAddr, fetch: PieceRequest<Parcel>) {
         if let Some(offer) = self.offers.iter_mut().find(|it| (it.reader, it.parcel) == (reader, fetch.name))
         {
             offer.last_used = now;
@@ -80,7 +80,7 @@ impl ParcelServer {
         self.offers.retain(|offer| now - offer.last_used < 4 * SOURCE_SILENT_AFTER);
         let find = |parcel: &Parcel| {
             let offer = self.offers.iter().find(|offer| offer.parcel == *parcel);
-            offer.map_or(Stock::Missing, |offer| Stock::Ready(offer.content.clone()))
+            offer.map_or(Availability::Missing, |offer| Availability::Ready(offer.content.clone()))
         };
         self.uploads.poll(now, find, |reader, parcel, piece, bytes| {
             send(reader, TableMessage::Piece(TablePiece { has_secrets: parcel.has_secrets, piece }, bytes));

@@ -14,7 +14,7 @@ const LIMIT_LIFE: Duration = Duration::from_secs(300);
 const PROBE_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Backlog {
+pub struct BacklogLimit {
     in_flight: u32,
     /// When the newest request with a reply was sent.
     reached: Time,
@@ -28,7 +28,7 @@ pub struct Backlog {
     limit: Option<(f64, Time)>,
 }
 
-impl Backlog {
+impl BacklogLimit {
     pub fn has_room(&self, now: Time, last_sent: Time) -> bool {
         let is_full = |(rate, _)| f64::from(self.in_flight) >= LEAST_PATIENCE.as_secs_f64() * rate;
         // A quick reply shows that the queue is gone, whatever is still in flight.

@@ -69,14 +69,14 @@ impl<const N: usize> Tried<N> {
 }
 
 #[derive(Default)]
-struct Outcomes {
+struct KindOutcomes {
     last_success: Option<Time>,
     last_failure: Time,
     streak: u8,
 }
 
 #[derive(Hash)]
-enum Health {
+enum KindHealth {
     Sound,
     /// Overload puts many traits in doubt, so those share a kind.
     InDoubt,
@@ -86,12 +86,12 @@ enum Health {
 
 #[derive(Default)]
 pub struct Kinds {
-    outcomes: Recent<(usize, u64), Outcomes>,
-    paces: Recent<u64, Pace>,
+    outcomes: RecentMap<(usize, u64), KindOutcomes>,
+    paces: RecentMap<u64, Pace>,
     /// Until when `Retry-After` holds, for this reader's requests with exactly these dead traits.
-    pauses: Recent<(u64, [Option<u64>; Traits::COUNT]), Time>,
+    pauses: RecentMap<(u64, [Option<u64>; Traits::COUNT]), Time>,
     /// When each broken page may next be asked for.
-    broken: Recent<u64, Time>,
+    broken: RecentMap<u64, Time>,
     last_success: Time,
 }
 
@@ -142,22 +142,22 @@ impl Kinds {
         }
     }
 
-    fn health(&self, now: Time, traits: Traits) -> [Health; Traits::COUNT] {
+    fn health(&self, now: Time, traits: Traits) -> [KindHealth; Traits::COUNT] {
         traits.all().map(|key| match self.outcomes.get(key) {
             Some(it)
                 if it.streak >= DEAD_STREAK
                     && it.last_success.is_none_or(|time| self.last_success - time > DEAD_TIME) =>
             {
-                Health::Dead(key.1)
+                KindHealth::Dead(key.1)
             }
-            Some(it) if now - it.last_failure < DOUBT_TIME => Health::InDoubt,
-            _ => Health::Sound,
+            Some(it) if now - it.last_failure < DOUBT_TIME => KindHealth::InDoubt,
+            _ => KindHealth::Sound,
         })
     }
 
     fn dead(&self, now: Time, traits: Traits) -> [Option<u64>; Traits::COUNT] {
         self.health(now, traits)
-            .map(|health| if let Health::Dead(value) = health { Some(value) } else { None })
+            .map(|health| if let KindHealth::Dead(value) = health { Some(value) } else { None })
     }
 
     fn kind(&self, now: Time, traits: Traits) -> u64 {
@@ -171,12 +171,12 @@ impl Kinds {
 
 /// A map that forgets the entries that were changed longest ago. No key is in both halves.
 #[derive(Default)]
-struct Recent<K, V> {
+struct RecentMap<K, V> {
     newer: FxHashMap<K, V>,
     older: FxHashMap<K, V>,
 }
 
-impl<K: Copy + Eq + std::hash::Hash, V: Default> Recent<K, V> {
+impl<K: Copy + Eq + std::hash::Hash, V: Default> RecentMap<K, V> {
     fn get(&self, key: K) -> Option<&V> {
         self.newer.get(&key).or_else(|| self.older.get(&key))
     }

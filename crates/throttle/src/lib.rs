@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use self::backlog::Backlog;
+use self::backlog::BacklogLimit;
 pub use self::feedback::Feedback;
 use self::kinds::Kinds;
 pub use self::kinds::Traits;
@@ -49,7 +49,7 @@ pub struct Throttle<R> {
     kinds: Kinds,
     silence: Silence,
     outage: Outage,
-    backlog: Backlog,
+    backlog: BacklogLimit,
     last_sent: Time,
     queue: Vec<Queued<R>>,
     timeout: Duration,

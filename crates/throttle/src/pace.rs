@@ -38,12 +38,12 @@ const LEAST_SHARE: f64 = 0.75;
 const DOWN_RATE: f64 = 1e-4;
 
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct ReplyTally {
     replies: u32,
     successes: u32,
 }
 
-impl Tally {
+impl ReplyTally {
     fn with(self, is_served: bool) -> Self {
         Self {
             replies: self.replies.saturating_add(1),
@@ -68,9 +68,9 @@ pub struct Pace {
     /// Successes, each of which fades by a factor of e a second. So it is their rate too.
     served: f64,
     /// The replies that ran up the debt before pacing began.
-    unpaced: Tally,
+    unpaced: ReplyTally,
     /// Those near the longest gap. They begin with a success, so that an outage is not taken as usual.
-    test: Option<Tally>,
+    test: Option<ReplyTally>,
     /// The share of successes that a test found, and until when that is believed.
     usual: (f64, Time),
     /// That of the latest success.
@@ -115,7 +115,7 @@ impl Pace {
     /// Ends the test if it has shown no gain. A kind that is hardly ever served stays paced, which loses nothing.
     fn is_in_vain(&mut self, now: Time) -> bool {
         let needed = self.unpaced.share() + TEST_GAIN;
-        let has_failed = |test: &mut Tally| test.replies >= TEST_REPLIES && test.share() < needed;
+        let has_failed = |test: &mut ReplyTally| test.replies >= TEST_REPLIES && test.share() < needed;
         let Some(test) = self.test.take_if(has_failed) else { return false };
         let is_in_vain = test.successes > 1;
         if is_in_vain {
@@ -149,12 +149,12 @@ impl Pace {
         self.served = self.served * (-since_last.as_secs_f64()).exp() + f64::from(is_served);
         self.debt += TOLERATED_SHARE * self.usual_share(now) - f64::from(is_served);
         self.debt = self.debt.clamp(0.0, DEBT_LIMIT);
-        let test = self.test.or((is_served && self.gap == LONGEST_GAP).then(Tally::default));
+        let test = self.test.or((is_served && self.gap == LONGEST_GAP).then(ReplyTally::default));
         // One that has shown a gain goes on counting. To begin anew would give it ever more chances to err.
-        let goes_on = |test: &Tally| test.replies >= TEST_REPLIES || self.gap > LONGEST_GAP / 8;
+        let goes_on = |test: &ReplyTally| test.replies >= TEST_REPLIES || self.gap > LONGEST_GAP / 8;
         self.test = test.filter(goes_on).map(|test| test.with(is_served));
         if self.gap.is_zero() {
-            self.unpaced = if self.debt > 0.0 { self.unpaced.with(is_served) } else { Tally::default() };
+            self.unpaced = if self.debt > 0.0 { self.unpaced.with(is_served) } else { ReplyTally::default() };
             (self.paced_since, self.test) = (now, None);
         }
         if self.replies.len() == REPLIES_KEPT {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_types::{Fingerprint, Time};
 use siphasher::sip::SipHasher24;
 
-use crate::holdings::{Holdings, Run};
+use crate::holdings::{FrameChain, Holdings};
 use crate::words;
 
 pub const DEMAND_HEADER: &str = "larkspur-demand";
@@ -31,15 +31,15 @@ pub struct Demand {
     /// When the child's fetch began, on its own clock. It makes each signature new.
     began: Time,
     /// For each source of purges. It is empty if the child cannot name what it has applied, and then no shield meets it.
-    wanted: Vec<Vec<Run>>,
-    terms: Terms,
+    wanted: Vec<Vec<FrameChain>>,
+    terms: CopyTerms,
     /// On the shield's clock. The child has none.
     arrived: Time,
 }
 
 /// Which of a shield's copies will do for a child, beyond what purges decide.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Terms {
+pub struct CopyTerms {
     /// A keyed digest of the child's cache key. Only requests with the same one share a copy.
     pub cache_key: u64,
     /// The key for everything of each publisher that can purge the child's copy. A shield that takes the request for
@@ -57,12 +57,12 @@ pub struct Terms {
     /// where a body that breaks off cannot look whole.
     pub is_http_10: bool,
     /// The child cannot refuse a 304 once its config has judged it. So a copy comes whole, unless it has these
-    /// [`crate::Provenance::headers`], which the config has accepted before. Zero matches none.
+    /// [`crate::CopyProvenance::headers`], which the config has accepted before. Zero matches none.
     pub accepted_headers: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Progress {
+pub enum DemandStatus {
     Met,
     /// Ask again after [`POLL_INTERVAL`].
     Waiting,
@@ -78,7 +78,7 @@ impl TierKeys {
     }
 
     /// Call it after the fetch has begun at the gate. `terms` is called last, so that it sees every purge that is demanded.
-    pub fn demand(self, holdings: &Holdings, began: Time, terms: impl FnOnce() -> Terms) -> Demand {
+    pub fn demand(self, holdings: &Holdings, began: Time, terms: impl FnOnce() -> CopyTerms) -> Demand {
         let wanted = holdings.wanted(began);
         let has_applied_all = holdings.covers(&wanted);
         let mut terms = terms();
@@ -115,9 +115,9 @@ impl TierKeys {
             let length = *rest.split_off_first()?;
             rest.split_off(..usize::try_from(length).ok()?)
         };
-        let runs = |words: &[u64]| words.as_chunks().0.iter().copied().map(Run::from_words).collect();
+        let runs = |words: &[u64]| words.as_chunks().0.iter().copied().map(FrameChain::from_words).collect();
         let wanted = (0..sources).map(|_| list().map(runs)).collect::<Option<_>>()?;
-        let terms = Terms {
+        let terms = CopyTerms {
             cache_key,
             owners: words::fingerprints(list()?),
             keys: words::fingerprints(list()?),
@@ -137,7 +137,8 @@ fn signature(key: u128, signed: &[u64]) -> u64 {
 
 impl Demand {
     fn signed_words(&self) -> Vec<u64> {
-        let Terms { cache_key, owners, keys, clean_for, max_age, is_http_10, accepted_headers } = &self.terms;
+        let CopyTerms { cache_key, owners, keys, clean_for, max_age, is_http_10, accepted_headers } =
+            &self.terms;
         let (clean_for, max_age) = (words::nanos(*clean_for), max_age.map_or(u64::MAX, words::nanos));
         let mut words = vec![self.began.as_nanos(), *cache_key, clean_for, max_age, u64::from(*is_http_10)];
         words.extend([accepted_headers.unwrap_or(ANY_HEADERS), self.wanted.len() as u64]);
@@ -154,7 +155,7 @@ impl Demand {
         words::to_text([self.signature].into_iter().chain(self.signed_words()))
     }
 
-    pub fn terms(&self) -> &Terms {
+    pub fn terms(&self) -> &CopyTerms {
         &self.terms
     }
 
@@ -168,13 +169,13 @@ impl Demand {
     }
 
     /// A shield that is unconfirmed and behind is cut off or catching up, so waiting would not help.
-    pub fn progress(&self, holdings: &Holdings, is_confirmed: bool, now: Time) -> Progress {
+    pub fn progress(&self, holdings: &Holdings, is_confirmed: bool, now: Time) -> DemandStatus {
         if self.is_met_by(holdings) {
-            Progress::Met
+            DemandStatus::Met
         } else if is_confirmed && now - self.arrived < PATIENCE && self.can_be_met() {
-            Progress::Waiting
+            DemandStatus::Waiting
         } else {
-            Progress::Behind
+            DemandStatus::Behind
         }
     }
 

@@ -21,14 +21,14 @@ const READ_TRIES: usize = 64;
 
 /// The table's versions count as the positions of one more stream, in which all are proven.
 #[derive(Clone, Copy)]
-pub enum Source {
+pub enum HeldStream {
     Table,
     Stream(u8),
 }
 
 /// Frames that each name the one before.
 #[derive(Clone, Copy, Default)]
-pub struct Run {
+pub struct FrameChain {
     /// Of the last frame.
     pub position: u64,
     /// The last frame's hash. Zero if the server cannot name it, and then only a proof of the position will do.
@@ -37,7 +37,7 @@ pub struct Run {
     pub length: u32,
 }
 
-impl Run {
+impl FrameChain {
     pub(crate) const WORDS: usize = 3;
 
     fn through(position: u64) -> Self {
@@ -109,7 +109,7 @@ struct Held {
 struct Runs {
     /// Odd while the words are being rewritten.
     edition: AtomicU64,
-    words: [[AtomicU64; Run::WORDS]; MAX_RUNS],
+    words: [[AtomicU64; FrameChain::WORDS]; MAX_RUNS],
 }
 
 /// By position: frames that have taken effect, as have all between them and a proven one.
@@ -123,7 +123,7 @@ fn set(word: &AtomicU64, value: u64) {
     }
 }
 
-impl Source {
+impl HeldStream {
     fn index(self) -> usize {
         match self {
             Self::Table => 0,
@@ -133,8 +133,8 @@ impl Source {
 }
 
 impl Runs {
-    fn write(&self, runs: impl Iterator<Item = Run>) {
-        let mut values = [[0; Run::WORDS]; MAX_RUNS];
+    fn write(&self, runs: impl Iterator<Item = FrameChain>) {
+        let mut values = [[0; FrameChain::WORDS]; MAX_RUNS];
         for (place, run) in runs.enumerate() {
             values[place] = run.to_words();
         }
@@ -148,11 +148,11 @@ impl Runs {
         }
     }
 
-    fn read(&self) -> Option<Vec<Run>> {
+    fn read(&self) -> Option<Vec<FrameChain>> {
         let (_, words) = (0..READ_TRIES)
             .map(|_| (self.edition.load(SeqCst), self.words.each_ref().map(load_all)))
             .find(|&(edition, _)| edition % 2 == 0 && self.edition.load(SeqCst) == edition)?;
-        Some(words.into_iter().map(Run::from_words).filter(|run| run.position > 0).collect())
+        Some(words.into_iter().map(FrameChain::from_words).filter(|run| run.position > 0).collect())
     }
 }
 
@@ -168,21 +168,21 @@ impl Default for Links {
 
 impl Links {
     /// A link covers its frame's position, so one from an earlier lap matches nothing.
-    fn place_of(&self, run: Run) -> &[AtomicU64; 2] {
+    fn place_of(&self, run: FrameChain) -> &[AtomicU64; 2] {
         &self.0[run.position as usize % RECENT_LINKS]
     }
 
-    fn has(&self, run: Run) -> bool {
+    fn has(&self, run: FrameChain) -> bool {
         run.link != [0; _] && load_all(self.place_of(run)) == run.link_words()
     }
 
-    fn add(&self, run: Run) {
+    fn add(&self, run: FrameChain) {
         self.place_of(run).iter().zip(run.link_words()).for_each(|(word, value)| set(word, value));
     }
 }
 
 impl Held {
-    fn covers(&self, wanted: Run, has_same_positions: impl Fn() -> bool) -> bool {
+    fn covers(&self, wanted: FrameChain, has_same_positions: impl Fn() -> bool) -> bool {
         self.proven.load(SeqCst) >= wanted.position && has_same_positions()
             || self.chain.has(wanted)
             || self.detached.read().is_some_and(|runs| runs.iter().any(|run| run.contains(wanted)))
@@ -190,7 +190,7 @@ impl Held {
 }
 
 /// A demand has its network and its branches in place of the table's link.
-fn names(wanted: &[Vec<Run>]) -> [u64; 2] {
+fn names(wanted: &[Vec<FrameChain>]) -> [u64; 2] {
     wanted.first().and_then(|runs| runs.first()).map_or([0; 2], |table| table.link_words())
 }
 
@@ -225,7 +225,7 @@ impl Holdings {
 
     /// Call it before new frames take effect, with the runs as they will be. Then date their purges no earlier than
     /// [`Self::date_floor`]. A fetch raises the floor and then reads the runs, so one side always sees the other.
-    pub fn expect(&self, source: Source, runs: impl Iterator<Item = Run>) {
+    pub fn expect(&self, source: HeldStream, runs: impl Iterator<Item = FrameChain>) {
         self.sources[source.index()].expected.write(runs);
     }
 
@@ -233,10 +233,10 @@ impl Holdings {
     /// first, and in all these `runs`.
     pub fn hold(
         &self,
-        source: Source,
+        source: HeldStream,
         proven: u64,
-        chain: impl Iterator<Item = Run>,
-        runs: impl Iterator<Item = Run> + Clone,
+        chain: impl Iterator<Item = FrameChain>,
+        runs: impl Iterator<Item = FrameChain> + Clone,
     ) {
         let held = &self.sources[source.index()];
         held.expected.write(runs.clone());
@@ -250,14 +250,14 @@ impl Holdings {
     }
 
     /// As [`Self::expect`], for all up to a position and all that was expected before. Only a proof meets that.
-    pub fn expect_through(&self, source: Source, position: u64) {
+    pub fn expect_through(&self, source: HeldStream, position: u64) {
         let earlier = self.sources[source.index()].expected.words.iter().map(|[last, ..]| last.load(SeqCst));
-        self.expect(source, once(Run::through(earlier.fold(position, u64::max))));
+        self.expect(source, once(FrameChain::through(earlier.fold(position, u64::max))));
     }
 
     /// As [`Self::hold`], if all is proven.
-    pub fn hold_through(&self, source: Source, position: u64) {
-        self.hold(source, position, empty(), once(Run::through(position)));
+    pub fn hold_through(&self, source: HeldStream, position: u64) {
+        self.hold(source, position, empty(), once(FrameChain::through(position)));
     }
 
     /// Call it before the cache is emptied in order to skip positions. No shield's copy can then serve this cache until
@@ -288,7 +288,7 @@ impl Holdings {
     }
 
     /// Each source's runs, for a fetch that has begun. It is empty if the server cannot say.
-    pub(crate) fn wanted(&self, began: Time) -> Vec<Vec<Run>> {
+    pub(crate) fn wanted(&self, began: Time) -> Vec<Vec<FrameChain>> {
         self.date_floor.fetch_max(began.as_nanos(), SeqCst);
         let network = self.network.load(SeqCst);
         if self.is_settled.load(SeqCst) == 0 {
@@ -300,15 +300,15 @@ impl Holdings {
         if let Some(table) = wanted.first_mut() {
             // The name is read after the runs, so it is no older than they are.
             let version = table.first().map_or(0, |run| run.position);
-            *table = vec![Run::from_words([version, network, self.branches.load(SeqCst)])];
+            *table = vec![FrameChain::from_words([version, network, self.branches.load(SeqCst)])];
         }
         if self.is_in_network_of(&wanted) { wanted } else { Vec::new() }
     }
 
-    pub(crate) fn covers(&self, wanted: &[Vec<Run>]) -> bool {
-        let covers = |(source, (held, runs)): (usize, (&Held, &Vec<Run>))| {
+    pub(crate) fn covers(&self, wanted: &[Vec<FrameChain>]) -> bool {
+        let covers = |(source, (held, runs)): (usize, (&Held, &Vec<FrameChain>))| {
             let is_alike =
-                || source == Source::Table.index() || names(wanted)[1] == self.branches.load(SeqCst);
+                || source == HeldStream::Table.index() || names(wanted)[1] == self.branches.load(SeqCst);
             runs.iter().all(|&run| held.covers(run, is_alike))
         };
         // The network can change while the positions are read.
@@ -318,7 +318,7 @@ impl Holdings {
             && self.is_in_network_of(wanted)
     }
 
-    fn is_in_network_of(&self, wanted: &[Vec<Run>]) -> bool {
+    fn is_in_network_of(&self, wanted: &[Vec<FrameChain>]) -> bool {
         names(wanted)[0] == self.network.load(SeqCst)
     }
 }

@@ -10,16 +10,16 @@ use crate::{Demand, words};
 pub const LABEL_HEADER: &str = "larkspur-label";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Label {
+pub enum ShieldLabel {
     /// The origin made the reply for this very request, so the child takes it as it would with no shield.
     Own,
     /// It is a copy. A child whose own rules forbid storing it must not use it, since it may be another reader's page.
-    Shared(Provenance),
+    Shared(CopyProvenance),
 }
 
 /// What a child needs to know of a shield's copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Provenance {
+pub struct CopyProvenance {
     /// The copy is clean of every demanded purge of these keys.
     pub keys: Vec<Fingerprint>,
     /// From [`Demand::age_of`]. Any other key that was purged within this time may have been purged since the fetch.
@@ -32,16 +32,16 @@ pub struct Provenance {
     pub headers: u64,
 }
 
-impl Provenance {
+impl CopyProvenance {
     /// A time no later than the origin was asked for the body, on the clock of a child whose fetch `began` then.
     pub fn at_origin(&self, began: Time) -> Time {
         began - self.body_age
     }
 }
 
-impl Label {
+impl ShieldLabel {
     /// `None` for the child's own reply.
-    pub fn into_copy(self) -> Option<Provenance> {
+    pub fn into_copy(self) -> Option<CopyProvenance> {
         match self {
             Self::Own => None,
             Self::Shared(copy) => Some(copy),
@@ -51,7 +51,7 @@ impl Label {
     /// It repeats the demand's signature, so a label that some cache in between has stored answers no other demand.
     pub fn to_text(&self, demand: &Demand) -> String {
         let mut words = vec![demand.signature];
-        if let Self::Shared(Provenance { keys, body_age, held, trust, headers }) = self {
+        if let Self::Shared(CopyProvenance { keys, body_age, held, trust, headers }) = self {
             words.extend([words::nanos(*body_age), words::nanos(*held), *trust as u64, *headers]);
             words.extend(keys.iter().map(|key| key.to_bits()));
         }
@@ -63,7 +63,7 @@ impl Label {
         match words::parse(text)?[..] {
             [signature, ..] if signature != demand.signature => None,
             [_] => Some(Self::Own),
-            [_, body_age_ns, held_ns, trust, headers, ref keys @ ..] => Some(Self::Shared(Provenance {
+            [_, body_age_ns, held_ns, trust, headers, ref keys @ ..] => Some(Self::Shared(CopyProvenance {
                 keys: words::fingerprints(keys),
                 body_age: Duration::from_nanos(body_age_ns),
                 held: Duration::from_nanos(held_ns),

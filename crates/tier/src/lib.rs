@@ -25,6 +25,6 @@ pub mod marks;
 pub mod vcl;
 mod words;
 
-pub use demand::{DEMAND_HEADER, Demand, POLL_INTERVAL, Progress, Terms, TierKeys};
-pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
-pub use label::{LABEL_HEADER, Label, Provenance};
+pub use demand::{CopyTerms, DEMAND_HEADER, Demand, DemandStatus, POLL_INTERVAL, TierKeys};
+pub use holdings::{FrameChain, HeldStream, Holdings, MAX_RUNS, MAX_STREAMS};
+pub use label::{CopyProvenance, LABEL_HEADER, ShieldLabel};

@@ -14,7 +14,7 @@ const STATELESS: [&[u8]; 8] = [b"req", b"resp", b"obj", b"bereq", b"server", b"s
 const OF_CONNECTION: [&[u8]; 5] = [b"client.", b"remote.", b"local.", b"server.ip", b"proxy."];
 
 /// What `vcl_backend_response`, and all that it may call, goes by.
-pub struct Reading {
+pub struct VclInputs {
     /// In lower case.
     headers: HashSet<Vec<u8>>,
     /// It reads something of the request that no header shows.
@@ -23,7 +23,7 @@ pub struct Reading {
     pub remembers_misses: bool,
 }
 
-impl Reading {
+impl VclInputs {
     /// Takes each file of one VCL, which has compiled. The built-in one comes last.
     pub fn of(sources: &[&[u8]]) -> Self {
         let files = Vec::from_iter(sources.iter().map(|source| tokens(source)));
@@ -157,8 +157,8 @@ mod tests {
     const BUILT_IN: &str =
         "sub vcl_backend_response { call vcl_beresp_cookie; set beresp.uncacheable = true; }";
 
-    fn read(vcl: &str) -> Reading {
-        Reading::of(&[vcl.as_bytes(), BUILT_IN.as_bytes()])
+    fn read(vcl: &str) -> VclInputs {
+        VclInputs::of(&[vcl.as_bytes(), BUILT_IN.as_bytes()])
     }
 
     #[test]
@@ -174,7 +174,7 @@ mod tests {
             sub unreached { if (bereq.http.Unreached) {} }"##;
         let helper = r#"sub helper { call helper; std.log(bereq.http.Role); include "part.vcl"; }"#;
         let files = [main, helper, "if (bereq.http.Included) {}", BUILT_IN];
-        let mut names = Vec::from_iter(Reading::of(&files.map(str::as_bytes)).headers);
+        let mut names = Vec::from_iter(VclInputs::of(&files.map(str::as_bytes)).headers);
         names.sort();
         assert_eq!(names, ["a.b", "host", "included", "role", "x-preview"].map(Vec::from));
     }

@@ -1,25 +1,29 @@
 use std::time::Duration;
 
 use larkspur_gate::validators::Trust;
-use larkspur_tier::{Demand, Holdings, Label, Progress, Provenance, Run, Source, Terms, TierKeys};
+use larkspur_tier::{
+    CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream, Holdings, ShieldLabel, TierKeys,
+};
 use larkspur_types::{Fingerprint, Time};
 
-const STREAM: Source = Source::Stream(2);
+const STREAM: HeldStream = HeldStream::Stream(2);
 
 const KEYS: TierKeys = TierKeys([7; 3]);
 
-fn true_frame(position: u64) -> Run {
-    Run { position, link: [position as u8; _], length: 0 }
+fn true_frame(position: u64) -> FrameChain {
+    FrameChain { position, link: [position as u8; _], length: 0 }
 }
 
-fn false_frame(position: u64) -> Run {
-    Run { link: [u8::MAX - position as u8; _], ..true_frame(position) }
+fn false_frame(position: u64) -> FrameChain {
+    FrameChain { link: [u8::MAX - position as u8; _], ..true_frame(position) }
 }
 
 /// Each span `above` is given by the position before it and its last.
 fn holding(proven: u64, above: &[(u64, u64)]) -> Holdings {
-    let run =
-        |&(after, through): &(u64, u64)| Run { length: (through - after) as u32, ..true_frame(through) };
+    let run = |&(after, through): &(u64, u64)| FrameChain {
+        length: (through - after) as u32,
+        ..true_frame(through)
+    };
     let holdings = Holdings::default();
     holdings.hold(STREAM, proven, [].into_iter(), above.iter().map(run).chain([true_frame(proven)]));
     holdings.settle();
@@ -27,14 +31,14 @@ fn holding(proven: u64, above: &[(u64, u64)]) -> Holdings {
 }
 
 /// The frames are newest first, and none is proven.
-fn doubting(proven: u64, chain: &[Run]) -> Holdings {
+fn doubting(proven: u64, chain: &[FrameChain]) -> Holdings {
     let holdings = holding(proven, &[]);
     holdings.hold(STREAM, proven, chain.iter().copied(), [chain[0]].into_iter());
     holdings
 }
 
 fn demand(child: &Holdings) -> Demand {
-    let text = KEYS.demand(child, Time::from_nanos(50), Terms::default).to_text();
+    let text = KEYS.demand(child, Time::from_nanos(50), CopyTerms::default).to_text();
     KEYS.admit(text.as_bytes(), Time::ZERO).unwrap()
 }
 
@@ -69,7 +73,7 @@ fn a_false_frame_at_the_shield_does_not_stand_for_the_childs_true_one() {
 
 #[test]
 fn what_is_being_applied_counts_for_the_child_and_not_for_the_shield() {
-    for source in [STREAM, Source::Table] {
+    for source in [STREAM, HeldStream::Table] {
         let (child, shield) = (holding(5, &[]), holding(5, &[]));
         child.expect_through(source, 6);
         shield.expect_through(source, 6);
@@ -92,20 +96,20 @@ fn no_shield_serves_a_child_that_cannot_name_its_purges() {
     let (child, shield) = (holding(5, &[]), holding(9, &[]));
     child.unsettle();
     assert!(!demand(&child).can_be_met());
-    assert_eq!(demand(&child).progress(&shield, true, Time::ZERO), Progress::Behind);
+    assert_eq!(demand(&child).progress(&shield, true, Time::ZERO), DemandStatus::Behind);
 }
 
 #[test]
 fn a_shield_waits_only_a_moment_and_only_while_it_is_confirmed() {
     let (asked, shield) = (demand(&holding(6, &[])), holding(5, &[]));
-    assert_eq!(asked.progress(&shield, true, Time::ZERO), Progress::Waiting);
-    assert_eq!(asked.progress(&shield, true, Time::ZERO + Duration::from_secs(1)), Progress::Behind);
-    assert_eq!(asked.progress(&shield, false, Time::ZERO), Progress::Behind);
+    assert_eq!(asked.progress(&shield, true, Time::ZERO), DemandStatus::Waiting);
+    assert_eq!(asked.progress(&shield, true, Time::ZERO + Duration::from_secs(1)), DemandStatus::Behind);
+    assert_eq!(asked.progress(&shield, false, Time::ZERO), DemandStatus::Behind);
 }
 
 #[test]
 fn only_a_whole_demand_from_the_same_network_is_admitted() {
-    let terms = || Terms {
+    let terms = || CopyTerms {
         cache_key: 3,
         owners: vec![Fingerprint::from_hash(8)],
         keys: vec![Fingerprint::from_hash(2), Fingerprint::from_hash(4)],
@@ -128,23 +132,29 @@ fn only_a_whole_demand_from_the_same_network_is_admitted() {
 #[test]
 fn a_label_answers_only_its_own_demand() {
     let child = holding(5, &[]);
-    let [earlier, later] = [1, 2].map(|began| KEYS.demand(&child, Time::from_nanos(began), Terms::default));
+    let [earlier, later] =
+        [1, 2].map(|began| KEYS.demand(&child, Time::from_nanos(began), CopyTerms::default));
     let (body_age, held) = (Duration::from_secs(9), Duration::from_millis(1500));
-    let copy =
-        Provenance { keys: vec![Fingerprint::from_hash(2)], body_age, held, trust: Trust::Weak, headers: 7 };
-    for label in [Label::Own, Label::Shared(copy)] {
+    let copy = CopyProvenance {
+        keys: vec![Fingerprint::from_hash(2)],
+        body_age,
+        held,
+        trust: Trust::Weak,
+        headers: 7,
+    };
+    for label in [ShieldLabel::Own, ShieldLabel::Shared(copy)] {
         let text = label.to_text(&earlier);
-        assert_eq!(Label::parse(text.as_bytes(), &earlier), Some(label));
-        assert_eq!(Label::parse(text.as_bytes(), &later), None);
+        assert_eq!(ShieldLabel::parse(text.as_bytes(), &earlier), Some(label));
+        assert_eq!(ShieldLabel::parse(text.as_bytes(), &later), None);
     }
-    assert_eq!(Label::parse(b"", &later), None);
+    assert_eq!(ShieldLabel::parse(b"", &later), None);
 }
 
 #[test]
 fn a_shield_meets_no_demand_from_another_network() {
     let hold = |holdings: &Holdings, network, proven| {
         holdings.enter(network);
-        holdings.hold_through(Source::Table, 1);
+        holdings.hold_through(HeldStream::Table, 1);
         holdings.hold_through(STREAM, proven);
         holdings.settle();
     };
@@ -156,7 +166,7 @@ fn a_shield_meets_no_demand_from_another_network() {
     }
     hold(&child, 9, 5);
     shield.enter(9);
-    shield.hold_through(Source::Table, 1);
+    shield.hold_through(HeldStream::Table, 1);
     assert!(!demand(&child).is_met_by(&shield), "it has kept its positions");
 }
 

@@ -14,14 +14,14 @@ const TRAINS_KEPT: usize = 16;
 const TRAINS_FOR_EACH_STALL: usize = 5;
 
 #[derive(Default)]
-pub(crate) struct Capacity {
+pub(crate) struct PathCapacity {
     /// For each train, the gaps between its pieces, and how long they were together. The oldest is first.
     trains: ArrayVec<(u32, Duration), TRAINS_KEPT>,
     /// It may be infinite.
     pieces_per_s: Option<f32>,
 }
 
-impl Capacity {
+impl PathCapacity {
     /// So many pieces of one answer came, the last of them this long after the first.
     pub fn measure(&mut self, pieces: usize, spread: Duration) {
         if pieces < 2 {

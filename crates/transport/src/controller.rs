@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use larkspur_types::{Time, TokenBucket};
 
-use crate::capacity::Capacity;
+use crate::capacity::PathCapacity;
 use crate::messages::PIECES_IN_A_FETCH;
 use crate::timing::{
     BULK_BURST, LONGEST_DETOUR, LONGEST_STANDING_QUEUE, QUEUE_SHARE, QUEUE_STANDS_AFTER, SOURCE_SILENT_AFTER,
@@ -72,7 +72,7 @@ pub(crate) struct Controller {
     pace: TokenBucket,
     rate: f32,
     most_rate: f32,
-    capacity: Capacity,
+    capacity: PathCapacity,
     least_round_trip: Duration,
     recent_delay: LeastDelay,
     least_delay: LeastDelay,
@@ -101,7 +101,7 @@ impl Controller {
             pace: TokenBucket::new(most_rate as u64, BULK_BURST),
             rate: most_rate,
             most_rate,
-            capacity: Capacity::default(),
+            capacity: PathCapacity::default(),
             least_round_trip: round_trip,
             recent_delay: LeastDelay { least: [Duration::MAX; 2], ..LeastDelay::new(now, 5 * BULK_BURST) },
             least_delay: LeastDelay::new(now, QUEUE_STANDS_AFTER),

@@ -6,7 +6,7 @@ use larkspur_types::{Time, TokenBucket};
 
 use crate::controller::Controller;
 use crate::flow::Flow;
-use crate::messages::{Blob, Fetch, Limits, Piece, Received};
+use crate::messages::{Blob, Piece, PieceRequest, Received, TransferLimits};
 use crate::timing::{BULK_BURST, FLOWS_KEPT_FOR};
 use crate::transfer::Transfer;
 
@@ -17,7 +17,7 @@ const PIECES_ON_A_THIN_LINK: usize = 4;
 
 /// The blobs that a node is fetching. Each name is under way at one source at most.
 pub struct Downloads<Name> {
-    limits: Limits,
+    limits: TransferLimits,
     flows: BTreeMap<SocketAddr, Flow<Name>>,
     /// How many of them were in use behind a queue, at the last poll.
     queued_sources: usize,
@@ -38,7 +38,7 @@ pub struct Downloads<Name> {
 
 impl<Name: Clone + PartialEq> Downloads<Name> {
     /// `seed` is random, so that pieces for an earlier process are not mistaken.
-    pub fn new(limits: Limits, mbit_s: u32, seed: u64) -> Self {
+    pub fn new(limits: TransferLimits, mbit_s: u32, seed: u64) -> Self {
         let most_pieces_per_s = mbit_s as f32 * 125_000.0 / limits.piece_bytes as f32;
         Self {
             limits,
@@ -152,7 +152,7 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
     }
 
     /// Sends the requests that are due, and returns when to call again.
-    pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
+    pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &PieceRequest<Name>)) -> Time {
         // A node polls its table's downloads each time it wakes, and nearly always has none.
         if self.flows.is_empty() && !self.is_at_limit {
             return Time::NEVER;
@@ -162,7 +162,7 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
     }
 
     /// The first half of [`Self::poll`]: finds what is lost. All pieces that came before `now` must have been handled.
-    pub fn review(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) {
+    pub fn review(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &PieceRequest<Name>)) {
         self.flows.retain(|&source, flow| {
             if !flow.review(now, &mut |fetch| send(source, fetch)) {
                 for transfer in flow.take(|_| true) {
@@ -177,7 +177,7 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
     }
 
     /// The second half. Any time between `now` and a request's leaving will look like a queue.
-    pub fn ask(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
+    pub fn ask(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &PieceRequest<Name>)) -> Time {
         let burst = ((self.most_pieces_per_s * 2.0 * BULK_BURST.as_secs_f32()) as usize).max(1);
         while self.limit.is_ready(now)
             && let Some((source, flow)) = next_turn(now, &mut self.flows, self.last_asked, self.far_limit)

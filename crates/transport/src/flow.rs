@@ -10,11 +10,11 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::controller::{Controller, Sample};
-use crate::messages::{Blob, Fetch, Indexes, Limits, MOST_COPIES, Piece, Ticket};
+use crate::messages::{Blob, Indexes, MOST_COPIES, Piece, PieceRequest, RequestNumbers, TransferLimits};
 use crate::timing::{
     BULK_BURST, FAR_ROUND_TRIP, LONGEST_ROUND_TRIP_ALLOWANCE, MOST_MADE_UP, SOURCE_SILENT_AFTER,
 };
-use crate::transfer::{Progress, Transfer};
+use crate::transfer::{Transfer, TransferStatus};
 
 /// A source that ignores so many is given up, after about half a second and as many round trips. They are counted and
 /// not timed, so that a reader that was paused does not blame its source.
@@ -28,20 +28,20 @@ pub fn patience(round_trip: Duration, probes: u8) -> Duration {
         + (BULK_BURST * (2 << probes)).min(SOURCE_SILENT_AFTER / 4)
 }
 
-struct Request {
-    ticket: Ticket,
+struct OpenRequest {
+    ticket: RequestNumbers,
     indexes: Indexes,
     copies: usize,
     tries: u8,
     asked: Time,
     load: f32,
-    answer: Option<Answer>,
+    answer: Option<ReceivedAnswer>,
     /// When its last piece came, or a piece that was sent later.
     answered: Time,
 }
 
 /// Its counts include copies.
-struct Answer {
+struct ReceivedAnswer {
     sent: usize,
     come: usize,
     /// From the first piece to the latest.
@@ -52,12 +52,12 @@ pub(crate) struct Flow<Name> {
     /// By number, which is the order of beginning.
     transfers: BTreeMap<u32, Transfer<Name>>,
     /// In the order of sending, with consecutive numbers. The first few have been answered.
-    requests: VecDeque<Request>,
+    requests: VecDeque<OpenRequest>,
     answered: usize,
     next_request: u32,
     /// The pieces of the requests that have not been answered.
     on_order: usize,
-    limits: Limits,
+    limits: TransferLimits,
     pub controller: Controller,
     /// Smoothed, and with the wait at the source.
     round_trip: Duration,
@@ -72,7 +72,7 @@ pub(crate) struct Flow<Name> {
 }
 
 impl<Name: Clone> Flow<Name> {
-    pub fn new(now: Time, controller: Controller, limits: Limits) -> Self {
+    pub fn new(now: Time, controller: Controller, limits: TransferLimits) -> Self {
         Self {
             transfers: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -149,9 +149,9 @@ impl<Name: Clone> Flow<Name> {
         self.notice_answer(came, piece, sources);
         let number = piece.ticket.transfer;
         let blob = match self.transfers.get_mut(&number)?.add(piece.label, piece.index, bytes, self.limits) {
-            Progress::Underway => return None,
-            Progress::Complete(blob) => Some(blob),
-            Progress::Failed => None,
+            TransferStatus::Underway => return None,
+            TransferStatus::Complete(blob) => Some(blob),
+            TransferStatus::Failed => None,
         };
         Some((self.transfers.remove(&number)?.name, blob))
     }
@@ -181,7 +181,7 @@ impl<Name: Clone> Flow<Name> {
             let (round_trip, was_in_line) = (in_all - waited_at_source, piece.waited_us % 2 == 1);
             self.controller
                 .measure(came, Sample { load, pieces, round_trip, waited_at_source, was_in_line, sources });
-            Answer { sent: sent.count() * request.copies, come: 0, came: came..came }
+            ReceivedAnswer { sent: sent.count() * request.copies, come: 0, came: came..came }
         });
         (answer.come, answer.came.end) = (answer.come + 1, answer.came.end.max(came));
         self.count_answered(came, place + usize::from(is_last));
@@ -214,14 +214,14 @@ impl<Name: Clone> Flow<Name> {
     }
 
     /// Finds the pieces that are lost, and probes a silent source. Returns false if that has been given up.
-    pub fn review(&mut self, now: Time, send: &mut impl FnMut(&Fetch<Name>)) -> bool {
+    pub fn review(&mut self, now: Time, send: &mut impl FnMut(&PieceRequest<Name>)) -> bool {
         self.controller.begin_turn(now);
         while self.next_loss() <= now
             && let Some(request) = self.requests.pop_front()
         {
             self.answered -= 1;
             match request.answer {
-                Some(Answer { sent, come, came }) => {
+                Some(ReceivedAnswer { sent, come, came }) => {
                     self.controller.end_answer(sent, come, came.end - came.start);
                     // Heavy loss has shrunk the window, and seems to be over.
                     if self.controller.is_lossy()
@@ -249,7 +249,7 @@ impl<Name: Clone> Flow<Name> {
     }
 
     /// Asks again for a few of the oldest pieces, whatever the controller says.
-    fn probe(&mut self, now: Time, send: &mut impl FnMut(&Fetch<Name>)) {
+    fn probe(&mut self, now: Time, send: &mut impl FnMut(&PieceRequest<Name>)) {
         let lacking = self.requests.range(self.answered..).find_map(|request| {
             let transfer = self.transfers.get(&request.ticket.transfer)?;
             let indexes = request.indexes.iter().copied().filter(|&index| transfer.lacks(index));
@@ -267,7 +267,7 @@ impl<Name: Clone> Flow<Name> {
     }
 
     /// Sends the next request, of at most so many pieces. Returns how many will come, with copies.
-    pub fn ask_next(&mut self, now: Time, most: usize, send: &mut impl FnMut(&Fetch<Name>)) -> usize {
+    pub fn ask_next(&mut self, now: Time, most: usize, send: &mut impl FnMut(&PieceRequest<Name>)) -> usize {
         let Some((&number, transfer)) = self.transfers.iter_mut().find(|(_, it)| it.has_pieces_to_ask_for())
         else {
             return 0;
@@ -290,25 +290,25 @@ impl<Name: Clone> Flow<Name> {
         number: u32,
         indexes: Indexes,
         tries: u8,
-        send: &mut impl FnMut(&Fetch<Name>),
+        send: &mut impl FnMut(&PieceRequest<Name>),
     ) -> usize {
         let (ticket, transfer) =
-            (Ticket { transfer: number, request: self.next_request }, &self.transfers[&number]);
+            (RequestNumbers { transfer: number, request: self.next_request }, &self.transfers[&number]);
         self.next_request = self.next_request.wrapping_add(1);
         let doublings =
             tries.saturating_sub(1).max((transfer.is_urgent && self.controller.is_clear()).into());
         let repeats = 1_usize << doublings.min(MOST_COPIES.ilog2() as u8);
         let copies = repeats.min(self.controller.longest_answer() / indexes.len()).max(1);
-        let fetch = Fetch { name: transfer.name.clone(), ticket, copies: copies as u8, indexes };
+        let fetch = PieceRequest { name: transfer.name.clone(), ticket, copies: copies as u8, indexes };
         // A request is small and is answered once, so it needs no room. Between cities a lost one costs the most.
         for _ in 0..repeats + usize::from(self.is_far()) {
             send(&fetch);
         }
-        let (Fetch { indexes, .. }, answered) = (fetch, Time::NEVER);
+        let (PieceRequest { indexes, .. }, answered) = (fetch, Time::NEVER);
         let pieces = copies * indexes.len();
         self.on_order += indexes.len();
         let load = self.controller.ask(self.waiting_since(now), pieces, self.on_order);
-        self.requests.push_back(Request {
+        self.requests.push_back(OpenRequest {
             ticket,
             indexes,
             copies,

@@ -16,38 +16,38 @@ pub(crate) type Indexes = ArrayVec<u32, PIECES_IN_A_FETCH>;
 
 /// What both ends of one use of the transport agree on.
 #[derive(Clone, Copy)]
-pub struct Limits {
+pub struct TransferLimits {
     pub piece_bytes: usize,
     pub blob_bytes: usize,
 }
 
 #[derive(Clone)]
 pub struct Blob {
-    pub label: Label,
+    pub label: BlobLabel,
     pub bytes: Bytes,
 }
 
 impl Blob {
     pub fn new(bytes: Bytes) -> Self {
-        Self { label: Label { length: bytes.len() as u32, checksum: crc32fast::hash(&bytes) }, bytes }
+        Self { label: BlobLabel { length: bytes.len() as u32, checksum: crc32fast::hash(&bytes) }, bytes }
     }
 }
 
 /// A blob as its source holds it, in parts that need not be copied together. Clones share them.
 #[derive(Clone)]
-pub struct Content {
-    pub(crate) label: Label,
+pub struct BlobParts {
+    pub(crate) label: BlobLabel,
     parts: Arc<[Bytes]>,
 }
 
-impl Content {
+impl BlobParts {
     pub fn new(parts: Vec<Bytes>) -> Self {
         let (mut length, mut hasher) = (0, crc32fast::Hasher::new());
         for part in &parts {
             length += part.len() as u32;
             hasher.update(part);
         }
-        Self { label: Label { length, checksum: hasher.finalize() }, parts: parts.into() }
+        Self { label: BlobLabel { length, checksum: hasher.finalize() }, parts: parts.into() }
     }
 
     pub(crate) fn piece(&self, place: std::ops::Range<usize>) -> Cow<'_, [u8]> {
@@ -64,7 +64,7 @@ impl Content {
     }
 }
 
-impl From<Blob> for Content {
+impl From<Blob> for BlobParts {
     fn from(blob: Blob) -> Self {
         Self { label: blob.label, parts: [blob.bytes].into() }
     }
@@ -72,13 +72,13 @@ impl From<Blob> for Content {
 
 /// Tells one content of a name from another, so that their pieces are never mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
+pub struct BlobLabel {
     pub length: u32,
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
 }
 
-impl Label {
+impl BlobLabel {
     /// An empty blob has one, which is empty.
     pub(crate) fn pieces(self, piece_bytes: usize) -> u32 {
         self.length.div_ceil(piece_bytes as u32).max(1)
@@ -93,7 +93,7 @@ impl Label {
 
 /// The reader's own numbers for a request, which the source repeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct RequestNumbers {
     #[serde(with = "postcard::fixint::le")]
     pub transfer: u32,
     #[serde(with = "postcard::fixint::le")]
@@ -101,9 +101,9 @@ pub struct Ticket {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Fetch<Name> {
+pub struct PieceRequest<Name> {
     pub name: Name,
-    pub ticket: Ticket,
+    pub ticket: RequestNumbers,
     /// How often to send each piece.
     pub copies: u8,
     /// Those beyond the blob's end are ignored.
@@ -113,9 +113,9 @@ pub struct Fetch<Name> {
 /// The piece's bytes follow. Its fields have fixed sizes, since only datagrams of one size can leave as a train.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Piece {
-    pub ticket: Ticket,
+    pub ticket: RequestNumbers,
     /// `None` if the source has no such blob.
-    pub label: Option<Label>,
+    pub label: Option<BlobLabel>,
     #[serde(with = "postcard::fixint::le")]
     pub index: u32,
     /// How long the request was at the source, which is no part of the path's delay. It is odd if the source's rate

@@ -6,11 +6,11 @@ use larkspur_types::Time;
 
 use crate::*;
 
-const LIMITS: Limits = Limits { piece_bytes: 1000, blob_bytes: 8 << 20 };
+const LIMITS: TransferLimits = TransferLimits { piece_bytes: 1000, blob_bytes: 8 << 20 };
 const STEP: Duration = Duration::from_micros(250);
 
 enum Packet {
-    Fetch(Fetch<u64>),
+    Fetch(PieceRequest<u64>),
     Piece(Piece, Vec<u8>),
 }
 
@@ -103,7 +103,9 @@ impl Pair {
     }
 
     fn poll_source(&mut self, now: Time, delay: Duration) {
-        let find = |_: &u64| self.blob.clone().map_or(Stock::Missing, |blob| Stock::Ready(blob.into()));
+        let find = |_: &u64| {
+            self.blob.clone().map_or(Availability::Missing, |blob| Availability::Ready(blob.into()))
+        };
         self.uploads.poll(now, find, |_, _, piece, bytes| {
             self.pieces_sent += 1;
             if self.link_free - now < Duration::from_millis(50) {
@@ -261,7 +263,7 @@ fn the_push_slows_uploads_but_cannot_stop_them() {
 #[test]
 fn content_in_parts_has_the_pieces_of_the_whole() {
     let whole = blob(100, 1);
-    let content = Content::new([0..0, 0..7, 7..8, 8..8, 8..100].map(|part| whole.bytes.slice(part)).into());
+    let content = BlobParts::new([0..0, 0..7, 7..8, 8..8, 8..100].map(|part| whole.bytes.slice(part)).into());
     assert_eq!(content.label, whole.label);
     for place in [0..0, 0..7, 3..8, 6..50, 8..100, 0..100] {
         assert_eq!(*content.piece(place.clone()), whole.bytes[place]);

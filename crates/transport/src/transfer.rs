@@ -1,4 +1,4 @@
-use crate::messages::{Blob, Indexes, Label, Limits, PIECES_IN_A_FETCH};
+use crate::messages::{Blob, BlobLabel, Indexes, PIECES_IN_A_FETCH, TransferLimits};
 
 /// One blob on its way from one source.
 pub(crate) struct Transfer<Name> {
@@ -6,7 +6,7 @@ pub(crate) struct Transfer<Name> {
     /// Somebody is waiting for it.
     pub is_urgent: bool,
     /// Known from the first piece.
-    label: Option<Label>,
+    label: Option<BlobLabel>,
     /// A guess until then.
     pieces: u32,
     bytes: Vec<u8>,
@@ -21,7 +21,7 @@ pub(crate) struct Transfer<Name> {
     is_inherited: bool,
 }
 
-pub(crate) enum Progress {
+pub(crate) enum TransferStatus {
     Underway,
     Complete(Blob),
     /// The source lacks the blob, has changed it, or sends nonsense.
@@ -92,9 +92,15 @@ impl<Name> Transfer<Name> {
         }
     }
 
-    pub fn add(&mut self, label: Option<Label>, index: u32, bytes: &[u8], limits: Limits) -> Progress {
+    pub fn add(
+        &mut self,
+        label: Option<BlobLabel>,
+        index: u32,
+        bytes: &[u8],
+        limits: TransferLimits,
+    ) -> TransferStatus {
         let Some(label) = label.filter(|label| label.length as usize <= limits.blob_bytes) else {
-            return Progress::Failed;
+            return TransferStatus::Failed;
         };
         if std::mem::take(&mut self.is_inherited) && self.label != Some(label) {
             (self.label, self.unasked, self.lost) = (None, 0, Vec::new());
@@ -107,15 +113,15 @@ impl<Name> Transfer<Name> {
             self.received = vec![false; self.pieces as usize];
         }
         let place = label.place(index, limits.piece_bytes).filter(|place| place.len() == bytes.len());
-        let Some(place) = place.filter(|_| self.label == Some(label)) else { return Progress::Failed };
+        let Some(place) = place.filter(|_| self.label == Some(label)) else { return TransferStatus::Failed };
         if !std::mem::replace(&mut self.received[index as usize], true) {
             self.bytes[place].copy_from_slice(bytes);
             self.missing -= 1;
         }
         if self.missing > 0 {
-            return Progress::Underway;
+            return TransferStatus::Underway;
         }
         let blob = Blob::new(std::mem::take(&mut self.bytes).into());
-        if blob.label == label { Progress::Complete(blob) } else { Progress::Failed }
+        if blob.label == label { TransferStatus::Complete(blob) } else { TransferStatus::Failed }
     }
 }

@@ -4,22 +4,22 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use larkspur_types::{Time, TokenBucket};
 
-use crate::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket};
+use crate::messages::{BlobParts, MOST_COPIES, Piece, PieceRequest, RequestNumbers};
 use crate::timing::{BULK_BURST, MOST_MADE_UP, SOURCE_SILENT_AFTER};
 
 /// Further requests are ignored, like lost ones.
 pub const MOST_WAITING: usize = 4096;
 
 /// What a source has under a name.
-pub enum Stock {
-    Ready(Content),
+pub enum Availability {
+    Ready(BlobParts),
     /// It is being read from a disk. Poll again when that is done.
     Coming,
     Missing,
 }
 
 /// Those of one reader, each with when it came.
-type Requests<Name> = VecDeque<(Time, Fetch<Name>)>;
+type Requests<Name> = VecDeque<(Time, PieceRequest<Name>)>;
 
 /// The requests that a node has yet to answer.
 pub struct Uploads<Name> {
@@ -28,7 +28,7 @@ pub struct Uploads<Name> {
     readers: VecDeque<(SocketAddr, Requests<Name>)>,
     waiting: usize,
     /// The latest requests, each of which may come again.
-    latest: VecDeque<(SocketAddr, Ticket)>,
+    latest: VecDeque<(SocketAddr, RequestNumbers)>,
     most_bytes_per_s: u64,
     pace: TokenBucket,
     /// When the pace last left requests waiting.
@@ -50,7 +50,7 @@ impl<Name> Uploads<Name> {
         }
     }
 
-    pub fn handle_fetch(&mut self, came: Time, from: SocketAddr, fetch: Fetch<Name>) {
+    pub fn handle_fetch(&mut self, came: Time, from: SocketAddr, fetch: PieceRequest<Name>) {
         if self.waiting == MOST_WAITING || self.latest.contains(&(from, fetch.ticket)) {
             return;
         }
@@ -79,7 +79,7 @@ impl<Name> Uploads<Name> {
     pub fn poll(
         &mut self,
         now: Time,
-        mut find: impl FnMut(&Name) -> Stock,
+        mut find: impl FnMut(&Name) -> Availability,
         mut send: impl FnMut(SocketAddr, &Name, Piece, &[u8]),
     ) -> Time {
         loop {
@@ -93,7 +93,7 @@ impl<Name> Uploads<Name> {
     pub fn answer_next(
         &mut self,
         now: Time,
-        mut find: impl FnMut(&Name) -> Stock,
+        mut find: impl FnMut(&Name) -> Availability,
         mut send: impl FnMut(SocketAddr, &Name, Piece, &[u8]),
     ) -> ControlFlow<Time> {
         for _ in 0..self.readers.len() {
@@ -127,17 +127,17 @@ impl<Name> Uploads<Name> {
         &mut self,
         now: Time,
         came: Time,
-        fetch: &Fetch<Name>,
-        stock: Stock,
+        fetch: &PieceRequest<Name>,
+        stock: Availability,
         mut send: impl FnMut(Piece, &[u8]),
     ) -> bool {
         let waited_us = (now - came).as_micros() as u32 & !1 | u32::from(came < self.last_held_up);
         let piece = Piece { ticket: fetch.ticket, label: None, index: 0, waited_us };
         let copies = fetch.copies.clamp(1, MOST_COPIES);
         match stock {
-            Stock::Coming => return false,
-            Stock::Missing => send(piece, &[]),
-            Stock::Ready(content) => {
+            Availability::Coming => return false,
+            Availability::Missing => send(piece, &[]),
+            Availability::Ready(content) => {
                 let label = content.label;
                 for &index in (0..copies).flat_map(|_| &fetch.indexes) {
                     if let Some(place) = label.place(index, self.piece_bytes) {

@@ -4,16 +4,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::{City, Roster, RosterProof, SignedRoster, Voters};
-use larkspur_catch_up::{self as catch_up, ChunkName, Log, Neighbours, Offer, PackedSpans};
+use larkspur_catch_up::{self as catch_up, ChunkName, LogSource, Neighbours, Offer, PackedSpans};
 use larkspur_credentials::{EdgeId, IntakeKeys, MacKey, ShortKey};
 use larkspur_frame::trailer::Link;
 use larkspur_frame::{Frame, FrameRef, Payload};
 use larkspur_push::batch::Batches;
-use larkspur_push::{Feed, Packet, Spacing, Subscription, Sum};
+use larkspur_push::{Feed, PushPacket, Spacing, Subscription, Sum};
 use larkspur_table::{
     Ballot, Base, Parcel, Proposal, Registers, RevisionId, TableParcel, TablePiece, TableRequest,
 };
-use larkspur_transport::{Fetch, Label, Piece, Ticket};
+use larkspur_transport::{BlobLabel, Piece, PieceRequest, RequestNumbers};
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions, Progress};
 use larkspur_types::span::{Span, SpanSet};
@@ -328,12 +328,14 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let mut batches = Batches::new(usize::MAX);
     batches.add_whole(FRAME);
     let (entry, frame) = (batches.finish().next().unwrap(), encoded(FRAME));
-    let packet = Packet { number: 7, next_ms: 5, sum: Some(Sum { covers: 3, bytes: b"sum" }), batch: &entry };
+    let packet =
+        PushPacket { number: 7, next_ms: 5, sum: Some(Sum { covers: 3, bytes: b"sum" }), batch: &entry };
     let name = ChunkName { stream: 1, position: SPAN.through };
-    let ticket = Ticket { transfer: 4, request: 300 };
-    let piece = Piece { ticket, label: Some(Label { length: 3000, checksum: 9 }), index: 2, waited_us: 55 };
+    let ticket = RequestNumbers { transfer: 4, request: 300 };
+    let piece =
+        Piece { ticket, label: Some(BlobLabel { length: 3000, checksum: 9 }), index: 2, waited_us: 55 };
     let bundles = [("chunk_piece", Body::CatchUp(catch_up::Message::Piece(piece)), frame)];
-    let logs = [Log { address: address(0), round_trip_ms: 80 }].into_iter().collect();
+    let logs = [LogSource { address: address(0), round_trip_ms: 80 }].into_iter().collect();
     let spans = || PackedSpans::new([(1, SPAN)]);
     let neighbours = Neighbours {
         host: vec![address(2)],
@@ -342,7 +344,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         logs,
         region: vec![address(5)],
     };
-    let chunk_ask = catch_up::Ask {
+    let chunk_ask = catch_up::OfferRequest {
         wanted: spans(),
         sent: Time::ZERO,
         copies: 2,
@@ -351,11 +353,11 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     };
     let gone = Some(Positions::zero(INTAKES));
     let offer = Offer { asked: Time::ZERO, ready: spans(), coming: spans(), declined: spans(), gone };
-    let fetch = Fetch { name, ticket, copies: 2, indexes: [2, 200].into_iter().collect() };
+    let fetch = PieceRequest { name, ticket, copies: 2, indexes: [2, 200].into_iter().collect() };
     let parcel = |base| Parcel { base, through: NEXT_REVISION, has_secrets: true, bytes: 3000 };
     let table_request = TableRequest { held: REVISION, wants_secrets: false, wants_snapshot: true };
     let table_parcel = TableParcel { parcel: parcel(Base::Revision(REVISION)), ballot: Some(BALLOT) };
-    let table_fetch = Fetch {
+    let table_fetch = PieceRequest {
         name: parcel(Base::Nothing { edition: 6 }),
         ticket,
         copies: 1,

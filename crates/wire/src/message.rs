@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use larkspur_base::{NetworkId, RosterProof, Voters};
 use larkspur_table::{Parcel, Registers, TableMessage, TableParcel, TablePiece, TableRequest};
-use larkspur_transport::Fetch;
+use larkspur_transport::PieceRequest;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 use larkspur_types::span::Span;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ use crate::vouch::StreamTime;
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Body {
-    /// A [`larkspur_push::Packet`] follows.
+    /// A [`larkspur_push::PushPacket`] follows.
     Push,
     /// A batch of whole frames follows.
     Repair,
@@ -69,7 +69,7 @@ pub enum Body {
     /// For a sender that has claimed to be an intake, at a new address.
     SeatWanted,
     Seat(Box<IntakeSeat>),
-    TableFetch(Box<Fetch<Parcel>>),
+    TableFetch(Box<PieceRequest<Parcel>>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),
     Sightings(Sightings),

@@ -29,8 +29,8 @@ pub struct Site {
 }
 
 /// Small, since a machine holds many.
-pub fn agent_settings() -> larkspur_agent::Settings {
-    larkspur_agent::Settings {
+pub fn agent_settings() -> larkspur_agent::AgentSettings {
+    larkspur_agent::AgentSettings {
         gate: GATE_FILE.into(),
         index_mib: None,
         ledger_mib: Some(4),

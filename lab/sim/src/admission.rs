@@ -1,6 +1,6 @@
 //! An intake's HTTP side: the production rate limits at their defaults, and the time that a request takes there.
 
-use larkspur_intake::{Limits, REFUSAL_PAUSE, Rates};
+use larkspur_intake::{IntakeLimits, REFUSAL_PAUSE, RateLimiter};
 use larkspur_protocol::{Intake, PurgeId};
 use larkspur_types::Time;
 use rustc_hash::FxHashMap;
@@ -13,8 +13,8 @@ const REQUEST_NS: u64 = 27_000;
 const PURGE_NS: u64 = 3_000;
 
 pub struct Admission {
-    limits: Limits,
-    rates: Rates,
+    limits: IntakeLimits,
+    rates: RateLimiter,
     /// Until when the replies to slowed requests are held back, by ticket.
     held: FxHashMap<u64, Time>,
     /// Requests that have yet to be answered.
@@ -23,8 +23,8 @@ pub struct Admission {
 
 impl Admission {
     pub fn new() -> Self {
-        let limits = Limits::default();
-        Self { rates: Rates::within(&limits), limits, held: FxHashMap::default(), open: 0 }
+        let limits = IntakeLimits::default();
+        Self { rates: RateLimiter::within(&limits), limits, held: FxHashMap::default(), open: 0 }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_gate::{Delivery, Doubt, Fetch, FetchState, Gate, Reader, Stamp, Step, Verdict};
+use larkspur_gate::{Delivery, Doubt, Fetch, FetchState, Gate, ReaderStep, Stamp, Verdict, WaitingReader};
 use larkspur_protocol::{Dates, FrameRef, Position};
 use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Reply, Served};
@@ -59,7 +59,7 @@ struct Flight {
 
 struct Waiter {
     read: u32,
-    reader: Reader,
+    reader: WaitingReader,
     key: Key,
     /// Whether a `move_host` had given the host to its heir when the read came.
     is_heirs: bool,
@@ -168,8 +168,8 @@ impl Cache {
         let newest = self.flights.iter_mut().rfind(|flight| flight.key == key && flight.may_be_joined);
         let step = waiter.reader.next_step(now, newest.as_ref().map(|it| (&it.fetch, FetchState::InFlight)));
         match (step, newest) {
-            (Step::Join, Some(flight)) => return flight.waiting.push(waiter),
-            (Step::Gather(time), _) => {
+            (ReaderStep::Join, Some(flight)) => return flight.waiting.push(waiter),
+            (ReaderStep::Gather(time), _) => {
                 host.complete(time.as_nanos() as u64, Input::Gathered { read: waiter.read });
                 return self.gathering.push(waiter);
             }
@@ -192,7 +192,7 @@ impl Cache {
             number,
             key,
             is_heirs: waiter.is_heirs,
-            may_be_joined: step == Step::Lead,
+            may_be_joined: step == ReaderStep::Lead,
             fetch,
             reply,
             validator,

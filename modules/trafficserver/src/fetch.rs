@@ -1,6 +1,8 @@
 //! What the plugin does to the upstream request and reply of a read that may be stored.
 
-use larkspur_policy::{Fate, Gate, Keeping, OldCopy, Refill, Sent, Served, Spelling, Usable, Wishes, vary};
+use larkspur_policy::{
+    Fate, Gate, OldCopy, Refill, Sent, Served, Spelling, StoragePlan, Usable, Wishes, vary,
+};
 
 use crate::names::Names;
 use crate::stored;
@@ -71,7 +73,7 @@ impl Fetch {
     pub fn may_be_anothers(&self, transaction: &Transaction) -> bool {
         let Some(reply) = transaction.upstream_reply() else { return false };
         let (vary, stated_s) = (vary::of(reply.lines()), transaction.max_age_s().unwrap_or(f64::INFINITY));
-        let keeping = Keeping { lifetime_s: stated_s - self.refill.held_s(), vary: &vary };
+        let keeping = StoragePlan { lifetime_s: stated_s - self.refill.held_s(), vary: &vary };
         self.refill.may_be_anothers(transaction.would_store().then_some(keeping))
     }
 

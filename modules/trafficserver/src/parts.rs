@@ -18,10 +18,10 @@ static NEXT_NUMBER: AtomicU64 = AtomicU64::new(NOBODY + 1);
 /// How many parts have named no transaction.
 static UNNAMED: AtomicU64 = AtomicU64::new(0);
 /// The open transactions that have a number. A plain hit has none.
-static OPEN: Mutex<BTreeMap<u64, State>> = Mutex::new(BTreeMap::new());
+static OPEN: Mutex<BTreeMap<u64, PartsState>> = Mutex::new(BTreeMap::new());
 
 #[derive(Default)]
-struct State {
+struct PartsState {
     has_part: bool,
     /// That of the transformed body which it has begun to store.
     stamp: Option<Vec<u8>>,
@@ -56,7 +56,7 @@ impl Whole {
     pub fn number(&mut self) -> u64 {
         *self.number.get_or_insert_with(|| {
             let number = NEXT_NUMBER.fetch_add(1, Relaxed);
-            OPEN.lock().unwrap().insert(number, State::default());
+            OPEN.lock().unwrap().insert(number, PartsState::default());
             number
         })
     }

@@ -28,13 +28,13 @@ pub fn hash(value: impl Hash) -> u64 {
 }
 
 #[derive(Clone, Hash)]
-pub struct Server {
+pub struct Upstream {
     scheme: &'static str,
     host: CString,
     port: u16,
 }
 
-impl Server {
+impl Upstream {
     pub fn parse(url: &str) -> Result<Self, String> {
         let parse = |(scheme, usual_port)| {
             let rest = url.strip_prefix(scheme)?.strip_prefix("://")?.trim_end_matches('/');
@@ -50,14 +50,14 @@ impl Server {
 }
 
 /// Those of one remap rule, each with the time from which it may be asked.
-pub struct Shields(Vec<(Server, Mutex<Instant>)>);
+pub struct Shields(Vec<(Upstream, Mutex<Instant>)>);
 
 impl Shields {
     pub fn read(urls: &[String]) -> Result<Self, String> {
         if urls.is_empty() {
             return Err("give each shield's URL as a @pparam".into());
         }
-        let shields = urls.iter().map(|url| Ok((Server::parse(url)?, Mutex::new(Instant::now()))));
+        let shields = urls.iter().map(|url| Ok((Upstream::parse(url)?, Mutex::new(Instant::now()))));
         shields.collect::<Result<_, _>>().map(Self)
     }
 
@@ -76,7 +76,7 @@ impl Shields {
 /// this, which must therefore last as long as the transaction.
 pub struct Route {
     /// Each with its values of [`TIMEOUTS`].
-    servers: Vec<(Server, [i64; 2])>,
+    servers: Vec<(Upstream, [i64; 2])>,
     retries_at_last: i64,
     /// The server that is being asked, and the one that Traffic Server would take next.
     current: Option<usize>,
@@ -89,7 +89,7 @@ impl Route {
         let (scheme, host, port) = request.server();
         let scheme = ["http", "https"].into_iter().find(|known| known.as_bytes() == scheme)?;
         let host = str::from_utf8(host).ok()?;
-        let origin = Server { scheme, host: CString::new(host.trim_matches(['[', ']'])).ok()?, port };
+        let origin = Upstream { scheme, host: CString::new(host.trim_matches(['[', ']'])).ok()?, port };
         if host == PARENTLESS_HOST {
             request.set_url_host(STAND_IN_HOST);
         }
@@ -100,7 +100,7 @@ impl Route {
         Some(Self { servers, retries_at_last, current: None, offered: None })
     }
 
-    pub fn to_intakes(transaction: &Transaction, intakes: &[Server]) -> Option<Self> {
+    pub fn to_intakes(transaction: &Transaction, intakes: &[Upstream]) -> Option<Self> {
         transaction.request()?.set_url_host(STAND_IN_HOST);
         transaction.override_setting("http.uncacheable_requests_bypass_parent", 0);
         let servers = intakes.iter().map(|it| (it.clone(), [CONNECT_TIMEOUT_S, INTAKE_TIMEOUT_S])).collect();

@@ -6,12 +6,12 @@ use std::path::Path;
 
 use larkspur_policy::{DEFAULT_GATE, Gate};
 
-use crate::route::Server;
+use crate::route::Upstream;
 use crate::sys::*;
 
 pub struct Settings {
     pub gate: Gate,
-    pub intakes: Vec<Server>,
+    pub intakes: Vec<Upstream>,
 }
 
 impl Settings {
@@ -27,7 +27,7 @@ impl Settings {
         while let Some(word) = rest.next() {
             match word.split_once('=').unwrap_or_else(|| (word, rest.next().unwrap_or_default())) {
                 ("--gate", path) if path.starts_with('/') => gate = path,
-                ("--intake", url) => intakes.push(Server::parse(url)?),
+                ("--intake", url) => intakes.push(Upstream::parse(url)?),
                 _ => {
                     return Err(format!(
                         "cannot use `{word}`: the options are --gate /PATH and --intake URL"

@@ -33,7 +33,7 @@ pub const NO_CALLBACK: c_int = 0;
 
 /// A transaction, a continuation, a message's buffer or a place in that.
 pub type Handle = *mut c_void;
-pub type Handler = unsafe extern "C" fn(Handle, c_int, Handle) -> c_int;
+pub type EventHandler = unsafe extern "C" fn(Handle, c_int, Handle) -> c_int;
 pub type HeadGetter = unsafe extern "C" fn(Handle, &mut Handle, &mut Handle) -> c_int;
 pub type TextGetter = unsafe extern "C" fn(Handle, Handle, &mut c_int) -> *const u8;
 
@@ -76,7 +76,7 @@ unsafe extern "C" {
     pub fn _TSstrdup(text: *const u8, length: i64, source: *const c_char) -> *mut u8;
     pub fn _TSfree(text: *const u8);
 
-    pub fn TSContCreate(handler: Handler, mutex: Handle) -> Handle;
+    pub fn TSContCreate(handler: EventHandler, mutex: Handle) -> Handle;
     pub fn TSContDestroy(continuation: Handle);
     pub fn TSContMutexGet(continuation: Handle) -> Handle;
     pub fn TSContDataGet(continuation: Handle) -> Handle;

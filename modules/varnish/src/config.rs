@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use larkspur_policy::{DEFAULT_GATE, Gate};
-use larkspur_tier::vcl::Reading;
+use larkspur_tier::vcl::VclInputs;
 
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, some, text};
@@ -13,7 +13,7 @@ use crate::watch;
 
 pub struct VclSettings {
     pub gate: Arc<Gate>,
-    pub reading: Reading,
+    pub reading: VclInputs,
     pub default_backend: Ptr<VCL_BACKEND>,
     pub intakes: Vec<VCL_BACKEND>,
 }
@@ -52,7 +52,7 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
         let sources = unsafe { std::slice::from_raw_parts(compiled.srcbody, compiled.nsrc as usize) };
         let settings = Box::new(VclSettings {
             gate: Gate::new(DEFAULT_GATE.into()).into(),
-            reading: Reading::of(&Vec::from_iter(sources.iter().copied().map(text))),
+            reading: VclInputs::of(&Vec::from_iter(sources.iter().copied().map(text))),
             default_backend: Ptr(compiled.default_director),
             intakes: Vec::new(),
         });

@@ -3,14 +3,14 @@
 use larkspur_policy::{Served, head, is_failure, is_tag_header, reader_has_date};
 
 use crate::config::Vcl;
-use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH};
-use crate::object::Stored;
-use crate::reader::{ClientTask, Fallback};
+use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
+use crate::object::StoredObject;
+use crate::reader::{ClientTask, FallbackStage};
 use crate::relay::is_for_intake;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
 
-const LAST_MODIFIED: Name = c"\x0eLast-Modified:";
+const LAST_MODIFIED: VarnishHeaderName = c"\x0eLast-Modified:";
 
 /// Varnish answers 304 after `vcl_deliver`, by rules under which a reader could keep a version that was purged.
 fn limit_conditions(request: Http, reply: Http, is_assembled: bool) {
@@ -60,12 +60,12 @@ fn turn_into_hit(ctx: Ctx, mut task: Ptr<ClientTask>, mut object: Ptr<objcore>) 
 
 /// Restarts a request whose fetch has failed, if a stale copy may stand in.
 fn falls_back(ctx: Ctx, mut task: Ptr<ClientTask>) -> bool {
-    if task.fallback != Fallback::Possible {
+    if task.fallback != FallbackStage::Possible {
         return false;
     }
     let is_owed =
         is_failure(Ptr(ctx.http_resp).status()) && task.req.restarts < unsafe { (*cache_param).max_restarts };
-    task.fallback = if is_owed { Fallback::Owed } else { Fallback::None };
+    task.fallback = if is_owed { FallbackStage::Owed } else { FallbackStage::None };
     if is_owed {
         task.as_looked_up.inspect(|copy| unsafe { HTTP_Dup(ctx.http_req, copy.0) });
         unsafe { VRT_handling(ctx.0, VCL_RET_RESTART) };
@@ -80,7 +80,7 @@ extern "C" fn vmod_fall_back(ctx: Ctx) {
 
 fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
     let (req, reply, gate) = (task.req, Ptr(ctx.http_resp), &vcl.settings().gate);
-    let object = Stored::new(req.wrk, req.objcore).expect("there is an object to deliver");
+    let object = StoredObject::new(req.wrk, req.objcore).expect("there is an object to deliver");
     let served = match req.is_hit() != 0 {
         true if task.settings.is_none() => {
             return ctx.fail(c"this hit was not checked: include larkspur.vcl above your own vcl_hash");

@@ -8,8 +8,8 @@ use larkspur_policy::{OldCopy, Refill, Spelling, Usable};
 
 use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
-use crate::http::{ASKED, DEMAND, IF_MODIFIED_SINCE, IF_NONE_MATCH, Name, X_VARNISH};
-use crate::object::Stored;
+use crate::http::{ASKED, DEMAND, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
+use crate::object::StoredObject;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, text};
 
@@ -36,25 +36,25 @@ pub struct BackendTask {
     /// For how long the shield had held its reply, until the object has been backdated by that.
     pub held_s: f64,
     /// The old object, while Varnish is not to know that the reply would replace it.
-    pub spared: Option<Stored>,
+    pub spared: Option<StoredObject>,
 }
 
-type State = Option<BackendTask>;
+type TaskSlot = Option<BackendTask>;
 
 thread_local! {
     /// `std.rollback(bereq)` ends a task's state. A fetch keeps to one thread, so that waits here for the next call.
-    static ROLLED_BACK: Cell<Option<Box<State>>> = const { Cell::new(None) };
+    static ROLLED_BACK: Cell<Option<Box<TaskSlot>>> = const { Cell::new(None) };
 }
 
 extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
-    let mut state = unsafe { Box::from_raw(state.cast::<State>()) };
+    let mut state = unsafe { Box::from_raw(state.cast::<TaskSlot>()) };
     let Some(task) = &mut *state else { return };
     task.return_spared();
     // After a 304 nothing runs sooner than this.
     if Ptr(ctx.cast_mut()).method == 0 { task.backdate() } else { ROLLED_BACK.set(Some(state)) }
 }
 
-fn state<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut State> {
+fn state<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut TaskSlot> {
     static KIND: StateKind = StateKind::new(c"larkspur fetch", end);
     let is_this = |task: &BackendTask| task.bo.0 == ctx.bo && task.t_first == ctx.bo().t_first;
     let resume = || ROLLED_BACK.take().filter(|state| state.iter().any(is_this)).unwrap_or_default();
@@ -62,7 +62,7 @@ fn state<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut State> {
 }
 
 /// From `bereq0` too, so that no rollback brings it back.
-fn withhold(bo: Ptr<busyobj>, name: Name) {
+fn withhold(bo: Ptr<busyobj>, name: VarnishHeaderName) {
     Ptr(bo.bereq0).unset(name);
     Ptr(bo.bereq).unset(name);
 }
@@ -96,8 +96,8 @@ impl BackendTask {
         })
     }
 
-    pub fn old(&self) -> Option<Stored> {
-        Stored::new(self.bo.wrk, self.bo.stale_oc)
+    pub fn old(&self) -> Option<StoredObject> {
+        StoredObject::new(self.bo.wrk, self.bo.stale_oc)
     }
 
     /// Varnish holds a reference to it, which it gives up at the end of the fetch.
@@ -133,7 +133,7 @@ impl BackendTask {
         transaction.inspect(|number| _ = request.add(X_VARNISH, number));
     }
 
-    fn limit_validators(&mut self, settings: &VclSettings, old: Stored) {
+    fn limit_validators(&mut self, settings: &VclSettings, old: StoredObject) {
         let (stamp, head) = (old.stamp(), old.head());
         // `vcl_backend_response` runs on its own output at each 304, so whatever it appends piles up.
         let growth = head.len().saturating_sub(stamp.len() + old.first_size());

@@ -9,18 +9,18 @@ use crate::sys::*;
 use crate::task::{Ptr, some, text};
 
 /// As Varnish spells it: a length, and the name with a colon.
-pub type Name = &'static CStr;
+pub type VarnishHeaderName = &'static CStr;
 
-pub const ASKED: Name = c"\x0fLarkspur-Asked:";
-pub const DATE: Name = c"\x05Date:";
-pub const DEMAND: Name = c"\x10Larkspur-Demand:";
-pub const EDGE: Name = c"\x0eLarkspur-Edge:";
-pub const HOST: Name = c"\x05Host:";
-pub const IF_MODIFIED_SINCE: Name = c"\x12If-Modified-Since:";
-pub const IF_NONE_MATCH: Name = c"\x0eIf-None-Match:";
-pub const STAMP: Name = c"\x0fLarkspur-Stamp:";
-pub const VARY: Name = c"\x05Vary:";
-pub const X_VARNISH: Name = c"\x0aX-Varnish:";
+pub const ASKED: VarnishHeaderName = c"\x0fLarkspur-Asked:";
+pub const DATE: VarnishHeaderName = c"\x05Date:";
+pub const DEMAND: VarnishHeaderName = c"\x10Larkspur-Demand:";
+pub const EDGE: VarnishHeaderName = c"\x0eLarkspur-Edge:";
+pub const HOST: VarnishHeaderName = c"\x05Host:";
+pub const IF_MODIFIED_SINCE: VarnishHeaderName = c"\x12If-Modified-Since:";
+pub const IF_NONE_MATCH: VarnishHeaderName = c"\x0eIf-None-Match:";
+pub const STAMP: VarnishHeaderName = c"\x0fLarkspur-Stamp:";
+pub const VARY: VarnishHeaderName = c"\x05Vary:";
+pub const X_VARNISH: VarnishHeaderName = c"\x0aX-Varnish:";
 
 /// For the headers that Varnish adds to a message after VCL has run.
 const SPARE_LINES: u16 = 3;
@@ -60,21 +60,21 @@ impl Http {
         self.whole_lines().map(split)
     }
 
-    pub fn get<'a>(self, name: Name) -> Option<&'a [u8]> {
+    pub fn get<'a>(self, name: VarnishHeaderName) -> Option<&'a [u8]> {
         let mut value = null();
         (unsafe { http_GetHdr(self.0, name.as_ptr().cast(), &mut value) } != 0).then(|| text(value))
     }
 
     /// Empty if there is no such header.
-    pub fn value<'a>(self, name: Name) -> &'a [u8] {
+    pub fn value<'a>(self, name: VarnishHeaderName) -> &'a [u8] {
         self.get(name).unwrap_or_default()
     }
 
-    pub fn has(self, name: Name) -> bool {
+    pub fn has(self, name: VarnishHeaderName) -> bool {
         self.get(name).is_some()
     }
 
-    pub fn unset(self, name: Name) {
+    pub fn unset(self, name: VarnishHeaderName) {
         unsafe { http_Unset(self.0, name.as_ptr().cast()) }
     }
 
@@ -86,7 +86,7 @@ impl Http {
     }
 
     /// Returns whether there was room.
-    pub fn add(self, name: Name, value: &[u8]) -> bool {
+    pub fn add(self, name: VarnishHeaderName, value: &[u8]) -> bool {
         let parts = [&name.to_bytes()[1..], b" ", value, b"\0"];
         let size = parts.iter().map(|part| part.len()).sum();
         let Some(line) = (self.nhd + SPARE_LINES < self.shd).then(|| self.allocate(size)).flatten() else {

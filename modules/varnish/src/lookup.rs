@@ -4,12 +4,12 @@ use larkspur_policy::{Candidate, Occasion, Pick, Visit, is_failure, vary};
 
 use crate::config::Vcl;
 use crate::http::{ASKED, VARY};
-use crate::object::Stored;
-use crate::reader::{ClientTask, Fallback};
+use crate::object::StoredObject;
+use crate::reader::{ClientTask, FallbackStage};
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
 
-type Step = *const [vcf_return; 1];
+type FilterStep = *const [vcf_return; 1];
 
 const CAPABILITY: &[u8] = b"surrogate-capability:";
 const EACH_OBJECT: i32 = 0;
@@ -21,7 +21,7 @@ fn prefetch(head: &[u8]) {
 }
 
 /// If so, it returns the visit as that would leave it.
-fn stands_in(mut task: Ptr<ClientTask>, object: Stored, occasion: Occasion) -> Option<Visit> {
+fn stands_in(mut task: Ptr<ClientTask>, object: StoredObject, occasion: Occasion) -> Option<Visit> {
     let (settings, ttl_left_s) = (task.settings?, object.ttl_left_s(task.req.t_prev));
     let (&mut mut visit, request) = task.visit();
     visit
@@ -29,20 +29,22 @@ fn stands_in(mut task: Ptr<ClientTask>, object: Stored, occasion: Occasion) -> O
         .then_some(visit)
 }
 
-fn note_fallback(mut task: Ptr<ClientTask>, mut copies: impl Iterator<Item = Stored>) {
-    if task.fallback == Fallback::None && copies.any(|copy| stands_in(task, copy, Occasion::Failed).is_some())
+fn note_fallback(mut task: Ptr<ClientTask>, mut copies: impl Iterator<Item = StoredObject>) {
+    if task.fallback == FallbackStage::None
+        && copies.any(|copy| stands_in(task, copy, Occasion::Failed).is_some())
     {
-        task.fallback = Fallback::Possible;
+        task.fallback = FallbackStage::Possible;
     }
 }
 
-fn refuse(mut task: Ptr<ClientTask>, object: Stored) -> Step {
+fn refuse(mut task: Ptr<ClientTask>, object: StoredObject) -> FilterStep {
     // With no `Vary` it hides them from every reader, so they are no loss.
     if !task.visit.is_only_unconfirmed() || object.value(VARY).is_empty() {
         discard_hidden(object);
     }
     note_fallback(task, [object].into_iter());
-    let occasion = if task.fallback == Fallback::Taken { Occasion::Failed } else { Occasion::Revalidating };
+    let occasion =
+        if task.fallback == FallbackStage::Taken { Occasion::Failed } else { Occasion::Revalidating };
     let stale = stands_in(task, object, occasion);
     task.refused = Some((object, stale.is_some()));
     if let Some((visit, (_, ignores_busy))) = stale.zip(task.own_terms) {
@@ -53,7 +55,7 @@ fn refuse(mut task: Ptr<ClientTask>, object: Stored) -> Step {
     if stale.is_some() && occasion == Occasion::Failed { &raw const VCF_HIT } else { &raw const VCF_CONTINUE }
 }
 
-fn judge(mut task: Ptr<ClientTask>, object: Stored) -> Step {
+fn judge(mut task: Ptr<ClientTask>, object: StoredObject) -> FilterStep {
     prefetch(object.head());
     let met = if object.is_any(OC_F_HFP) {
         Candidate::PassMarker
@@ -69,7 +71,7 @@ fn judge(mut task: Ptr<ClientTask>, object: Stored) -> Step {
     let pick = visit.choose(&settings.gate, &request, object.stamp(), met);
     let is_error = matches!(met, Candidate::Reply(status) if is_failure(status));
     match pick {
-        Pick::Allow if is_error && task.fallback == Fallback::Taken => {}
+        Pick::Allow if is_error && task.fallback == FallbackStage::Taken => {}
         Pick::Allow => {
             if is_error {
                 note_fallback(task, pages_behind(object));
@@ -86,16 +88,16 @@ fn judge(mut task: Ptr<ClientTask>, object: Stored) -> Step {
     &raw const VCF_CONTINUE
 }
 
-fn pages_behind(newer: Stored) -> impl Iterator<Item = Stored> {
-    std::iter::successors(newer.older(), Stored::older)
+fn pages_behind(newer: StoredObject) -> impl Iterator<Item = StoredObject> {
+    std::iter::successors(newer.older(), StoredObject::older)
         .filter(|it| it.core.boc.is_null() && !it.is_any(OC_F_DYING | OC_F_FAILED | OC_F_HFM | OC_F_HFP))
 }
 
 /// A lookup meets only its own reader's variants, and not the others that would come back once an object is replaced.
-fn discard_hidden(newer: Stored) {
+fn discard_hidden(newer: StoredObject) {
     pages_behind(newer)
         .filter(|older| vary::may_hide(newer.value(VARY), older.value(VARY)))
-        .for_each(Stored::discard);
+        .for_each(StoredObject::discard);
 }
 
 /// Varnish calls this inside each lookup, also when a reader comes off the waiting list. A forced miss has only the
@@ -118,7 +120,7 @@ extern "C" fn filter(
     }
     match step {
         EACH_OBJECT => {
-            return judge(task, Stored::new(req.wrk, *Ptr(object)).expect("it has met one")).cast();
+            return judge(task, StoredObject::new(req.wrk, *Ptr(object)).expect("it has met one")).cast();
         }
         AFTER_OBJECTS => {
             req.set_hash_ignore_busy(ignores_busy);

@@ -1,6 +1,6 @@
 //! A stored object. Its stamp is one of its headers.
 
-use crate::http::{Name, STAMP};
+use crate::http::{STAMP, VarnishHeaderName};
 use crate::sys::*;
 use crate::task::{Ptr, some, text};
 
@@ -8,12 +8,12 @@ use crate::task::{Ptr, some, text};
 pub const SIZE_DIGITS: usize = 6;
 
 #[derive(Clone, Copy)]
-pub struct Stored {
+pub struct StoredObject {
     worker: *mut worker,
     pub core: Ptr<objcore>,
 }
 
-impl Stored {
+impl StoredObject {
     pub fn new(worker: *mut worker, core: *mut objcore) -> Option<Self> {
         Some(Self { worker, core: some(core)? })
     }
@@ -37,7 +37,7 @@ impl Stored {
         }
     }
 
-    pub fn value<'a>(self, name: Name) -> &'a [u8] {
+    pub fn value<'a>(self, name: VarnishHeaderName) -> &'a [u8] {
         text(unsafe { HTTP_GetHdrPack(self.worker, self.core.0, name.as_ptr().cast()) })
     }
 

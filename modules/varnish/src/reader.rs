@@ -9,13 +9,13 @@ use larkspur_policy::{OwnAnswer, Request, Visit, is_purge_method, own_answer};
 use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
 use crate::http::{ASKED, DEMAND, Http};
-use crate::object::Stored;
+use crate::object::StoredObject;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, text};
 
 /// How far a request has come towards a stale copy in place of an error.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Fallback {
+pub enum FallbackStage {
     None,
     /// Its lookup has met a copy that could stand in.
     Possible,
@@ -36,7 +36,7 @@ pub struct ClientTask {
     /// `None` until a lookup is guarded.
     pub settings: Option<Ptr<VclSettings>>,
     /// What this lookup's fetch is to replace, and whether that is served meanwhile. It is valid only under the lookup's lock.
-    pub refused: Option<(Stored, bool)>,
+    pub refused: Option<(StoredObject, bool)>,
     /// The request's own `t_req` and `hash_ignore_busy`, while a lookup has others.
     pub own_terms: Option<(f64, u32)>,
     /// A lookup has met an object, and may meet more.
@@ -49,18 +49,18 @@ pub struct ClientTask {
     has_decided_answer: bool,
     /// The request was restarted only so that it can pass.
     pub owes_pass: bool,
-    pub fallback: Fallback,
+    pub fallback: FallbackStage,
 }
 
 thread_local! {
     /// `std.rollback(req)` ends a task's state. It waits here for the next call, which comes on the same thread.
-    static ROLLED_BACK: Cell<Option<(Identity, *mut ClientTask)>> = const { Cell::new(None) };
+    static ROLLED_BACK: Cell<Option<(RequestIdentity, *mut ClientTask)>> = const { Cell::new(None) };
 }
 
 /// A request's address and its transaction's ID, whose type differs by release.
-type Identity = (*mut req, String);
+type RequestIdentity = (*mut req, String);
 
-fn identity(req: Ptr<req>) -> Identity {
+fn identity(req: Ptr<req>) -> RequestIdentity {
     (req.0, format!("{:?}", req.vsl[0].wid))
 }
 
@@ -120,7 +120,7 @@ impl ClientTask {
             answer: None,
             has_decided_answer: false,
             owes_pass: false,
-            fallback: Fallback::None,
+            fallback: FallbackStage::None,
         }
     }
 
@@ -179,8 +179,9 @@ extern "C" fn vmod_owes_pass(ctx: Ctx) -> VCL_BOOL {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_owes_lookup(ctx: Ctx) -> VCL_BOOL {
     let Some(mut task) = ClientTask::of(ctx, VCL_MET_RECV) else { return 0 };
-    task.fallback = if task.fallback == Fallback::Owed { Fallback::Taken } else { Fallback::None };
-    (task.fallback == Fallback::Taken).into()
+    task.fallback =
+        if task.fallback == FallbackStage::Owed { FallbackStage::Taken } else { FallbackStage::None };
+    (task.fallback == FallbackStage::Taken).into()
 }
 
 #[unsafe(no_mangle)]

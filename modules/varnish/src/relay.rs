@@ -6,11 +6,11 @@ use std::ffi::{c_char, c_void};
 use larkspur_policy::{is_purge_method, sender, settles_purge};
 
 use crate::config::Vcl;
-use crate::http::Name;
+use crate::http::VarnishHeaderName;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, max_retries, some, text};
 
-const SENDER: Name = c"\x10Larkspur-Sender:";
+const SENDER: VarnishHeaderName = c"\x10Larkspur-Sender:";
 /// An intake takes only a blank body, but a retry must be able to send it again.
 const MAX_BODY_BYTES: VCL_BYTES = 4096;
 

@@ -4,7 +4,7 @@ use larkspur_policy::{Fate, Sent, vary};
 
 use crate::fetch::{BackendTask, Leg};
 use crate::http::{EDGE, IF_NONE_MATCH, STAMP, VARY, split};
-use crate::object::{SIZE_DIGITS, Stored};
+use crate::object::{SIZE_DIGITS, StoredObject};
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, some};
 
@@ -14,11 +14,11 @@ static mut STAMPER: vfp =
 
 impl BackendTask {
     /// An object that can be no hit becomes a hit-for-miss marker, so that its readers neither share it nor queue.
-    fn write_stamp(&mut self, ctx: Ctx, renewed: Option<Stored>) {
+    fn write_stamp(&mut self, ctx: Ctx, renewed: Option<StoredObject>) {
         let reply = Ptr(self.bo.beresp);
         reply.unset(STAMP);
-        let size =
-            renewed.map_or_else(|| reply.whole_lines().map(|line| line.len() + 1).sum(), Stored::first_size);
+        let size = renewed
+            .map_or_else(|| reply.whole_lines().map(|line| line.len() + 1).sum(), StoredObject::first_size);
         let fits = reply
             .add(STAMP, format!("{:0SIZE_DIGITS$x}{}", size & 0xff_ffff, self.refill.stamp()).as_bytes());
         if !fits {
@@ -29,7 +29,7 @@ impl BackendTask {
         }
     }
 
-    fn renew(&mut self, ctx: Ctx, old: Stored) {
+    fn renew(&mut self, ctx: Ctx, old: StoredObject) {
         let reply = Ptr(self.bo.beresp);
         let sent = if Ptr(self.bo.bereq).has(IF_NONE_MATCH) { Sent::Etag } else { Sent::Date };
         if self.refill.fate(304, sent) != Fate::Renewed {

@@ -1,6 +1,6 @@
 //! Varnish as a child. The shield takes a fetch's first try, and a retry goes to the origin.
 
-use larkspur_policy::{Keeping, Wishes};
+use larkspur_policy::{StoragePlan, Wishes};
 
 use crate::config::Vcl;
 use crate::fetch::{BackendTask, Leg};
@@ -40,7 +40,7 @@ impl BackendTask {
     pub fn may_be_anothers(&self, ctx: Ctx, ttl: Option<f32>) -> bool {
         let age_s = ctx.now - Ptr(self.bo.fetch_objcore).t_origin + self.refill.held_s();
         let vary = Ptr(self.bo.beresp).value(VARY);
-        self.refill.may_be_anothers(ttl.map(|ttl| Keeping { lifetime_s: f64::from(ttl) - age_s, vary }))
+        self.refill.may_be_anothers(ttl.map(|ttl| StoragePlan { lifetime_s: f64::from(ttl) - age_s, vary }))
     }
 
     fn takes_reply(&mut self, ctx: Ctx) -> bool {

@@ -12,7 +12,7 @@ use std::thread;
 use larkspur_policy::{ATTEND_INTERVAL, Gate};
 use parking_lot::Mutex;
 
-use crate::object::Stored;
+use crate::object::StoredObject;
 use crate::sys::*;
 use crate::task::some;
 
@@ -92,8 +92,9 @@ impl Strays {
 }
 
 extern "C" fn note_object(worker: *mut worker, _: *mut c_void, core: *mut objcore, _: u32) {
-    let is_stray = |it: &Stored| !it.is_any(OC_F_PRIVATE | OC_F_HFM | OC_F_HFP) && it.stamp().is_empty();
-    let Some(stray) = Stored::new(worker, core).filter(is_stray) else { return };
+    let is_stray =
+        |it: &StoredObject| !it.is_any(OC_F_PRIVATE | OC_F_HFM | OC_F_HFP) && it.stamp().is_empty();
+    let Some(stray) = StoredObject::new(worker, core).filter(is_stray) else { return };
     let mut strays = STRAYS.lock();
     strays.oldest = Some(stray.core.t_origin.min(strays.oldest.unwrap_or(f64::INFINITY)));
     strays.follow_active();

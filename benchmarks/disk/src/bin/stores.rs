@@ -13,7 +13,7 @@ use std::time::Instant;
 use foyer::{
     BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder, HybridCachePolicy,
 };
-use ring::{Ring, Wait};
+use ring::{DiskRing, MayBlock};
 use tokio::runtime::Runtime;
 
 const READERS: u64 = 64;
@@ -21,7 +21,7 @@ const MAX_READS: u64 = 128_000;
 
 enum Store {
     Plain(File),
-    Ring(Ring),
+    Ring(DiskRing),
     Foyer(HybridCache<u64, Vec<u8>>, Runtime),
 }
 
@@ -40,7 +40,7 @@ impl Store {
         };
         match kind {
             "plain" => Self::Plain(ring::open_locked(&path).unwrap()),
-            "ring" => Self::Ring(Ring::open(&path, room as u64).unwrap()),
+            "ring" => Self::Ring(DiskRing::open(&path, room as u64).unwrap()),
             _ => {
                 let runtime = Runtime::new().unwrap();
                 Self::Foyer(runtime.block_on(foyer).unwrap(), runtime)
@@ -69,9 +69,9 @@ impl Store {
                 file.read_exact_at(&mut value, key * bytes as u64).ok().map(|()| value)
             }
             Self::Ring(ring) => {
-                let entry = ring.find(hash(key), Wait::Yes).unwrap()?;
+                let entry = ring.find(hash(key), MayBlock::Yes).unwrap()?;
                 let mut value = vec![0; entry.length as usize];
-                ring.read(entry, &mut value, Wait::Yes).ok().map(|()| value)
+                ring.read(entry, &mut value, MayBlock::Yes).ok().map(|()| value)
             }
             Self::Foyer(cache, runtime) => {
                 runtime.block_on(async { cache.get(&key).await }).unwrap().map(|entry| entry.value().clone())

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_catch_up::{
-    CHUNK_FRAMES, Chunk, ChunkName, Message, Outlet, Settings, SpoolJob, StreamView, Surroundings, Swarm,
-    VIEW_INTERVAL, View,
+    CHUNK_FRAMES, Chunk, ChunkName, Message, NodeView, Outlet, Settings, SpoolJob, StreamView, Surroundings,
+    Swarm, VIEW_INTERVAL,
 };
-use larkspur_transport::{Blob, Limits, Received};
+use larkspur_transport::{Blob, Received, TransferLimits};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
 use larkspur_types::span::SpanSet;
@@ -74,7 +74,8 @@ impl Region {
     /// The first server of each city's first two hosts is a feeder. The logs are the first nodes.
     pub fn new(cities: u8, hosts: u8, servers_on_a_host: u16) -> Self {
         let node = |address: SocketAddr, city: Option<usize>, is_feeder| {
-            let (limits, is_intake) = (Limits { piece_bytes: 1150, blob_bytes: CHUNK_BYTES }, city.is_none());
+            let (limits, is_intake) =
+                (TransferLimits { piece_bytes: 1150, blob_bytes: CHUNK_BYTES }, city.is_none());
             let settings =
                 Settings { address, is_intake, limits, fetching_mbit_s: 850, sending_mbit_s: 500, seed: 0 };
             let held = SpanSet::through(Position(if is_intake { CHUNKS * CHUNK_FRAMES } else { 0 }));
@@ -119,7 +120,7 @@ impl Region {
         })
     }
 
-    fn view(&self, node: &Node) -> View {
+    fn view(&self, node: &Node) -> NodeView {
         let others = || self.nodes.iter().filter(|other| other.address != node.address);
         let sites = others().filter(|it| it.is_feeder || it.city.is_none());
         let around = Surroundings {
@@ -140,7 +141,12 @@ impl Region {
             discarded,
             gone: Position(0),
         };
-        View { streams: vec![stream], target: Some([end].into_iter().collect()), around, ..View::default() }
+        NodeView {
+            streams: vec![stream],
+            target: Some([end].into_iter().collect()),
+            around,
+            ..NodeView::default()
+        }
     }
 
     /// Runs until all nodes but the `excused` have everything, and returns how long that took.
@@ -190,8 +196,10 @@ impl Region {
                 }
                 let node = &mut self.nodes[number];
                 if let Some(view) = view {
-                    node.swarm
-                        .set_view(now, View { target: view.target.filter(|_| elapsed >= learns), ..view });
+                    node.swarm.set_view(
+                        now,
+                        NodeView { target: view.target.filter(|_| elapsed >= learns), ..view },
+                    );
                 }
                 node.turn(now, &blob, &mut sent);
                 node.done =

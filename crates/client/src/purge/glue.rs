@@ -4,23 +4,23 @@ use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 
-use super::key::{Key, Kind};
+use super::key::{GivenKey, GivenKind};
 
 /// An intake sees by itself where a second scheme begins. Where there is none, as in `a.example/xb.example/y`, only
 /// the hosts of the other keys show the joint. Such a URL goes both whole and in its parts.
 ///
 /// A prefix's parts cover far more than it does: `a.example/sites/a.example/` would empty the site. So one is taken as
 /// it is among the first `typed` keys, and refused in a list. `hosts` has those of any earlier keys.
-pub fn add_parts(keys: &mut Vec<Key>, typed: usize, hosts: &mut HashSet<String>) -> Result<()> {
+pub fn add_parts(keys: &mut Vec<GivenKey>, typed: usize, hosts: &mut HashSet<String>) -> Result<()> {
     let addresses =
-        || keys.iter().enumerate().filter(|(_, key)| matches!(key.kind, Kind::Url | Kind::Prefix));
+        || keys.iter().enumerate().filter(|(_, key)| matches!(key.kind, GivenKind::Url | GivenKind::Prefix));
     for host in addresses().map(|(_, key)| split_host(&key.text).0) {
         if !hosts.contains(host) {
             hosts.insert(host.into());
         }
     }
     let mut parts = Vec::new();
-    for (index, Key { kind, text, .. }) in addresses() {
+    for (index, GivenKey { kind, text, .. }) in addresses() {
         let mut starts = inner_hosts(text, hosts);
         ensure!(
             starts.is_empty() || index < typed || !kind.at_intake().reads_as_prefix(text.as_bytes()),
@@ -30,7 +30,8 @@ pub fn add_parts(keys: &mut Vec<Key>, typed: usize, hosts: &mut HashSet<String>)
         if !starts.is_empty() && !kind.at_intake().reads_as_prefix(text.as_bytes()) {
             let bounds = [&[0], &starts[..], &[text.len()]].concat();
             // A part that is no key by itself was not a line of a list.
-            parts.extend(bounds.windows(2).flat_map(|part| Key::checked(*kind, &text[part[0]..part[1]])));
+            parts
+                .extend(bounds.windows(2).flat_map(|part| GivenKey::checked(*kind, &text[part[0]..part[1]])));
         }
     }
     keys.extend(parts);
@@ -61,7 +62,8 @@ mod tests {
     use super::*;
 
     fn added(texts: &[&str]) -> Vec<String> {
-        let mut keys: Vec<_> = texts.iter().map(|text| Key::checked(Kind::Url, text).unwrap()).collect();
+        let mut keys: Vec<_> =
+            texts.iter().map(|text| GivenKey::checked(GivenKind::Url, text).unwrap()).collect();
         add_parts(&mut keys, 0, &mut HashSet::new()).unwrap();
         keys.drain(texts.len()..).map(|key| key.text).collect()
     }
@@ -82,15 +84,15 @@ mod tests {
     #[test]
     fn a_prefix_is_never_read_apart() {
         for (kind, text) in [
-            (Kind::Prefix, "a.example/sites/a.example/"),
-            (Kind::Prefix, "https://a.example/img/https://a.example/photos/"),
-            (Kind::Url, "a.example/sites/a.example/*"),
-            (Kind::Url, "a.example/sites/a.example/* "),
-            (Kind::Url, "a.example/sites/a.example/(.*)"),
-            (Kind::Url, "a.example/sites/a.example/.+"),
-            (Kind::Url, "a.example/sites/a.example/(.+)"),
+            (GivenKind::Prefix, "a.example/sites/a.example/"),
+            (GivenKind::Prefix, "https://a.example/img/https://a.example/photos/"),
+            (GivenKind::Url, "a.example/sites/a.example/*"),
+            (GivenKind::Url, "a.example/sites/a.example/* "),
+            (GivenKind::Url, "a.example/sites/a.example/(.*)"),
+            (GivenKind::Url, "a.example/sites/a.example/.+"),
+            (GivenKind::Url, "a.example/sites/a.example/(.+)"),
         ] {
-            let mut keys = vec![Key::checked(kind, text).unwrap()];
+            let mut keys = vec![GivenKey::checked(kind, text).unwrap()];
             add_parts(&mut keys, 1, &mut HashSet::new()).unwrap();
             assert_eq!(keys.len(), 1);
             assert!(

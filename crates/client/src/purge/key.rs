@@ -4,14 +4,14 @@ use anyhow::Result;
 use larkspur_intake::count_readings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Kind {
+pub enum GivenKind {
     Url,
     Tag,
     Prefix,
     Host,
 }
 
-impl Kind {
+impl GivenKind {
     pub fn name(self) -> &'static str {
         self.at_intake().name()
     }
@@ -26,31 +26,31 @@ impl Kind {
         }
     }
 
-    pub(super) fn at_intake(self) -> larkspur_intake::Kind {
+    pub(super) fn at_intake(self) -> larkspur_intake::LiteralKind {
         match self {
-            Self::Url => larkspur_intake::Kind::Url,
-            Self::Tag => larkspur_intake::Kind::Tag,
-            Self::Prefix => larkspur_intake::Kind::Prefix,
-            Self::Host => larkspur_intake::Kind::Host,
+            Self::Url => larkspur_intake::LiteralKind::Url,
+            Self::Tag => larkspur_intake::LiteralKind::Tag,
+            Self::Prefix => larkspur_intake::LiteralKind::Prefix,
+            Self::Host => larkspur_intake::LiteralKind::Host,
         }
     }
 }
 
 #[derive(Debug, PartialEq)]
-pub struct Key {
-    pub kind: Kind,
+pub struct GivenKey {
+    pub kind: GivenKind,
     pub text: String,
     /// How many keys the intake will make of it.
     pub readings: usize,
 }
 
-impl Key {
-    pub fn checked(kind: Kind, text: &str) -> Result<Self> {
+impl GivenKey {
+    pub fn checked(kind: GivenKind, text: &str) -> Result<Self> {
         Ok(Self { kind, text: text.into(), readings: count_readings(kind.at_intake(), text.as_bytes())? })
     }
 }
 
 /// Whether a line of a list is blank or a comment. A tag may itself begin with `#`.
-pub fn is_skipped(line: &str, kind: Kind) -> bool {
-    line.is_empty() || line.starts_with(if kind == Kind::Tag { "# " } else { "#" })
+pub fn is_skipped(line: &str, kind: GivenKind) -> bool {
+    line.is_empty() || line.starts_with(if kind == GivenKind::Tag { "# " } else { "#" })
 }

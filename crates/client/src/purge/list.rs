@@ -11,7 +11,7 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_service::files;
 use serde_json::Value;
 
-use super::key::{Key, Kind, is_skipped};
+use super::key::{GivenKey, GivenKind, is_skipped};
 use super::sheet;
 
 /// Each may start another column, and so gives a URL one more reading.
@@ -19,7 +19,7 @@ const MAX_SEPARATORS: usize = 64;
 const ESCAPES: &str =
     "inside a key, write a comma as %2C, a semicolon as %3B, a bar as %7C and a space as %20";
 
-pub fn read(path: &Path, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+pub fn read(path: &Path, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
     let ends_in = |path: &Path, end| path.extension().is_some_and(|found| found.eq_ignore_ascii_case(end));
     let (text, name) = if ends_in(path, "gz") {
         let inflate =
@@ -32,7 +32,7 @@ pub fn read(path: &Path, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
     parse(&text, kind, keys).with_context(|| format!("nothing was purged: in {}", path.display()))
 }
 
-fn parse(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+fn parse(text: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
     (1..)
         .zip(lines(text))
         .try_for_each(|(number, line)| add_line(line, kind, keys).with_context(|| format!("line {number}")))
@@ -42,14 +42,14 @@ pub fn lines(text: &str) -> impl Iterator<Item = &str> {
     text.lines().flat_map(|line| line.split('\r'))
 }
 
-fn parse_sheet(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+fn parse_sheet(text: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
     for cell in sheet::key_column(text, kind)? {
         add_readings(&cell.text, kind, keys).with_context(|| format!("line {}", cell.line))?;
     }
     Ok(())
 }
 
-pub fn add_line(line: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+pub fn add_line(line: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
     let line = line.trim_start_matches('\u{feff}').trim();
     if is_skipped(line, kind) {
         return Ok(());
@@ -63,19 +63,19 @@ pub fn add_line(line: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
 }
 
 /// `/a,200` may be a page, or `/a` beside its status, so both go. The intake splits tags itself.
-fn add_readings(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
-    let separators = text.match_indices([' ', '\u{a0}', ',', ';', '|']).filter(|_| kind != Kind::Tag);
+fn add_readings(text: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
+    let separators = text.match_indices([' ', '\u{a0}', ',', ';', '|']).filter(|_| kind != GivenKind::Tag);
     let cuts: Vec<_> = separators.map(|(at, _)| at).collect();
-    let most_cuts = if kind == Kind::Url { MAX_SEPARATORS } else { 0 };
+    let most_cuts = if kind == GivenKind::Url { MAX_SEPARATORS } else { 0 };
     ensure!(cuts.len() <= most_cuts, "it looks like several columns; {ESCAPES}");
     for end in [text.len()].into_iter().chain(cuts) {
-        keys.push(Key::checked(kind, &text[..end])?);
+        keys.push(GivenKey::checked(kind, &text[..end])?);
     }
     Ok(())
 }
 
 /// `manner` is an object with a request's other fields.
-pub fn body(keys: &[Key], manner: &Value) -> Value {
+pub fn body(keys: &[GivenKey], manner: &Value) -> Value {
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     keys.iter().for_each(|key| lists.entry(key.kind.field()).or_default().push(&*key.text));
     let mut body = manner.clone();
@@ -84,7 +84,7 @@ pub fn body(keys: &[Key], manner: &Value) -> Value {
 }
 
 /// Request bodies within the intake's limits, each with its number of keys.
-pub fn batches(mut keys: &[Key], mut all: bool, manner: &Value) -> impl Iterator<Item = (Value, usize)> {
+pub fn batches(mut keys: &[GivenKey], mut all: bool, manner: &Value) -> impl Iterator<Item = (Value, usize)> {
     // With a repeat the limit also counts each key's `www` alias.
     let most = MAX_REQUEST_PURGES / if manner["again_after_s"].is_null() { 1 } else { 2 };
     std::iter::from_fn(move || {
@@ -108,9 +108,9 @@ mod tests {
 
     use super::*;
 
-    fn parsed(text: &str) -> Result<Vec<Key>> {
+    fn parsed(text: &str) -> Result<Vec<GivenKey>> {
         let mut keys = Vec::new();
-        parse(text, Kind::Url, &mut keys).map(|()| keys)
+        parse(text, GivenKind::Url, &mut keys).map(|()| keys)
     }
 
     #[test]
@@ -133,17 +133,17 @@ mod tests {
     #[test]
     fn a_comment_is_dropped_and_what_may_be_a_column_is_read_both_ways() {
         let mut keys = Vec::new();
-        parse("a.example/x # why, and when\na.example/y,200 ok\n", Kind::Url, &mut keys).unwrap();
-        parse("w x # why\n#y\n", Kind::Tag, &mut keys).unwrap();
+        parse("a.example/x # why, and when\na.example/y,200 ok\n", GivenKind::Url, &mut keys).unwrap();
+        parse("w x # why\n#y\n", GivenKind::Tag, &mut keys).unwrap();
         let texts: Vec<_> = keys.iter().map(|key| &key.text).collect();
         assert_eq!(
             texts,
             ["a.example/x", "a.example/y,200 ok", "a.example/y", "a.example/y,200", "w x", "#y"]
         );
-        assert!(parse("a.example/news,200", Kind::Prefix, &mut keys).is_err());
+        assert!(parse("a.example/news,200", GivenKind::Prefix, &mut keys).is_err());
     }
 
-    fn sheet_keys(text: &str, kind: Kind) -> Result<Vec<String>> {
+    fn sheet_keys(text: &str, kind: GivenKind) -> Result<Vec<String>> {
         let mut keys = Vec::new();
         parse_sheet(text, kind, &mut keys)?;
         Ok(keys.into_iter().map(|key| key.text).collect())
@@ -171,52 +171,52 @@ mod tests {
             "url,type\na.example/x,text/html\n#a.example/z,text/html\na.example/y,text/html\n",
             "# why, and when\n1, a.example/x ,text/html\n2,a.example/y,text/html\n",
         ] {
-            assert_eq!(sheet_keys(text, Kind::Url).unwrap(), ["a.example/x", "a.example/y"], "{text:?}");
+            assert_eq!(sheet_keys(text, GivenKind::Url).unwrap(), ["a.example/x", "a.example/y"], "{text:?}");
         }
         // With no heading, the comma may be part of the URL. And the first tag may be no heading.
-        assert_eq!(sheet_keys("a.example/x,y", Kind::Url).unwrap(), ["a.example/x,y", "a.example/x"]);
-        assert_eq!(sheet_keys("tag\nb\n", Kind::Tag).unwrap(), ["tag", "b"]);
-        assert_eq!(sheet_keys("Count,Tags\n1,\"a,b\"\n", Kind::Tag).unwrap(), ["a,b"]);
+        assert_eq!(sheet_keys("a.example/x,y", GivenKind::Url).unwrap(), ["a.example/x,y", "a.example/x"]);
+        assert_eq!(sheet_keys("tag\nb\n", GivenKind::Tag).unwrap(), ["tag", "b"]);
+        assert_eq!(sheet_keys("Count,Tags\n1,\"a,b\"\n", GivenKind::Tag).unwrap(), ["a,b"]);
         for text in ["n,tag\n# 1,a\n", "# why, and when\ntag,note\na,\"b, c\nd\"\n"] {
-            assert_eq!(sheet_keys(text, Kind::Tag).unwrap(), ["a"], "{text:?}");
+            assert_eq!(sheet_keys(text, GivenKind::Tag).unwrap(), ["a"], "{text:?}");
         }
-        assert_eq!(sheet_keys("Host\na.example\n", Kind::Host).unwrap(), ["a.example"]);
-        assert_eq!(sheet_keys("rank,prefix\n#1,a.example\n", Kind::Prefix).unwrap(), ["a.example"]);
+        assert_eq!(sheet_keys("Host\na.example\n", GivenKind::Host).unwrap(), ["a.example"]);
+        assert_eq!(sheet_keys("rank,prefix\n#1,a.example\n", GivenKind::Prefix).unwrap(), ["a.example"]);
     }
 
     #[test]
     fn a_sheet_whose_keys_are_in_doubt_is_refused() {
         for (text, kind, words) in [
-            ("a.example/old,a.example/new\n", Kind::Url, "heading \"url\""),
-            ("a,1\nb,2\n", Kind::Tag, "heading \"tag\""),
-            ("url,n\na.example/x,1\n/y,2\n", Kind::Url, "line 3"),
-            ("url,n\r\n\r\na.example/x,1\r\n/y,2\r\n", Kind::Url, "line 4"),
-            ("Report\nurl,n\n/y,2\n", Kind::Url, "line 3"),
-            ("/x\na.example/y\n", Kind::Url, "line 1"),
-            ("url,note\na.example/x,\n,a.example/y\n", Kind::Url, "line 3: its key's cell is empty"),
-            ("n;url\n1;a.example/x\n/y;\n", Kind::Url, "line 3: its key's cell is empty"),
-            ("n,url\n1,a.example/x\n#2,/y\n", Kind::Url, "line 3"),
-            ("url\ttitle\na.example/x\t\"cut short\na.example/y\tb\n", Kind::Url, "line 2: a quote"),
-            ("title\turl\n\"cut\ta.example/x\nshort\"\ta.example/y\n", Kind::Url, "line 2: a quote"),
-            ("url,note\na.example/x,\"cut short\na.example/y\n", Kind::Url, "line 2: a quote"),
+            ("a.example/old,a.example/new\n", GivenKind::Url, "heading \"url\""),
+            ("a,1\nb,2\n", GivenKind::Tag, "heading \"tag\""),
+            ("url,n\na.example/x,1\n/y,2\n", GivenKind::Url, "line 3"),
+            ("url,n\r\n\r\na.example/x,1\r\n/y,2\r\n", GivenKind::Url, "line 4"),
+            ("Report\nurl,n\n/y,2\n", GivenKind::Url, "line 3"),
+            ("/x\na.example/y\n", GivenKind::Url, "line 1"),
+            ("url,note\na.example/x,\n,a.example/y\n", GivenKind::Url, "line 3: its key's cell is empty"),
+            ("n;url\n1;a.example/x\n/y;\n", GivenKind::Url, "line 3: its key's cell is empty"),
+            ("n,url\n1,a.example/x\n#2,/y\n", GivenKind::Url, "line 3"),
+            ("url\ttitle\na.example/x\t\"cut short\na.example/y\tb\n", GivenKind::Url, "line 2: a quote"),
+            ("title\turl\n\"cut\ta.example/x\nshort\"\ta.example/y\n", GivenKind::Url, "line 2: a quote"),
+            ("url,note\na.example/x,\"cut short\na.example/y\n", GivenKind::Url, "line 2: a quote"),
             (
                 "title,url\n#MeToo, five years on,https://a.example/x\nz,https://a.example/y\n",
-                Kind::Url,
+                GivenKind::Url,
                 "line 2: it has 3",
             ),
-            ("title,host\n#MeToo, x,img.example\nz,b.example\n", Kind::Host, "line 2: it has 3"),
-            ("title,prefix\n#MeToo, x,img.example\nz,b.example\n", Kind::Prefix, "line 2: it has 3"),
-            ("url,why\na.example/x,\"\na.example/y,\"\na.example/z,c\n", Kind::Url, "line 2: a quote"),
-            ("url,why\na.example/x,\"\na.example/y,c\n", Kind::Url, "line 2: a quote"),
-            ("n,url,why\n#1,a.example/x,b\n#2,a.example/y\n", Kind::Url, "line 3: it has 2"),
-            ("title,tag\n# 1, x,a\nz,b\n", Kind::Tag, "line 2: it has 3"),
+            ("title,host\n#MeToo, x,img.example\nz,b.example\n", GivenKind::Host, "line 2: it has 3"),
+            ("title,prefix\n#MeToo, x,img.example\nz,b.example\n", GivenKind::Prefix, "line 2: it has 3"),
+            ("url,why\na.example/x,\"\na.example/y,\"\na.example/z,c\n", GivenKind::Url, "line 2: a quote"),
+            ("url,why\na.example/x,\"\na.example/y,c\n", GivenKind::Url, "line 2: a quote"),
+            ("n,url,why\n#1,a.example/x,b\n#2,a.example/y\n", GivenKind::Url, "line 3: it has 2"),
+            ("title,tag\n# 1, x,a\nz,b\n", GivenKind::Tag, "line 2: it has 3"),
             (
                 "url,note\n#a.example/z,\"cut\na.example/x,\"b\"\na.example/y,c\n",
-                Kind::Url,
+                GivenKind::Url,
                 "line 2: a quote",
             ),
-            ("url\tnote\na.example/y\tc\n# why\t\"cut\na.example/x\tb\n", Kind::Url, "line 3: a quote"),
-            ("tag\ttitle\na\t\"cut short\nb\tc\n", Kind::Tag, "line 2: a quote"),
+            ("url\tnote\na.example/y\tc\n# why\t\"cut\na.example/x\tb\n", GivenKind::Url, "line 3: a quote"),
+            ("tag\ttitle\na\t\"cut short\nb\tc\n", GivenKind::Tag, "line 2: a quote"),
         ] {
             let error = format!("{:#}", sheet_keys(text, kind).unwrap_err());
             assert!(error.contains(words), "{text:?}: {error}");
@@ -225,7 +225,7 @@ mod tests {
 
     #[test]
     fn a_batch_has_room_for_every_reading() {
-        let keys: Vec<_> = (0..6_000).map(|_| Key::checked(Kind::Tag, "a b").unwrap()).collect();
+        let keys: Vec<_> = (0..6_000).map(|_| GivenKey::checked(GivenKind::Tag, "a b").unwrap()).collect();
         assert_eq!(
             batches(&keys, false, &json!({})).map(|(_, size)| size).collect::<Vec<_>>(),
             [5_000, 1_000]
@@ -235,15 +235,16 @@ mod tests {
     #[test]
     fn a_key_with_more_readings_than_a_batch_goes_by_itself() {
         let many: String = (0..=MAX_REQUEST_PURGES).map(|number| format!("{number} ")).collect();
-        let keys = ["a", &many, "b"].map(|text| Key::checked(Kind::Tag, text).unwrap());
+        let keys = ["a", &many, "b"].map(|text| GivenKey::checked(GivenKind::Tag, text).unwrap());
         assert_eq!(batches(&keys, false, &json!({})).map(|(_, size)| size).collect::<Vec<_>>(), [1, 1, 1]);
     }
 
     #[test]
     fn batches_keep_within_both_limits_and_lose_nothing() {
         for (count, length) in [(25_000, 5), (3_000, 3_000)] {
-            let keys: Vec<_> =
-                (0..count).map(|_| Key::checked(Kind::Tag, &"\"a".repeat(length / 2)).unwrap()).collect();
+            let keys: Vec<_> = (0..count)
+                .map(|_| GivenKey::checked(GivenKind::Tag, &"\"a".repeat(length / 2)).unwrap())
+                .collect();
             let batches: Vec<_> = batches(&keys, true, &json!({})).collect();
             assert!(
                 batches

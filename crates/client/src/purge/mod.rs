@@ -12,18 +12,18 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use larkspur_intake::{Covers, MAX_AGAIN_AFTER_S, MAX_REASON_BYTES, Saved};
+use larkspur_intake::{Covers, MAX_AGAIN_AFTER_S, MAX_REASON_BYTES, SavedBody};
 use serde_json::json;
 
-use self::key::{Key, Kind};
+use self::key::{GivenKey, GivenKind};
 use self::output::Output;
-use crate::Connection;
-use crate::sender::Sender;
+use crate::ConnectionArgs;
+use crate::sender::ApiClient;
 
 #[derive(clap::Args)]
 #[command(after_help = "The token comes from --token-file, or else from LARKSPUR_TOKEN.\n\
     Exit status: 0 if saved (with --wait: applied), 1 if saved but not known to be applied in time, 2 on an error or a refused line.")]
-pub struct Args {
+pub struct PurgeArgs {
     /// URLs to purge, such as https://example.com/page
     #[arg(value_name = "URL")]
     urls: Vec<String>,
@@ -44,7 +44,7 @@ pub struct Args {
     file: Vec<PathBuf>,
     /// What the lines of a list are
     #[arg(long, value_enum, default_value = "url", requires = "file")]
-    kind: Kind,
+    kind: GivenKind,
     /// Keep the copies, so that edges can revalidate them
     #[arg(long)]
     soft: bool,
@@ -61,10 +61,10 @@ pub struct Args {
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "applied", value_parser = ["applied", "connected"])]
     wait: Option<String>,
     #[command(flatten)]
-    connection: Connection,
+    connection: ConnectionArgs,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: PurgeArgs) -> Result<ExitCode> {
     let mut sender = args.connection.open()?;
     sender.publisher = args.publisher;
     ensure!(
@@ -74,15 +74,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut manner = json!({"soft": args.soft.then_some(true), "again_after_s": args.again_after_s, "reason": args.reason});
     manner.as_object_mut().expect("it is an object").retain(|_, value| !value.is_null());
     let given = [
-        (Kind::Url, args.urls),
-        (Kind::Tag, args.tags),
-        (Kind::Prefix, args.prefixes),
-        (Kind::Host, args.hosts),
+        (GivenKind::Url, args.urls),
+        (GivenKind::Tag, args.tags),
+        (GivenKind::Prefix, args.prefixes),
+        (GivenKind::Host, args.hosts),
     ];
     let mut keys = Vec::new();
     for (kind, texts) in given {
         for text in texts {
-            keys.push(Key::checked(kind, &text)?);
+            keys.push(GivenKey::checked(kind, &text)?);
         }
     }
     let typed = keys.len();
@@ -98,7 +98,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (batches, total) = (list::batches(&keys, args.all, &manner), keys.len() + usize::from(args.all));
     let (mut output, mut saved) = (Output { ids: args.wait.as_ref().map(|_| Vec::new()) }, 0);
     for (body, size) in batches {
-        let Saved { id, understood } = sender.save(&body).map_err(|error| match saved {
+        let SavedBody { id, understood } = sender.save(&body).map_err(|error| match saved {
             0 => error,
             _ => error.context(format!(
                 "only the first {saved} of {total} keys were saved; it is safe to send all again"
@@ -115,7 +115,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Returns whether each came as far as was asked.
-fn wait(sender: &mut Sender, ids: &[String], until: &str) -> bool {
+fn wait(sender: &mut ApiClient, ids: &[String], until: &str) -> bool {
     let mut all_done = true;
     for id in ids {
         let progress = match sender.wait(id, until) {

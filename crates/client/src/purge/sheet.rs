@@ -5,7 +5,7 @@ use std::io::Read;
 use anyhow::{Result, bail};
 use csv::{ReaderBuilder, StringRecord};
 
-use super::key::{Kind, is_skipped};
+use super::key::{GivenKind, is_skipped};
 
 /// Commas come last: a sheet that uses another delimiter leaves them unquoted, in URLs and in numbers.
 const DELIMITERS: [u8; 3] = *b"\t;,";
@@ -15,7 +15,7 @@ pub struct Cell {
     pub text: String,
 }
 
-pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
+pub fn key_column(text: &str, kind: GivenKind) -> Result<Vec<Cell>> {
     let is_name = |cell: &str| is_name(cell, kind);
     let text = text.trim_start_matches('\u{feff}');
     let (title, text) = text.split_at(title_bytes(text, kind));
@@ -51,12 +51,12 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     };
     let has_heading = match kind {
         // Any word may be a tag, and purging a heading is harmless.
-        Kind::Tag => first.len() > 1,
+        GivenKind::Tag => first.len() > 1,
         _ => !first[column].contains(['.', '/']),
     };
     // With no heading, what looks like further columns may be the rest of a URL.
     let may_be_one_column =
-        !has_heading && kind == Kind::Url && column == 0 && delimiter != b'\t' && !text.contains('"');
+        !has_heading && kind == GivenKind::Url && column == 0 && delimiter != b'\t' && !text.contains('"');
     let cell = |row: &StringRecord| Cell {
         line: line(row),
         text: match may_be_one_column {
@@ -68,7 +68,7 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
         rows[usize::from(has_heading)..].iter().partition(|row| !row[column].is_empty());
     for row in empty {
         if let Some(stray) =
-            row.iter().find(|cell| is_address(cell, kind) || kind != Kind::Tag && cell.starts_with('/'))
+            row.iter().find(|cell| is_address(cell, kind) || kind != GivenKind::Tag && cell.starts_with('/'))
         {
             bail!(
                 "line {}: its key's cell is empty, and {stray:?} is in another column: move it, or take the row out",
@@ -87,11 +87,11 @@ fn line_of(row: &StringRecord, text: &str) -> u64 {
 }
 
 /// The length of the lines above the headings, if none of them has a key. Any word may be a tag, so tags have no title.
-fn title_bytes(text: &str, kind: Kind) -> usize {
+fn title_bytes(text: &str, kind: GivenKind) -> usize {
     let mut bytes = 0;
     for line in text.split_inclusive('\n') {
         let mut cells = line.split(DELIMITERS.map(char::from)).map(|cell| cell.trim().trim_matches('"'));
-        if kind == Kind::Tag || cells.clone().any(|cell| is_address(cell, kind)) {
+        if kind == GivenKind::Tag || cells.clone().any(|cell| is_address(cell, kind)) {
             break;
         }
         if cells.any(|cell| is_name(cell, kind)) {
@@ -104,7 +104,7 @@ fn title_bytes(text: &str, kind: Kind) -> usize {
 
 /// The rows, by the first delimiter that gives all of them the same several columns, or else as one column.
 /// That will not do if the headings put the keys in a later column, so such rows stay uneven.
-fn split(text: &str, kind: Kind) -> Result<(Vec<StringRecord>, u8)> {
+fn split(text: &str, kind: GivenKind) -> Result<(Vec<StringRecord>, u8)> {
     let mut uneven = None;
     for delimiter in DELIMITERS {
         let rows = rows(text, delimiter, kind)?;
@@ -130,7 +130,7 @@ fn ends_in_quote(text: &str, delimiter: u8) -> bool {
     last.is_some_and(|row| row.as_slice() != ".")
 }
 
-fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
+fn rows(text: &str, delimiter: u8, kind: GivenKind) -> Result<Vec<StringRecord>> {
     let mut rows = records(text.as_bytes(), delimiter).collect::<Result<Vec<_>, _>>()?;
     rows.iter_mut().for_each(StringRecord::trim);
     rows.retain(|row| !row.as_slice().is_empty());
@@ -147,8 +147,8 @@ fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
         rows.drain(..headings);
     }
     let may_be_key = |cell: &str| {
-        let is_address = is_address(cell, kind) || is_address(cell, Kind::Host);
-        kind == Kind::Tag || cell.starts_with('/') || is_name(cell, kind) || is_address
+        let is_address = is_address(cell, kind) || is_address(cell, GivenKind::Host);
+        kind == GivenKind::Tag || cell.starts_with('/') || is_name(cell, kind) || is_address
     };
     let has_key = |row: &StringRecord| match column {
         Some(0) => false,
@@ -162,7 +162,7 @@ fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
 }
 
 /// Comments count too, and cells are not trimmed, since a ditto mark's cell begins with its line break.
-fn row_with_open_quote(text: &str, delimiter: u8, width: usize, kind: Kind) -> Option<StringRecord> {
+fn row_with_open_quote(text: &str, delimiter: u8, width: usize, kind: GivenKind) -> Option<StringRecord> {
     let mut rows = records(text.as_bytes(), delimiter).flatten().peekable();
     while let Some(row) = rows.next() {
         let may_run_to_the_end = rows.peek().is_none() && row.as_slice().trim_end().contains(['\n', '\r']);
@@ -177,11 +177,11 @@ fn row_with_open_quote(text: &str, delimiter: u8, width: usize, kind: Kind) -> O
 
 /// Programs that never quote can leave a quote open. The cell then has the rest of its own row or all of a later
 /// one, and a key.
-fn has_swallowed_rows(row: &StringRecord, delimiter: u8, width: usize, kind: Kind) -> bool {
+fn has_swallowed_rows(row: &StringRecord, delimiter: u8, width: usize, kind: GivenKind) -> bool {
     let delimiter = char::from(delimiter);
     let cells = |line: &str| line.split(delimiter).count();
     let is_key =
-        |part: &str| kind == Kind::Tag && width > 1 || is_address(part.trim().trim_matches('"'), kind);
+        |part: &str| kind == GivenKind::Tag && width > 1 || is_address(part.trim().trim_matches('"'), kind);
     row.iter().enumerate().any(|(column, cell)| {
         // With no other column, a line break at either end of a key hides nothing.
         let cell = if width == 1 { cell.trim() } else { cell };
@@ -192,18 +192,18 @@ fn has_swallowed_rows(row: &StringRecord, delimiter: u8, width: usize, kind: Kin
     })
 }
 
-fn is_name(cell: &str, kind: Kind) -> bool {
+fn is_name(cell: &str, kind: GivenKind) -> bool {
     [kind.name(), kind.field()].iter().any(|name| cell.eq_ignore_ascii_case(name))
 }
 
 /// Whether a cell starts with a host's name, and has a path unless hosts are wanted.
-fn is_address(cell: &str, kind: Kind) -> bool {
+fn is_address(cell: &str, kind: GivenKind) -> bool {
     let bare = cell.split_once("://").map_or(cell, |(_, rest)| rest);
     let host = bare.split('/').next().unwrap_or_default();
     let is_host = host.contains('.') && host.contains(char::is_alphabetic) && !host.contains(' ');
     match kind {
-        Kind::Url | Kind::Prefix => is_host && cell.contains('/'),
-        Kind::Host => is_host && host == cell,
-        Kind::Tag => false,
+        GivenKind::Url | GivenKind::Prefix => is_host && cell.contains('/'),
+        GivenKind::Host => is_host && host == cell,
+        GivenKind::Tag => false,
     }
 }

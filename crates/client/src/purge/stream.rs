@@ -9,10 +9,10 @@ use larkspur_intake::{LineOutcome, LineResult, MAX_BODY_BYTES};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use serde_json::Value;
 
-use super::key::Kind;
+use super::key::GivenKind;
 use super::output::Output;
 use super::{glue, list};
-use crate::sender::Sender;
+use crate::sender::ApiClient;
 
 /// A request that has less than this can take any line.
 const MAX_LINE_BYTES: usize = MAX_BODY_BYTES / 2;
@@ -25,7 +25,7 @@ struct InputLine {
 }
 
 /// Returns how many lines were refused.
-pub fn send(kind: Kind, manner: Value, sender: &mut Sender, output: &mut Output) -> Result<usize> {
+pub fn send(kind: GivenKind, manner: Value, sender: &mut ApiClient, output: &mut Output) -> Result<usize> {
     let (queue, lines) = sync_channel(MAX_REQUEST_PURGES);
     let reader = std::thread::spawn(move || read(kind, &manner, &queue));
     let (mut refused, mut next) = (0, None);
@@ -68,7 +68,7 @@ fn complain(number: usize, cause: &str) -> usize {
 }
 
 /// Returns how many lines it has refused.
-fn read(kind: Kind, manner: &Value, queue: &SyncSender<InputLine>) -> Result<usize> {
+fn read(kind: GivenKind, manner: &Value, queue: &SyncSender<InputLine>) -> Result<usize> {
     let (mut input, mut bytes, mut hosts) = (stdin().lock(), Vec::new(), HashSet::new());
     let (mut number, mut refused) = (0, 0);
     while (&mut input).take(MAX_BODY_BYTES as u64).read_until(b'\n', &mut bytes)? > 0 {

@@ -16,8 +16,8 @@ use larkspur_base::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE
 use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
 use larkspur_frame::trailer::Link;
 use larkspur_push::{
-    Direct, Need, Outgoing, Overflow, Puller, Receiver, Sender, Source, Spacing, Stock, Subscriber,
-    Subscription,
+    Direct, FrameStock, Outgoing, Overflow, PullReason, Puller, PushSender, Receiver, Source, Spacing,
+    Subscriber, Subscription,
 };
 use larkspur_streams::{Arrival, Streams};
 use larkspur_types::Time;
@@ -35,7 +35,7 @@ pub use role::Role;
 /// what is due and pulls what is missing.
 pub struct Multicast {
     city: CityId,
-    push: Sender,
+    push: PushSender,
     pub direct: Direct,
     /// An intake sends only its own frames directly.
     is_intake: bool,
@@ -59,7 +59,7 @@ impl Multicast {
     pub fn new(config: &Config) -> Self {
         Self {
             city: CityId::of(&config.city),
-            push: Sender::new(config.incarnation),
+            push: PushSender::new(config.incarnation),
             direct: Direct::default(),
             is_intake: matches!(config.credentials, larkspur_credentials::Credentials::Intake(_)),
             speakers: BTreeMap::new(),
@@ -234,7 +234,7 @@ impl Multicast {
     pub fn send(
         &mut self,
         now: Time,
-        repair_source: impl Fn(Need, u8) -> Option<Source>,
+        repair_source: impl Fn(PullReason, u8) -> Option<Source>,
         streams: &Streams,
         cx: &mut Context,
         network: &mut impl Network,
@@ -275,7 +275,7 @@ impl Multicast {
 /// What pull repair is shown of the streams.
 struct HeldFrames<'a>(&'a Streams);
 
-impl Stock for HeldFrames<'_> {
+impl FrameStock for HeldFrames<'_> {
     fn streams(&self) -> usize {
         self.0.count()
     }

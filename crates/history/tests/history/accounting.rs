@@ -4,14 +4,14 @@ use larkspur_history::Claim;
 
 use super::*;
 
-const BOTH: [Lane; 2] = [Lane::Quiet, Lane::Bulk];
+const BOTH: [CopyLane; 2] = [CopyLane::Quiet, CopyLane::Bulk];
 
 fn claim(epoch: u32) -> Claim {
     Claim { epoch, skipped: 0 }
 }
 
 /// A run that has taken one purge, whose position is its epoch.
-async fn run(options: Options, epoch: u32) -> Recorder {
+async fn run(options: HistoryOptions, epoch: u32) -> Recorder {
     // A run is named by the millisecond of its start.
     tokio::time::sleep(Duration::from_millis(5)).await;
     let recorder = start(options);
@@ -29,8 +29,8 @@ async fn a_run_that_left_no_trace_is_shown_by_its_epoch() {
         recorder.end().await.unwrap();
     }
     let fourth = run(options(folder.path(), 0), 4).await;
-    let Outcome { found, doubts, .. } = search(&[&fourth], &query(None)).await;
-    let [Doubt::Missing { stream: 0, first, last }] = doubts[..] else { panic!("{doubts:?}") };
+    let MergedResults { found, doubts, .. } = search(&[&fourth], &query(None)).await;
+    let [Incompleteness::Missing { stream: 0, first, last }] = doubts[..] else { panic!("{doubts:?}") };
     assert!(found[1].record.spot.at_ms <= first && last <= found[0].record.spot.at_ms);
     assert_eq!(search(&[&fourth], &Query { since_ms: last + 1, ..query(None) }).await.doubts, []);
 }
@@ -45,7 +45,9 @@ async fn the_time_between_a_cold_backup_and_its_restore_is_missing() {
         }
         let restored = run(options(folder.path(), 0), 1).await;
         let doubts = search(&[&restored], &query(None)).await.doubts;
-        let [Doubt::Missing { stream: 0, first: 1.., last }] = doubts[..] else { panic!("{doubts:?}") };
+        let [Incompleteness::Missing { stream: 0, first: 1.., last }] = doubts[..] else {
+            panic!("{doubts:?}")
+        };
         assert_eq!(search(&[&restored], &Query { since_ms: last + 1, ..query(None) }).await.doubts, []);
     }
 }
@@ -61,7 +63,7 @@ async fn a_stream_that_has_lost_every_copy_is_not_taken_for_a_new_one() {
 
     let emptied = run(options(folders[2].path(), 1), 2).await;
     let doubts = search(&[&old, &emptied], &query(None)).await.doubts;
-    assert!(matches!(doubts[..], [Doubt::Missing { stream: 1, first: 0, .. }]), "{doubts:?}");
+    assert!(matches!(doubts[..], [Incompleteness::Missing { stream: 1, first: 0, .. }]), "{doubts:?}");
 }
 
 #[tokio::test]
@@ -71,14 +73,14 @@ async fn a_removal_ends_the_doubt_about_a_dead_intake_and_its_purges_keep_their_
     copy(&dead, &keeper, &BOTH).await;
     keeper.learn(&dead.holdings());
     keeper.note_removal(0, "lima", claim(1));
-    let heir = run(Options { city: "oslo".into(), ..options(folders[2].path(), 0) }, 2).await;
+    let heir = run(HistoryOptions { city: "oslo".into(), ..options(folders[2].path(), 0) }, 2).await;
     keeper.learn(&heir.holdings());
     // An intake whose roster is a moment old.
     keeper.note_removal(0, "lima", claim(1));
     assert!(!keeper.knows_of_removal(0));
 
-    let Outcome { found, doubts, .. } = search(&[&heir, &keeper], &query(None)).await;
-    let [Doubt::Removed { stream: 0, removed }] = doubts[..] else { panic!("{doubts:?}") };
+    let MergedResults { found, doubts, .. } = search(&[&heir, &keeper], &query(None)).await;
+    let [Incompleteness::Removed { stream: 0, removed }] = doubts[..] else { panic!("{doubts:?}") };
     assert_eq!(search(&[&heir, &keeper], &Query { since_ms: removed + 1, ..query(None) }).await.doubts, []);
     let cities = found.iter().map(|found| keeper.city(0, found.record.spot.at_ms).unwrap());
     assert_eq!(Vec::from_iter(cities), ["oslo", "lima"]);
@@ -99,9 +101,9 @@ async fn a_flipped_bit_is_neither_listed_nor_copied_and_is_mended_from_the_copy(
     file.execute("UPDATE rows SET data = ? WHERE owner = '/tail'", [data]).unwrap();
 
     // A reply to a question from before the damage would leave the earlier rows out for good.
-    let early = owner.wanted(0, Lane::Quiet).await.unwrap();
+    let early = owner.wanted(0, CopyLane::Quiet).await.unwrap();
     let unspoilt = tempfile::tempdir().unwrap();
-    let from_the_start = start(options(unspoilt.path(), 2)).wanted(0, Lane::Quiet).await.unwrap();
+    let from_the_start = start(options(unspoilt.path(), 2)).wanted(0, CopyLane::Quiet).await.unwrap();
     let rows = keeper.rows_for(from_the_start.clone()).await.unwrap();
     assert!(owner.rows_for(from_the_start).await.is_err());
     owner.keep(&early, rows).await.unwrap();
@@ -113,7 +115,7 @@ async fn a_flipped_bit_is_neither_listed_nor_copied_and_is_mended_from_the_copy(
 #[tokio::test]
 async fn a_purge_whose_time_of_being_done_was_evicted_does_not_get_a_later_one() {
     let folder = tempfile::tempdir().unwrap();
-    let recorder = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
+    let recorder = start(HistoryOptions { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
     recorder.record([(id(1), &noise("quiet", 32))]);
     recorder.note_done(&[Position(1)], &[].into());
     let done_ms = async || recorder.find("quiet".into(), id(1), None).await.unwrap().unwrap().done_ms;
@@ -148,8 +150,12 @@ async fn a_run_that_outlives_its_removal_is_doubted_until_its_next() {
     tokio::time::sleep(Duration::from_millis(5)).await;
     let query = Query { since_ms: larkspur_history::wall_ms(), ..query(None) };
     keeper.note_removal(0, "lima", claim(1));
-    let doubts = Outcome::merge(&query, vec![None, keeper.search(query.clone()).await.ok()], false).doubts;
-    assert!(matches!(doubts[..], [Doubt::Silent { .. }, Doubt::Removed { .. }]), "{doubts:?}");
+    let doubts =
+        MergedResults::merge(&query, vec![None, keeper.search(query.clone()).await.ok()], false).doubts;
+    assert!(
+        matches!(doubts[..], [Incompleteness::Silent { .. }, Incompleteness::Removed { .. }]),
+        "{doubts:?}"
+    );
 }
 
 /// A lone intake of that release took one purge, and stopped.
@@ -160,7 +166,7 @@ async fn a_file_of_0_3_0_opens_whole_and_leaves_no_doubt() {
     fs::copy(golden, folder.path().join("history.sqlite")).unwrap();
     let recorder = start(options(folder.path(), 0));
     recorder.note_claim(claim(2));
-    let Outcome { found, doubts, .. } = search(&[&recorder], &query(Some("news"))).await;
+    let MergedResults { found, doubts, .. } = search(&[&recorder], &query(Some("news"))).await;
     assert_eq!((found.len(), found[0].done_ms.is_some(), doubts), (1, true, vec![]));
     let Understood { urls, tags, .. } = found[0].record.request.keys.understood(false, 1000);
     assert_eq!([urls, tags], [["https://news.example/story"], ["sale"]]);

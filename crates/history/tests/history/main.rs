@@ -7,8 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use larkspur_history::{
-    Api, BRIEF_KEY_BYTES, Doubt, KeyList, Lane, Options, Outcome, Query, Recorder, Request, Spot, Subject,
-    Understood,
+    Api, BRIEF_KEY_BYTES, CopyLane, HistoryOptions, Incompleteness, KeyList, MergedResults, Query,
+    RecordedRequest, Recorder, SearchSubject, Spot, Understood,
 };
 use larkspur_keys::{Fingerprinter, Host, Prefix, Tag, Url};
 use larkspur_protocol::{NetworkId, Position, PurgeId};
@@ -16,9 +16,9 @@ use tokio::time::timeout;
 
 const CENTURY: Duration = Duration::from_secs(100 * 366 * 86_400);
 
-fn options(folder: &Path, stream: u8) -> Options {
+fn options(folder: &Path, stream: u8) -> HistoryOptions {
     let folder = folder.to_owned();
-    Options {
+    HistoryOptions {
         folder,
         stream,
         city: "lima".into(),
@@ -28,7 +28,7 @@ fn options(folder: &Path, stream: u8) -> Options {
     }
 }
 
-fn start(options: Options) -> Recorder {
+fn start(options: HistoryOptions) -> Recorder {
     Recorder::start(options).unwrap()
 }
 
@@ -36,14 +36,14 @@ fn id(position: u64) -> PurgeId {
     PurgeId { stream: 0, position: Position(position), frames: 1, index: 0, branch: 0 }
 }
 
-fn request(publisher: &str, fill: impl FnOnce(&mut KeyList)) -> Request {
+fn request(publisher: &str, fill: impl FnOnce(&mut KeyList)) -> RecordedRequest {
     let (mut keys, from) = (KeyList::default(), [192, 0, 2, 1].into());
     fill(&mut keys);
-    Request { publisher: publisher.into(), token: None, from, api: Api::Larkspur, soft: false, keys }
+    RecordedRequest { publisher: publisher.into(), token: None, from, api: Api::Larkspur, soft: false, keys }
 }
 
 /// So many bytes of tags that do not compress.
-fn noise(publisher: &str, bytes: usize) -> Request {
+fn noise(publisher: &str, bytes: usize) -> RecordedRequest {
     let tag = || Tag::parse(format!("{:032x}", fastrand::u128(..))).unwrap();
     request(publisher, |keys| (0..bytes / 32).for_each(|_| keys.push_tag(&tag())))
 }
@@ -62,12 +62,12 @@ fn query(publisher: Option<&str>) -> Query {
     }
 }
 
-async fn search(intakes: &[&Recorder], query: &Query) -> Outcome {
+async fn search(intakes: &[&Recorder], query: &Query) -> MergedResults {
     let mut answers = Vec::new();
     for intake in intakes {
         answers.push(intake.search(query.clone()).await.ok());
     }
-    Outcome::merge(query, answers, false)
+    MergedResults::merge(query, answers, false)
 }
 
 /// The positions on every page, in order of position.
@@ -86,7 +86,7 @@ async fn positions(intakes: &[&Recorder], mut query: Query) -> Vec<u64> {
 }
 
 /// Copies stream 0, until nothing more comes.
-async fn copy(from: &Recorder, to: &Recorder, lanes: &[Lane]) {
+async fn copy(from: &Recorder, to: &Recorder, lanes: &[CopyLane]) {
     from.search(query(Some("nobody"))).await.unwrap();
     for &lane in lanes {
         loop {
@@ -103,18 +103,18 @@ async fn copy(from: &Recorder, to: &Recorder, lanes: &[Lane]) {
 async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     // A small cap has the tails filed many times.
-    let owner = start(Options { max_disk_bytes: 8 << 20, ..options(folders[0].path(), 0) });
+    let owner = start(HistoryOptions { max_disk_bytes: 8 << 20, ..options(folders[0].path(), 0) });
     let next = start(options(folders[1].path(), 1));
     for position in 1..=3_000 {
         owner.record([(id(position), &noise(&format!("p{}", position % 7), 1_000))]);
         if position % 1_000 == 500 {
-            copy(&owner, &next, &[Lane::Quiet, Lane::Bulk]).await;
+            copy(&owner, &next, &[CopyLane::Quiet, CopyLane::Bulk]).await;
         }
     }
     let of_p3: Vec<_> = (1..=3_000).filter(|position| position % 7 == 3).collect();
     assert_eq!(positions(&[&owner, &next], Query { limit: 37, ..query(Some("p3")) }).await, of_p3);
     assert_eq!(positions(&[&owner, &next], query(None)).await, Vec::from_iter(1..=3_000));
-    copy(&owner, &next, &[Lane::Quiet, Lane::Bulk]).await;
+    copy(&owner, &next, &[CopyLane::Quiet, CopyLane::Bulk]).await;
     assert_eq!(positions(&[&next], query(Some("p3"))).await, of_p3);
     for position in [3, 1_501, 2_999] {
         assert!(next.find("p3".into(), id(position), None).await.unwrap().is_some());
@@ -125,7 +125,7 @@ async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied
 #[tokio::test]
 async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let owner = start(Options { max_disk_bytes: 4 << 20, ..options(folders[0].path(), 0) });
+    let owner = start(HistoryOptions { max_disk_bytes: 4 << 20, ..options(folders[0].path(), 0) });
     (1..=500).for_each(|position| owner.record([(id(position), &noise(&format!("p{}", position % 50), 64))]));
     for position in 501..=900 {
         owner.record([(id(position), &noise("flood", 100_000))]);
@@ -141,15 +141,15 @@ async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
     assert_eq!(search(&[&owner], &query(Some("p1"))).await.doubts, []);
     let flood = search(&[&owner], &query(Some("flood"))).await;
     assert!((10..100).contains(&flood.found.len()) && flood.found[0].record.spot.id() == id(900));
-    assert!(matches!(flood.doubts[..], [Doubt::Dropped { last, .. }] if flood.kept_since_ms > last));
+    assert!(matches!(flood.doubts[..], [Incompleteness::Dropped { last, .. }] if flood.kept_since_ms > last));
 
     // The others' copy does not wait behind the flood's.
     let next = start(options(folders[1].path(), 1));
-    copy(&owner, &next, &[Lane::Quiet]).await;
+    copy(&owner, &next, &[CopyLane::Quiet]).await;
     assert_eq!(positions(&[&next], query(Some("p1"))).await, of_p1);
-    copy(&owner, &next, &[Lane::Bulk]).await;
+    copy(&owner, &next, &[CopyLane::Bulk]).await;
     let doubts = search(&[&next], &query(Some("flood"))).await.doubts;
-    assert!(doubts.iter().any(|doubt| matches!(doubt, Doubt::Dropped { .. })), "{doubts:?}");
+    assert!(doubts.iter().any(|doubt| matches!(doubt, Incompleteness::Dropped { .. })), "{doubts:?}");
 }
 
 #[tokio::test]
@@ -162,7 +162,7 @@ async fn a_cap_that_falls_gives_the_disk_back_and_spares_the_quiet() {
         first.find("flood".into(), id(position), None).await.unwrap();
     }
     first.end().await.unwrap();
-    let second = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
+    let second = start(HistoryOptions { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
     let bytes = || {
         fs::read_dir(folder.path())
             .unwrap()
@@ -190,15 +190,17 @@ async fn a_clean_stop_leaves_no_doubt_and_a_damaged_file_is_refilled_from_the_co
     let second = start(options(folders[0].path(), 0));
     let outcome = search(&[&second, &next], &query(None)).await;
     assert_eq!((outcome.found.len(), outcome.doubts), (1, vec![]));
-    copy(&second, &next, &[Lane::Quiet, Lane::Bulk]).await;
+    copy(&second, &next, &[CopyLane::Quiet, CopyLane::Bulk]).await;
 
     let damaged = tempfile::tempdir().unwrap();
     fs::write(damaged.path().join("history.sqlite"), [0x55; 8192]).unwrap();
     let third = start(options(damaged.path(), 0));
-    third.wanted(0, Lane::Quiet).await.unwrap();
-    copy(&next, &third, &[Lane::Quiet, Lane::Bulk]).await;
+    third.wanted(0, CopyLane::Quiet).await.unwrap();
+    copy(&next, &third, &[CopyLane::Quiet, CopyLane::Bulk]).await;
     let outcome = search(&[&third], &query(None)).await;
-    assert!(outcome.found.len() == 1 && matches!(outcome.doubts[..], [Doubt::Crashed { stream: 0, .. }]));
+    assert!(
+        outcome.found.len() == 1 && matches!(outcome.doubts[..], [Incompleteness::Crashed { stream: 0, .. }])
+    );
 }
 
 #[tokio::test]
@@ -208,11 +210,14 @@ async fn records_that_cannot_be_written_are_owned_up_to() {
     fs::write(&folder, "in the way").unwrap();
     let recorder = start(options(&folder, 0));
     recorder.record([(id(1), &noise("p0", 32))]);
-    assert!(matches!(search(&[&recorder], &query(None)).await.doubts[..], [Doubt::Silent { .. }]));
+    assert!(matches!(search(&[&recorder], &query(None)).await.doubts[..], [Incompleteness::Silent { .. }]));
     fs::remove_file(&folder).unwrap();
     // A commit that was under way may yet fail.
     _ = recorder.search(query(None)).await;
-    assert!(matches!(search(&[&recorder], &query(Some("p0"))).await.doubts[..], [Doubt::Dropped { .. }]));
+    assert!(matches!(
+        search(&[&recorder], &query(Some("p0"))).await.doubts[..],
+        [Incompleteness::Dropped { .. }]
+    ));
 }
 
 #[tokio::test]
@@ -224,7 +229,7 @@ async fn a_receipt_gets_the_same_brief_from_memory_and_from_the_file() {
     let short = noise("p0", 64);
     // Threads record out of order.
     recorder.record([(id(2), &short), (id(1), &long)]);
-    let shown = |request: &Request| request.keys.understood(false, BRIEF_KEY_BYTES);
+    let shown = |request: &RecordedRequest| request.keys.understood(false, BRIEF_KEY_BYTES);
     assert!(shown(&long).all && shown(&long).omitted > 0);
     for (position, request) in [(1, &long), (2, &short)] {
         let brief = recorder.recent("p0", id(position)).unwrap();
@@ -296,7 +301,7 @@ async fn a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates() {
     let tenures = [0, 5, u64::MAX];
     for (position, tenure) in (1..).zip(tenures) {
         let keys = request("p0", KeyList::push_everything).keys.in_tenure(tenure);
-        recorder.record([(id(position), &Request { keys, ..noise("p0", 0) })]);
+        recorder.record([(id(position), &RecordedRequest { keys, ..noise("p0", 0) })]);
     }
     for (first, tenure) in (1..).zip(tenures) {
         let query = Query { tenure, ..query(Some("p0")) };
@@ -305,7 +310,7 @@ async fn a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates() {
 
     // The tenure is no key, so it does not show among them.
     let query = Query { tenure: u64::MAX, ..query(Some("p0")) };
-    let found = Outcome::merge(&query, vec![recorder.search(query.clone()).await.ok()], false).found;
+    let found = MergedResults::merge(&query, vec![recorder.search(query.clone()).await.ok()], false).found;
     let shown = found.iter().map(|found| found.record.request.keys.understood(false, 100));
     assert_eq!(Vec::from_iter(shown), [Understood { all: true, ..Understood::default() }]);
 }
@@ -317,7 +322,7 @@ async fn records_expire() {
     first.record([(id(1), &noise("p0", 32))]);
     first.end().await.unwrap();
     tokio::time::sleep(Duration::from_millis(1_100)).await;
-    let second = start(Options { retention: Duration::from_secs(1), ..options(folder.path(), 0) });
+    let second = start(HistoryOptions { retention: Duration::from_secs(1), ..options(folder.path(), 0) });
     assert!(positions(&[&second], query(None)).await.is_empty());
 }
 
@@ -350,12 +355,12 @@ async fn a_url_finds_exactly_the_purges_whose_fingerprints_its_copy_carries() {
         let carried: Vec<_> = keys.implicit(&url).collect();
         let wanted: Vec<_> =
             (1..).zip(&purged).filter(|(_, key)| carried.contains(key)).map(|(at, _)| at).collect();
-        let query = Query { subject: Some(Subject::page(&url)), ..query(Some("p0")) };
+        let query = Query { subject: Some(SearchSubject::page(&url)), ..query(Some("p0")) };
         assert_eq!(positions(&[&recorder], query).await, wanted, "{url:?}");
     }
 }
 
-fn golden_requests() -> [Request; 4] {
+fn golden_requests() -> [RecordedRequest; 4] {
     let url = Url::parse("https://news.example/a/b?c").unwrap();
     let every_kind = request("news", |keys| {
         keys.push_url(&url);
@@ -368,9 +373,9 @@ fn golden_requests() -> [Request; 4] {
     let (token, from) = (Some([1, 2, 3, 4, 5, 6]), "2001:db8::1".parse().unwrap());
     [
         every_kind.clone(),
-        Request { api: Api::Fastly, soft: true, token, from, ..every_kind.clone() },
-        Request { api: Api::Cloudflare, ..every_kind.clone() },
-        Request { api: Api::Varnish, publisher: "shop".into(), ..every_kind },
+        RecordedRequest { api: Api::Fastly, soft: true, token, from, ..every_kind.clone() },
+        RecordedRequest { api: Api::Cloudflare, ..every_kind.clone() },
+        RecordedRequest { api: Api::Varnish, publisher: "shop".into(), ..every_kind },
     ]
 }
 
@@ -381,13 +386,13 @@ async fn format_1_opens_whole() {
     let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1/history.sqlite");
     fs::copy(golden, folder.path().join("history.sqlite")).unwrap();
     let recorder = start(options(folder.path(), 0));
-    let Outcome { mut found, doubts, .. } =
+    let MergedResults { mut found, doubts, .. } =
         search(&[&recorder], &Query { key_bytes: 1000, ..query(None) }).await;
     found.reverse();
     assert_eq!(found.iter().map(|found| found.record.request.clone()).collect::<Vec<_>>(), golden_requests());
     let seen: Vec<_> = found.iter().map(|found| (found.record.spot.id(), found.done_ms.is_some())).collect();
     assert_eq!(seen, [(id(1), true), (id(2), true), (id(3), false), (id(4), false)]);
-    assert!(matches!(doubts[..], [Doubt::Crashed { stream: 0, .. }]));
+    assert!(matches!(doubts[..], [Incompleteness::Crashed { stream: 0, .. }]));
     let understood = Understood {
         urls: vec!["https://news.example/a/b?c".into(), "https://news.example/a/b?*".into()],
         tags: vec!["é".into()],

@@ -10,15 +10,15 @@ use std::time::Duration;
 use larkspur_protocol::Intake;
 use larkspur_runtime::Clock;
 use larkspur_service::http::Capacity;
-use larkspur_service::pool::{self, Pool};
+use larkspur_service::pool::{self, FairPool};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-pub use self::rates::{Rates, Verdict};
+pub use self::rates::{RateDecision, RateLimiter};
 use self::turnstile::Turnstile;
-use crate::Limits;
+use crate::IntakeLimits;
 use crate::caller::Caller;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::order::Purges;
 
 /// A client that retries the moment it is refused would otherwise spin, on our processor.
@@ -29,7 +29,7 @@ const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 const REPEAT_BYTES: usize = 256;
 
 /// A share of a pool, by [`Caller::account`].
-pub type Lease = pool::Lease<String>;
+pub type CallerShare = pool::PoolShare<String>;
 
 /// How many purges a second this intake may take now. The protocol's thread keeps it current.
 pub struct Allowance {
@@ -49,13 +49,13 @@ impl Allowance {
 
 /// A request that is to be refused.
 pub struct Flood {
-    verdict: Verdict,
-    place: Option<Lease>,
+    verdict: RateDecision,
+    place: Option<CallerShare>,
 }
 
 impl Flood {
     /// Pauses first, unless other publishers need the memory that a waiting request holds.
-    pub async fn refuse(self, capacity: &Capacity) -> Failure {
+    pub async fn refuse(self, capacity: &Capacity) -> ApiError {
         if !capacity.is_short_of_memory() {
             sleep(if self.place.is_some() { REFUSAL_PAUSE } else { LONG_REFUSAL_PAUSE }).await;
         }
@@ -67,32 +67,32 @@ pub struct Admission {
     pub allowance: Arc<Allowance>,
     clock: Clock,
     default_purges_per_s: u32,
-    rates: Mutex<Rates>,
+    rates: Mutex<RateLimiter>,
     /// Connections that are only being held: slowed, or waiting for the servers in touch.
-    parked: Pool<String>,
+    parked: FairPool<String>,
     /// Those that wait for `done`. One dead server holds them all for 9 s, so they must not crowd out the others.
-    long_waits: Pool<String>,
-    body_bytes: Pool<String>,
-    repeat_bytes: Pool<String>,
+    long_waits: FairPool<String>,
+    body_bytes: FairPool<String>,
+    repeat_bytes: FairPool<String>,
 }
 
 impl Admission {
-    pub fn new(limits: &Limits, clock: Clock) -> Self {
+    pub fn new(limits: &IntakeLimits, clock: Clock) -> Self {
         let limit_per_s = limits.total_purges_per_s;
         Self {
             allowance: Arc::new(Allowance { limit_per_s, per_s: limit_per_s.into() }),
             clock,
             default_purges_per_s: limits.publisher_purges_per_s,
-            rates: Mutex::new(Rates::within(limits)),
-            parked: Pool::new(limits.connections / 4),
-            long_waits: Pool::new(limits.connections / 2),
-            body_bytes: Pool::new(limits.body_memory_mib << 20),
-            repeat_bytes: Pool::new(limits.repeat_memory_mib << 20),
+            rates: Mutex::new(RateLimiter::within(limits)),
+            parked: FairPool::new(limits.connections / 4),
+            long_waits: FairPool::new(limits.connections / 2),
+            body_bytes: FairPool::new(limits.body_memory_mib << 20),
+            repeat_bytes: FairPool::new(limits.repeat_memory_mib << 20),
         }
     }
 
     /// Refuses a flood before any work is spent on it. A request that will be slowed gets a place to wait.
-    pub fn screen(&self, publisher: &Caller) -> Result<Option<Lease>, Flood> {
+    pub fn screen(&self, publisher: &Caller) -> Result<Option<CallerShare>, Flood> {
         let verdict = self.verdict(publisher, 0);
         if verdict.delay.is_zero() {
             return Ok(None);
@@ -103,28 +103,32 @@ impl Admission {
         }
     }
 
-    pub fn charge(&self, publisher: &Caller, purges: usize) -> Result<Verdict, Failure> {
+    pub fn charge(&self, publisher: &Caller, purges: usize) -> Result<RateDecision, ApiError> {
         let verdict = self.verdict(publisher, purges);
         if verdict.admitted { Ok(verdict) } else { Err(verdict.into()) }
     }
 
-    pub fn park(&self, publisher: &Caller) -> Option<Lease> {
+    pub fn park(&self, publisher: &Caller) -> Option<CallerShare> {
         self.parked.lease(publisher.account().into(), 1)
     }
 
-    pub fn park_for_long(&self, publisher: &Caller) -> Option<Lease> {
+    pub fn park_for_long(&self, publisher: &Caller) -> Option<CallerShare> {
         self.long_waits.lease(publisher.account().into(), 1)
     }
 
-    pub fn reserve_body(&self, publisher: &Caller, bytes: usize) -> Result<Lease, Failure> {
-        self.body_bytes.lease(publisher.account().into(), bytes).ok_or(Failure::TooManyUploads)
+    pub fn reserve_body(&self, publisher: &Caller, bytes: usize) -> Result<CallerShare, ApiError> {
+        self.body_bytes.lease(publisher.account().into(), bytes).ok_or(ApiError::TooManyUploads)
     }
 
     /// For what every intake keeps of these purges until they have been sent again, if they are to be.
-    pub fn reserve_repeat(&self, publisher: &Caller, purges: &Purges) -> Result<Option<Lease>, Failure> {
+    pub fn reserve_repeat(
+        &self,
+        publisher: &Caller,
+        purges: &Purges,
+    ) -> Result<Option<CallerShare>, ApiError> {
         let bytes = REPEAT_BYTES + size_of_val(&purges.fingerprints[..]);
         let lease =
-            |_| self.repeat_bytes.lease(publisher.account().into(), bytes).ok_or(Failure::TooManyRepeats);
+            |_| self.repeat_bytes.lease(publisher.account().into(), bytes).ok_or(ApiError::TooManyRepeats);
         purges.manner.again_after_s.map(lease).transpose()
     }
 
@@ -132,7 +136,7 @@ impl Admission {
         self.rates.lock().fair_share_per_s()
     }
 
-    fn verdict(&self, publisher: &Caller, purges: usize) -> Verdict {
+    fn verdict(&self, publisher: &Caller, purges: usize) -> RateDecision {
         let (now, limit_per_s) =
             (self.clock.now(), publisher.purges_per_s.unwrap_or(self.default_purges_per_s));
         let mut rates = self.rates.lock();
@@ -141,8 +145,8 @@ impl Admission {
     }
 }
 
-impl From<Verdict> for Failure {
-    fn from(verdict: Verdict) -> Self {
+impl From<RateDecision> for ApiError {
+    fn from(verdict: RateDecision) -> Self {
         Self::OverRate { retry_after: verdict.delay, purges_per_s: verdict.purges_per_s }
     }
 }

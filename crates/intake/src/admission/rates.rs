@@ -7,7 +7,7 @@ use larkspur_types::{Time, TokenBucket, water_level};
 use rustc_hash::FxHashMap;
 
 use super::Turnstile;
-use crate::Limits;
+use crate::IntakeLimits;
 
 /// A publisher may run ahead of its rate by a second, but by no more than this: others queue behind a burst.
 const MAX_BURST_PURGES: u32 = 20_000;
@@ -28,7 +28,7 @@ const MODEST_BURST: Duration = Duration::from_millis(1000 * MAX_BURST_PURGES as 
 /// A publisher that sends more requests than this in a window counts as busy.
 const QUIET_REQUESTS: u32 = 32;
 
-pub struct Verdict {
+pub struct RateDecision {
     /// A request that is not admitted is not charged.
     pub admitted: bool,
     /// How long to hold its reply back. A request sent this much later, with none in between, would pass at once.
@@ -39,7 +39,7 @@ pub struct Verdict {
 }
 
 #[derive(Default)]
-struct Account {
+struct RateAccount {
     bucket: TokenBucket,
     /// What it has sent since its rate last paid for everything.
     purges_unpaused: u64,
@@ -51,14 +51,14 @@ struct Account {
     turnstile: Option<Turnstile>,
 }
 
-impl Account {
+impl RateAccount {
     fn delay(&self, now: Time) -> Duration {
         self.bucket.ready_at() - now
     }
 }
 
 /// Holds an account only for publishers that have sent lately.
-pub struct Rates {
+pub struct RateLimiter {
     capacity_per_s: u32,
     total: TokenBucket,
     modest: TokenBucket,
@@ -66,11 +66,11 @@ pub struct Rates {
     fair_share_per_s: u32,
     window_began: Time,
     purges_in_window: u64,
-    accounts: FxHashMap<Arc<str>, Account>,
+    accounts: FxHashMap<Arc<str>, RateAccount>,
 }
 
-impl Rates {
-    pub fn within(limits: &Limits) -> Self {
+impl RateLimiter {
+    pub fn within(limits: &IntakeLimits) -> Self {
         Self::new(limits.total_purges_per_s, Duration::from_millis(limits.longest_delay_ms.into()))
     }
 
@@ -100,7 +100,7 @@ impl Rates {
 
     /// Whether a request is admitted depends only on earlier ones. So a batch of any size can pass, and
     /// charging nothing asks for the verdict before a body has been read.
-    pub fn charge(&mut self, now: Time, publisher: &str, limit_per_s: u32, purges: usize) -> Verdict {
+    pub fn charge(&mut self, now: Time, publisher: &str, limit_per_s: u32, purges: usize) -> RateDecision {
         // A crowd that starts all at once must not get a whole window at full rate.
         if now - self.window_began >= WINDOW || self.purges_in_window > u64::from(self.capacity_per_s) / 8 {
             self.reshare(now);
@@ -126,7 +126,7 @@ impl Rates {
         account.slowed_in_window |= must_give_way || !delay.is_zero();
         if must_give_way || delay > self.longest_delay {
             let delay = delay.max(self.total.ready_at() - now);
-            return Verdict { admitted: false, delay, purges_per_s, turnstile: None };
+            return RateDecision { admitted: false, delay, purges_per_s, turnstile: None };
         }
         account.bucket.spend(now, purges);
         self.total.spend(now, purges);
@@ -139,7 +139,7 @@ impl Rates {
         if account.requests_in_window > QUIET_REQUESTS {
             account.turnstile.get_or_insert_default();
         }
-        Verdict { admitted: true, delay, purges_per_s, turnstile: account.turnstile.clone() }
+        RateDecision { admitted: true, delay, purges_per_s, turnstile: account.turnstile.clone() }
     }
 
     fn reshare(&mut self, now: Time) {
@@ -174,8 +174,8 @@ mod tests {
 
     const START: Time = Time::from_nanos(1_000_000_000_000);
 
-    fn rates() -> Rates {
-        Rates::new(200_000, Duration::from_secs(1))
+    fn rates() -> RateLimiter {
+        RateLimiter::new(200_000, Duration::from_secs(1))
     }
 
     fn at_ms(ms: u64) -> Time {
@@ -232,7 +232,7 @@ mod tests {
     #[test]
     fn full_requests_at_a_steady_pace_keep_to_the_total() {
         for publishers in [10, 50] {
-            let (mut rates, mut admitted_late) = (Rates::new(100_000, Duration::from_secs(1)), 0);
+            let (mut rates, mut admitted_late) = (RateLimiter::new(100_000, Duration::from_secs(1)), 0);
             for turn in 0..90 * publishers {
                 let (ms, name) = (turn * 333 / publishers, (turn % publishers).to_string());
                 let is_admitted = rates.charge(at_ms(ms), &name, 50_000, 10_000).admitted;
@@ -253,8 +253,8 @@ mod tests {
     }
 
     /// What one publisher is told, and when, if it sends so many requests at once each second while forty flood.
-    fn bunches_in_a_flood(requests: usize, purges: usize) -> Vec<(u64, Verdict)> {
-        let (mut rates, mut verdicts) = (Rates::new(50_000, Duration::from_secs(1)), Vec::new());
+    fn bunches_in_a_flood(requests: usize, purges: usize) -> Vec<(u64, RateDecision)> {
+        let (mut rates, mut verdicts) = (RateLimiter::new(50_000, Duration::from_secs(1)), Vec::new());
         for ms in (0..20_000).step_by(25) {
             rates.charge(at_ms(ms), &format!("flood-{}", ms / 25 % 40), 50_000, 10_000);
             for _ in (0..requests).filter(|_| ms % 1_000 == 0) {

@@ -6,28 +6,29 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::cloudflare_lookups::{Lookup, keep_page};
+use super::cloudflare_lookups::{CloudflareLookup, keep_page};
 use super::common::{
-    BEARER_HEADER, Reply, bearer_token, json_reply, require_method, require_own_id, split_once, vendor_reply,
+    ApiReply, BEARER_HEADER, bearer_token, json_reply, require_method, require_own_id, split_once,
+    vendor_reply,
 };
 use super::headers;
-use super::json::{List, Text, parse_object};
-use crate::body::Body;
-use crate::failure::{Failure, quote};
-use crate::head::Head;
-use crate::meaning::Kind;
-use crate::order::Order;
+use super::json::{JsonText, List, parse_object};
+use crate::body::RequestBody;
+use crate::failure::{ApiError, quote};
+use crate::head::RequestHead;
+use crate::meaning::LiteralKind;
+use crate::order::PurgeOrder;
 use crate::service::Service;
 
 const MAX_ITEMS: usize = 500;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
-struct Request<'a> {
-    files: List<File<'a>>,
-    tags: List<Text<'a>>,
-    hosts: List<Text<'a>>,
-    prefixes: List<Text<'a>>,
+struct CloudflarePurge<'a> {
+    files: List<CloudflareFile<'a>>,
+    tags: List<JsonText<'a>>,
+    hosts: List<JsonText<'a>>,
+    prefixes: List<JsonText<'a>>,
     purge_everything: Option<bool>,
 }
 
@@ -39,25 +40,30 @@ struct Request<'a> {
     bound(deserialize = "'de: 'a"),
     expecting = "each file must be a URL, or an object with a url and nothing else but headers"
 )]
-enum File<'a> {
-    Url(Text<'a>),
+enum CloudflareFile<'a> {
+    Url(JsonText<'a>),
     Object {
-        url: Text<'a>,
+        url: JsonText<'a>,
         #[serde(rename = "headers")]
         _headers: Option<IgnoredAny>,
     },
 }
 
-pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]) -> Result<Reply, Failure> {
+pub async fn answer(
+    service: &Service,
+    head: &RequestHead,
+    body: &mut RequestBody,
+    rest: &[u8],
+) -> Result<ApiReply, ApiError> {
     let (path, query) = split_once(rest, b'?');
     let segments: Vec<_> = path.strip_suffix(b"/").unwrap_or(path).splitn(5, |&byte| byte == b'/').collect();
     let token = bearer_token(head).or_else(|| head.header("x-auth-key"));
-    if let Some(lookup) = Lookup::of(&segments) {
+    if let Some(lookup) = CloudflareLookup::of(&segments) {
         require_method(head, "GET")?;
         let publisher = service.authenticate(head, token, BEARER_HEADER)?;
         service.admit_question(&publisher).await?;
         let mut body = success(lookup.result(&publisher, &*service.publishers()?, query)?);
-        if let (Lookup::Zones, Some(zones)) = (lookup, body["result"].as_array_mut()) {
+        if let (CloudflareLookup::Zones, Some(zones)) = (lookup, body["result"].as_array_mut()) {
             body["result_info"] = keep_page(zones, query)?;
         }
         return Ok(json_reply(StatusCode::OK, &body));
@@ -66,7 +72,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
         [b"zones", zone, b"purge_cache"] => (zone, false),
         [b"zones", zone, b"invalidate_cache"] => (zone, true),
         _ => {
-            return Err(Failure::NotFound(
+            return Err(ApiError::NotFound(
                 "of Cloudflare's API, only purge_cache, invalidate_cache and the look-ups before them are here",
             ));
         }
@@ -78,7 +84,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
     require_own_id(&publisher, "zone", zone)?;
     headers::refuse_selectors(head, &[])?;
     if !query.is_empty() {
-        return Err(Failure::BadRequest(format!(
+        return Err(ApiError::BadRequest(format!(
             "cannot use the query {}; keys go in the body",
             quote(query)
         )));
@@ -92,9 +98,9 @@ fn success(result: serde_json::Value) -> serde_json::Value {
 }
 
 /// Each code is Cloudflare's own for the same cause.
-pub fn word(failure: &Failure) -> serde_json::Value {
+pub fn word(failure: &ApiError) -> serde_json::Value {
     let code = match failure.status().as_u16() {
-        400 if matches!(failure, Failure::BadKey { .. }) => 1015,
+        400 if matches!(failure, ApiError::BadKey { .. }) => 1015,
         401 | 403 => 10000,
         404 => 7000,
         405 => 7001,
@@ -107,13 +113,20 @@ pub fn word(failure: &Failure) -> serde_json::Value {
     json!({"success": false, "errors": [error], "messages": [], "result": null})
 }
 
-fn translate(body: &[u8], soft: bool) -> Result<Order<'_>, Failure> {
-    let request: Request = parse_object(body)?;
-    Ok(Order::new(soft)
-        .with(Kind::Url, request.files.0.into_iter().map(|(File::Url(url) | File::Object { url, .. })| url))
-        .with(Kind::Tag, request.tags.0)
-        .with(Kind::Host, request.hosts.0)
-        .with(Kind::Prefix, request.prefixes.0)
+fn translate(body: &[u8], soft: bool) -> Result<PurgeOrder<'_>, ApiError> {
+    let request: CloudflarePurge = parse_object(body)?;
+    Ok(PurgeOrder::new(soft)
+        .with(
+            LiteralKind::Url,
+            request
+                .files
+                .0
+                .into_iter()
+                .map(|(CloudflareFile::Url(url) | CloudflareFile::Object { url, .. })| url),
+        )
+        .with(LiteralKind::Tag, request.tags.0)
+        .with(LiteralKind::Host, request.hosts.0)
+        .with(LiteralKind::Prefix, request.prefixes.0)
         .with_everything(request.purge_everything == Some(true))
         .within(MAX_ITEMS))
 }

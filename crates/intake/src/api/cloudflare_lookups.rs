@@ -9,12 +9,12 @@ use serde_json::{Value, json};
 
 use super::common::{parameter, require_own_id};
 use crate::caller::Caller;
-use crate::failure::{Failure, quote};
+use crate::failure::{ApiError, quote};
 use crate::history::timestamp;
 
 const ZONES_PER_PAGE: usize = 20;
 
-pub enum Lookup<'a> {
+pub enum CloudflareLookup<'a> {
     Token,
     Zones,
     Zone(&'a [u8]),
@@ -22,7 +22,7 @@ pub enum Lookup<'a> {
     AlwaysUseHttps(&'a [u8]),
 }
 
-impl<'a> Lookup<'a> {
+impl<'a> CloudflareLookup<'a> {
     pub fn of(segments: &[&'a [u8]]) -> Option<Self> {
         Some(match *segments {
             [b"user", b"tokens", b"verify"] | [b"accounts", _, b"tokens", b"verify"] => Self::Token,
@@ -39,7 +39,7 @@ impl<'a> Lookup<'a> {
         publisher: &Caller,
         publishers: &Publishers,
         query: &[u8],
-    ) -> Result<Value, Failure> {
+    ) -> Result<Value, ApiError> {
         if let Self::Zone(id) | Self::PageRules(id) | Self::AlwaysUseHttps(id) = self {
             require_own_id(publisher, "zone", id)?;
         }
@@ -60,7 +60,7 @@ impl<'a> Lookup<'a> {
                 None => domains(publisher).collect::<BTreeSet<_>>().into_iter().map(zone).collect(),
                 Some(name) => {
                     let name = Host::parse(&name).map_err(|cause| {
-                        Failure::BadRequest(format!("cannot look up the zone {}: {cause}", quote(&name)))
+                        ApiError::BadRequest(format!("cannot look up the zone {}: {cause}", quote(&name)))
                     })?;
                     has_zone(publisher, publishers, &name).then(|| zone(name.as_str())).into_iter().collect()
                 }
@@ -79,11 +79,11 @@ impl<'a> Lookup<'a> {
 }
 
 /// Leaves the page of zones that the query asks for, and returns its `result_info`.
-pub fn keep_page(zones: &mut Vec<Value>, query: &[u8]) -> Result<Value, Failure> {
+pub fn keep_page(zones: &mut Vec<Value>, query: &[u8]) -> Result<Value, ApiError> {
     let number = |name, default| {
         let Some(text) = parameter(query, name) else { return Ok(default) };
         let number = String::from_utf8_lossy(&text).parse().map(NonZeroUsize::get);
-        number.map_err(|_| Failure::BadRequest(format!("{name} must be a whole number from 1 up")))
+        number.map_err(|_| ApiError::BadRequest(format!("{name} must be a whole number from 1 up")))
     };
     let (page, per_page, total) = (number("page", 1)?, number("per_page", ZONES_PER_PAGE)?, zones.len());
     *zones = zones.chunks(per_page).nth(page - 1).unwrap_or_default().to_vec();

@@ -9,11 +9,11 @@ use larkspur_publishers::Publisher;
 use percent_encoding::percent_decode;
 use serde::Serialize;
 
-use crate::failure::{Failure, quote};
-use crate::head::Head;
+use crate::failure::{ApiError, quote};
+use crate::head::RequestHead;
 use crate::service::Acknowledged;
 
-pub type Reply = Response<Full<Bytes>>;
+pub type ApiReply = Response<Full<Bytes>>;
 
 /// Gives the ID for a receipt, where a vendor's reply has no place for it.
 const ID_HEADER: &str = "larkspur-purge-id";
@@ -21,7 +21,7 @@ const ID_HEADER: &str = "larkspur-purge-id";
 const UNDERSTOOD_HEADER: &str = "larkspur-understood";
 pub const BEARER_HEADER: &str = "Authorization: Bearer TOKEN";
 
-pub fn json_reply(status: StatusCode, body: &impl Serialize) -> Reply {
+pub fn json_reply(status: StatusCode, body: &impl Serialize) -> ApiReply {
     json_bytes_reply(status, to_json(body).into())
 }
 
@@ -33,14 +33,14 @@ pub fn to_json(body: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-pub fn json_bytes_reply(status: StatusCode, json: Bytes) -> Reply {
+pub fn json_bytes_reply(status: StatusCode, json: Bytes) -> ApiReply {
     let mut reply = Response::new(Full::new(json));
     *reply.status_mut() = status;
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     reply
 }
 
-pub fn vendor_reply(saved: &Acknowledged, body: &impl Serialize) -> Reply {
+pub fn vendor_reply(saved: &Acknowledged, body: &impl Serialize) -> ApiReply {
     let mut reply = json_reply(StatusCode::OK, body);
     reply.headers_mut().insert(ID_HEADER, HeaderValue::from_str(&saved.text).expect("an ID is hex digits"));
     let mut json = Vec::new();
@@ -54,30 +54,30 @@ pub fn vendor_reply(saved: &Acknowledged, body: &impl Serialize) -> Reply {
     reply
 }
 
-pub fn require_method(head: &Head, allow: &'static str) -> Result<(), Failure> {
-    if head.method == allow { Ok(()) } else { Err(Failure::WrongMethod { allow }) }
+pub fn require_method(head: &RequestHead, allow: &'static str) -> Result<(), ApiError> {
+    if head.method == allow { Ok(()) } else { Err(ApiError::WrongMethod { allow }) }
 }
 
 /// `kind` is the vendor's word for a publisher's ID.
-pub fn require_own_id(publisher: &Publisher, kind: &str, named: &[u8]) -> Result<(), Failure> {
+pub fn require_own_id(publisher: &Publisher, kind: &str, named: &[u8]) -> Result<(), ApiError> {
     if named == publisher.id.as_bytes() {
         return Ok(());
     }
-    Err(Failure::Forbidden(format!("this token's {kind} is {:?}, not {}", publisher.id, quote(named))))
+    Err(ApiError::Forbidden(format!("this token's {kind} is {:?}, not {}", publisher.id, quote(named))))
 }
 
-pub fn bearer_token(head: &Head) -> Option<&[u8]> {
+pub fn bearer_token(head: &RequestHead) -> Option<&[u8]> {
     credentials(head, b"bearer")
 }
 
 /// The password of `Authorization: Basic`, or the user if there is none. Clients that take only a URL send this.
-pub fn basic_token(head: &Head) -> Option<Vec<u8>> {
+pub fn basic_token(head: &RequestHead) -> Option<Vec<u8>> {
     let pair = BASE64_STANDARD.decode(credentials(head, b"basic")?).ok()?;
     let (user, password) = split_once(&pair, b':');
     Some(if password.is_empty() { user } else { password }.to_vec())
 }
 
-fn credentials<'a>(head: &'a Head, wanted: &[u8]) -> Option<&'a [u8]> {
+fn credentials<'a>(head: &'a RequestHead, wanted: &[u8]) -> Option<&'a [u8]> {
     let (scheme, rest) = split_once(head.header(AUTHORIZATION)?, b' ');
     scheme.eq_ignore_ascii_case(wanted).then_some(rest.trim_ascii())
 }

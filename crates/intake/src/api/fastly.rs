@@ -11,50 +11,52 @@ use percent_encoding::percent_decode;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::common::{Reply, require_method, require_own_id, split_once, vendor_reply};
+use super::common::{ApiReply, require_method, require_own_id, split_once, vendor_reply};
 use super::headers;
-use super::json::{List, Text, parse_object};
-use crate::body::Body;
+use super::json::{JsonText, List, parse_object};
+use crate::body::RequestBody;
 use crate::caller::Caller;
-use crate::failure::{Failure, quote};
-use crate::head::Head;
-use crate::meaning::Kind;
-use crate::order::Order;
+use crate::failure::{ApiError, quote};
+use crate::head::RequestHead;
+use crate::meaning::LiteralKind;
+use crate::order::PurgeOrder;
 use crate::service::Service;
 
 pub const KEY_HEADER: &str = "Fastly-Key";
 const MAX_TAGS: usize = 256;
-const NOT_HERE: Failure =
-    Failure::NotFound("of a service, only its details, purge, purge/KEY and purge_all are here");
+const NOT_HERE: ApiError =
+    ApiError::NotFound("of a service, only its details, purge, purge/KEY and purge_all are here");
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
-struct Batch<'a> {
-    surrogate_keys: List<Text<'a>>,
+struct SurrogateKeys<'a> {
+    surrogate_keys: List<JsonText<'a>>,
 }
 
 /// `url` is the whole rest of the target, so its query belongs to it.
 pub async fn purge_url(
     service: &Service,
-    head: &Head,
-    body: &mut Body,
+    head: &RequestHead,
+    body: &mut RequestBody,
     url: &[u8],
-) -> Result<Reply, Failure> {
+) -> Result<ApiReply, ApiError> {
     let publisher = authenticate(service, head)?;
     headers::refuse_selectors(head, &[])?;
     // Without a slash it can only be a bare host, or a URL that the client has escaped up to its own query.
     let (page, query) = url.split_at(memchr::memchr(b'?', url).unwrap_or(url.len()));
     let page = if page.contains(&b'/') { page.into() } else { Cow::from(percent_decode(page)) };
-    purge_head(service, &publisher, head, body, |order| Ok(order.with(Kind::Url, [[&page, query].concat()])))
-        .await
+    purge_head(service, &publisher, head, body, |order| {
+        Ok(order.with(LiteralKind::Url, [[&page, query].concat()]))
+    })
+    .await
 }
 
 pub async fn purge_service(
     service: &Service,
-    head: &Head,
-    body: &mut Body,
+    head: &RequestHead,
+    body: &mut RequestBody,
     rest: &[u8],
-) -> Result<Reply, Failure> {
+) -> Result<ApiReply, ApiError> {
     let (name, action) = split_once(rest, b'/');
     if !action.starts_with(b"purge") {
         return Err(NOT_HERE);
@@ -71,7 +73,7 @@ pub async fn purge_service(
             let bare = path.strip_suffix(b"/").unwrap_or(path);
             let tags = [tag].into_iter().chain((bare != tag && !bare.is_empty()).then_some(bare));
             purge_head(service, &publisher, head, body, |order| {
-                Ok(order.with(Kind::Tag, tags.map(<[u8]>::to_vec)))
+                Ok(order.with(LiteralKind::Tag, tags.map(<[u8]>::to_vec)))
             })
             .await
         }
@@ -79,7 +81,7 @@ pub async fn purge_service(
         None if verb == b"purge_all" => {
             check_head(head)?;
             // Fastly's is always hard, and clients that send the soft header with every request rely on that.
-            let order = Order::new(false).with_everything(true);
+            let order = PurgeOrder::new(false).with_everything(true);
             let saved = service.purge(&publisher, Api::Fastly, body, |_| Ok(order)).await?;
             Ok(vendor_reply(&saved, &json!({"status": "ok"})))
         }
@@ -87,7 +89,7 @@ pub async fn purge_service(
     }
 }
 
-pub fn word(failure: &Failure) -> serde_json::Value {
+pub fn word(failure: &ApiError) -> serde_json::Value {
     json!({"msg": failure.status().canonical_reason(), "detail": failure.to_string()})
 }
 
@@ -95,17 +97,17 @@ pub fn word(failure: &Failure) -> serde_json::Value {
 pub async fn purge_head(
     service: &Service,
     publisher: &Caller,
-    head: &Head,
-    body: &mut Body,
-    select: impl FnOnce(Order<'static>) -> Result<Order<'static>, Failure>,
-) -> Result<Reply, Failure> {
+    head: &RequestHead,
+    body: &mut RequestBody,
+    select: impl FnOnce(PurgeOrder<'static>) -> Result<PurgeOrder<'static>, ApiError>,
+) -> Result<ApiReply, ApiError> {
     let order = new_order(head)?;
     let api = if head.method == Method::POST { Api::Fastly } else { Api::Varnish };
     let saved = service
         .purge(publisher, api, body, |body| {
             if !is_blank(body) {
                 let message = "this request takes no body; to purge a list of keys, POST it to /v1/purges";
-                return Err(Failure::BadRequest(message.into()));
+                return Err(ApiError::BadRequest(message.into()));
             }
             Ok(select(order)?.within(MAX_REQUEST_PURGES))
         })
@@ -121,9 +123,9 @@ fn is_blank(body: &[u8]) -> bool {
 async fn purge_batch(
     service: &Service,
     publisher: &Caller,
-    head: &Head,
-    body: &mut Body,
-) -> Result<Reply, Failure> {
+    head: &RequestHead,
+    body: &mut RequestBody,
+) -> Result<ApiReply, ApiError> {
     let order = new_order(head)?;
     headers::refuse_selectors(head, &["surrogate-key"])?;
     let lines = head.headers.get_all("surrogate-key").into_iter();
@@ -131,10 +133,10 @@ async fn purge_batch(
     let saved = service
         .purge(publisher, Api::Fastly, body, |body| {
             if !is_blank(body) {
-                let listed = parse_object::<Batch>(body)?.surrogate_keys.0;
+                let listed = parse_object::<SurrogateKeys>(body)?.surrogate_keys.0;
                 tags.extend(listed.iter().map(|tag| tag.0.as_bytes().to_vec()));
             }
-            Ok(order.with(Kind::Tag, tags.clone()).within(MAX_TAGS))
+            Ok(order.with(LiteralKind::Tag, tags.clone()).within(MAX_TAGS))
         })
         .await?;
     // The SDKs send a header's text as Latin-1, and look for the same text in the reply.
@@ -148,27 +150,27 @@ async fn purge_batch(
     ))
 }
 
-fn authenticate(service: &Service, head: &Head) -> Result<Caller, Failure> {
+fn authenticate(service: &Service, head: &RequestHead) -> Result<Caller, ApiError> {
     require_method(head, "POST")?;
     service.authenticate(head, head.header(KEY_HEADER), KEY_HEADER)
 }
 
-fn new_order(head: &Head) -> Result<Order<'static>, Failure> {
+fn new_order(head: &RequestHead) -> Result<PurgeOrder<'static>, ApiError> {
     check_head(head)?;
-    Ok(Order::new(head.headers.contains_key("fastly-soft-purge")))
+    Ok(PurgeOrder::new(head.headers.contains_key("fastly-soft-purge")))
 }
 
 /// Refuses what asks for another outcome than a 200 would stand for.
-fn check_head(head: &Head) -> Result<(), Failure> {
+fn check_head(head: &RequestHead) -> Result<(), ApiError> {
     let mut parameters = split_once(&head.target, b'?').1.split(|&byte| byte == b'&');
     if parameters.any(|parameter| matches!(parameter, b"wait=applied" | b"wait=connected")) {
         let message = "only /v1/purges takes wait; if it is really part of the key, write wait=%61pplied or wait=%63onnected";
-        return Err(Failure::BadRequest(message.into()));
+        return Err(ApiError::BadRequest(message.into()));
     }
     let mut environments = head.headers.get_all("fastly-purge-environment").iter();
     if let Some(other) = environments.find(|name| !name.as_bytes().eq_ignore_ascii_case(b"production")) {
         let message = format!("there is no {} environment, and production was left alone", quote(other));
-        return Err(Failure::BadRequest(message));
+        return Err(ApiError::BadRequest(message));
     }
     Ok(())
 }

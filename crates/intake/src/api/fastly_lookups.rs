@@ -6,14 +6,14 @@ use http::StatusCode;
 use larkspur_publishers::{ScopeKind, Token};
 use serde_json::{Value, json};
 
-use super::common::{Reply, json_reply, parameter, require_method, require_own_id, split_once};
+use super::common::{ApiReply, json_reply, parameter, require_method, require_own_id, split_once};
 use super::fastly::KEY_HEADER;
-use crate::failure::Failure;
-use crate::head::Head;
+use crate::failure::ApiError;
+use crate::head::RequestHead;
 use crate::history::timestamp;
 use crate::service::Service;
 
-pub enum Lookup<'a> {
+pub enum FastlyLookup<'a> {
     Token,
     Customer,
     Services { query: &'a [u8] },
@@ -22,7 +22,7 @@ pub enum Lookup<'a> {
     Details { id: &'a [u8] },
 }
 
-impl<'a> Lookup<'a> {
+impl<'a> FastlyLookup<'a> {
     pub fn of(target: &'a [u8]) -> Option<Self> {
         let (path, query) = split_once(target, b'?');
         Some(match path.strip_suffix(b"/").unwrap_or(path) {
@@ -38,7 +38,7 @@ impl<'a> Lookup<'a> {
         })
     }
 
-    pub async fn answer(self, service: &Service, head: &Head) -> Result<Reply, Failure> {
+    pub async fn answer(self, service: &Service, head: &RequestHead) -> Result<ApiReply, ApiError> {
         require_method(head, "GET")?;
         let publisher = service.authenticate(head, head.header(KEY_HEADER), KEY_HEADER)?;
         service.admit_question(&publisher).await?;
@@ -56,7 +56,7 @@ impl<'a> Lookup<'a> {
             Self::Search { query } if parameter(query, "name").is_some_and(|name| name == id.as_bytes()) => {
                 own
             }
-            Self::Search { .. } => return Err(Failure::NotFound("a service's name is its publisher's ID")),
+            Self::Search { .. } => return Err(ApiError::NotFound("a service's name is its publisher's ID")),
             Self::Service { id } => require_own_id(&publisher, "service ID", id).map(|()| own)?,
             Self::Details { id } => {
                 require_own_id(&publisher, "service ID", id)?;

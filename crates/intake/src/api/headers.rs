@@ -2,8 +2,8 @@
 
 use larkspur_keys::Tag;
 
-use crate::failure::{Failure, quote};
-use crate::head::Head;
+use crate::failure::{ApiError, quote};
+use crate::head::RequestHead;
 
 /// What HTTP itself, clients, proxies and tracers add. `x-` is left off.
 #[rustfmt::skip]
@@ -43,7 +43,7 @@ const SELECTING_WORDS: &[&str] = &[
 ];
 
 /// For `PURGE` and its kin. Every site gives them headers of its own, so only the harmless can be listed.
-pub fn refuse_unknown(head: &Head, is_used: impl Fn(&str) -> bool) -> Result<(), Failure> {
+pub fn refuse_unknown(head: &RequestHead, is_used: impl Fn(&str) -> bool) -> Result<(), ApiError> {
     refuse(head, |name| {
         let is_in_family =
             bare(name).split('-').next().is_some_and(|first| HARMLESS_FAMILIES.contains(&first));
@@ -52,7 +52,7 @@ pub fn refuse_unknown(head: &Head, is_used: impl Fn(&str) -> bool) -> Result<(),
 }
 
 /// For the APIs that have a fixed place for keys. Their callers' gateways may add any other header.
-pub fn refuse_selectors(head: &Head, used: &[&str]) -> Result<(), Failure> {
+pub fn refuse_selectors(head: &RequestHead, used: &[&str]) -> Result<(), ApiError> {
     refuse(head, |name| selects(name) && !used.contains(&name) && !HARMLESS.contains(&bare(name)))
 }
 
@@ -64,9 +64,9 @@ fn selects(name: &str) -> bool {
     Tag::is_header(name) || name.split(['-', '_']).any(|word| SELECTING_WORDS.contains(&word))
 }
 
-fn refuse(head: &Head, is_refused: impl Fn(&str) -> bool) -> Result<(), Failure> {
+fn refuse(head: &RequestHead, is_refused: impl Fn(&str) -> bool) -> Result<(), ApiError> {
     head.headers.keys().find(|name| is_refused(name.as_str())).map_or(Ok(()), |name| {
-        Err(Failure::BadRequest(format!(
+        Err(ApiError::BadRequest(format!(
             "nothing was purged: the header {} is not supported here, and may be meant to pick pages; \
              leave it out, and name URLs, tags or prefixes in the body of a POST to /v1/purges if need be",
             quote(name)

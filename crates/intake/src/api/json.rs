@@ -8,29 +8,29 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use serde::de::{IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use crate::failure::Failure;
+use crate::failure::ApiError;
 
 const MAX_MESSAGE_CHARS: usize = 400;
 
-pub fn parse_object<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Failure> {
+pub fn parse_object<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     // serde would also read a struct from an array.
     if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(Failure::BadRequest("the body must be a JSON object, in UTF-8".into()));
+        return Err(ApiError::BadRequest("the body must be a JSON object, in UTF-8".into()));
     }
     serde_json::from_slice(body).map_err(|error| {
         let cause: String = error.to_string().chars().take(MAX_MESSAGE_CHARS).collect();
         let is_lines = cause.starts_with("trailing characters") && error.line() > 1;
         let advice = if is_lines { "; purges in JSON Lines go to /v1/purges/lines" } else { "" };
-        Failure::BadRequest(format!("cannot read the JSON body: {cause}{advice}"))
+        ApiError::BadRequest(format!("cannot read the JSON body: {cause}{advice}"))
     })
 }
 
 #[derive(Deserialize)]
-pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
+pub struct JsonText<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
-impl<'a> From<Text<'a>> for Cow<'a, [u8]> {
-    fn from(text: Text<'a>) -> Self {
+impl<'a> From<JsonText<'a>> for Cow<'a, [u8]> {
+    fn from(text: JsonText<'a>) -> Self {
         match text.0 {
             Cow::Borrowed(text) => text.as_bytes().into(),
             Cow::Owned(text) => text.into_bytes().into(),

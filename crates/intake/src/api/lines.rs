@@ -8,13 +8,13 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 
-use super::common::Reply;
+use super::common::ApiReply;
 use super::questions::leased_reply;
 use super::request::translate;
-use crate::admission::Verdict;
-use crate::body::Body;
+use crate::admission::RateDecision;
+use crate::body::RequestBody;
 use crate::caller::Caller;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::meaning::{MAX_READINGS, MAX_READINGS_BYTES};
 use crate::order::{Manner, Purges};
 use crate::service::{FEW_KEY_BYTES, Service};
@@ -51,7 +51,7 @@ struct Merger {
 }
 
 impl Merger {
-    fn add(&mut self, line: usize, purges: Result<Purges, Failure>) {
+    fn add(&mut self, line: usize, purges: Result<Purges, ApiError>) {
         let (outcome, index) = match purges {
             Ok(purges) => {
                 let understood = purges.text.understood(purges.manner.soft, FEW_KEY_BYTES);
@@ -80,7 +80,11 @@ impl Merger {
     }
 }
 
-pub async fn answer(service: &Service, caller: &Caller, body: &mut Body) -> Result<Reply, Failure> {
+pub async fn answer(
+    service: &Service,
+    caller: &Caller,
+    body: &mut RequestBody,
+) -> Result<ApiReply, ApiError> {
     let mut tally = service.metrics.tally(&caller.id);
     let _place = service.screen(caller, body).await?;
     let (text, memory) = service.read(caller, body).await?;
@@ -112,7 +116,7 @@ pub async fn answer(service: &Service, caller: &Caller, body: &mut Body) -> Resu
 }
 
 /// The lines together have the limits of one request.
-async fn admit(service: &Service, caller: &Caller, text: &[u8]) -> Result<(Merger, Verdict), Failure> {
+async fn admit(service: &Service, caller: &Caller, text: &[u8]) -> Result<(Merger, RateDecision), ApiError> {
     let lines = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).split(|&byte| byte == b'\n');
     let (mut orders, mut excess) = (Vec::new(), None);
     let (mut keys, mut cost, mut key_bytes) = (0, 0, 0);
@@ -124,8 +128,8 @@ async fn admit(service: &Service, caller: &Caller, text: &[u8]) -> Result<(Merge
         orders.push((number, order));
         let is_overfull = cost > 4 * MAX_READINGS || key_bytes > MAX_READINGS_BYTES;
         excess = (keys > MAX_REQUEST_PURGES)
-            .then_some(Failure::TooManyKeys { limit: MAX_REQUEST_PURGES })
-            .or(is_overfull.then_some(Failure::TooManyReadings));
+            .then_some(ApiError::TooManyKeys { limit: MAX_REQUEST_PURGES })
+            .or(is_overfull.then_some(ApiError::TooManyReadings));
         if excess.is_some() {
             break;
         }

@@ -19,26 +19,26 @@ mod selection;
 use http::header::{ALLOW, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Method, StatusCode};
 
-pub use self::common::Reply;
+pub use self::common::ApiReply;
 use self::common::json_reply;
-use crate::body::Body;
-use crate::failure::Failure;
-use crate::head::Head;
+use crate::body::RequestBody;
+use crate::failure::ApiError;
+use crate::head::RequestHead;
 use crate::service::Service;
 
-pub async fn answer(service: &Service, head: &Head, body: &mut Body) -> Reply {
+pub async fn answer(service: &Service, head: &RequestHead, body: &mut RequestBody) -> ApiReply {
     let (host, path) = head.host_and_path();
     if path == b"/readyz" && matches!(head.method, Method::GET | Method::HEAD) {
         return Box::pin(readiness::answer(service)).await;
     }
     service.await_publishers().await;
     // The rarer APIs are boxed, so that the common request's future stays small.
-    let (outcome, word): (_, fn(&Failure) -> serde_json::Value) =
+    let (outcome, word): (_, fn(&ApiError) -> serde_json::Value) =
         if plain::METHODS.contains(&head.method.as_str()) {
             (Box::pin(plain::answer(service, head, body, host, path)).await, fastly::word)
         } else if let Some(url) = path.strip_prefix(b"/purge/") {
             (Box::pin(fastly::purge_url(service, head, body, url)).await, fastly::word)
-        } else if let Some(lookup) = fastly_lookups::Lookup::of(path) {
+        } else if let Some(lookup) = fastly_lookups::FastlyLookup::of(path) {
             (Box::pin(lookup.answer(service, head)).await, fastly::word)
         } else if let Some(rest) = path.strip_prefix(b"/service/") {
             (Box::pin(fastly::purge_service(service, head, body, rest)).await, fastly::word)
@@ -55,13 +55,13 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body) -> Reply {
     })
 }
 
-fn refusal(failure: &Failure, body: &serde_json::Value) -> Reply {
+fn refusal(failure: &ApiError, body: &serde_json::Value) -> ApiReply {
     let mut reply = json_reply(failure.status(), body);
     let headers = reply.headers_mut();
     if let Some(seconds) = failure.retry_after_s() {
         headers.insert(RETRY_AFTER, seconds.into());
     }
-    if let Failure::WrongMethod { allow } = failure {
+    if let ApiError::WrongMethod { allow } = failure {
         headers.insert(ALLOW, HeaderValue::from_static(allow));
     }
     if failure.status() == StatusCode::UNAUTHORIZED {

@@ -12,15 +12,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::common::{
-    BEARER_HEADER, Reply, bearer_token, json_reply, parameter, require_method, require_own_id, split_once,
+    ApiReply, BEARER_HEADER, bearer_token, json_reply, parameter, require_method, require_own_id, split_once,
 };
 use super::request::translate;
 use super::{headers, lines, questions};
-use crate::body::Body;
+use crate::body::RequestBody;
 use crate::caller::{Authority, Caller};
-use crate::failure::{Failure, quote};
-use crate::head::Head;
-use crate::service::{Acknowledged, Service, Wait};
+use crate::failure::{ApiError, quote};
+use crate::head::RequestHead;
+use crate::service::{Acknowledged, ReceiptWait, Service};
 
 /// Long enough for a cut-off server to be barred, which takes ten seconds.
 const DEFAULT_WAIT: Duration = Duration::from_secs(20);
@@ -29,14 +29,14 @@ pub const MAX_WAIT_S: u64 = 60;
 const OPENAPI: &str = include_str!("../../openapi.json");
 
 #[derive(Serialize, Deserialize)]
-pub struct Saved {
+pub struct SavedBody {
     pub id: String,
     /// An earlier release leaves it out.
     pub understood: Option<Understood>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Progress {
+pub struct ReceiptBody {
     pub id: String,
     pub done: bool,
     /// Only for a purge with a repeat.
@@ -67,7 +67,12 @@ pub struct Servers {
     pub unguarded: Option<NonZeroU32>,
 }
 
-pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]) -> Result<Reply, Failure> {
+pub async fn answer(
+    service: &Service,
+    head: &RequestHead,
+    body: &mut RequestBody,
+    path: &[u8],
+) -> Result<ApiReply, ApiError> {
     let (path, query) = split_once(path, b'?');
     // A redirect turns a purge into a bare GET, which must not pass for a success.
     if path == b"/v1/purges" && head.method == Method::GET && !query.is_empty() {
@@ -80,7 +85,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         let Acknowledged { id, text, understood } =
             service.purge(&publisher, Api::Larkspur, body, translate).await?;
         if wait.is_none() {
-            return Ok(json_reply(StatusCode::OK, &Saved { id: text, understood: Some(understood) }));
+            return Ok(json_reply(StatusCode::OK, &SavedBody { id: text, understood: Some(understood) }));
         }
         let is_soft = understood.soft;
         // The purge is saved, so even with no receipt the reply must give its ID.
@@ -95,7 +100,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         require_method(head, "POST")?;
         let publisher = caller(service, head, query, OperatorRole::Manager)?;
         if parse_wait(query)?.is_some() {
-            return Err(Failure::BadRequest("lines take no wait; ask for each ID's receipt".into()));
+            return Err(ApiError::BadRequest("lines take no wait; ask for each ID's receipt".into()));
         }
         headers::refuse_selectors(head, &[])?;
         Box::pin(lines::answer(service, &publisher, body)).await
@@ -117,37 +122,43 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         require_method(head, "GET")?;
         Ok(json_reply(StatusCode::OK, &()).map(|_| OPENAPI.into()))
     } else {
-        Err(Failure::NotFound("no such path; POST purges to /v1/purges, and see /v1/openapi.json"))
+        Err(ApiError::NotFound("no such path; POST purges to /v1/purges, and see /v1/openapi.json"))
     }
 }
 
-pub fn word(failure: &Failure) -> serde_json::Value {
+pub fn word(failure: &ApiError) -> serde_json::Value {
     json!({"error": failure.to_string(), "code": failure.code()})
 }
 
 /// An operator names the publisher that it acts for.
-fn caller(service: &Service, head: &Head, query: &[u8], least: OperatorRole) -> Result<Caller, Failure> {
+fn caller(
+    service: &Service,
+    head: &RequestHead,
+    query: &[u8],
+    least: OperatorRole,
+) -> Result<Caller, ApiError> {
     let (token, named) = (bearer_token(head), parameter(query, "publisher"));
     match service.authenticate(head, token, BEARER_HEADER) {
         Ok(own) => {
             return named.map_or(Ok(()), |named| require_own_id(&own, "publisher", &named)).map(|()| own);
         }
-        Err(Failure::WrongToken) => {}
+        Err(ApiError::WrongToken) => {}
         Err(failure) => return Err(failure),
     }
     let (hash, table) = (TokenHash::of(token.unwrap_or_default()), service.publishers()?);
-    let operator = service.operator(head, &hash, least)?.ok_or(Failure::WrongToken)?;
-    let named = named.ok_or_else(|| Failure::BadRequest("an operator's token needs ?publisher=ID".into()))?;
+    let operator = service.operator(head, &hash, least)?.ok_or(ApiError::WrongToken)?;
+    let named =
+        named.ok_or_else(|| ApiError::BadRequest("an operator's token needs ?publisher=ID".into()))?;
     let publisher = table
         .by_id(&String::from_utf8_lossy(&named))
-        .ok_or(Failure::NotFound("there is no such publisher"))?;
+        .ok_or(ApiError::NotFound("there is no such publisher"))?;
     let mut caller = Caller::new(&table, publisher, Some(operator.token), head.peer);
     caller.authority = Authority::Operator { is_in_table: table.operator(&hash).is_some() };
     Ok(caller)
 }
 
 /// A misspelt parameter is refused: ignoring it would pass off a saved purge as an applied one.
-fn parse_wait(query: &[u8]) -> Result<Option<Wait>, Failure> {
+fn parse_wait(query: &[u8]) -> Result<Option<ReceiptWait>, ApiError> {
     let (mut for_all, mut timeout) = (None, None);
     for parameter in query.split(|&byte| byte == b'&').filter(|parameter| !parameter.is_empty()) {
         let (name, value) = split_once(parameter, b'=');
@@ -156,7 +167,7 @@ fn parse_wait(query: &[u8]) -> Result<Option<Wait>, Failure> {
             (b"timeout_s", _, Some(seconds @ 0..=MAX_WAIT_S)) => timeout = Some(Duration::from_secs(seconds)),
             (b"publisher", ..) => {}
             _ => {
-                return Err(Failure::BadRequest(format!(
+                return Err(ApiError::BadRequest(format!(
                     "cannot use the parameter {}; there are publisher, wait=applied, wait=connected, and timeout_s from 0 to {MAX_WAIT_S}",
                     quote(parameter)
                 )));
@@ -164,9 +175,9 @@ fn parse_wait(query: &[u8]) -> Result<Option<Wait>, Failure> {
         }
     }
     if timeout.is_some() && for_all.is_none() {
-        return Err(Failure::BadRequest("timeout_s needs wait=applied or wait=connected".into()));
+        return Err(ApiError::BadRequest("timeout_s needs wait=applied or wait=connected".into()));
     }
-    Ok(for_all.map(|for_all| Wait { for_all, timeout: timeout.unwrap_or(DEFAULT_WAIT) }))
+    Ok(for_all.map(|for_all| ReceiptWait { for_all, timeout: timeout.unwrap_or(DEFAULT_WAIT) }))
 }
 
 fn progress(
@@ -174,8 +185,8 @@ fn progress(
     has_repeat: bool,
     understood: Option<Understood>,
     receipt: Receipt,
-    wait: Option<Wait>,
-) -> Reply {
+    wait: Option<ReceiptWait>,
+) -> ApiReply {
     let gave_up = wait.is_some_and(|wait| !wait.is_met(&receipt));
     let Receipt { done, connected, applied, barred, pending, unguarded, lagging, is_repeated } = receipt;
     let covers = has_repeat.then_some(if is_repeated { Covers::Both } else { Covers::First });
@@ -188,5 +199,5 @@ fn progress(
         format!("the purge is saved, but {state}; ask again at /v1/purges/{id}")
     });
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
-    json_reply(status, &Progress { id, done, covers, connected, servers, lagging, understood, message })
+    json_reply(status, &ReceiptBody { id, done, covers, connected, servers, lagging, understood, message })
 }

@@ -11,12 +11,12 @@ use larkspur_publishers::{Publisher, Publishers};
 use larkspur_service::sender_key;
 use percent_encoding::percent_decode;
 
-use super::common::{BEARER_HEADER, Reply, basic_token, bearer_token, split_once};
+use super::common::{ApiReply, BEARER_HEADER, basic_token, bearer_token, split_once};
 use super::{fastly, selection};
-use crate::body::Body;
+use crate::body::RequestBody;
 use crate::caller::{Authority, Caller};
-use crate::failure::{Failure, quote};
-use crate::head::Head;
+use crate::failure::{ApiError, quote};
+use crate::head::RequestHead;
 use crate::service::Service;
 
 /// `URIBAN` is Drupal's, for one URL. The last two are FOSHttpCache's, for xkey and for Symfony's cache.
@@ -24,17 +24,17 @@ pub const METHODS: [&str; 5] = ["PURGE", "BAN", "URIBAN", "PURGEKEYS", "PURGETAG
 
 pub async fn answer(
     service: &Service,
-    head: &Head,
-    body: &mut Body,
+    head: &RequestHead,
+    body: &mut RequestBody,
     host: &[u8],
     path: &[u8],
-) -> Result<Reply, Failure> {
+) -> Result<ApiReply, ApiError> {
     if head.headers.get_all(HOST).iter().any(|other| Some(other) != head.headers.get(HOST)) {
-        return Err(Failure::BadRequest(
+        return Err(ApiError::BadRequest(
             "the request has two Host headers; send a request for each host".into(),
         ));
     }
-    let host = Host::parse(host).map_err(|cause| Failure::BadKey {
+    let host = Host::parse(host).map_err(|cause| ApiError::BadKey {
         kind: "host",
         key: quote(host),
         cause: cause.into(),
@@ -56,7 +56,7 @@ pub async fn answer(
     let outcome = fastly::purge_head(service, &publisher, head, body, read).await;
     // Charged afterwards, since a request that is over the rate by its own patterns could never pass.
     if let cost @ 1.. = selection::cost(head)
-        && !matches!(outcome, Err(Failure::OverRate { .. }))
+        && !matches!(outcome, Err(ApiError::OverRate { .. }))
     {
         _ = service.admission.charge(&publisher, cost);
     }
@@ -64,14 +64,14 @@ pub async fn answer(
 }
 
 /// The publisher that lets this sender purge with no token: the host's owner, or else the only one that does.
-fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Caller, Failure> {
+fn trusting_publisher(service: &Service, head: &RequestHead, host: &Host) -> Result<Caller, ApiError> {
     let (publishers, method) = (service.publishers()?, &head.method);
     let owner = publishers.by_host(host.as_str()).map(|site| site.publisher);
     let sender = sender(service, head, owner)?;
     let is_vouched_for = head.header(SENDER_HEADER).is_some();
     // Only the edge has seen the sender's address, and a stolen one can name any.
     if is_vouched_for && owner.is_some_and(|owner| !owner.purge_at_edges) {
-        return Err(Failure::Forbidden(format!(
+        return Err(ApiError::Forbidden(format!(
             "{method} needs a token when it is sent to an edge, unless the publisher that owns {host} has purge_from \
              and purge_at_edges"
         )));
@@ -84,7 +84,7 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
     if let Some(owner) = owner {
         let is_trusted = owner.purge_from.iter().any(|network| network.contains(&sender));
         return is_trusted.then(|| caller(owner)).ok_or_else(|| {
-            Failure::Forbidden(format!(
+            ApiError::Forbidden(format!(
                 "{method} needs a token, or {sender} in the purge_from list of the publisher that owns {host}"
             ))
         });
@@ -92,7 +92,7 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
     let mut trusting = publishers.trusting(sender);
     match trusting.next() {
         Some(first) if trusting.all(|other| other.id == first.id) => Ok(caller(first)),
-        _ => Err(Failure::Forbidden(format!(
+        _ => Err(ApiError::Forbidden(format!(
             "no publisher owns {host}, so {method} needs a token, or {sender} in the purge_from list of exactly one \
              publisher; a URL can carry the token, as in https://:TOKEN@{host}"
         ))),
@@ -100,7 +100,7 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
 }
 
 /// An edge's own address must never count: any reader can make it pass a request on.
-fn sender(service: &Service, head: &Head, owner: Option<&Arc<Publisher>>) -> Result<IpAddr, Failure> {
+fn sender(service: &Service, head: &RequestHead, owner: Option<&Arc<Publisher>>) -> Result<IpAddr, ApiError> {
     let Some(voucher) = head.header(SENDER_HEADER) else { return Ok(head.peer) };
     let key_of = |edge, nth| {
         let is_revoked = service.publishers.current().revoked_edges().contains(EdgeId(edge));
@@ -115,14 +115,14 @@ fn sender(service: &Service, head: &Head, owner: Option<&Arc<Publisher>>) -> Res
         (0..keys).find_map(|nth| SenderKey::vouched(voucher, &owner, |edge| key_of(edge, nth)))
     });
     sender.ok_or_else(|| {
-        Failure::Forbidden(format!("{SENDER_HEADER} is not from an edge that serves this host"))
+        ApiError::Forbidden(format!("{SENDER_HEADER} is not from an edge that serves this host"))
     })
 }
 
 /// The host that the request's paths are on, or `None` if it names the intake, and so means the whole site.
 fn site_host<'a>(
     service: &Service,
-    head: &Head,
+    head: &RequestHead,
     publisher: &Publisher,
     publishers: &Publishers,
     host: &'a Host,
@@ -134,7 +134,7 @@ fn site_host<'a>(
 }
 
 /// Sent to the intake's own name, such a path is a vendor's API with the wrong method, and not a page.
-fn refuse_api_path(publisher: &Publisher, publishers: &Publishers, path: &[u8]) -> Result<(), Failure> {
+fn refuse_api_path(publisher: &Publisher, publishers: &Publishers, path: &[u8]) -> Result<(), ApiError> {
     let rest = path.strip_prefix(b"/purge").unwrap_or(path);
     let url = rest.strip_prefix(b"/").map(|url| Cow::from(percent_decode(url)));
     let names_a_site = url
@@ -147,7 +147,7 @@ fn refuse_api_path(publisher: &Publisher, publishers: &Publishers, path: &[u8]) 
         || matches!(verb, Some(b"purge" | b"purge_all"))
         || ["/client/v4/zones/", "/v1/purges"].iter().any(|api| path.starts_with(api.as_bytes()))
     {
-        return Err(Failure::BadRequest(format!(
+        return Err(ApiError::BadRequest(format!(
             "nothing was purged: {} looks like a request for an API, which takes POST; if it is really a page's path, \
              send its site as Host",
             quote(path)

@@ -2,10 +2,10 @@
 
 use http::{Response, StatusCode};
 
-use super::common::Reply;
+use super::common::ApiReply;
 use crate::service::Service;
 
-pub async fn answer(service: &Service) -> Reply {
+pub async fn answer(service: &Service) -> ApiReply {
     let trouble =
         if service.shutdown.is_cancelled() { Some("shutting down") } else { service.trouble().await };
     let mut reply = Response::new(format!("{}\n", trouble.unwrap_or("ready")).into());

@@ -3,44 +3,50 @@
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use serde::Deserialize;
 
-use super::json::{List, Text, parse_object};
-use crate::failure::Failure;
-use crate::meaning::Kind;
-use crate::order::{Manner, Order, refuse_tag_pattern};
+use super::json::{JsonText, List, parse_object};
+use crate::failure::ApiError;
+use crate::meaning::LiteralKind;
+use crate::order::{Manner, PurgeOrder, refuse_tag_pattern};
 
 pub const MAX_AGAIN_AFTER_S: u16 = 3600;
 pub const MAX_REASON_BYTES: usize = 500;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
-struct Request<'a> {
-    urls: Option<List<Text<'a>>>,
-    tags: Option<List<Text<'a>>>,
-    prefixes: Option<List<Text<'a>>>,
-    hosts: Option<List<Text<'a>>>,
+struct PurgeBody<'a> {
+    urls: Option<List<JsonText<'a>>>,
+    tags: Option<List<JsonText<'a>>>,
+    prefixes: Option<List<JsonText<'a>>>,
+    hosts: Option<List<JsonText<'a>>>,
     all: Option<bool>,
     soft: Option<bool>,
     again_after_s: Option<serde_json::Value>,
     reason: Option<String>,
 }
 
-pub fn translate(json: &[u8]) -> Result<Order<'_>, Failure> {
-    let Request { urls, tags, prefixes, hosts, all, soft, again_after_s, reason } = parse_object(json)?;
+pub fn translate(json: &[u8]) -> Result<PurgeOrder<'_>, ApiError> {
+    let PurgeBody { urls, tags, prefixes, hosts, all, soft, again_after_s, reason } = parse_object(json)?;
     tags.iter().flat_map(|tags| &tags.0).try_for_each(|tag| refuse_tag_pattern(tag.0.as_bytes()))?;
     let seconds = again_after_s.map_or(Some(0.0), |seconds| seconds.as_f64());
     let Some(seconds) = seconds.filter(|seconds| (0.0..=MAX_AGAIN_AFTER_S.into()).contains(seconds)) else {
-        return Err(Failure::BadRequest(format!(
+        return Err(ApiError::BadRequest(format!(
             "again_after_s must be a number from 0 to {MAX_AGAIN_AFTER_S}"
         )));
     };
     if reason.as_ref().is_some_and(|reason| reason.len() > MAX_REASON_BYTES) {
-        return Err(Failure::BadRequest(format!("the reason is over the limit of {MAX_REASON_BYTES} bytes")));
+        return Err(ApiError::BadRequest(format!(
+            "the reason is over the limit of {MAX_REASON_BYTES} bytes"
+        )));
     }
     let again_after_s = (seconds > 0.0).then_some(seconds.ceil() as u16);
-    let mut order = Order::in_manner(Manner { soft: soft == Some(true), again_after_s, reason });
+    let mut order = PurgeOrder::in_manner(Manner { soft: soft == Some(true), again_after_s, reason });
     let mut has_list = false;
-    for (kind, list) in [(Kind::Url, urls), (Kind::Tag, tags), (Kind::Prefix, prefixes), (Kind::Host, hosts)]
-    {
+    for (kind, list) in [
+        (LiteralKind::Url, urls),
+        (LiteralKind::Tag, tags),
+        (LiteralKind::Prefix, prefixes),
+        (LiteralKind::Host, hosts),
+    ] {
         has_list |= list.is_some();
         order = order.with(kind, list.unwrap_or_default().0);
     }

@@ -5,10 +5,10 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_publishers::{Publisher, Publishers};
 
 use super::headers;
-use crate::failure::{Failure, quote};
-use crate::head::Head;
-use crate::meaning::{Kind, Unclear, pattern};
-use crate::order::Order;
+use crate::failure::{ApiError, quote};
+use crate::head::RequestHead;
+use crate::meaning::{LiteralKind, Unclear, pattern};
+use crate::order::PurgeOrder;
 use crate::settings::MAX_BODY_BYTES;
 
 const PATTERN_BYTES_PER_PURGE: usize = 32;
@@ -46,7 +46,7 @@ fn selector(name: &str) -> Option<Selector> {
 }
 
 /// The work of reading the request's patterns, in purges. A pattern that is refused has cost as much.
-pub fn cost(head: &Head) -> usize {
+pub fn cost(head: &RequestHead) -> usize {
     let headers = head
         .headers
         .iter()
@@ -58,13 +58,13 @@ pub fn cost(head: &Head) -> usize {
 
 /// Adds to `order` at least the pages that the request picks. With no `host`, it is on all the publisher's.
 pub fn read(
-    head: &Head,
+    head: &RequestHead,
     publisher: &Publisher,
     publishers: &Publishers,
     host: Option<&Host>,
     target: &[u8],
-    order: Order<'static>,
-) -> Result<Order<'static>, Failure> {
+    order: PurgeOrder<'static>,
+) -> Result<PurgeOrder<'static>, ApiError> {
     headers::refuse_unknown(head, |name| selector(name).is_some())?;
     let (mut is_regex, mut wants_tags) =
         (head.method == "BAN", matches!(head.method.as_str(), "PURGEKEYS" | "PURGETAGS"));
@@ -76,7 +76,7 @@ pub fn read(
             _ => {
                 let message =
                     format!("the purge method {} is not default, exact, regex or tags", quote(mode));
-                return Err(Failure::BadRequest(message));
+                return Err(ApiError::BadRequest(message));
             }
         }
     }
@@ -90,16 +90,16 @@ pub fn read(
     if wants_tags || has(Selector::Tags) || has(Selector::TagPattern) || has(Selector::Typo3Page) {
         // In a `BAN`, the other headers can only narrow the tags down. Elsewhere nobody can tell.
         if head.method != "BAN" && !patterns.is_empty() {
-            return Err(Failure::BadRequest("send tags and a path pattern in separate requests".into()));
+            return Err(ApiError::BadRequest("send tags and a path pattern in separate requests".into()));
         }
         return with_tags(head, order);
     }
     if let Some(types) = values(head, Selector::TypePattern).find(|types| !matches!(*types, b".*" | b".+")) {
         let message = format!("cannot pick pages by the content type {}; use tags or a path", quote(types));
-        return Err(Failure::BadRequest(message));
+        return Err(ApiError::BadRequest(message));
     }
     if !target.is_empty() && !target.starts_with(b"/") && !target.starts_with(b"?") {
-        return Err(Failure::BadRequest(format!("the target {} is not a path", quote(target))));
+        return Err(ApiError::BadRequest(format!("the target {} is not a path", quote(target))));
     }
     let is_root = matches!(target, b"" | b"/");
     if head.method == "BAN" && is_root && patterns.is_empty() && !has(Selector::HostPattern) {
@@ -111,36 +111,36 @@ pub fn read(
     let paths = patterns.into_iter().map(|text| pattern::paths(text).map_err(unclear(text)));
     let (paths, mut order) = (paths.collect::<Result<Vec<_>, _>>()?.concat(), order);
     if let Some(wildcard) = hosts.iter().find(|host| host.starts_with('*')) {
-        if paths.contains(&(Kind::Prefix, b"/".to_vec())) {
+        if paths.contains(&(LiteralKind::Prefix, b"/".to_vec())) {
             return Ok(order.with_everything(true));
         }
         let message =
             format!("cannot purge a path on every host of {wildcard}; name the hosts, or use a tag");
-        return Err(Failure::BadRequest(message));
+        return Err(ApiError::BadRequest(message));
     }
     // A short request can name thousands of hosts, so the product is checked before it is built.
     let plain_target = (names_target && !is_regex).then_some(target);
     let texts = || paths.iter().map(|(_, path)| &path[..]).chain(plain_target);
     if hosts.len() * texts().count() > MAX_REQUEST_PURGES {
-        return Err(Failure::TooManyKeys { limit: MAX_REQUEST_PURGES });
+        return Err(ApiError::TooManyKeys { limit: MAX_REQUEST_PURGES });
     }
     if hosts.len() * texts().map(<[u8]>::len).sum::<usize>() > MAX_BODY_BYTES {
         let message = format!(
             "these paths on all of these hosts come to over {MAX_BODY_BYTES} bytes; split the request"
         );
-        return Err(Failure::BadRequest(message));
+        return Err(ApiError::BadRequest(message));
     }
     for host in hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
         order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));
-        order = order.with(Kind::Url, plain_target.map(on_host));
+        order = order.with(LiteralKind::Url, plain_target.map(on_host));
     }
     Ok(order)
 }
 
-pub fn refuse_anothers(publisher: &Publisher, publishers: &Publishers, host: &Host) -> Result<(), Failure> {
+pub fn refuse_anothers(publisher: &Publisher, publishers: &Publishers, host: &Host) -> Result<(), ApiError> {
     if publishers.by_host(host.as_str()).is_some() && !publishers.is_owner(publisher, host) {
-        return Err(Failure::Forbidden(format!(
+        return Err(ApiError::Forbidden(format!(
             "nothing was purged: the host {host} is not one of {}'s",
             publisher.id
         )));
@@ -148,15 +148,15 @@ pub fn refuse_anothers(publisher: &Publisher, publishers: &Publishers, host: &Ho
     Ok(())
 }
 
-fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, Failure> {
-    order = order.with(Kind::Tag, values(head, Selector::Tags).map(<[u8]>::to_vec));
-    order = order.with(Kind::Tag, values(head, Selector::Typo3Page).map(Tag::of_typo3_page));
+fn with_tags(head: &RequestHead, mut order: PurgeOrder<'static>) -> Result<PurgeOrder<'static>, ApiError> {
+    order = order.with(LiteralKind::Tag, values(head, Selector::Tags).map(<[u8]>::to_vec));
+    order = order.with(LiteralKind::Tag, values(head, Selector::Typo3Page).map(Tag::of_typo3_page));
     for text in values(head, Selector::TagPattern) {
         // Symfony's client lists tags unescaped under the name that its Varnish client uses for a pattern.
         order = if head.method == "PURGETAGS" {
-            order.with(Kind::Tag, [text.to_vec()])
+            order.with(LiteralKind::Tag, [text.to_vec()])
         } else if let Some(tags) = pattern::tags(text).map_err(unclear(text))? {
-            order.with(Kind::Tag, tags.into_iter().map(String::into_bytes))
+            order.with(LiteralKind::Tag, tags.into_iter().map(String::into_bytes))
         } else {
             order.with_everything(true)
         };
@@ -165,11 +165,11 @@ fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, F
 }
 
 fn hosts(
-    head: &Head,
+    head: &RequestHead,
     publisher: &Publisher,
     publishers: &Publishers,
     host: Option<&Host>,
-) -> Result<Vec<String>, Failure> {
+) -> Result<Vec<String>, ApiError> {
     let (mut hosts, mut is_any) = (Vec::new(), false);
     for text in values(head, Selector::HostPattern) {
         let named = pattern::hosts(text).map_err(unclear(text))?;
@@ -189,11 +189,11 @@ fn hosts(
     })
 }
 
-fn values(head: &Head, wanted: Selector) -> impl Iterator<Item = &[u8]> {
+fn values(head: &RequestHead, wanted: Selector) -> impl Iterator<Item = &[u8]> {
     let lines = head.headers.iter().filter(move |(name, _)| selector(name.as_str()) == Some(wanted));
     lines.map(|(_, value)| value.as_bytes())
 }
 
-fn unclear(text: &[u8]) -> impl Fn(Unclear) -> Failure {
-    move |cause| Failure::BadKey { kind: "pattern", key: quote(text), cause }
+fn unclear(text: &[u8]) -> impl Fn(Unclear) -> ApiError {
+    move |cause| ApiError::BadKey { kind: "pattern", key: quote(text), cause }
 }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use larkspur_history::{Doubt, Found, Outcome, Query, Recorder, Request, Spot};
+use larkspur_history::{FoundRecord, Incompleteness, MergedResults, Query, RecordedRequest, Recorder, Spot};
 use larkspur_protocol::{NetworkId, PeerStatus, PurgeId, Standing};
-use larkspur_service::pool::Pool;
+use larkspur_service::pool::FairPool;
 use larkspur_service::{LivePublishers, Node};
 
-use super::keeping::{Keeping, keepers};
+use super::keeping::{HistoryKeeper, keepers};
 use super::turns::Turns;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::id::IdKey;
 use crate::peers::{Peers, Question, SHORT_PATIENCE};
 
@@ -23,29 +23,29 @@ const MAX_FINDS: usize = 128;
 
 pub struct History {
     pub recorder: Recorder,
-    pub keeping: Arc<Keeping>,
+    pub keeping: Arc<HistoryKeeper>,
     pub turns: Turns,
     pub(super) peers: Peers,
     pub(super) publishers: LivePublishers,
     pub(super) ids: IdKey,
-    finds: Pool<String>,
+    finds: FairPool<String>,
 }
 
 impl History {
     /// Begins to copy from the other intakes.
     pub fn start(recorder: Recorder, node: &Node, peers: &Peers) -> Arc<Self> {
         Arc::new(Self {
-            keeping: Keeping::start(recorder.clone(), peers.clone()),
+            keeping: HistoryKeeper::start(recorder.clone(), peers.clone()),
             recorder,
             peers: peers.clone(),
             publishers: node.publishers.clone(),
             ids: IdKey::derive(&node.fingerprint_key),
             turns: Turns::default(),
-            finds: Pool::new(MAX_FINDS),
+            finds: FairPool::new(MAX_FINDS),
         })
     }
 
-    pub(super) async fn search(&self, query: &Query) -> Result<Outcome, Failure> {
+    pub(super) async fn search(&self, query: &Query) -> Result<MergedResults, ApiError> {
         self.keeping.note_removals(&self.peers.roster().await?).await;
         let (intakes, question) = (self.peers.statuses().await?, Question::Search(query.clone()));
         let is_removed = |index: u8| intakes[usize::from(index)].standing == Standing::Removed;
@@ -61,10 +61,10 @@ impl History {
             }
         };
         let answers = join_all((0..).zip(&intakes).map(ask)).await;
-        let mut outcome = Outcome::merge(query, answers, self.publishers.current().is_restored());
-        outcome
-            .doubts
-            .retain(|&doubt| !matches!(doubt, Doubt::Silent { stream, .. } if is_audited.contains(&stream)));
+        let mut outcome = MergedResults::merge(query, answers, self.publishers.current().is_restored());
+        outcome.doubts.retain(
+            |&doubt| !matches!(doubt, Incompleteness::Silent { stream, .. } if is_audited.contains(&stream)),
+        );
         Ok(outcome)
     }
 
@@ -74,14 +74,14 @@ impl History {
         publisher: &str,
         id: PurgeId,
         is_issued: impl Fn(NetworkId) -> bool,
-    ) -> Result<Option<Found>, Failure> {
+    ) -> Result<Option<FoundRecord>, ApiError> {
         let is_issued = &is_issued;
         let ask = |address, patience| async move {
             let mut before = NetworkId::default();
             loop {
                 let question =
                     Question::Find { publisher: publisher.into(), id: Spot::new(0, id).within(before) };
-                let found: Option<Found> = self.peers.ask(address, &question, patience).await?;
+                let found: Option<FoundRecord> = self.peers.ask(address, &question, patience).await?;
                 match found.as_ref().map(|found| found.record.spot.network) {
                     Some(network) if is_issued(network) => return Some(found),
                     Some(network) if network.is_named() && network != before => before = network,
@@ -93,10 +93,10 @@ impl History {
     }
 
     /// The request, with as many keys as a reply lists.
-    pub async fn brief(&self, publisher: &str, id: PurgeId) -> Option<Request> {
+    pub async fn brief(&self, publisher: &str, id: PurgeId) -> Option<RecordedRequest> {
         let ask = |address, patience| async move {
             let question = Question::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
-            self.peers.ask::<Option<Request>>(address, &question, patience).await
+            self.peers.ask::<Option<RecordedRequest>>(address, &question, patience).await
         };
         let request = match self.recorder.recent(publisher, id) {
             None => Box::pin(self.seek(publisher, id, ask)).await.ok()?,
@@ -111,8 +111,8 @@ impl History {
         publisher: &str,
         id: PurgeId,
         ask: impl Fn(SocketAddr, Duration) -> Answer,
-    ) -> Result<Option<T>, Failure> {
-        let _place = self.finds.lease(publisher.into(), 1).ok_or(Failure::BUSY)?;
+    ) -> Result<Option<T>, ApiError> {
+        let _place = self.finds.lease(publisher.into(), 1).ok_or(ApiError::BUSY)?;
         let (peers, intakes) = (&self.peers, self.peers.statuses().await?);
         let keepers = keepers(&peers.roster().await?, id.stream);
         let turn = |index| match keepers.contains(&index) {
@@ -134,7 +134,7 @@ impl History {
                 }
             }
         }
-        has_heard_all.then_some(None).ok_or(Failure::RecordOutOfReach)
+        has_heard_all.then_some(None).ok_or(ApiError::RecordOutOfReach)
     }
 
     fn patience(&self, index: u8, intake: &PeerStatus) -> Duration {

@@ -1,30 +1,34 @@
 //! Says why an edge serves a copy, or does not. The edge's gate gives the verdict, and the history the reason.
 
 use jiff::Timestamp;
-use larkspur_service::inquiry::{CopyState, CopyView, Holding};
+use larkspur_service::inquiry::{CopyState, CopyView, PageState};
 
 use super::listing::timestamp;
-use super::messages::{Entry, Finding, Listing, Match, Relation, Verdict};
+use super::messages::{CopyFinding, CopyVerdict, ListedPurge, Match, PurgeListing, Relation};
 
 /// `asked_ms` is when the edge answered.
-pub fn diagnose(holding: Holding, history: &Listing, asked_ms: u64) -> Vec<Finding> {
-    let without_copy = |verdict, reason: &str, purge: Option<&Entry>| {
+pub fn diagnose(holding: PageState, history: &PurgeListing, asked_ms: u64) -> Vec<CopyFinding> {
+    let without_copy = |verdict, reason: &str, purge: Option<&ListedPurge>| {
         let purge = purge.map(|purge| purge.id.clone());
-        vec![Finding { verdict, reason: reason.into(), purge, fetched_at: None, copy: None }]
+        vec![CopyFinding { verdict, reason: reason.into(), purge, fetched_at: None, copy: None }]
     };
     match holding {
-        Holding::UnknownHost => {
-            without_copy(Verdict::NoCopy, "it has not yet learned who owns this host", None)
+        PageState::UnknownHost => {
+            without_copy(CopyVerdict::NoCopy, "it has not yet learned who owns this host", None)
         }
-        Holding::Copies(copies) if copies.is_empty() => without_copy(
-            Verdict::NoCopy,
+        PageState::Copies(copies) if copies.is_empty() => without_copy(
+            CopyVerdict::NoCopy,
             "it holds no copy under this spelling, so the next read goes to the origin",
             None,
         ),
-        Holding::Copies(copies) => copies.into_iter().map(|copy| of_copy(copy, history, asked_ms)).collect(),
-        Holding::Unguarded => without_copy(Verdict::Unguarded, UNGUARDED, None),
-        Holding::Gate { is_confirmed: false, .. } => without_copy(Verdict::Unconfirmed, UNCONFIRMED, None),
-        Holding::Gate { was_fetched, purged_ms_ago, .. } => {
+        PageState::Copies(copies) => {
+            copies.into_iter().map(|copy| of_copy(copy, history, asked_ms)).collect()
+        }
+        PageState::Unguarded => without_copy(CopyVerdict::Unguarded, UNGUARDED, None),
+        PageState::Gate { is_confirmed: false, .. } => {
+            without_copy(CopyVerdict::Unconfirmed, UNCONFIRMED, None)
+        }
+        PageState::Gate { was_fetched, purged_ms_ago, .. } => {
             let cover = newest(history, |one| one.relation == Relation::Covers).map(|(purge, _)| purge);
             let (mut reason, near) = (
                 String::from(if was_fetched { GATE_ONLY } else { NOT_AS_SPELLED }),
@@ -40,7 +44,7 @@ pub fn diagnose(holding: Holding, history: &Listing, asked_ms: u64) -> Vec<Findi
                 (_, Some(purge)) => format!(". The last purge to cover the URL was {}", purge.id),
                 _ => ". No purge by URL, prefix or host was found that covers it".into(),
             };
-            without_copy(Verdict::Unknown, &reason, near.map(|(purge, _)| purge).or(cover))
+            without_copy(CopyVerdict::Unknown, &reason, near.map(|(purge, _)| purge).or(cover))
         }
     }
 }
@@ -51,52 +55,53 @@ const NOT_AS_SPELLED: &str =
 const UNGUARDED: &str = "its cache is down or does not consult the gate, so no purge is known to reach it";
 const UNCONFIRMED: &str = "it cannot confirm that it has every purge, so it asks the origin on every read";
 
-fn of_copy(copy: CopyView, history: &Listing, asked_ms: u64) -> Finding {
+fn of_copy(copy: CopyView, history: &PurgeListing, asked_ms: u64) -> CopyFinding {
     let fetched_at = timestamp(asked_ms.saturating_sub(copy.fetched_ms_ago));
     let covers =
         |one: &Match| one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key));
     // The history is searched after the slowest edge has answered, which can be seconds later.
-    let was_done = |purge: &Entry| purge.done && purge.done_at.is_none_or(|at| at <= timestamp(asked_ms));
+    let was_done =
+        |purge: &ListedPurge| purge.done && purge.done_at.is_none_or(|at| at <= timestamp(asked_ms));
     let cover = newest(history, covers);
     let by = cover.map(|(purge, one)| format!(" by {} ({})", purge.id, describe(one))).unwrap_or_default();
     let cover = cover.map(|(purge, _)| purge);
     let near = near_miss(history, cover.map(|cover| cover.at).max(Some(fetched_at)));
     let (verdict, reason, purge) = match (copy.state, cover, near) {
         (CopyState::Purged, ..) => {
-            (Verdict::Purged, format!("the copy was purged{by}, and is never served again"), cover)
+            (CopyVerdict::Purged, format!("the copy was purged{by}, and is never served again"), cover)
         }
         (CopyState::SoftPurged, ..) => (
-            Verdict::SoftPurged,
+            CopyVerdict::SoftPurged,
             format!(
                 "the copy was soft purged{by}. The next read revalidates it, and keeps it if the origin says 304"
             ),
             cover,
         ),
-        (CopyState::Unconfirmed, ..) => (Verdict::Unconfirmed, UNCONFIRMED.into(), None),
+        (CopyState::Unconfirmed, ..) => (CopyVerdict::Unconfirmed, UNCONFIRMED.into(), None),
         (CopyState::Expired, ..) => {
-            (Verdict::Expired, "the copy has expired, so the next read asks the origin".into(), None)
+            (CopyVerdict::Expired, "the copy has expired, so the next read asks the origin".into(), None)
         }
         (_, Some(purge), _) if !was_done(purge) && purge.at > fetched_at => (
-            Verdict::PurgePending,
+            CopyVerdict::PurgePending,
             format!("the copy is covered{by}, which had not reached this edge when it was asked"),
             cover,
         ),
         (.., Some((purge, one))) => {
             let earlier = cover.map(|cover| format!(". Before that, {}", refetched(&by, cover, &copy)));
             let reason = format!("it serves the copy. {}{}", missed(purge, one), earlier.unwrap_or_default());
-            (Verdict::NotPurged, reason, Some(purge))
+            (CopyVerdict::NotPurged, reason, Some(purge))
         }
-        (_, Some(purge), None) => (Verdict::FetchedAfterPurge, refetched(&by, purge, &copy), cover),
+        (_, Some(purge), None) => (CopyVerdict::FetchedAfterPurge, refetched(&by, purge, &copy), cover),
         (_, None, None) => {
             let caveat = if copy.omitted_tags > 0 || history.next.is_some() || !history.complete {
                 "No purge that was found covers it, but the search was not complete"
             } else {
                 "No purge in the history covers it"
             };
-            (Verdict::NotPurged, format!("it serves the copy. {caveat}"), None)
+            (CopyVerdict::NotPurged, format!("it serves the copy. {caveat}"), None)
         }
     };
-    Finding {
+    CopyFinding {
         verdict,
         reason,
         purge: purge.map(|purge| purge.id.clone()),
@@ -105,7 +110,7 @@ fn of_copy(copy: CopyView, history: &Listing, asked_ms: u64) -> Finding {
     }
 }
 
-fn refetched(by: &str, purge: &Entry, copy: &CopyView) -> String {
+fn refetched(by: &str, purge: &ListedPurge, copy: &CopyView) -> String {
     let cause = match (purge.understood.soft, copy.origin_age_s) {
         (_, age @ 1..) => format!("the origin answered from a cache of its own, with an Age of {age} s"),
         (true, _) => {
@@ -116,18 +121,18 @@ fn refetched(by: &str, purge: &Entry, copy: &CopyView) -> String {
     format!("the page was purged{by}, and the origin has been asked since. If this copy is old, {cause}")
 }
 
-fn newest(history: &Listing, is_wanted: impl Fn(&Match) -> bool) -> Option<(&Entry, &Match)> {
+fn newest(history: &PurgeListing, is_wanted: impl Fn(&Match) -> bool) -> Option<(&ListedPurge, &Match)> {
     history.purges.iter().find_map(|purge| Some((purge, purge.matches.iter().find(|one| is_wanted(one))?)))
 }
 
 /// One from before the copy was last purged or fetched explains nothing. A purge of another tag is only a hint, so it counts last.
-fn near_miss(history: &Listing, after: Option<Timestamp>) -> Option<(&Entry, &Match)> {
-    let is_later = |(purge, _): &(&Entry, _)| Some(purge.at) > after;
+fn near_miss(history: &PurgeListing, after: Option<Timestamp>) -> Option<(&ListedPurge, &Match)> {
+    let is_later = |(purge, _): &(&ListedPurge, _)| Some(purge.at) > after;
     let by_url = newest(history, |one| !matches!(one.relation, Relation::Covers | Relation::OtherTag));
     by_url.filter(is_later).or(newest(history, |one| one.relation == Relation::OtherTag).filter(is_later))
 }
 
-fn missed(purge: &Entry, one: &Match) -> String {
+fn missed(purge: &ListedPurge, one: &Match) -> String {
     format!("The purge {} ({}) did not match: {}", purge.id, describe(one), one.relation.reason())
 }
 
@@ -142,7 +147,7 @@ mod tests {
     use super::*;
 
     /// For a copy that was fetched at 1 s and is served at 5 s, under a purge at 4 s that is done by now.
-    fn verdict(done_ms: u64) -> Verdict {
+    fn verdict(done_ms: u64) -> CopyVerdict {
         let copy = json!({"variant": [], "status": 200, "state": "served", "fetched_ms_ago": 4000,
             "origin_age_s": 0, "tags": [], "omitted_tags": 0});
         let purge = json!({"id": "1", "publisher": "p0", "at": timestamp(4000), "done": true,
@@ -157,8 +162,8 @@ mod tests {
 
     #[test]
     fn a_purge_that_was_done_only_after_the_edge_answered_does_not_blame_the_origin() {
-        assert!(verdict(6000) == Verdict::PurgePending);
+        assert!(verdict(6000) == CopyVerdict::PurgePending);
         // The gate knows better than two wall clocks.
-        assert!(verdict(4500) == Verdict::FetchedAfterPurge);
+        assert!(verdict(4500) == CopyVerdict::FetchedAfterPurge);
     }
 }

@@ -4,19 +4,19 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, Subject};
+use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, SearchSubject};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
 use larkspur_service::city_in_name;
-use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
+use larkspur_service::inquiry::{EdgeView, Inquiry, PageState, RequestedPage};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 
 use super::asking::History;
 use super::diagnosis::diagnose;
 use super::listing::parse_url;
-use super::messages::{EdgeReport, Explanation, Ticket};
+use super::messages::{EdgeReport, ExplainQuery, Explanation};
 use crate::caller::Caller;
-use crate::failure::{Failure, quote};
-use crate::meaning::{self, Kind};
+use crate::failure::{ApiError, quote};
+use crate::meaning::{self, LiteralKind};
 
 const EDGE_PATIENCE: Duration = Duration::from_secs(2);
 const EDGES_AT_ONCE: usize = 128;
@@ -27,23 +27,27 @@ const MAX_PURGES: usize = 20;
 
 impl History {
     /// `asker` is a publisher, or `None` for an operator.
-    pub async fn explain(&self, ticket: Ticket, asker: Option<&Caller>) -> Result<Explanation, Failure> {
+    pub async fn explain(
+        &self,
+        ticket: ExplainQuery,
+        asker: Option<&Caller>,
+    ) -> Result<Explanation, ApiError> {
         let url = parse_url(&ticket.url)?;
         if meaning::ends_in_wildcard(ticket.url.trim().as_bytes()) {
-            return Err(Failure::BadRequest(format!(
+            return Err(ApiError::BadRequest(format!(
                 "{} stands for many pages, and only one can be explained; give the URL that a reader asks for",
                 quote(&ticket.url)
             )));
         }
         let publisher = self.owner_of(&url).filter(|owner| asker.is_none_or(|asker| asker.id == *owner));
         let publisher = publisher.ok_or_else(|| {
-            Failure::Forbidden(format!(
+            ApiError::Forbidden(format!(
                 "{} is not one of {}'s hosts",
                 url.host(),
                 asker.map_or("any publisher", |asker| &asker.id)
             ))
         })?;
-        asker.map_or(Ok(()), |asker| asker.require_reach(&Subject::page(&url), &ticket.url))?;
+        asker.map_or(Ok(()), |asker| asker.require_reach(&SearchSubject::page(&url), &ticket.url))?;
         let inquiry = Inquiry { page: as_read(&publisher, &ticket.url)?, name: ticket.edge.clone() };
         let mut warnings = Vec::new();
         let edges = self.edges(&ticket, &mut warnings).await?;
@@ -71,13 +75,13 @@ impl History {
         }
         if !views
             .iter()
-            .any(|(.., view)| matches!(&view.holding, Holding::Copies(copies) if !copies.is_empty()))
+            .any(|(.., view)| matches!(&view.holding, PageState::Copies(copies) if !copies.is_empty()))
         {
             warnings.extend(unexamined_readings(&ticket.url, &url));
         }
 
         let tags = carried_tags(views.iter().map(|(.., view)| view));
-        let subject = tags.iter().fold(Subject::page(&url).with_near_misses(), Subject::with_tag);
+        let subject = tags.iter().fold(SearchSubject::page(&url).with_near_misses(), SearchSubject::with_tag);
         let query = Query {
             publisher: Some(publisher.clone()),
             subject: Some(subject),
@@ -111,15 +115,15 @@ impl History {
 
     async fn edges(
         &self,
-        ticket: &Ticket,
+        ticket: &ExplainQuery,
         warnings: &mut Vec<String>,
-    ) -> Result<Vec<(String, SocketAddr)>, Failure> {
+    ) -> Result<Vec<(String, SocketAddr)>, ApiError> {
         let rosters = self.peers.protocol.call(|machine, now| machine.edges(now));
-        let mut rosters = rosters.await.ok_or(Failure::BUSY)?;
+        let mut rosters = rosters.await.ok_or(ApiError::BUSY)?;
         if let Some(wanted) = &ticket.city {
             rosters.retain(|(city, ..)| city.to_lowercase() == wanted.to_lowercase());
             if rosters.is_empty() {
-                return Err(Failure::NotFound("this intake knows of no edges in that city"));
+                return Err(ApiError::NotFound("this intake knows of no edges in that city"));
             }
         } else if let Some(name) = &ticket.edge {
             let name = name.to_ascii_lowercase();
@@ -127,7 +131,7 @@ impl History {
                 name.starts_with(&format!("{}-", city_in_name(city).to_ascii_lowercase()))
             });
             if rosters.is_empty() {
-                return Err(Failure::NotFound(
+                return Err(ApiError::NotFound(
                     "that edge's name does not begin with a known city, so give the city too",
                 ));
             }
@@ -153,14 +157,16 @@ impl History {
 
 /// Edges look copies up by one exact spelling, so "no copy" says nothing of the other pages that a purge of this text reaches.
 fn unexamined_readings(text: &str, examined: &Url) -> Option<String> {
-    let readings = meaning::readings(Kind::Url, text.as_bytes()).ok()?;
+    let readings = meaning::readings(LiteralKind::Url, text.as_bytes()).ok()?;
     let (kind, other) = readings.iter().rev().find(|(kind, key)| match kind {
-        Kind::Url => Url::parse(key).is_ok_and(|url| url != *examined && url.host() == examined.host()),
+        LiteralKind::Url => {
+            Url::parse(key).is_ok_and(|url| url != *examined && url.host() == examined.host())
+        }
         _ => true,
     })?;
     let pages = match kind {
-        Kind::Queries => "every query of ",
-        Kind::Prefix => "all under ",
+        LiteralKind::Queries => "every query of ",
+        LiteralKind::Prefix => "all under ",
         _ => "",
     };
     Some(format!(
@@ -170,19 +176,19 @@ fn unexamined_readings(text: &str, examined: &Url) -> Option<String> {
 }
 
 /// Copies are stored by a request's exact spelling. A client escapes only what a request line cannot carry.
-fn as_read(publisher: &str, url: &str) -> Result<Page, Failure> {
+fn as_read(publisher: &str, url: &str) -> Result<RequestedPage, ApiError> {
     const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'"').add(b'<').add(b'>');
     let (host, port, target) =
-        Url::split(url.as_bytes()).map_err(|cause| Failure::BadRequest(cause.to_string()))?;
+        Url::split(url.as_bytes()).map_err(|cause| ApiError::BadRequest(cause.to_string()))?;
     let target =
         percent_encode(target.split(|&byte| byte == b'#').next().unwrap_or_default(), ESCAPED).to_string();
     if target.len() > MAX_URL_BYTES {
-        return Err(Failure::BadRequest(format!("no edge caches a URL of over {MAX_URL_BYTES} bytes")));
+        return Err(ApiError::BadRequest(format!("no edge caches a URL of over {MAX_URL_BYTES} bytes")));
     }
     let port =
         port.filter(|port| ![80, 443].contains(port)).map(|port| format!(":{port}")).unwrap_or_default();
     let slash = if target.starts_with('/') { "" } else { "/" };
-    Ok(Page {
+    Ok(RequestedPage {
         publisher: publisher.into(),
         authority: format!("{host}{port}"),
         target: format!("{slash}{target}"),
@@ -191,7 +197,7 @@ fn as_read(publisher: &str, url: &str) -> Result<Page, Failure> {
 
 fn carried_tags<'a>(views: impl Iterator<Item = &'a EdgeView>) -> Vec<Tag> {
     let copies = views.flat_map(|view| match &view.holding {
-        Holding::Copies(copies) => &copies[..],
+        PageState::Copies(copies) => &copies[..],
         _ => &[],
     });
     let mut tags: Vec<_> = copies.flat_map(|copy| &copy.tags).collect();

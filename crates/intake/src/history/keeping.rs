@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use larkspur_history::{Claim, Holdings, Lane, Recorder};
+use larkspur_history::{Claim, CopyLane, HistoryHoldings, Recorder};
 use larkspur_protocol::{IntakeState, MAX_INTAKES, PeerStatus, Roster, Standing};
 use larkspur_service::CancellationToken;
 use parking_lot::Mutex;
@@ -26,18 +26,18 @@ const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(10);
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
 /// Not only the roster's: a restored history can hold the streams of a network that had more intakes.
 const STREAMS: Range<u8> = 0..MAX_INTAKES as u8;
-const LANES: [Lane; 2] = [Lane::Quiet, Lane::Bulk];
+const LANES: [CopyLane; 2] = [CopyLane::Quiet, CopyLane::Bulk];
 
-pub struct Keeping {
+pub struct HistoryKeeper {
     recorder: Recorder,
     peers: Peers,
     started: Instant,
-    view: Mutex<View>,
+    view: Mutex<PeerHoldings>,
 }
 
 /// What this intake knows of the others.
 #[derive(Default)]
-struct View {
+struct PeerHoldings {
     roster: Roster,
     others: HashMap<u8, Other>,
     /// Since when each has been silent to the protocol, while this one had a majority. The protocol takes a detour round
@@ -46,14 +46,14 @@ struct View {
 }
 
 struct Other {
-    holdings: Holdings,
+    holdings: HistoryHoldings,
     heard: Instant,
     /// When it last said that it can write.
     worked: Instant,
     /// This intake's run of the history and the roster's version. A change of either begins a backlog.
     duty: [u64; 2],
     /// What it held, and when, until the copy has caught up.
-    backlog: Option<(Holdings, Instant)>,
+    backlog: Option<(HistoryHoldings, Instant)>,
     /// The backlog is copied, but it has not been heard since, as when the copying fills the link.
     is_overdue: bool,
     /// The streams that this intake kept when it last heard it.
@@ -61,9 +61,9 @@ struct Other {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Job {
+enum KeepingJob {
     Survey(u8),
-    Copy { stream: u8, lane: Lane, holder: u8 },
+    Copy { stream: u8, lane: CopyLane, holder: u8 },
 }
 
 /// The stream's own intake, unless it is leaving, and then the voters after it. The list is a ring.
@@ -83,7 +83,7 @@ fn kept_by(roster: &Roster, intake: u8) -> Vec<u8> {
     STREAMS.filter(|&stream| keepers(roster, stream).contains(&intake)).collect()
 }
 
-impl View {
+impl PeerHoldings {
     /// Without a majority, silence says nothing of the others.
     fn note_silence(&mut self, intakes: &[PeerStatus], has_majority: bool) {
         for (index, intake) in (0..).zip(intakes) {
@@ -113,7 +113,7 @@ impl View {
     }
 
     /// Whether each keeper has all of its streams that a leaver holds, unless it is down or cannot write.
-    fn has_handed_over(&self, held: &Holdings) -> bool {
+    fn has_handed_over(&self, held: &HistoryHoldings) -> bool {
         let has_all = |keeper, stream| match self.holdings(keeper) {
             Some(theirs) => {
                 let other = &self.others[&keeper];
@@ -127,16 +127,16 @@ impl View {
             .all(|stream| keepers(&self.roster, stream).into_iter().all(|keeper| has_all(keeper, stream)))
     }
 
-    fn holdings(&self, intake: u8) -> Option<&Holdings> {
+    fn holdings(&self, intake: u8) -> Option<&HistoryHoldings> {
         let other = self.others.get(&intake).filter(|_| self.roster.has(intake))?;
         (other.heard.elapsed() < OUT_OF_REACH_AFTER).then_some(&other.holdings)
     }
 
     /// A stream's keepers copy it from each other, which also brings back what a disk has lost. A leaver waits to be
     /// asked. Anyone else is asked only for what the keepers lack.
-    fn jobs(&self, own: u8, held: &Holdings) -> HashSet<Job> {
+    fn jobs(&self, own: u8, held: &HistoryHoldings) -> HashSet<KeepingJob> {
         let others = self.roster.with_indexes().filter(|&(index, _)| index != own && self.roster.has(index));
-        let mut jobs: HashSet<_> = others.clone().map(|(index, _)| Job::Survey(index)).collect();
+        let mut jobs: HashSet<_> = others.clone().map(|(index, _)| KeepingJob::Survey(index)).collect();
         for stream in STREAMS {
             let keepers = keepers(&self.roster, stream);
             if !keepers.contains(&own) && self.holdings(stream).is_none_or(|it| it.stand_in != Some(own)) {
@@ -154,7 +154,7 @@ impl View {
                 let has_more =
                     self.holdings(holder).is_some_and(|it| it.rows_beyond(&at_hand, stream, lane) > 0);
                 if keepers.contains(&holder) || member.standing == Standing::Leaving || has_more {
-                    jobs.insert(Job::Copy { stream, lane, holder });
+                    jobs.insert(KeepingJob::Copy { stream, lane, holder });
                 }
             }
         }
@@ -162,7 +162,7 @@ impl View {
     }
 
     /// Counts the rows that are left of the backlogs. What came while a long one was copied is the next.
-    fn refill(&mut self, now: Instant, own: u8, held: &Holdings) -> u64 {
+    fn refill(&mut self, now: Instant, own: u8, held: &HistoryHoldings) -> u64 {
         let kept = kept_by(&self.roster, own).into_iter();
         let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
         for (_, other) in self.others.iter_mut().filter(|(index, _)| self.roster.has(**index)) {
@@ -187,7 +187,7 @@ impl View {
     }
 }
 
-impl Keeping {
+impl HistoryKeeper {
     pub fn start(recorder: Recorder, peers: Peers) -> Arc<Self> {
         let stopped = peers.protocol.stopped();
         let keeping = Arc::new(Self { recorder, peers, started: Instant::now(), view: Mutex::default() });
@@ -226,8 +226,10 @@ impl Keeping {
                     running.entry(job).or_insert_with(|| {
                         let (token, keeping) = (CancellationToken::new(), Arc::clone(&self));
                         let work = match job {
-                            Job::Survey(other) => keeping.survey(other).boxed(),
-                            Job::Copy { stream, lane, holder } => keeping.copy(stream, lane, holder).boxed(),
+                            KeepingJob::Survey(other) => keeping.survey(other).boxed(),
+                            KeepingJob::Copy { stream, lane, holder } => {
+                                keeping.copy(stream, lane, holder).boxed()
+                            }
                         };
                         tokio::spawn(token.clone().run_until_cancelled_owned(work));
                         token.drop_guard()
@@ -264,7 +266,7 @@ impl Keeping {
     }
 
     /// The first voter after this intake that it can reach, and that can write.
-    fn stand_in(&self, view: &View) -> Option<u8> {
+    fn stand_in(&self, view: &PeerHoldings) -> Option<u8> {
         let worked = |index| view.others.get(&index).map_or(self.started, |other| other.worked);
         let own = self.peers.own;
         candidates(&view.roster, own)
@@ -289,7 +291,7 @@ impl Keeping {
             let address = self.peers.address(index).await.ok()?;
             let question = postcard::to_stdvec(&Question::Holdings).ok()?;
             let answer = self.peers.questions.ask_intake(address, &question, PATIENCE).await?;
-            let holdings: Holdings = postcard::from_bytes(&answer).ok()?;
+            let holdings: HistoryHoldings = postcard::from_bytes(&answer).ok()?;
             self.recorder.learn(&holdings);
             if holdings.is_opening {
                 return Some(OPENING_INTERVAL);
@@ -317,7 +319,7 @@ impl Keeping {
         }
     }
 
-    async fn copy(self: Arc<Self>, stream: u8, lane: Lane, holder: u8) {
+    async fn copy(self: Arc<Self>, stream: u8, lane: CopyLane, holder: u8) {
         let step = async || {
             let wanted = self.recorder.wanted(stream, lane).await?;
             let question = postcard::to_stdvec(&Question::Rows(wanted.clone()))?;
@@ -337,7 +339,7 @@ impl Keeping {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_history::{Api, KeyList, Options, Request};
+    use larkspur_history::{Api, HistoryOptions, KeyList, RecordedRequest};
     use larkspur_protocol::{Position, PurgeId};
 
     use super::*;
@@ -348,7 +350,7 @@ mod tests {
         let [source, keeper] = [0, 1].map(|stream| {
             let (folder, retention) =
                 (folders[usize::from(stream)].path().into(), Duration::from_secs(3_600));
-            let options = Options {
+            let options = HistoryOptions {
                 folder,
                 stream,
                 city: "lima".into(),
@@ -361,8 +363,14 @@ mod tests {
         let take = async |position| {
             let id = PurgeId { stream: 0, position: Position(position), frames: 1, index: 0, branch: 0 };
             let (from, keys) = ([192, 0, 2, 1].into(), KeyList::default());
-            let request =
-                Request { publisher: "p0".into(), token: None, from, api: Api::Larkspur, soft: false, keys };
+            let request = RecordedRequest {
+                publisher: "p0".into(),
+                token: None,
+                from,
+                api: Api::Larkspur,
+                soft: false,
+                keys,
+            };
             source.record([(id, &request)]);
             // That has it written.
             source.find("p0".into(), id, None).await.unwrap();
@@ -389,7 +397,7 @@ mod tests {
             is_overdue: false,
             kept: STREAMS.collect(),
         };
-        let mut view = View { roster, others: [(0, other)].into(), ..View::default() };
+        let mut view = PeerHoldings { roster, others: [(0, other)].into(), ..PeerHoldings::default() };
         view.silent_since.insert(2, now - OUT_OF_REACH_AFTER);
         copy().await;
         assert_eq!(view.refill(now + CAUGHT_UP_WITHIN, 1, &keeper.holdings()), 0);
@@ -411,8 +419,8 @@ mod tests {
     fn an_intake_that_is_given_a_stream_to_keep_waits_for_those_that_it_hears_to_answer_again() {
         let roster =
             Roster::founding((0..4).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
-        let mut view = View { roster, ..View::default() };
-        let survey = |view: &mut View, index| {
+        let mut view = PeerHoldings { roster, ..PeerHoldings::default() };
+        let survey = |view: &mut PeerHoldings, index| {
             let (now, kept, (holdings, duty, backlog)) =
                 (Instant::now(), kept_by(&view.roster, 0), Default::default());
             view.others.insert(
@@ -447,7 +455,7 @@ mod tests {
             disk_failed: false,
         };
         let intakes = Vec::from_iter(roster.members.iter().map(silent));
-        let mut view = View { roster, ..View::default() };
+        let mut view = PeerHoldings { roster, ..PeerHoldings::default() };
         for has_majority in [false, true] {
             view.note_silence(&intakes, has_majority);
             sleep(OUT_OF_REACH_AFTER).await;

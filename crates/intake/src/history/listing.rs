@@ -3,16 +3,16 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
-use larkspur_history::{BRIEF_KEY_BYTES, Doubt, Found, Outcome, Query, Subject};
+use larkspur_history::{BRIEF_KEY_BYTES, FoundRecord, Incompleteness, MergedResults, Query, SearchSubject};
 use larkspur_keys::{Tag, Url};
 use larkspur_protocol::Roster;
 
 use super::asking::History;
-use super::messages::{Entry, Listing, MAX_PAGE, Search};
+use super::messages::{ListedPurge, MAX_PAGE, PurgeListing, Search};
 use crate::caller::Caller;
-use crate::failure::{Failure, quote};
+use crate::failure::{ApiError, quote};
 use crate::id::parse_id;
-use crate::meaning::{self, Kind};
+use crate::meaning::{self, LiteralKind};
 
 const DEFAULT_PAGE: usize = 100;
 /// A larger number is of milliseconds.
@@ -20,14 +20,14 @@ const MAX_UNIX_SECONDS: f64 = 1e11;
 
 impl History {
     /// `asker` is a publisher, or `None` for an operator.
-    pub async fn list(&self, search: Search, asker: Option<&Caller>) -> Result<Listing, Failure> {
+    pub async fn list(&self, search: Search, asker: Option<&Caller>) -> Result<PurgeListing, ApiError> {
         let limit = search.limit.unwrap_or(DEFAULT_PAGE);
         if !(1..=MAX_PAGE).contains(&limit) {
-            return Err(Failure::BadRequest(format!("limit must be from 1 to {MAX_PAGE}")));
+            return Err(ApiError::BadRequest(format!("limit must be from 1 to {MAX_PAGE}")));
         }
         let cursor = |text: &str| {
             let spot = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
-            spot.ok_or_else(|| Failure::BadRequest("cursor must be the `next` of an earlier page".into()))
+            spot.ok_or_else(|| ApiError::BadRequest("cursor must be the `next` of an earlier page".into()))
         };
         let mut query = Query {
             publisher: search.publisher,
@@ -48,15 +48,17 @@ impl History {
             return self.list_one(query.publisher, asker, text).await;
         }
         let url = search.url.as_deref().map(parse_url).transpose()?;
-        query.subject = url.as_ref().map(Subject::page);
+        query.subject = url.as_ref().map(SearchSubject::page);
         let require_reach =
             |subject: &_, text| asker.map_or(Ok(()), |asker| asker.require_reach(subject, text));
         query.subject.iter().zip(&search.url).try_for_each(|(page, text)| require_reach(page, text))?;
         if let Some(text) = &search.tag {
             let refusal = |cause: &dyn ToString| unreadable("tag", text, cause);
-            for (_, tag) in meaning::readings(Kind::Tag, text.as_bytes()).map_err(|cause| refusal(&cause))? {
+            for (_, tag) in
+                meaning::readings(LiteralKind::Tag, text.as_bytes()).map_err(|cause| refusal(&cause))?
+            {
                 let tag = Tag::parse(tag).map_err(|cause| refusal(&cause))?;
-                require_reach(&Subject::default().with_tag(&tag), text)?;
+                require_reach(&SearchSubject::default().with_tag(&tag), text)?;
                 query.subject = Some(query.subject.unwrap_or_default().with_tag(&tag));
             }
         }
@@ -72,11 +74,11 @@ impl History {
 
     /// Anyone may have had the host before, but only its owner's tags and purges of everything surely bear on the page.
     /// Returns the former owners whose purges were taken out.
-    fn sift(&self, found: &mut Vec<Found>, url: &Url, query: &Query) -> BTreeSet<String> {
+    fn sift(&self, found: &mut Vec<FoundRecord>, url: &Url, query: &Query) -> BTreeSet<String> {
         let owner = self.owner_of(url);
         let is_any_tag_wanted = owner.is_none() || query.publisher.is_some();
         let mut others = BTreeSet::new();
-        found.retain_mut(|Found { record, matches, .. }| {
+        found.retain_mut(|FoundRecord { record, matches, .. }| {
             let publisher = &record.request.publisher;
             if owner.as_ref() != Some(publisher) {
                 matches.retain(|one| one.kind != "all" && (one.kind != "tag" || is_any_tag_wanted));
@@ -100,7 +102,7 @@ impl History {
         publisher: Option<String>,
         asker: Option<&Caller>,
         text: &str,
-    ) -> Result<Listing, Failure> {
+    ) -> Result<PurgeListing, ApiError> {
         let is_issued = |network, publisher: &str| self.ids.verify(network, publisher, text).is_some();
         let network = self.recorder.network();
         let publisher = publisher.or_else(|| {
@@ -112,31 +114,31 @@ impl History {
                 .find(|id| is_issued(network, id))
                 .cloned()
         });
-        let id = parse_id(text).ok_or(Failure::NO_SUCH_PURGE)?;
-        let publisher = publisher.ok_or(Failure::NotFound(
+        let id = parse_id(text).ok_or(ApiError::NO_SUCH_PURGE)?;
+        let publisher = publisher.ok_or(ApiError::NotFound(
             "no known publisher was given that ID; if it is from before a restore or an upgrade, name its publisher",
         ))?;
         // Only its record can show that an ID is from before a restore.
         let found = self.find(&publisher, id, |network| is_issued(network, &publisher)).await?;
         if found.is_none() && !is_issued(network, &publisher) {
-            return Err(Failure::NO_SUCH_PURGE);
+            return Err(ApiError::NO_SUCH_PURGE);
         }
-        let mut found = found.ok_or(Failure::NotFound(
+        let mut found = found.ok_or(ApiError::NotFound(
             "that purge was saved, but its record has expired, was dropped or was lost",
         ))?;
         if let Some(asker) = asker {
             if found.record.request.keys.tenure() < asker.tenure {
-                return Err(Failure::NO_SUCH_PURGE);
+                return Err(ApiError::NO_SUCH_PURGE);
             }
             found.record.request.keys = asker.shown(found.record.request.keys)?;
         }
         let kept_since_ms = found.record.spot.at_ms;
-        let abridged = Doubt::Abridged { first: kept_since_ms, last: kept_since_ms };
+        let abridged = Incompleteness::Abridged { first: kept_since_ms, last: kept_since_ms };
         let doubts = Vec::from_iter(found.record.request.keys.is_abridged().then_some(abridged));
-        self.page(Outcome { found: vec![found], next: None, kept_since_ms, doubts }).await
+        self.page(MergedResults { found: vec![found], next: None, kept_since_ms, doubts }).await
     }
 
-    pub(super) async fn page(&self, outcome: Outcome) -> Result<Listing, Failure> {
+    pub(super) async fn page(&self, outcome: MergedResults) -> Result<PurgeListing, ApiError> {
         let undated = outcome.found.iter().filter(|found| found.done_ms.is_none());
         let requests = undated.map(|found| &found.record.request);
         let kinds = HashSet::<_>::from_iter(requests.map(|it| (it.publisher.clone(), it.soft)));
@@ -144,15 +146,15 @@ impl History {
             let with_done = |kind: (String, bool)| (kind.clone(), machine.done_for(now, &kind.0, kind.1));
             (HashMap::<_, _>::from_iter(kinds.into_iter().map(with_done)), machine.core().roster().clone())
         });
-        let (done, roster) = look.await.ok_or(Failure::BUSY)?;
-        let entry = |Found { record, matches, done_ms }| {
+        let (done, roster) = look.await.ok_or(ApiError::BUSY)?;
+        let entry = |FoundRecord { record, matches, done_ms }| {
             let (id, network, request) = (record.spot.id(), record.spot.network, record.request);
             // Once anything is done, no lease is left of a former network.
             let is_former = network != self.recorder.network();
             let is_done = done.get(&(request.publisher.clone(), request.soft)).is_some_and(|done| {
                 if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(done) }
             });
-            Entry {
+            ListedPurge {
                 id: self.ids.issue(network, &request.publisher, id),
                 at: timestamp(record.spot.at_ms),
                 done: done_ms.is_some() || is_done,
@@ -168,7 +170,7 @@ impl History {
             }
         };
         let next = outcome.next.map(|spot| postcard::to_stdvec(&spot).expect("a Vec takes any write"));
-        Ok(Listing {
+        Ok(PurgeListing {
             purges: outcome.found.into_iter().map(entry).collect(),
             next: next.map(hex::encode),
             kept_since: timestamp(outcome.kept_since_ms),
@@ -182,28 +184,28 @@ impl History {
         self.recorder.city(stream, at_ms).or_else(present).unwrap_or_default()
     }
 
-    fn word(&self, roster: &Roster, doubt: Doubt) -> String {
+    fn word(&self, roster: &Roster, doubt: Incompleteness) -> String {
         let city_before = |stream, at_ms: u64| self.city(roster, stream, at_ms.saturating_sub(1));
         match doubt {
-            Doubt::Silent { stream, has_copy: true } => format!(
+            Incompleteness::Silent { stream, has_copy: true } => format!(
                 "the intake in {} did not answer, so the latest purges that it took may be missing",
                 roster.members[usize::from(stream)].city
             ),
-            Doubt::Silent { stream, has_copy: false } => format!(
+            Incompleteness::Silent { stream, has_copy: false } => format!(
                 "the intake in {} did not answer, and no copy of its history is at hand, so all that it took is missing",
                 roster.members[usize::from(stream)].city
             ),
-            Doubt::Crashed { stream, restarted } => format!(
+            Incompleteness::Crashed { stream, restarted } => format!(
                 "the intake in {} failed, and was back at {}; the last purges that it took before that may be missing",
                 city_before(stream, restarted),
                 timestamp(restarted)
             ),
-            Doubt::Removed { stream, removed } => format!(
+            Incompleteness::Removed { stream, removed } => format!(
                 "the intake in {} was removed at {} without handing its history over; the last purges that it took may be missing",
                 city_before(stream, removed),
                 timestamp(removed)
             ),
-            Doubt::Missing { stream, first, last } => format!(
+            Incompleteness::Missing { stream, first, last } => format!(
                 "no intake has a record of what the one in {} took {}, since it was lost or never written",
                 city_before(stream, last),
                 match first {
@@ -211,16 +213,16 @@ impl History {
                     _ => format!("at times from {} to {}", timestamp(first), timestamp(last)),
                 }
             ),
-            Doubt::Restored { began } => format!(
+            Incompleteness::Restored { began } => format!(
                 "the network was restored from a backup, and any purges from before {} are missing",
                 timestamp(began)
             ),
-            Doubt::Dropped { first, last } => format!(
+            Incompleteness::Dropped { first, last } => format!(
                 "some purges from {} to {} were dropped from the history for lack of room",
                 timestamp(first),
                 timestamp(last)
             ),
-            Doubt::Abridged { first, last } => format!(
+            Incompleteness::Abridged { first, last } => format!(
                 "some requests from {} to {} were too long to keep whole, and may match",
                 timestamp(first),
                 timestamp(last)
@@ -233,15 +235,15 @@ pub(crate) fn timestamp(ms: u64) -> Timestamp {
     Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX)
 }
 
-pub(super) fn parse_url(text: &str) -> Result<Url, Failure> {
+pub(super) fn parse_url(text: &str) -> Result<Url, ApiError> {
     Url::parse(text).map_err(|cause| unreadable("URL", text, &cause))
 }
 
-fn unreadable(kind: &str, text: &str, cause: &dyn ToString) -> Failure {
-    Failure::BadRequest(format!("cannot look for the {kind} {}: {}", quote(text), cause.to_string()))
+fn unreadable(kind: &str, text: &str, cause: &dyn ToString) -> ApiError {
+    ApiError::BadRequest(format!("cannot look for the {kind} {}: {}", quote(text), cause.to_string()))
 }
 
-fn parse_time(text: &str, now_ms: u64) -> Result<u64, Failure> {
+fn parse_time(text: &str, now_ms: u64) -> Result<u64, ApiError> {
     let number = || {
         let number = text.parse::<f64>().ok().filter(|number| number.is_finite() && *number >= 0.0)?;
         Some(if number < MAX_UNIX_SECONDS { number * 1e3 } else { number } as i64)
@@ -257,6 +259,6 @@ fn parse_time(text: &str, now_ms: u64) -> Result<u64, Failure> {
     let ms = number().or_else(|| time().map(Timestamp::as_millisecond)).or_else(|| age().map(ago));
     ms.map(|ms| ms.max(0) as u64).ok_or_else(|| {
         let forms = "2027-01-06T09:30:00Z, a date, seconds since 1970, or an age such as 15m";
-        Failure::BadRequest(format!("cannot read the time {}; write it as {forms}", quote(text)))
+        ApiError::BadRequest(format!("cannot read the time {}; write it as {forms}", quote(text)))
     })
 }

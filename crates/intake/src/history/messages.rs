@@ -26,9 +26,9 @@ pub struct Search {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Listing {
+pub struct PurgeListing {
     /// Newest first.
-    pub purges: Vec<Entry>,
+    pub purges: Vec<ListedPurge>,
     pub next: Option<String>,
     pub kept_since: Timestamp,
     /// False if there are warnings.
@@ -37,7 +37,7 @@ pub struct Listing {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Entry {
+pub struct ListedPurge {
     pub id: String,
     pub publisher: String,
     pub at: Timestamp,
@@ -56,7 +56,7 @@ pub struct Entry {
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Ticket {
+pub struct ExplainQuery {
     pub url: String,
     pub city: Option<String>,
     pub edge: Option<String>,
@@ -71,7 +71,7 @@ pub struct Explanation {
     /// Edges and cities that are left out, and why.
     pub warnings: Vec<String>,
     /// The purges that cover the page, and those that came close.
-    pub history: Listing,
+    pub history: PurgeListing,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,12 +82,12 @@ pub struct EdgeReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub address: Option<SocketAddr>,
     /// One for each copy, or one that says why there is none.
-    pub findings: Vec<Finding>,
+    pub findings: Vec<CopyFinding>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Finding {
-    pub verdict: Verdict,
+pub struct CopyFinding {
+    pub verdict: CopyVerdict,
     pub reason: String,
     /// The purge that the reason speaks of.
     pub purge: Option<String>,
@@ -97,7 +97,7 @@ pub struct Finding {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Verdict {
+pub enum CopyVerdict {
     NoCopy,
     Purged,
     SoftPurged,

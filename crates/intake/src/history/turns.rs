@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::timeout;
 
-use crate::failure::Failure;
+use crate::failure::ApiError;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -16,8 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Turns(parking_lot::Mutex<FxHashMap<String, Weak<Mutex<()>>>>);
 
 impl Turns {
-    pub async fn take(&self, publisher: &str) -> Result<OwnedMutexGuard<()>, Failure> {
-        timeout(PATIENCE, self.queue(publisher).lock_owned()).await.map_err(|_| Failure::TooManyQuestions)
+    pub async fn take(&self, publisher: &str) -> Result<OwnedMutexGuard<()>, ApiError> {
+        timeout(PATIENCE, self.queue(publisher).lock_owned()).await.map_err(|_| ApiError::TooManyQuestions)
     }
 
     fn queue(&self, publisher: &str) -> Arc<Mutex<()>> {

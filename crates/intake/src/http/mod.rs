@@ -10,16 +10,16 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use larkspur_service::http::{self as server, Capacity, Connection};
+use larkspur_service::http::{self as server, AcceptedConnection, Capacity};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
-use self::tap::{MAX_HEAD_BYTES, Scanner, Sighting, Tap};
-use crate::api::{self, Reply};
-use crate::body::Body;
-use crate::head::Head;
+use self::tap::{MAX_HEAD_BYTES, Scanner, Tap, TappedRequest};
+use crate::api::{self, ApiReply};
+use crate::body::RequestBody;
+use crate::head::RequestHead;
 use crate::service::Service;
-use crate::{ARRIVAL_HEADER, Limits};
+use crate::{ARRIVAL_HEADER, IntakeLimits};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// For a body, when connections run short.
@@ -28,7 +28,7 @@ const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 const BYTES_PER_CONNECTION: usize = 96 << 10;
 const LEAST_BYTES: usize = 16 << 20;
 
-pub fn limits(limits: &Limits) -> server::Limits {
+pub fn limits(limits: &IntakeLimits) -> server::Limits {
     server::Limits {
         max_head_bytes: MAX_HEAD_BYTES,
         head_timeout: limits.read_timeout(),
@@ -37,24 +37,27 @@ pub fn limits(limits: &Limits) -> server::Limits {
     }
 }
 
-pub fn capacity(limits: &Limits) -> Arc<Capacity> {
+pub fn capacity(limits: &IntakeLimits) -> Arc<Capacity> {
     Capacity::new(
         limits.connections,
         limits.connections.saturating_mul(BYTES_PER_CONNECTION).max(LEAST_BYTES),
     )
 }
 
-pub async fn serve(service: Arc<Service>, Connection { mut stream, peer, session }: Connection) {
+pub async fn serve(
+    service: Arc<Service>,
+    AcceptedConnection { mut stream, peer, session }: AcceptedConnection,
+) {
     let _counted = service.metrics.count_connection();
     let scanner = (!session.is_http2).then(|| Arc::new(Mutex::new(Scanner::new(service.clock.now()))));
     // The scanner learns the body's length before the handler returns, and so before hyper reads on.
     let handler = |request: Request<Incoming>| {
         let (mut parts, incoming) = request.into_parts();
-        let Sighting { arrived, target } = match &scanner {
+        let TappedRequest { arrived, target } = match &scanner {
             Some(scanner) => scanner.lock().begin(incoming.size_hint().exact()),
-            None => Sighting { arrived: service.clock.now(), target: as_http1(&mut parts) },
+            None => TappedRequest { arrived: service.clock.now(), target: as_http1(&mut parts) },
         };
-        let head = Head { method: parts.method, target, headers: parts.headers, peer: peer.ip() };
+        let head = RequestHead { method: parts.method, target, headers: parts.headers, peer: peer.ip() };
         answer(Arc::clone(&service), scanner.clone(), head, incoming, arrived)
     };
     let ending = match scanner.clone() {
@@ -75,12 +78,12 @@ fn as_http1(request: &mut Parts) -> Vec<u8> {
 fn answer(
     service: Arc<Service>,
     scanner: Option<Arc<Mutex<Scanner>>>,
-    head: Head,
+    head: RequestHead,
     incoming: Incoming,
     arrived: Time,
-) -> impl Future<Output = Reply> {
+) -> impl Future<Output = ApiReply> {
     let timeout = if service.capacity.is_crowded() { CROWDED_TIMEOUT } else { service.limits.read_timeout() };
-    let mut body = Body::new(incoming, head.headers.get(CONTENT_ENCODING).cloned(), timeout);
+    let mut body = RequestBody::new(incoming, head.headers.get(CONTENT_ENCODING).cloned(), timeout);
     async move {
         let mut reply = api::answer(&service, &head, &mut body).await;
         let gives_way = reply.status() == StatusCode::TOO_MANY_REQUESTS && service.capacity.is_crowded();

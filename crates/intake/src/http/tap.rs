@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Phase {
+enum TapPhase {
     BetweenRequests,
     Method,
     Target,
@@ -33,13 +33,13 @@ enum Phase {
 }
 
 /// What the tap saw of one request.
-pub struct Sighting {
+pub struct TappedRequest {
     pub arrived: Time,
     pub target: Vec<u8>,
 }
 
 pub struct Scanner {
-    phase: Phase,
+    phase: TapPhase,
     /// No longer than hyper's buffer, which holds as many bytes.
     target: Vec<u8>,
     /// How much of the body went to hyper along with the head.
@@ -49,39 +49,39 @@ pub struct Scanner {
 
 impl Scanner {
     pub fn new(now: Time) -> Self {
-        Self { phase: Phase::BetweenRequests, target: Vec::new(), early_bytes: 0, arrived: now }
+        Self { phase: TapPhase::BetweenRequests, target: Vec::new(), early_bytes: 0, arrived: now }
     }
 
     /// hyper has parsed a head, and found a body of this length or a chunked one.
-    pub fn begin(&mut self, body_bytes: Option<u64>) -> Sighting {
+    pub fn begin(&mut self, body_bytes: Option<u64>) -> TappedRequest {
         let early_bytes = std::mem::take(&mut self.early_bytes);
         self.phase = match body_bytes {
-            Some(bytes) => Phase::Body { bytes_left: bytes.saturating_sub(early_bytes) },
-            None => Phase::Lines { line_is_empty: false },
+            Some(bytes) => TapPhase::Body { bytes_left: bytes.saturating_sub(early_bytes) },
+            None => TapPhase::Lines { line_is_empty: false },
         };
-        Sighting { arrived: self.arrived, target: std::mem::take(&mut self.target) }
+        TappedRequest { arrived: self.arrived, target: std::mem::take(&mut self.target) }
     }
 
     /// The reply is ready. Either the whole body has been read, or the reply closes the connection.
     pub fn end(&mut self) {
-        self.phase = Phase::BetweenRequests;
+        self.phase = TapPhase::BetweenRequests;
     }
 
     /// Masks `bytes` in place, and returns how many of them hyper may have now.
     fn scan(&mut self, read_at: Time, bytes: &mut [u8]) -> usize {
-        let (mut passed, starts_request) = (0, self.phase == Phase::BetweenRequests);
+        let (mut passed, starts_request) = (0, self.phase == TapPhase::BetweenRequests);
         while let rest @ [_, ..] = &mut bytes[passed..] {
             match self.phase {
-                Phase::BetweenRequests if matches!(rest[0], b'\r' | b'\n') => passed += 1,
-                Phase::BetweenRequests => {
-                    (self.arrived, self.phase) = (read_at, Phase::Method);
+                TapPhase::BetweenRequests if matches!(rest[0], b'\r' | b'\n') => passed += 1,
+                TapPhase::BetweenRequests => {
+                    (self.arrived, self.phase) = (read_at, TapPhase::Method);
                 }
-                Phase::Method => {
+                TapPhase::Method => {
                     let Some(space) = memchr::memchr(b' ', rest) else { break };
                     passed += space + 1;
-                    self.phase = Phase::Target;
+                    self.phase = TapPhase::Target;
                 }
-                Phase::Target => {
+                TapPhase::Target => {
                     let end = memchr::memchr(b' ', rest);
                     let (target, _) = rest.split_at_mut(end.unwrap_or(rest.len()));
                     self.target.extend_from_slice(target);
@@ -91,14 +91,14 @@ impl Scanner {
                         .for_each(|byte| *byte = if byte.is_ascii_control() { *byte } else { b'/' });
                     passed += target.len();
                     if end.is_some() {
-                        self.phase = Phase::Lines { line_is_empty: false };
+                        self.phase = TapPhase::Lines { line_is_empty: false };
                     }
                 }
-                Phase::Lines { line_is_empty } => {
+                TapPhase::Lines { line_is_empty } => {
                     let end = memchr::memchr(b'\n', rest);
                     let line_is_empty =
                         line_is_empty && matches!(rest[..end.unwrap_or(rest.len())], [] | [b'\r']);
-                    self.phase = Phase::Lines { line_is_empty: line_is_empty || end.is_some() };
+                    self.phase = TapPhase::Lines { line_is_empty: line_is_empty || end.is_some() };
                     let Some(end) = end else { break };
                     passed += end + 1;
                     if line_is_empty && starts_request && passed < bytes.len() {
@@ -110,9 +110,9 @@ impl Scanner {
                         return passed;
                     }
                 }
-                Phase::Body { bytes_left } => {
+                TapPhase::Body { bytes_left } => {
                     let taken = bytes_left.min(rest.len() as u64);
-                    self.phase = Phase::Body { bytes_left: bytes_left - taken };
+                    self.phase = TapPhase::Body { bytes_left: bytes_left - taken };
                     return passed + taken as usize;
                 }
             }

@@ -16,7 +16,7 @@ const BYTES_PER_STEP: usize = 256;
 pub const MAX_TAG_BYTES: usize = 400 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub enum Kind {
+pub enum LiteralKind {
     Url,
     /// A URL's path with any query.
     Queries,
@@ -26,7 +26,7 @@ pub enum Kind {
     Everything,
 }
 
-impl Kind {
+impl LiteralKind {
     pub fn name(self) -> &'static str {
         match self {
             Self::Url | Self::Queries => "URL",
@@ -39,21 +39,21 @@ impl Kind {
 }
 
 /// A key to take literally.
-pub type Key<'a> = (Kind, Cow<'a, [u8]>);
+pub type LiteralKey<'a> = (LiteralKind, Cow<'a, [u8]>);
 
 /// A key's readings in order, each once. It stops growing once it has enough to refuse the request.
 #[derive(Default)]
 pub struct Distinct {
-    pub keys: Vec<Key<'static>>,
-    seen: HashSet<Key<'static>>,
+    pub keys: Vec<LiteralKey<'static>>,
+    seen: HashSet<LiteralKey<'static>>,
     /// The work of finding them, repeats included. One short reading is one step.
     pub steps: usize,
 }
 
 impl Distinct {
-    pub fn add(&mut self, kind: Kind, text: &[u8]) {
+    pub fn add(&mut self, kind: LiteralKind, text: &[u8]) {
         self.steps += 1 + text.len() / BYTES_PER_STEP;
-        let key: Key = (kind, text.to_vec().into());
+        let key: LiteralKey = (kind, text.to_vec().into());
         if self.keys.len() <= MAX_READINGS && self.seen.insert(key.clone()) {
             self.keys.push(key);
         }

@@ -5,7 +5,7 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{AssertionKind, Ast, ClassPerlKind, ClassSet, ClassSetItem, RepetitionKind};
 
-use super::key::{Kind, Unclear};
+use super::key::{LiteralKind, Unclear};
 use super::wildcards::{any_query, sign, under};
 
 const MAX_DEPTH: u32 = 16;
@@ -33,16 +33,16 @@ pub fn hosts(pattern: &[u8]) -> Result<Option<Vec<String>>, Unclear> {
 }
 
 /// The paths that a pattern names, each as a URL's or as a prefix. It is taken to start at the root.
-pub fn paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
+pub fn paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
     // WordPress plugins add `.*` to a path without escaping the path.
     let is_path = |path: &&[u8]| path.starts_with(b"/") && sign(path).is_none();
     let (literal, mut paths, ending) = if let Some(path) = under(pattern).filter(is_path) {
-        (path, vec![(Kind::Prefix, path.to_vec())], &br".*"[..])
+        (path, vec![(LiteralKind::Prefix, path.to_vec())], &br".*"[..])
     } else if let Some(page) = any_query(pattern).filter(is_path) {
         // Nobody makes a name's last letter optional, but `/blog/?.*` and `/blog(/a)?.*` are common patterns.
         let is_repetition = matches!(page, [.., b'/' | b')' | b']' | b'.']);
         let ending = if is_repetition && pattern.ends_with(b".*") { &b"?.*"[..] } else { br"(\?.*)?$" };
-        (page, vec![(Kind::Url, page.to_vec()), (Kind::Queries, page.to_vec())], ending)
+        (page, vec![(LiteralKind::Url, page.to_vec()), (LiteralKind::Queries, page.to_vec())], ending)
     } else {
         return spelled_paths(pattern);
     };
@@ -54,25 +54,27 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
     Ok(distinct(paths))
 }
 
-fn spelled_paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
+fn spelled_paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
     let path = |spelling: String| {
         let spelling = with_dots(&spelling)?;
         let text = spelling.trim_start_matches(ANCHOR);
         let path = text.trim_end_matches([ANCHOR, ANYTHING]);
         let (is_open, is_closed) = (text[path.len()..].contains(ANYTHING), text.ends_with(ANCHOR));
         match path {
-            "" if is_open => Some((Kind::Prefix, b"/".to_vec())),
+            "" if is_open => Some((LiteralKind::Prefix, b"/".to_vec())),
             _ if !path.starts_with('/') || path.contains(char::is_control) => None,
-            _ if is_closed && !is_open => Some((Kind::Url, path.into())),
-            _ if path.find('?') == Some(path.len() - 1) => Some((Kind::Queries, path.into())),
-            _ => (path.ends_with('/') && !path.contains('?')).then(|| (Kind::Prefix, path.into())),
+            _ if is_closed && !is_open => Some((LiteralKind::Url, path.into())),
+            _ if path.find('?') == Some(path.len() - 1) => Some((LiteralKind::Queries, path.into())),
+            _ => (path.ends_with('/') && !path.contains('?')).then(|| (LiteralKind::Prefix, path.into())),
         }
     };
     let paths: Option<Vec<_>> = spell(pattern).and_then(|all| all.into_iter().map(path).collect());
-    let mut paths: Vec<(Kind, Vec<u8>)> = paths.ok_or(Unclear::NotPaths)?;
+    let mut paths: Vec<(LiteralKind, Vec<u8>)> = paths.ok_or(Unclear::NotPaths)?;
     // A copy with an empty query is indexed as one with none.
-    let bare =
-        paths.iter().filter(|(kind, _)| *kind == Kind::Queries).map(|(_, path)| (Kind::Url, path.clone()));
+    let bare = paths
+        .iter()
+        .filter(|(kind, _)| *kind == LiteralKind::Queries)
+        .map(|(_, path)| (LiteralKind::Url, path.clone()));
     paths.extend(bare.collect::<Vec<_>>());
     Ok(distinct(paths))
 }
@@ -224,11 +226,11 @@ mod tests {
         ".+$",
     ];
 
-    fn is_reached(path: &str, (kind, key): &(Kind, Vec<u8>)) -> bool {
+    fn is_reached(path: &str, (kind, key): &(LiteralKind, Vec<u8>)) -> bool {
         let (key, page) = (str::from_utf8(key).unwrap(), path.split('?').next().unwrap());
         match kind {
-            Kind::Url => path.trim_end_matches('?') == key.trim_end_matches('?'),
-            Kind::Queries => page == key.trim_end_matches('?'),
+            LiteralKind::Url => path.trim_end_matches('?') == key.trim_end_matches('?'),
+            LiteralKind::Queries => page == key.trim_end_matches('?'),
             _ => format!("{page}/").starts_with(key),
         }
     }

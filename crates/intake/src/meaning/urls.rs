@@ -2,7 +2,7 @@
 
 use larkspur_keys::{Escape, KeyError, Url, is_invisible};
 
-use super::key::{Distinct, Kind, Unclear, without_comment};
+use super::key::{Distinct, LiteralKind, Unclear, without_comment};
 use super::{query, several, wildcards};
 
 pub fn is_plain(text: &[u8]) -> bool {
@@ -14,7 +14,7 @@ pub fn is_plain(text: &[u8]) -> bool {
         && query::is_plain(text)
 }
 
-pub fn read(kind: Kind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
+pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
     // This also bounds the length, and with it the work below.
     if let Err(cause @ (KeyError::TooLong | KeyError::ControlCharacter)) = Url::parse(text) {
         return Err(cause.into());
@@ -27,7 +27,7 @@ pub fn read(kind: Kind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear
     // The likeliest reading has no escape left.
     for layer in layers.iter().rev() {
         let whole = larkspur_keys::text(layer);
-        let is_prefix = kind == Kind::Prefix
+        let is_prefix = kind == LiteralKind::Prefix
             || wildcards::under(trimmed(without_fragment(kind, &whole)).as_bytes()).is_some();
         for address in [whole.to_string()].into_iter().chain(several::parts(&whole, is_prefix)) {
             let address = without_fragment(kind, &address);
@@ -42,8 +42,8 @@ pub fn read(kind: Kind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear
 }
 
 /// A prefix keeps its fragment, which gets it refused: without one it would cover more.
-fn without_fragment(kind: Kind, address: &str) -> &str {
-    address.split_once('#').filter(|_| kind == Kind::Url).map_or(address, |(page, _)| page)
+fn without_fragment(kind: LiteralKind, address: &str) -> &str {
+    address.split_once('#').filter(|_| kind == LiteralKind::Url).map_or(address, |(page, _)| page)
 }
 
 /// Without the quotes, separators and invisible marks that a list or a document leaves around it.
@@ -52,17 +52,17 @@ fn trimmed(address: &str) -> &str {
 }
 
 /// Adds the least that covers the address both as text and as the pattern that it may be.
-fn add(kind: Kind, address: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
+fn add(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
     let (page, query) = address.split_at(memchr::memchr(b'?', address).unwrap_or(address.len()));
     if let Some(folder) = wildcards::folder(page)? {
-        found.add(Kind::Prefix, folder);
-    } else if kind == Kind::Prefix {
+        found.add(LiteralKind::Prefix, folder);
+    } else if kind == LiteralKind::Prefix {
         found.add(kind, wildcards::any_query(address).unwrap_or(address));
     } else if let Some(spellings) = query::spellings(query).filter(|_| !wildcards::is_in_query(query)) {
         spellings.iter().for_each(|query| found.add(kind, &[page, query].concat()));
     } else {
-        found.add(Kind::Url, page);
-        found.add(Kind::Queries, page);
+        found.add(LiteralKind::Url, page);
+        found.add(LiteralKind::Queries, page);
     }
     Ok(())
 }

@@ -47,7 +47,7 @@ struct QueuedChange {
     outcome: oneshot::Sender<Edited>,
 }
 
-pub struct Editor {
+pub struct TableEditor {
     publishers: LivePublishers,
     pub confirmation: Arc<Confirmation>,
     pub clock: Clock,
@@ -57,7 +57,7 @@ pub struct Editor {
     queue: mpsc::UnboundedSender<QueuedChange>,
 }
 
-impl Editor {
+impl TableEditor {
     pub fn start(
         publishers: LivePublishers,
         confirmation: Arc<Confirmation>,

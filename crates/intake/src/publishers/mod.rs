@@ -16,7 +16,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use editor::{EditError, Editor, on};
+pub(crate) use editor::{EditError, TableEditor, on};
 pub(crate) use watcher::Watcher;
 
 pub const APPROVAL_ADVICE: &str = "the table of publishers may lack changes that were confirmed before a restore or a \

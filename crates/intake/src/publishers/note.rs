@@ -14,23 +14,23 @@ const LEGACY_FILE_NAME: &str = "last-file";
 
 /// One writing of a file. The same bytes that are written again may be meant to undo a change.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct FileStamp {
     pub fingerprint: u64,
     /// In nanoseconds since 1970. Releases before 0.4.0 noted none.
     pub modified: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Note {
+pub struct LastFileNote {
     pub table_id: u64,
     /// The table had all that the file asked for by this version.
     pub version: u64,
-    pub stamp: Stamp,
+    pub stamp: FileStamp,
 }
 
-impl Note {
-    pub fn is_of(&self, stamp: Stamp) -> bool {
-        self.stamp == Stamp { modified: self.stamp.modified.and(stamp.modified), ..stamp }
+impl LastFileNote {
+    pub fn is_of(&self, stamp: FileStamp) -> bool {
+        self.stamp == FileStamp { modified: self.stamp.modified.and(stamp.modified), ..stamp }
     }
 
     /// One that cannot be read, or is about another table, is as good as none.
@@ -45,7 +45,7 @@ impl Note {
         let mut numbers = heading.split_whitespace().map_while(|number| number.parse().ok());
         let (table_id, version, modified) = (numbers.next()?, numbers.next()?, numbers.next());
         let fingerprint = PublishersFile::parse(text.as_bytes()).ok()?.fingerprint();
-        Some(Self { table_id, version, stamp: Stamp { fingerprint, modified } })
+        Some(Self { table_id, version, stamp: FileStamp { fingerprint, modified } })
     }
 
     pub fn save(&self, folder: &Path) -> Result<()> {

@@ -14,8 +14,8 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::editor::{EditError, Editor};
-use super::note::{Note, Stamp};
+use super::editor::{EditError, TableEditor};
+use super::note::{FileStamp, LastFileNote};
 use super::{APPROVAL_ADVICE, wait_until};
 use crate::Settings;
 
@@ -33,7 +33,7 @@ const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table
     does the reverse";
 
 pub struct Watcher {
-    editor: Arc<Editor>,
+    editor: Arc<TableEditor>,
     seat: u8,
     city: String,
     note_folder: Arc<Path>,
@@ -41,33 +41,33 @@ pub struct Watcher {
     writing: Arc<Mutex<()>>,
     /// The versions that commands are about to write over the file. The table may move on before they have.
     expected: parking_lot::Mutex<BTreeSet<u64>>,
-    state: Mutex<State>,
+    state: Mutex<WatcherState>,
     error: parking_lot::Mutex<Option<String>>,
 }
 
-struct State {
+struct WatcherState {
     watch: Watch,
     task: Task,
     /// Read from disk once there is a table to compare it with.
-    note: Option<Note>,
+    note: Option<LastFileNote>,
 }
 
-struct Found {
+struct FoundFile {
     file: PublishersFile,
-    stamp: Stamp,
+    stamp: FileStamp,
 }
 
 enum Task {
     None,
     Read,
     Missing,
-    Take(Arc<Found>),
+    Take(Arc<FoundFile>),
     /// At that version. A later one may be what the file asks for.
-    Refused(Arc<Found>, u64),
+    Refused(Arc<FoundFile>, u64),
 }
 
 impl Watcher {
-    pub fn new(editor: Arc<Editor>, seat: u8, config: &Config<Settings>, note_folder: PathBuf) -> Self {
+    pub fn new(editor: Arc<TableEditor>, seat: u8, config: &Config<Settings>, note_folder: PathBuf) -> Self {
         Self {
             editor,
             seat,
@@ -75,7 +75,11 @@ impl Watcher {
             note_folder: note_folder.into(),
             writing: Arc::default(),
             expected: Default::default(),
-            state: Mutex::new(State { watch: Watch::new(&config.publishers), task: Task::Read, note: None }),
+            state: Mutex::new(WatcherState {
+                watch: Watch::new(&config.publishers),
+                task: Task::Read,
+                note: None,
+            }),
             error: Default::default(),
         }
     }
@@ -179,8 +183,8 @@ impl Watcher {
 
     async fn take(
         &self,
-        note: &mut Option<Note>,
-        found: &Arc<Found>,
+        note: &mut Option<LastFileNote>,
+        found: &Arc<FoundFile>,
         seats_ahead: u8,
     ) -> Result<(), EditError> {
         if found.file.publishers.is_empty() {
@@ -200,7 +204,7 @@ impl Watcher {
             },
         };
         self.expected.lock().retain(|&expected| expected > version);
-        let new = Note { table_id: self.editor.table().id(), version, stamp: found.stamp };
+        let new = LastFileNote { table_id: self.editor.table().id(), version, stamp: found.stamp };
         if note.replace(new) != Some(new) {
             self.write_note(new).await;
         }
@@ -210,9 +214,9 @@ impl Watcher {
     /// The version that had all of the file, if it asks for no change, however it differs from the table by now.
     fn version_having(
         &self,
-        Found { file, stamp }: &Found,
+        FoundFile { file, stamp }: &FoundFile,
         table: &Publishers,
-        note: Option<Note>,
+        note: Option<LastFileNote>,
     ) -> Option<u64> {
         let is_left_alone = note.filter(|note| note.is_of(*stamp)).map(|note| note.version);
         // An intake with no note has an empty disk, so to it any copy of the table is one that was left alone.
@@ -227,7 +231,7 @@ impl Watcher {
     /// Returns a version that is as the file has it.
     async fn save(
         &self,
-        found: &Arc<Found>,
+        found: &Arc<FoundFile>,
         table: Arc<Publishers>,
         seats_ahead: u8,
     ) -> Result<u64, EditError> {
@@ -250,28 +254,31 @@ impl Watcher {
         Author { credential: Credential::File(self.city.clone()), from: None, at_ms: wall_ms() }
     }
 
-    async fn load_note(&self, note: &mut Option<Note>, table: &Arc<Publishers>) {
+    async fn load_note(&self, note: &mut Option<LastFileNote>, table: &Arc<Publishers>) {
         if note.is_none() {
             let (folder, table) = (Arc::clone(&self.note_folder), Arc::clone(table));
-            *note = spawn_blocking(move || Note::load(&folder, &table)).await.ok().flatten();
+            *note = spawn_blocking(move || LastFileNote::load(&folder, &table)).await.ok().flatten();
         }
     }
 
     /// An intake that began with no file, or a bad one, must still know that a later file is new.
-    async fn require_note(&self, note: &mut Option<Note>) {
+    async fn require_note(&self, note: &mut Option<LastFileNote>) {
         let table = self.editor.table();
         if table.version() == 0 {
             return;
         }
         self.load_note(note, &table).await;
         if note.is_none() {
-            let blank =
-                Note { table_id: table.id(), version: 0, stamp: Stamp { fingerprint: 0, modified: None } };
+            let blank = LastFileNote {
+                table_id: table.id(),
+                version: 0,
+                stamp: FileStamp { fingerprint: 0, modified: None },
+            };
             self.write_note(*note.insert(blank)).await;
         }
     }
 
-    async fn write_note(&self, note: Note) {
+    async fn write_note(&self, note: LastFileNote) {
         let (writing, folder) = (Arc::clone(&self.writing), Arc::clone(&self.note_folder));
         let in_turn = async move {
             let _turn = writing.lock().await;
@@ -299,7 +306,7 @@ impl Watcher {
     }
 }
 
-fn read(path: &Path) -> Result<Option<Found>> {
+fn read(path: &Path) -> Result<Option<FoundFile>> {
     let unreadable = || format!("cannot read {}", path.display());
     if !path.try_exists().with_context(unreadable)? {
         return Ok(None);
@@ -307,5 +314,5 @@ fn read(path: &Path) -> Result<Option<Found>> {
     let modified = path.metadata().and_then(|metadata| metadata.modified()).with_context(unreadable)?;
     let modified = Some(modified.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64);
     let file = publishers_file::read(path)?;
-    Ok(Some(Found { stamp: Stamp { fingerprint: file.fingerprint(), modified }, file }))
+    Ok(Some(FoundFile { stamp: FileStamp { fingerprint: file.fingerprint(), modified }, file }))
 }

@@ -1,6 +1,6 @@
 use std::time::{Duration, Instant};
 
-use larkspur_intake::Limits;
+use larkspur_intake::IntakeLimits;
 use serde_json::json;
 
 use crate::fixture::{Fixture, eventually, tags};
@@ -40,7 +40,7 @@ fn a_key_that_gives_the_same_readings_over_and_over_is_cut_short_and_charged_for
 
 #[test]
 fn a_client_that_obeys_retry_after_gets_through() {
-    let intake = Fixture::with_limits(Limits { longest_delay_ms: 0, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits { longest_delay_ms: 0, ..IntakeLimits::default() });
     let batch = || intake.purge(2, json!({"tags": tags(300)}));
     let refusal =
         std::iter::repeat_with(batch).find(|reply| reply.status != 200).unwrap().expect(429, "limit");
@@ -61,8 +61,11 @@ fn a_publisher_a_little_over_its_rate_is_slowed_but_not_refused() {
 
 #[test]
 fn stalled_uploads_use_up_only_their_own_publishers_memory() {
-    let intake =
-        Fixture::with_limits(Limits { body_memory_mib: 8, read_timeout_s: 600, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits {
+        body_memory_mib: 8,
+        read_timeout_s: 600,
+        ..IntakeLimits::default()
+    });
     let head = format!(
         "POST /v1/purges HTTP/1.1\r\n{}\r\nContent-Length: 4000000\r\nExpect: 100-continue\r\n\r\n",
         intake.bearer(0)
@@ -84,7 +87,7 @@ fn stalled_uploads_use_up_only_their_own_publishers_memory() {
 
 #[test]
 fn slow_clients_are_timed_out() {
-    let intake = Fixture::with_limits(Limits { read_timeout_s: 1, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits { read_timeout_s: 1, ..IntakeLimits::default() });
     let whole = request("POST /v1/purges", &[&intake.bearer(0)], r#"{"all": true}"#);
     let (slow_head, mut slow_body) =
         (intake.wire().send(&whole[..20]), intake.wire().send(&whole[..whole.len() - 1]));
@@ -94,7 +97,7 @@ fn slow_clients_are_timed_out() {
 
 #[test]
 fn idle_connections_give_way_when_there_are_no_more() {
-    let intake = Fixture::with_limits(Limits { connections: 8, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits { connections: 8, ..IntakeLimits::default() });
     let _idle: Vec<_> = (0..12).map(|_| intake.wire()).collect();
     intake.purge(0, json!({"all": true})).expect(200, "id");
 }

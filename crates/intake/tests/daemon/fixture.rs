@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use larkspur_client::publishers::Intakes;
-use larkspur_intake::{Daemon, Limits, Settings};
+use larkspur_intake::{Daemon, IntakeLimits, Settings};
 use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
 use larkspur_log::{Log, MemoryDisk, Options, VoteFile};
 use larkspur_protocol::{Position, Read, Span};
@@ -33,10 +33,10 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start() -> Self {
-        Self::with_limits(Limits::default())
+        Self::with_limits(IntakeLimits::default())
     }
 
-    pub fn with_limits(limits: Limits) -> Self {
+    pub fn with_limits(limits: IntakeLimits) -> Self {
         let fixture = Self::launch(Settings { limits, ..Settings::default() }, 1, false);
         eventually("the intake is ready", || fixture.admin("/readyz").status == 200);
         fixture

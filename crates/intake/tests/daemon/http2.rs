@@ -8,7 +8,7 @@ use futures_util::future::{Either, join_all, select};
 use h2::client::SendRequest;
 use http::Request;
 use http::request::Builder;
-use larkspur_intake::Limits;
+use larkspur_intake::IntakeLimits;
 use serde_json::json;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -78,7 +78,7 @@ fn a_request_that_is_reset_before_its_end_purges_nothing() {
 
 #[test]
 fn replies_that_nobody_reads_use_up_only_their_own_publishers_memory() {
-    let intake = Fixture::with_limits(Limits { body_memory_mib: 8, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits { body_memory_mib: 8, ..IntakeLimits::default() });
     let urls = Vec::from_iter((0..2_000).map(|page| format!("https://p0.example/{page:0400}")));
     let path = format!("/v1/purges?id={}", intake.purge(0, json!({"urls": urls})).expect(200, "id").id());
     let search = |publisher| intake.call(format!("GET {path}"), &[&intake.bearer(publisher)], "");
@@ -99,8 +99,11 @@ fn replies_that_nobody_reads_use_up_only_their_own_publishers_memory() {
 
 /// An intake whose first publisher is far over its rate.
 fn flooded(connections: usize) -> Fixture {
-    let intake =
-        Fixture::with_limits(Limits { publisher_purges_per_s: 10, connections, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits {
+        publisher_purges_per_s: 10,
+        connections,
+        ..IntakeLimits::default()
+    });
     intake.purge(0, json!({"tags": tags(2_000)})).expect(200, "id");
     intake
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 use clap::{Args, FromArgMatches};
 use larkspur_client::purge;
 use larkspur_intake::publishers::messages::ListPage;
-use larkspur_intake::{Daemon, Limits, Settings};
+use larkspur_intake::{Daemon, IntakeLimits, Settings};
 use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_protocol::PeerStatus;
 use larkspur_service::{Config, TlsFiles};
@@ -96,8 +96,8 @@ fn the_purge_command_speaks_tls_only_to_an_intake_that_it_trusts_and_a_plain_por
     let purge = |option: String| {
         let (url, token) = (format!("https://{}", intake.address), token.to_str().unwrap());
         let line = ["purge", "--all", "--intake", &url, "--token-file", token, &option];
-        let matches = purge::Args::augment_args(clap::Command::new("purge")).get_matches_from(line);
-        purge::run(purge::Args::from_arg_matches(&matches).unwrap())
+        let matches = purge::PurgeArgs::augment_args(clap::Command::new("purge")).get_matches_from(line);
+        purge::run(purge::PurgeArgs::from_arg_matches(&matches).unwrap())
     };
     purge(format!("--ca={}", certificate.display())).unwrap();
     let error = purge("--timeout=1".into()).unwrap_err().to_string();
@@ -168,7 +168,8 @@ fn an_intake_whose_purges_time_out_is_not_ready_before_its_disk_counts_as_hung()
 
 #[test]
 fn a_shutdown_answers_the_requests_in_progress() {
-    let mut intake = Fixture::with_limits(Limits { longest_delay_ms: 60_000, ..Limits::default() });
+    let mut intake =
+        Fixture::with_limits(IntakeLimits { longest_delay_ms: 60_000, ..IntakeLimits::default() });
     intake.purge(2, json!({"tags": tags(6_000)})).expect(200, "id");
     let idle = intake.wire();
     let mut slowed = intake.wire().send(request("POST /v1/purges", &[&intake.bearer(2)], r#"{"all": true}"#));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_intake::{Limits, Settings};
+use larkspur_intake::{IntakeLimits, Settings};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, tags};
@@ -31,7 +31,7 @@ pub fn validate(document: &Value, described: &Value, reply: &Reply) {
 
 #[test]
 fn every_reply_is_as_the_document_says() {
-    let intake = Fixture::with_limits(Limits { read_timeout_s: 2, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits { read_timeout_s: 2, ..IntakeLimits::default() });
     let document = intake.call("GET /v1/openapi.json", &[], "").json();
     let example = &document.pointer(POST).unwrap()["requestBody"]["content"]["application/json"]["example"];
     let fields = document["components"]["schemas"]["Request"]["properties"].as_object().unwrap();

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use larkspur_harness::{BenchArgs, EdgeArgs, OutageArgs, Target, UpArgs};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum ClusterCommand {
     /// See it work: a small world, a purge, a split and a heal, in half a minute
     Demo(EdgeArgs),
     /// Start a whole cluster on this machine, one process a node, with the world's delays emulated
@@ -26,7 +26,7 @@ pub enum Command {
     Outage(OutageArgs),
 }
 
-impl Command {
+impl ClusterCommand {
     #[tokio::main]
     pub async fn run(self) -> anyhow::Result<ExitCode> {
         match self {

@@ -7,7 +7,7 @@ use anyhow::Context;
 use crate::{config, output};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum DaemonCommand {
     /// Run one intake, which takes purges from publishers and saves them
     Intake {
         /// The node's TOML file
@@ -32,19 +32,19 @@ pub enum Command {
     },
 }
 
-enum Next {
+enum AfterRun {
     Exit,
     StartAgain,
 }
 
-impl Command {
+impl DaemonCommand {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let log = larkspur_service::Log::start()?;
         // Printed directly, it would wait for ever behind a line that nobody reads.
         match self.serve() {
             Err(error) => Ok(output::failure(&error, |line| log.print(line))),
-            Ok(Next::Exit) => Ok(ExitCode::SUCCESS),
-            Ok(Next::StartAgain) => {
+            Ok(AfterRun::Exit) => Ok(ExitCode::SUCCESS),
+            Ok(AfterRun::StartAgain) => {
                 drop(log);
                 let mut words = std::env::args_os();
                 let program = words.next().unwrap_or_default();
@@ -53,26 +53,26 @@ impl Command {
         }
     }
 
-    fn serve(self) -> anyhow::Result<Next> {
+    fn serve(self) -> anyhow::Result<AfterRun> {
         Ok(match self {
             Self::Intake { config, trust_disks } => {
                 let config = config::load(&config)?;
                 match larkspur_intake::run(&config, config::seams(&config)?, trust_disks)? {
-                    larkspur_intake::Ending::Stopped => Next::Exit,
-                    larkspur_intake::Ending::IndexShown(_) => Next::StartAgain,
+                    larkspur_intake::IntakeExit::Stopped => AfterRun::Exit,
+                    larkspur_intake::IntakeExit::IndexShown(_) => AfterRun::StartAgain,
                 }
             }
             Self::Agent { config } => {
                 let config = config::load(&config)?;
                 match larkspur_agent::run(&config, config::seams(&config)?)? {
-                    larkspur_agent::Ending::Stopped => Next::Exit,
-                    larkspur_agent::Ending::GateDeleted => Next::StartAgain,
+                    larkspur_agent::AgentExit::Stopped => AfterRun::Exit,
+                    larkspur_agent::AgentExit::GateDeleted => AfterRun::StartAgain,
                 }
             }
             Self::Edge { config } => {
                 let config = config::load(&config)?;
                 larkspur_proxy::run(&config, config::seams(&config)?)?;
-                Next::Exit
+                AfterRun::Exit
             }
         })
     }

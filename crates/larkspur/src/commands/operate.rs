@@ -18,34 +18,34 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum OperateCommand {
     /// List who purged what, when, with which token, and when it was done
-    History(history::Args),
+    History(history::HistoryArgs),
     /// Tell what the edges hold of a page, and which purges did or did not match it
-    Explain(explain::Args),
+    Explain(explain::ExplainArgs),
     /// Write the keys and configs for a real deployment
-    Init(init::Args),
+    Init(init::InitArgs),
     /// Check a node's config and the files that it names, without starting the node
     Check {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
     /// Show how a node is doing and, from an intake, how every city is. Exits 1 if the node is not ready
-    Status(status::Args),
+    Status(status::StatusArgs),
     /// Add, change, list and remove publishers. It waits until a change is in force on every node
-    Publisher(publisher::Args<publisher::PublisherAction>),
+    Publisher(publisher::EditArgs<publisher::PublisherAction>),
     /// Add, list and revoke publishers' tokens. It waits until a change is in force on every node
-    Token(publisher::Args<token::TokenAction>),
+    Token(publisher::EditArgs<token::TokenAction>),
     /// Add, list and revoke operators' tokens, with which the commands and the API work from anywhere
-    Operator(publisher::Args<token::OperatorAction>),
+    Operator(publisher::EditArgs<token::OperatorAction>),
     /// List who changed the publishers, the tokens and the intakes
-    Audit(audit::Args),
+    Audit(audit::AuditArgs),
     /// List, add, remove and move the intakes of a running network
     #[command(subcommand)]
-    Intakes(intakes::Action),
+    Intakes(intakes::IntakesAction),
     /// Enrol, drain and revoke edges
     #[command(subcommand)]
-    Node(node::Action),
+    Node(node::NodeAction),
     /// Write the intakes' secrets with a new intake key, for the same logs and history. Every edge must be enrolled again
     Rekey {
         /// The intakes' secrets, from this release or an earlier one
@@ -58,7 +58,7 @@ pub enum Command {
     },
 }
 
-impl Command {
+impl OperateCommand {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::History(args) => return history::run(args),

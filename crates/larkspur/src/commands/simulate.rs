@@ -8,7 +8,7 @@ use larkspur_sim::{Options, Sweep};
 use larkspur_world::{Placement, World};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum SimulateCommand {
     /// Run a scenario in the simulator, and check every promise. Exits 1 if one is broken
     Sim(Box<SimArgs>),
     /// Show the least latency that a placement of intakes allows, and the cities it leaves too far away
@@ -58,7 +58,7 @@ pub struct FloorArgs {
     json: bool,
 }
 
-impl Command {
+impl SimulateCommand {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Sim(args) => simulate(*args),

@@ -13,10 +13,10 @@ use super::{File, Storage};
 /// Dropping a [`crate::Log`] is a crash of the process, which unsynced writes survive. Follow it with
 /// [`Self::lose_power`] for a crash of the machine.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<Disk>>);
+pub struct MemoryDisk(Arc<Mutex<MemoryDiskState>>);
 
 #[derive(Default)]
-struct Disk {
+struct MemoryDiskState {
     files: BTreeMap<String, MemoryFile>,
     created_unsynced: BTreeSet<String>,
     removed_unsynced: BTreeMap<String, MemoryFile>,
@@ -42,7 +42,7 @@ impl MemoryDisk {
     pub fn snapshot(&self) -> Self {
         let mut files = self.0.lock().files.clone();
         files.values_mut().for_each(MemoryFile::settle);
-        Self(Arc::new(Mutex::new(Disk { files, ..Disk::default() })))
+        Self(Arc::new(Mutex::new(MemoryDiskState { files, ..MemoryDiskState::default() })))
     }
 
     /// Changes a run of up to `bytes` bytes in one file, at a place that the seed decides.
@@ -90,7 +90,7 @@ impl MemoryDisk {
         self.0.lock().used_bytes()
     }
 
-    fn step(&self) -> io::Result<MutexGuard<'_, Disk>> {
+    fn step(&self) -> io::Result<MutexGuard<'_, MemoryDiskState>> {
         let mut disk = self.0.lock();
         if let Some(steps) = &mut disk.steps_left {
             *steps =
@@ -100,11 +100,11 @@ impl MemoryDisk {
     }
 
     fn handle(&self, name: &str) -> Box<dyn File> {
-        Box::new(Handle { disk: self.clone(), name: name.to_owned() })
+        Box::new(MemoryFileHandle { disk: self.clone(), name: name.to_owned() })
     }
 }
 
-impl Disk {
+impl MemoryDiskState {
     fn file(&mut self, name: &str) -> io::Result<&mut MemoryFile> {
         self.files.get_mut(name).ok_or(ErrorKind::NotFound.into())
     }
@@ -159,12 +159,12 @@ impl Storage for MemoryDisk {
     }
 }
 
-struct Handle {
+struct MemoryFileHandle {
     disk: MemoryDisk,
     name: String,
 }
 
-impl File for Handle {
+impl File for MemoryFileHandle {
     fn size(&self) -> io::Result<u64> {
         Ok(self.disk.0.lock().file(&self.name)?.size() as u64)
     }

@@ -1,7 +1,7 @@
 //! All that passes between a node and its [`super::ChunkWorker`]. Each way, the host keeps the order.
 
 use larkspur_base::NetworkId;
-use larkspur_catch_up::{Account, ChunkName, View};
+use larkspur_catch_up::{Account, ChunkName, NodeView};
 use larkspur_credentials::MacKey;
 use larkspur_frame::Frame;
 use larkspur_streams::{AppliedRun, Dater};
@@ -67,7 +67,7 @@ pub(super) struct WorkerTally {
 /// The node as of the start of a round.
 pub(super) struct WorkerRound {
     pub network: NetworkId,
-    pub view: View,
+    pub view: NodeView,
     /// One for each stream, which is present if the worker is to apply late frames itself.
     pub daters: Vec<Option<Dater>>,
     /// Only on an intake.

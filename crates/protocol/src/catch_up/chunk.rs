@@ -6,13 +6,15 @@ use larkspur_base::MAX_WHOLE_BYTES;
 use larkspur_catch_up::{Chunk, ChunkName};
 use larkspur_credentials::{Mac, MacKey};
 use larkspur_frame::{Frame, FrameRef};
-use larkspur_transport::{Blob, Limits};
+use larkspur_transport::{Blob, TransferLimits};
 use larkspur_types::span::Span;
 use larkspur_wire::{CHUNK_FRAMES, append, chunk_frames};
 
 /// A piece leaves room in its datagram for the longest header, and a chunk has at most one large frame for each position.
-pub(super) const LIMITS: Limits =
-    Limits { piece_bytes: MAX_WHOLE_BYTES - 64, blob_bytes: CHUNK_FRAMES as usize * 2 * MAX_WHOLE_BYTES };
+pub(super) const LIMITS: TransferLimits = TransferLimits {
+    piece_bytes: MAX_WHOLE_BYTES - 64,
+    blob_bytes: CHUNK_FRAMES as usize * 2 * MAX_WHOLE_BYTES,
+};
 
 const MAC_BYTES: usize = size_of::<Mac>();
 

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use larkspur_base::timing::ACCOUNT_INTERVAL;
 use larkspur_base::{Config, Event, Events};
 pub(crate) use larkspur_catch_up::Surroundings;
-use larkspur_catch_up::{CHUNKS_KEPT_FOR, ChunkName, StreamView, VIEW_INTERVAL, View};
+use larkspur_catch_up::{CHUNKS_KEPT_FOR, ChunkName, NodeView, StreamView, VIEW_INTERVAL};
 use larkspur_frame::Frame;
 use larkspur_replication::Read;
 use larkspur_streams::{Stream, Streams};
@@ -271,7 +271,7 @@ impl CatchUp {
                 gone: self.gone[usize::from(index)],
             }
         };
-        let view = View {
+        let view = NodeView {
             streams: streams.iter().map(show).collect(),
             target: target.filter(|_| !self.is_paused).cloned(),
             around: around(cx.config()),

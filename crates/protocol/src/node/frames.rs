@@ -8,7 +8,7 @@ use larkspur_base::timing::FRAME_FRESH_FOR;
 use larkspur_frame::FrameRef;
 use larkspur_frame::trailer::Link;
 use larkspur_push::batch::whole_frames;
-use larkspur_push::{Holder, Packet, Receiver};
+use larkspur_push::{FrameConsumer, PushPacket, Receiver};
 use larkspur_streams::{Check, Via};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
@@ -23,7 +23,7 @@ impl Node {
         let (from, tail, first) = (message.from, message.tail, self.arrivals.len());
         match message.body {
             Body::Push => {
-                let Some(packet) = Packet::decode(tail) else {
+                let Some(packet) = PushPacket::decode(tail) else {
                     return self.cx.counters.malformed_messages += 1;
                 };
                 let is_well_formed =
@@ -125,7 +125,7 @@ struct FrameSink<'a> {
     from: SocketAddr,
 }
 
-impl Holder for FrameSink<'_> {
+impl FrameConsumer for FrameSink<'_> {
     fn streams(&self) -> usize {
         self.node.streams.count()
     }

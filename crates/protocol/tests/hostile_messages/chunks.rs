@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use larkspur_catch_up::{Ask, ChunkName, Log, Message, Neighbours, Offer, PackedSpans};
-use larkspur_protocol::bulk::{Blob, Fetch, Label, Piece, Ticket};
+use larkspur_catch_up::{ChunkName, LogSource, Message, Neighbours, Offer, OfferRequest, PackedSpans};
+use larkspur_protocol::bulk::{Blob, BlobLabel, Piece, PieceRequest, RequestNumbers};
 use larkspur_protocol::{BULK_MARKS, Position};
 use larkspur_types::Time;
 use serde::Serialize;
@@ -31,7 +31,7 @@ fn body(message: Message) -> Vec<u8> {
 }
 
 /// Answers with a few frames or with noise, whole or as a piece that claims to be part of more.
-fn piece(random: &mut Rng, fetch: Fetch<ChunkName>) -> Vec<u8> {
+fn piece(random: &mut Rng, fetch: PieceRequest<ChunkName>) -> Vec<u8> {
     let ChunkName { stream, position: Position(first) } = fetch.name;
     // An edge puts no MAC before the frames.
     let mut bytes = vec![0; 16];
@@ -47,7 +47,7 @@ fn piece(random: &mut Rng, fetch: Fetch<ChunkName>) -> Vec<u8> {
     let length = random.choice([label.length, label.length, label.length, 500_000, u32::MAX]).unwrap();
     let piece = Piece {
         ticket: fetch.ticket,
-        label: Some(Label { length, ..label }).filter(|_| random.u8(..8) > 0),
+        label: Some(BlobLabel { length, ..label }).filter(|_| random.u8(..8) > 0),
         index: random.choice([0, 0, 0, 400, u32::MAX]).unwrap(),
         waited_us: random.u32(..),
     };
@@ -72,7 +72,8 @@ fn remark(random: &mut Rng) -> Vec<u8> {
     let time = Time::from_nanos(position(random));
     body(match random.u8(..6) {
         0 => {
-            let logs = nodes.iter().map(|&address| Log { address, round_trip_ms: random.u16(..) }).collect();
+            let logs =
+                nodes.iter().map(|&address| LogSource { address, round_trip_ms: random.u16(..) }).collect();
             Message::Neighbours(Box::new(Neighbours {
                 host: nodes.clone(),
                 city: nodes.clone(),
@@ -86,16 +87,16 @@ fn remark(random: &mut Rng) -> Vec<u8> {
             let gone = Some((0..random.usize(..6)).map(|_| Position(position(random))).collect());
             Message::Offer(Box::new(Offer { asked: time, ready, coming, declined, gone }))
         }
-        2 => Message::Fetch(Box::new(Fetch {
+        2 => Message::Fetch(Box::new(PieceRequest {
             name: ChunkName {
                 stream: random.choice([0, 2, 3, u8::MAX]).unwrap(),
                 position: Position(position(random)),
             },
-            ticket: Ticket { transfer: 0, request: random.u32(..) },
+            ticket: RequestNumbers { transfer: 0, request: random.u32(..) },
             copies: random.u8(..),
             indexes: [0, 1, u32::MAX].into_iter().collect(),
         })),
-        _ => Message::Ask(Box::new(Ask {
+        _ => Message::Ask(Box::new(OfferRequest {
             wanted: spans(random),
             sent: time,
             copies: random.u8(..),

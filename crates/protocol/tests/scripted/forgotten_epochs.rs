@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId};
-use larkspur_tier::{Holdings, Run, Source, Terms, TierKeys};
+use larkspur_tier::{CopyTerms, FrameChain, HeldStream, Holdings, TierKeys};
 
 use crate::bare_majorities::{await_service, restore_unnoticed};
 use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
@@ -136,16 +136,16 @@ fn a_snapshot_whose_clock_goes_back_with_it_gives_no_id_out_twice() {
 fn holdings(net: &Net, edge: NodeId) -> Holdings {
     let (stream, held) = net[edge].edge().unwrap().held().unwrap().next().unwrap();
     let [LinkedRun { through, link: Some(link), .. }] = held.runs()[..] else { panic!("it has a gap") };
-    let (holdings, run) = (Holdings::default(), Run { position: through.0, link: link.0, length: 0 });
+    let (holdings, run) = (Holdings::default(), FrameChain { position: through.0, link: link.0, length: 0 });
     let run = if held.is_named(through) { run } else { run.by_link_alone() };
     holdings.set_branches(held.branches());
-    holdings.hold(Source::Stream(stream), held.proven().0, [].into_iter(), [run].into_iter());
+    holdings.hold(HeldStream::Stream(stream), held.proven().0, [].into_iter(), [run].into_iter());
     holdings.settle();
     holdings
 }
 
 fn meets(net: &Net, shield: NodeId, child: NodeId) -> bool {
-    let demand = TierKeys::new([7]).demand(&holdings(net, child), net[child].now(), Terms::default);
+    let demand = TierKeys::new([7]).demand(&holdings(net, child), net[child].now(), CopyTerms::default);
     demand.is_met_by(&holdings(net, shield))
 }
 

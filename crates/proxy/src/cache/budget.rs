@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_service::pool::{Lease, Pool};
+use larkspur_service::pool::{FairPool, PoolShare};
 use larkspur_types::Fingerprint;
 use parking_lot::Mutex;
 
@@ -18,22 +18,22 @@ const LENDING_POLLS: u32 = 100;
 /// Each pool is shared out by publisher, so that one's slow downloads leave room for another's.
 pub struct Budget {
     max_object_bytes: usize,
-    pub arriving: Pool<Fingerprint>,
-    pub lingering: Pool<Fingerprint>,
+    pub arriving: FairPool<Fingerprint>,
+    pub lingering: FairPool<Fingerprint>,
 }
 
 impl Budget {
     pub fn new(shares: Shares) -> Self {
         Self {
             max_object_bytes: shares.largest_body,
-            arriving: Pool::new(shares.arriving_bodies),
-            lingering: Pool::new(shares.lingering_bodies),
+            arriving: FairPool::new(shares.arriving_bodies),
+            lingering: FairPool::new(shares.lingering_bodies),
         }
     }
 
     /// `None` if there is no room. A body of known `length` is granted all of it now, and is never moved.
-    pub fn admit(&self, publisher: Fingerprint, length: Option<u64>) -> Option<Partial> {
-        let mut partial = Partial {
+    pub fn admit(&self, publisher: Fingerprint, length: Option<u64>) -> Option<PartialBody> {
+        let mut partial = PartialBody {
             bytes: Vec::new(),
             max_bytes: self.max_object_bytes,
             leases: Some((self.arriving.open(publisher), self.lingering.open(publisher))),
@@ -42,8 +42,8 @@ impl Budget {
     }
 
     /// For a body that is whole already.
-    pub fn adopt(&self, publisher: Fingerprint, bytes: Vec<u8>) -> Content {
-        Content::new(bytes, || Some(self.lingering.open(publisher)))
+    pub fn adopt(&self, publisher: Fingerprint, bytes: Vec<u8>) -> WholeBody {
+        WholeBody::new(bytes, || Some(self.lingering.open(publisher)))
     }
 
     /// Gives the publisher's readers a moment to let go of evicted bodies. `None` if there is still no room for another.
@@ -58,14 +58,14 @@ impl Budget {
 }
 
 /// The start of a body, in memory that the budget has granted.
-pub struct Partial {
+pub struct PartialBody {
     bytes: Vec<u8>,
     max_bytes: usize,
     /// For arriving and for lingering, until the body is whole.
-    leases: Option<(Lease<Fingerprint>, Lease<Fingerprint>)>,
+    leases: Option<(PoolShare<Fingerprint>, PoolShare<Fingerprint>)>,
 }
 
-impl Partial {
+impl PartialBody {
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -88,14 +88,14 @@ impl Partial {
     }
 
     /// Returns the grant, since from now on the store counts the body.
-    pub fn finish(&mut self) -> Content {
+    pub fn finish(&mut self) -> WholeBody {
         let mut bytes = std::mem::take(&mut self.bytes);
         // An allocator may shrink in place, and keep the spare room where nothing counts it.
         if bytes.len() < bytes.capacity() {
             bytes = bytes.clone();
         }
         let lingering = self.leases.take().map(|(_, lingering)| lingering);
-        Content::new(bytes, || lingering)
+        WholeBody::new(bytes, || lingering)
     }
 
     fn granted_bytes(&self) -> usize {
@@ -115,18 +115,18 @@ impl Partial {
 
 /// A whole body. Clones of `bytes` that outlive every clone of this count as lingering.
 #[derive(Clone)]
-pub struct Content {
+pub struct WholeBody {
     pub bytes: Bytes,
-    keeper: Option<Arc<Keeper>>,
+    keeper: Option<Arc<CacheHold>>,
 }
 
-impl Content {
-    fn new(bytes: Vec<u8>, lingering: impl FnOnce() -> Option<Lease<Fingerprint>>) -> Self {
+impl WholeBody {
+    fn new(bytes: Vec<u8>, lingering: impl FnOnce() -> Option<PoolShare<Fingerprint>>) -> Self {
         let Some(lingering) = (bytes.len() > SMALL_BYTES).then(lingering).flatten() else {
             return Self { bytes: bytes.into(), keeper: None };
         };
-        let allocation = Arc::new(Allocation { bytes, lingering: Mutex::new(lingering) });
-        let keeper = Arc::new(Keeper(Arc::clone(&allocation)));
+        let allocation = Arc::new(BodyAllocation { bytes, lingering: Mutex::new(lingering) });
+        let keeper = Arc::new(CacheHold(Arc::clone(&allocation)));
         Self { bytes: Bytes::from_owner(Lent(allocation)), keeper: Some(keeper) }
     }
 
@@ -136,16 +136,16 @@ impl Content {
     }
 }
 
-struct Allocation {
+struct BodyAllocation {
     bytes: Vec<u8>,
-    lingering: Mutex<Lease<Fingerprint>>,
+    lingering: Mutex<PoolShare<Fingerprint>>,
 }
 
 /// The cache's hold on an allocation.
-struct Keeper(Arc<Allocation>);
+struct CacheHold(Arc<BodyAllocation>);
 
 /// The readers' hold on it.
-struct Lent(Arc<Allocation>);
+struct Lent(Arc<BodyAllocation>);
 
 impl AsRef<[u8]> for Lent {
     fn as_ref(&self) -> &[u8] {
@@ -153,7 +153,7 @@ impl AsRef<[u8]> for Lent {
     }
 }
 
-impl Drop for Keeper {
+impl Drop for CacheHold {
     fn drop(&mut self) {
         self.0.lingering.lock().overdraw(self.0.bytes.len());
     }
@@ -167,7 +167,7 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    fn receive(budget: &Budget, publisher: &str, size: usize) -> Option<Content> {
+    fn receive(budget: &Budget, publisher: &str, size: usize) -> Option<WholeBody> {
         let publisher = Fingerprinter::new([0; 32]).publisher(publisher).everything();
         let mut partial = budget.admit(publisher, Some(size as u64))?;
         partial.push(&vec![0; size]).then(|| partial.finish())

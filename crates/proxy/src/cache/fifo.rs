@@ -19,26 +19,26 @@ const MAX_READS: u8 = 3;
 /// How often one eviction may pass over a busy entry.
 const MAX_PASSES: usize = 64;
 
-pub type Key = Arc<[u8]>;
+pub type CacheKey = Arc<[u8]>;
 
 pub struct Fifo<V> {
-    entries: DashMap<Key, Entry<V>, RandomState>,
+    entries: DashMap<CacheKey, FifoEntry<V>, RandomState>,
     /// Writers hold it throughout. Readers never take it.
-    order: Mutex<Order>,
+    order: Mutex<EvictionOrder>,
     /// Which keys [`Self::listed_under`] finds. Keeping all in order would slow every fill.
     is_listed: fn(&[u8]) -> bool,
     /// Which values are passed over while others can be evicted.
     is_busy: fn(&V) -> bool,
 }
 
-struct Entry<V> {
+struct FifoEntry<V> {
     value: Arc<V>,
     reads: AtomicU8,
-    place: Place,
+    place: QueuePosition,
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct QueuePosition {
     queue: usize,
     number: u64,
 }
@@ -47,9 +47,9 @@ const NEW: usize = 0;
 const MAIN: usize = 1;
 
 #[derive(Default)]
-struct Order {
+struct EvictionOrder {
     capacity: usize,
-    queues: [Queue; 2],
+    queues: [FifoQueue; 2],
     last_number: u64,
     /// An entry has joined the main queue since an unread one last left the short queue. Only then does the main
     /// queue make room for the short one, or a scan would take that room after each cut in capacity.
@@ -57,39 +57,39 @@ struct Order {
     /// The hashes of keys that left the short queue unread, oldest first.
     ghost_order: VecDeque<u64>,
     ghosts: HashSet<u64, RandomState>,
-    listed: BTreeSet<Key>,
+    listed: BTreeSet<CacheKey>,
 }
 
 #[derive(Default)]
-struct Queue {
+struct FifoQueue {
     /// Each key with its entry's bytes, oldest first.
-    keys: BTreeMap<u64, (Key, usize)>,
+    keys: BTreeMap<u64, (CacheKey, usize)>,
     bytes: usize,
 }
 
-impl Order {
+impl EvictionOrder {
     fn bytes(&self) -> usize {
         self.queues[NEW].bytes + self.queues[MAIN].bytes
     }
 
-    fn push(&mut self, queue: usize, key: Key, bytes: usize) -> Place {
+    fn push(&mut self, queue: usize, key: CacheKey, bytes: usize) -> QueuePosition {
         self.last_number += 1;
         self.queues[queue].keys.insert(self.last_number, (key, bytes));
         self.queues[queue].bytes += bytes;
-        Place { queue, number: self.last_number }
+        QueuePosition { queue, number: self.last_number }
     }
 
-    fn take(&mut self, Place { queue, number }: Place) -> (Key, usize) {
+    fn take(&mut self, QueuePosition { queue, number }: QueuePosition) -> (CacheKey, usize) {
         let (key, bytes) = self.queues[queue].keys.remove(&number).expect("each entry has its place");
         self.queues[queue].bytes -= bytes;
         (key, bytes)
     }
 
-    fn next_to_leave(&self) -> Option<Place> {
+    fn next_to_leave(&self) -> Option<QueuePosition> {
         let share = if self.is_main_growing { self.capacity / 10 } else { 0 };
         let queue =
             if self.queues[NEW].bytes > share || self.queues[MAIN].keys.is_empty() { NEW } else { MAIN };
-        self.queues[queue].keys.first_key_value().map(|(&number, _)| Place { queue, number })
+        self.queues[queue].keys.first_key_value().map(|(&number, _)| QueuePosition { queue, number })
     }
 
     fn remember(&mut self, hash: u64) {
@@ -107,13 +107,13 @@ impl<V> Fifo<V> {
     pub fn new(capacity: usize, is_listed: fn(&[u8]) -> bool, is_busy: fn(&V) -> bool) -> Self {
         Self {
             entries: DashMap::default(),
-            order: Mutex::new(Order { capacity, ..Order::default() }),
+            order: Mutex::new(EvictionOrder { capacity, ..EvictionOrder::default() }),
             is_listed,
             is_busy,
         }
     }
 
-    pub fn listed_under(&self, prefix: &[u8], most: usize) -> Vec<Key> {
+    pub fn listed_under(&self, prefix: &[u8], most: usize) -> Vec<CacheKey> {
         let order = self.order.lock();
         let later = order.listed.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
         later.take_while(|key| key.starts_with(prefix)).take(most).cloned().collect()
@@ -135,12 +135,16 @@ impl<V> Fifo<V> {
     }
 
     /// Replaces a value in one step, with one of so many bytes or with none. It does not count as a read.
-    pub fn update(&self, key: &Key, change: impl FnOnce(Option<&Arc<V>>) -> Option<(Arc<V>, usize)>) {
+    pub fn update(&self, key: &CacheKey, change: impl FnOnce(Option<&Arc<V>>) -> Option<(Arc<V>, usize)>) {
         self.replace(self.order.lock(), key, change);
     }
 
     /// The same, but only if the key has no value.
-    pub fn get_or_insert(&self, key: &Key, make: impl FnOnce() -> Option<(Arc<V>, usize)>) -> Option<Arc<V>> {
+    pub fn get_or_insert(
+        &self,
+        key: &CacheKey,
+        make: impl FnOnce() -> Option<(Arc<V>, usize)>,
+    ) -> Option<Arc<V>> {
         let order = self.order.lock();
         self.peek(key).or_else(|| {
             let (value, bytes) = make()?;
@@ -151,8 +155,8 @@ impl<V> Fifo<V> {
 
     fn replace(
         &self,
-        mut order: MutexGuard<'_, Order>,
-        key: &Key,
+        mut order: MutexGuard<'_, EvictionOrder>,
+        key: &CacheKey,
         change: impl FnOnce(Option<&Arc<V>>) -> Option<(Arc<V>, usize)>,
     ) {
         let is_listed = (self.is_listed)(key);
@@ -178,7 +182,7 @@ impl<V> Fifo<V> {
             None => (0, NEW),
         };
         let place = order.push(queue, Arc::clone(key), bytes);
-        self.entries.insert(Arc::clone(key), Entry { value, reads: reads.into(), place });
+        self.entries.insert(Arc::clone(key), FifoEntry { value, reads: reads.into(), place });
         self.evict(order);
     }
 
@@ -196,7 +200,7 @@ impl<V> Fifo<V> {
         self.order.lock().bytes()
     }
 
-    fn evict(&self, mut order: MutexGuard<'_, Order>) {
+    fn evict(&self, mut order: MutexGuard<'_, EvictionOrder>) {
         let (mut evicted, mut passes) = (Vec::new(), 0..MAX_PASSES);
         while order.bytes() > order.capacity
             && let Some(place) = order.next_to_leave()
@@ -231,7 +235,7 @@ impl<V> Fifo<V> {
 mod tests {
     use super::*;
 
-    fn key(number: u32) -> Key {
+    fn key(number: u32) -> CacheKey {
         number.to_le_bytes().into()
     }
 

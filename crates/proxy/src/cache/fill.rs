@@ -12,7 +12,7 @@ use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-use super::budget::{Content, Partial};
+use super::budget::{PartialBody, WholeBody};
 use crate::body::{Body, Chunks};
 
 /// A reader copies this much at a time from a body that is still growing.
@@ -21,25 +21,25 @@ const MAX_PIECE_BYTES: usize = 16 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Fill {
-    progress: watch::Sender<Progress>,
+    progress: watch::Sender<FillProgress>,
     /// Turns true if the body ends with tags or caching headers.
     has_late_headers: Arc<AtomicBool>,
 }
 
-struct Progress {
-    partial: Partial,
-    end: Option<End>,
+struct FillProgress {
+    partial: PartialBody,
+    end: Option<FillEnd>,
     /// One for each reader, for what follows an overflow.
-    tails: Vec<Tail>,
+    tails: Vec<OverflowReader>,
 }
 
-struct Tail {
+struct OverflowReader {
     sender: mpsc::Sender<Option<Bytes>>,
     /// How far its reader has come in the part from before the overflow.
     sent_bytes: Arc<AtomicUsize>,
 }
 
-impl Tail {
+impl OverflowReader {
     /// False if the reader has gone or stalled.
     async fn send(&self, chunk: Option<Bytes>) -> bool {
         loop {
@@ -53,14 +53,14 @@ impl Tail {
     }
 }
 
-enum End {
+enum FillEnd {
     Complete(Bytes),
     Broken,
     Overflowed,
 }
 
 pub enum Filled {
-    Complete(Content),
+    Complete(WholeBody),
     /// It is whole, but what came after it forbids keeping it.
     LateHeaders,
     /// The origin failed, or nobody wanted the rest.
@@ -70,8 +70,8 @@ pub enum Filled {
 }
 
 impl Fill {
-    pub fn new(partial: Partial, has_late_headers: Arc<AtomicBool>) -> Arc<Self> {
-        let progress = watch::Sender::new(Progress { partial, end: None, tails: Vec::new() });
+    pub fn new(partial: PartialBody, has_late_headers: Arc<AtomicBool>) -> Arc<Self> {
+        let progress = watch::Sender::new(FillProgress { partial, end: None, tails: Vec::new() });
         Arc::new(Self { progress, has_late_headers })
     }
 
@@ -84,7 +84,7 @@ impl Fill {
                 let (end, outcome) = match next {
                     None => {
                         let content = progress.partial.finish();
-                        let end = End::Complete(content.bytes.clone());
+                        let end = FillEnd::Complete(content.bytes.clone());
                         let is_late = self.has_late_headers.load(Relaxed);
                         (end, if is_late { Filled::LateHeaders } else { Filled::Complete(content) })
                     }
@@ -95,9 +95,9 @@ impl Fill {
                         if progress.partial.push(&chunk) {
                             return;
                         }
-                        (End::Overflowed, Filled::Overflowed(chunk))
+                        (FillEnd::Overflowed, Filled::Overflowed(chunk))
                     }
-                    Some(_) => (End::Broken, Filled::Broken),
+                    Some(_) => (FillEnd::Broken, Filled::Broken),
                 };
                 (progress.end, filled) = (Some(end), Some(outcome));
             });
@@ -146,28 +146,28 @@ impl Fill {
         let sent_bytes = Arc::default();
         let mut is_open = false;
         self.progress.send_if_modified(|progress| {
-            is_open = matches!(progress.end, None | Some(End::Complete(_)));
+            is_open = matches!(progress.end, None | Some(FillEnd::Complete(_)));
             if progress.end.is_none() {
                 if progress.tails.len() == progress.tails.capacity() {
                     progress.tails.retain(|tail| !tail.sender.is_closed());
                 }
-                progress.tails.push(Tail { sender, sent_bytes: Arc::clone(&sent_bytes) });
+                progress.tails.push(OverflowReader { sender, sent_bytes: Arc::clone(&sent_bytes) });
             }
             false
         });
-        let cursor = Cursor { shared: Some((self.progress.subscribe(), self)), sent_bytes, tail };
-        is_open.then(|| stream::try_unfold(cursor, Cursor::advance))
+        let cursor = FillCursor { shared: Some((self.progress.subscribe(), self)), sent_bytes, tail };
+        is_open.then(|| stream::try_unfold(cursor, FillCursor::advance))
     }
 }
 
-struct Cursor {
+struct FillCursor {
     /// Let go after an overflow, so that a long download does not hold the budget.
-    shared: Option<(watch::Receiver<Progress>, Arc<Fill>)>,
+    shared: Option<(watch::Receiver<FillProgress>, Arc<Fill>)>,
     sent_bytes: Arc<AtomicUsize>,
     tail: mpsc::Receiver<Option<Bytes>>,
 }
 
-impl Cursor {
+impl FillCursor {
     async fn advance(mut self) -> io::Result<Option<(Bytes, Self)>> {
         let broken = || io::Error::other("the origin did not finish the body");
         if let Some((progress, _)) = &mut self.shared {
@@ -175,8 +175,8 @@ impl Cursor {
             let ready = progress.wait_for(|it| sent < it.partial.bytes().len() || it.end.is_some()).await;
             let piece = ready.map_err(|_| broken()).and_then(|progress| {
                 match (progress.partial.bytes().get(sent..).unwrap_or_default(), &progress.end) {
-                    (_, Some(End::Complete(whole))) => Ok(Some(whole.slice(sent..))),
-                    ([], Some(End::Overflowed)) => Ok(None),
+                    (_, Some(FillEnd::Complete(whole))) => Ok(Some(whole.slice(sent..))),
+                    ([], Some(FillEnd::Overflowed)) => Ok(None),
                     ([], _) => Err(broken()),
                     (rest, _) => Ok(Some(Bytes::copy_from_slice(&rest[..rest.len().min(MAX_PIECE_BYTES)]))),
                 }

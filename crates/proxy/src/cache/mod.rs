@@ -7,8 +7,8 @@ mod object;
 mod resource;
 mod store;
 
-pub use budget::{Budget, Content, Partial};
-pub use fifo::Key;
+pub use budget::{Budget, PartialBody, WholeBody};
+pub use fifo::CacheKey;
 pub use fill::{Fill, Filled};
 pub use object::Object;
 pub use resource::{Objects, Resource, Unshared};

@@ -7,7 +7,7 @@ use larkspur_gate::{Stamp, Verdict};
 use larkspur_types::Time;
 use tokio::sync::SetOnce;
 
-use super::{Content, Fill};
+use super::{Fill, WholeBody};
 use crate::body::Body;
 use crate::rules::fields;
 use crate::rules::freshness::Freshness;
@@ -29,12 +29,12 @@ pub struct Object {
     /// The tags and other headers that readers do not get. A 304 need not repeat them.
     pub hidden: HeaderMap,
     /// Set once all of it has arrived, or to `None` once it is known that it cannot be kept. A 304 passes it on.
-    pub body: Arc<SetOnce<Option<Content>>>,
+    pub body: Arc<SetOnce<Option<WholeBody>>>,
     pub fill: Weak<Fill>,
 }
 
 impl Object {
-    pub fn content(&self) -> Option<&Content> {
+    pub fn content(&self) -> Option<&WholeBody> {
         self.body.get()?.as_ref()
     }
 

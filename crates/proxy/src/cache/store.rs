@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::fifo::{Fifo, Key};
+use super::fifo::{CacheKey, Fifo};
 use super::{Object, Objects, Resource, Unshared};
 use crate::disk::Disk;
 use crate::read::Read;
@@ -131,7 +131,7 @@ impl Store {
     /// Returns the key's entry. If it has none, `from_disk` may give its copies, and whether they are saved.
     pub fn install(
         &self,
-        key: &Key,
+        key: &CacheKey,
         from_disk: impl FnOnce() -> Option<(Objects, bool)>,
     ) -> Option<Arc<Resource>> {
         self.cache.get_or_insert(key, || {

@@ -20,14 +20,14 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::ring::{Ring, SEALED_BYTES, open_locked, seal, unseal};
+use super::ring::{DiskRing, SEALED_BYTES, open_locked, seal, unseal};
 
 /// How long a reader waits for the disk.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 pub const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 const ROWS: usize = 1 << 18;
 
-pub struct Journal {
+pub struct PurgeJournal {
     gate: Gate,
     backlog: watch::Sender<Unsynced>,
     writer: Thread,
@@ -53,7 +53,7 @@ fn replay(bytes: &[u8], id: u64, gate: &Gate) -> Option<(Vec<Fingerprint>, u64, 
     (rows.iter().min()?[2] < checkpoint).then_some((keys, rows.iter().max()?[0] + 1, head))
 }
 
-fn append(file: &File, ring: &Ring, next: &mut u64, batch: &Unsynced) -> io::Result<()> {
+fn append(file: &File, ring: &DiskRing, next: &mut u64, batch: &Unsynced) -> io::Result<()> {
     if batch.dropped > 0 {
         return Err(io::Error::other("it has fallen too far behind"));
     }
@@ -68,9 +68,9 @@ fn append(file: &File, ring: &Ring, next: &mut u64, batch: &Unsynced) -> io::Res
     file.sync_data()
 }
 
-impl Journal {
+impl PurgeJournal {
     /// Applies what the gate lacks. It empties the ring if it cannot tell what that is.
-    pub fn open(path: &Path, mut ring: Ring, gate: Gate, now: Time) -> io::Result<(Self, Arc<Ring>)> {
+    pub fn open(path: &Path, mut ring: DiskRing, gate: Gate, now: Time) -> io::Result<(Self, Arc<DiskRing>)> {
         let (mut file, mut bytes, mut next) = (open_locked(path)?, Vec::new(), 1);
         file.read_to_end(&mut bytes)?;
         if let Some((keys, number, head)) = replay(&bytes, ring.id, &gate) {

@@ -28,11 +28,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::journal::{Journal, PATIENCE, SYNC_INTERVAL};
-use self::record::Record;
-use self::ring::{Ring, Wait};
+use self::journal::{PATIENCE, PurgeJournal, SYNC_INTERVAL};
+use self::record::DiskRecord;
+use self::ring::{DiskRing, MayBlock};
 use crate::Settings;
-use crate::cache::{Budget, Key, Objects, Resource};
+use crate::cache::{Budget, CacheKey, Objects, Resource};
 use crate::rules::partition::Partition;
 
 /// How long the edge waits for it as it starts and stops.
@@ -44,13 +44,13 @@ const MAX_READS: usize = 1024;
 const MAX_INLINE_BYTES: u32 = 256 << 10;
 
 pub struct Disk {
-    ring: Arc<Ring>,
-    pub journal: Journal,
+    ring: Arc<DiskRing>,
+    pub journal: PurgeJournal,
     gate: Gate,
     pub clock: Clock,
     /// What is on its way from or to the disk, by name. A write takes the place of a read, which is then out of date.
-    transfers: Mutex<HashMap<Key, Transfer, ahash::RandomState>>,
-    writes: mpsc::Sender<(Key, Arc<Record>, OwnedSemaphorePermit)>,
+    transfers: Mutex<HashMap<CacheKey, DiskTransfer, ahash::RandomState>>,
+    writes: mpsc::Sender<(CacheKey, Arc<DiskRecord>, OwnedSemaphorePermit)>,
     /// The most bytes that may wait to be written, and the most that may be being read.
     room: u32,
     write_room: Arc<Semaphore>,
@@ -76,13 +76,13 @@ pub struct DiskCounts {
 type Recalled = SetOnce<Option<Arc<Resource>>>;
 
 #[derive(Clone)]
-enum Transfer {
+enum DiskTransfer {
     Reading(Arc<Recalled>),
-    Writing(Arc<Record>),
+    Writing(Arc<DiskRecord>),
 }
 
 /// A key of the store as it holds in every process: with the host's owner and origin, and without the table's lineage.
-pub fn name(key: &[u8], publisher: &PublisherKeys, origin: &http::Uri) -> Key {
+pub fn name(key: &[u8], publisher: &PublisherKeys, origin: &http::Uri) -> CacheKey {
     let mut source = publisher.digest();
     source.add(origin.scheme_str().unwrap_or_default().as_bytes());
     source.add(origin.authority().map_or("", |it| it.as_str()).as_bytes());
@@ -121,7 +121,7 @@ impl Disk {
         let (paths, bytes, restored, now) =
             ([path.clone(), journal_path.clone()], settings.disk_mib << 20, gate.clone(), clock.now());
         let (journal, ring) = match unless_hung(move || {
-            Journal::open(&paths[1], Ring::open(&paths[0], bytes)?, restored, now)
+            PurgeJournal::open(&paths[1], DiskRing::open(&paths[0], bytes)?, restored, now)
         }) {
             Ok(opened) => opened,
             Err(error) => match error.kind() {
@@ -200,7 +200,7 @@ impl Disk {
     }
 
     /// Queues a record, unless the disk is too far behind. Call it under the store's lock.
-    pub fn save(&self, name: Key, objects: &Objects) -> bool {
+    pub fn save(&self, name: CacheKey, objects: &Objects) -> bool {
         let bytes = name.len() + objects.iter().map(|object| object.bytes()).sum::<usize>();
         let Ok(room) =
             Arc::clone(&self.write_room).try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX))
@@ -209,12 +209,12 @@ impl Disk {
             return false;
         };
         let stamp = self.gate.begin_fetch(self.clock.now(), [self.key_of(&name)]).finish([], None);
-        let record = Arc::new(Record { stamp, objects: objects.clone() });
-        self.transfers.lock().insert(Arc::clone(&name), Transfer::Writing(Arc::clone(&record)));
+        let record = Arc::new(DiskRecord { stamp, objects: objects.clone() });
+        self.transfers.lock().insert(Arc::clone(&name), DiskTransfer::Writing(Arc::clone(&record)));
         self.writes.send((name, record, room)).is_ok()
     }
 
-    fn write(&self, name: &Key, record: &Arc<Record>) {
+    fn write(&self, name: &CacheKey, record: &Arc<DiskRecord>) {
         // `explain` cannot guess a child's partition, so the latest is also found without it.
         let names = [Some(&name[..]), Partition::stem(name)].into_iter().flatten();
         let hashes = Vec::from_iter(names.map(|name| self.key_of(name).to_bits()));
@@ -229,18 +229,18 @@ impl Disk {
         if strides() > before {
             self.journal.note_head();
         }
-        self.end_transfer(name, |it| matches!(it, Transfer::Writing(it) if Arc::ptr_eq(it, record)));
+        self.end_transfer(name, |it| matches!(it, DiskTransfer::Writing(it) if Arc::ptr_eq(it, record)));
     }
 
     /// False if a write has taken its place.
-    fn end_transfer(&self, name: &[u8], is_own: impl Fn(&Transfer) -> bool) -> bool {
+    fn end_transfer(&self, name: &[u8], is_own: impl Fn(&DiskTransfer) -> bool) -> bool {
         let mut transfers = self.transfers.lock();
         transfers.get(name).is_some_and(is_own) && transfers.remove(name).is_some()
     }
 
     async fn on_read_thread<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&Ring) -> io::Result<T> + Send + 'static,
+        read: impl FnOnce(&DiskRing) -> io::Result<T> + Send + 'static,
     ) -> Option<T> {
         let ring = Arc::clone(&self.ring);
         let outcome = self.read_threads.spawn_blocking(move || read(&ring)).await.ok()?;
@@ -256,27 +256,27 @@ impl Disk {
         is_wanted: impl Fn(&[u8]) -> bool,
         budget: &Budget,
         publisher: Fingerprint,
-    ) -> Option<(Option<Record>, bool)> {
+    ) -> Option<(Option<DiskRecord>, bool)> {
         let hash = self.key_of(name).to_bits();
-        let entry = match self.ring.find(hash, Wait::No) {
+        let entry = match self.ring.find(hash, MayBlock::No) {
             Ok(entry) => entry,
-            Err(_) => self.on_read_thread(move |ring| ring.find(hash, Wait::Yes)).await?,
+            Err(_) => self.on_read_thread(move |ring| ring.find(hash, MayBlock::Yes)).await?,
         };
         let Some(entry) = entry else { return Some((None, false)) };
         budget.until_room_to_lend(publisher, entry.length as usize).await?;
         let _room = (entry.length <= self.room).then(|| self.read_room.acquire_many(entry.length))?.await;
         // This thread allocates it, since the allocator gives a thread's memory back only when that thread asks.
         let mut bytes = vec![0; entry.length as usize];
-        if entry.length > MAX_INLINE_BYTES || self.ring.read(entry, &mut bytes, Wait::No).is_err() {
+        if entry.length > MAX_INLINE_BYTES || self.ring.read(entry, &mut bytes, MayBlock::No).is_err() {
             bytes = self
-                .on_read_thread(move |ring| ring.read(entry, &mut bytes, Wait::Yes).map(|()| bytes))
+                .on_read_thread(move |ring| ring.read(entry, &mut bytes, MayBlock::Yes).map(|()| bytes))
                 .await?;
         }
-        if !is_wanted(Record::name_in(&bytes)) {
+        if !is_wanted(DiskRecord::name_in(&bytes)) {
             return Some((None, false));
         }
         Some((
-            Record::decode(bytes, &self.gate, self.clock.now(), |bytes| budget.adopt(publisher, bytes))?,
+            DiskRecord::decode(bytes, &self.gate, self.clock.now(), |bytes| budget.adopt(publisher, bytes))?,
             self.ring.is_near_its_end(entry),
         ))
     }

@@ -8,10 +8,10 @@ use larkspur_publishers::Publisher;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::record::Record;
-use super::{Recalled, Transfer};
+use super::record::DiskRecord;
+use super::{DiskTransfer, Recalled};
 use crate::Proxy;
-use crate::cache::{Key, Objects, Resource};
+use crate::cache::{CacheKey, Objects, Resource};
 use crate::read::{Read, origin_uri};
 use crate::rules::partition::Partition;
 
@@ -29,15 +29,17 @@ impl Proxy {
                 Entry::Occupied(entry) => entry.get().clone(),
                 Entry::Vacant(entry) => {
                     let turn = Arc::clone(&disk.read_turns).try_acquire_owned().ok()?;
-                    entry.insert(Transfer::Reading(self.begin_recall(read, Arc::clone(&name), turn))).clone()
+                    entry
+                        .insert(DiskTransfer::Reading(self.begin_recall(read, Arc::clone(&name), turn)))
+                        .clone()
                 }
             };
-            if let Transfer::Reading(recalled) = transfer {
+            if let DiskTransfer::Reading(recalled) = transfer {
                 return disk.in_time(recalled.wait()).await?.clone();
             }
             let queued = || match disk.transfers.lock().get(&name)? {
-                Transfer::Writing(record) => Some((record.live_objects(), true)),
-                Transfer::Reading(_) => None,
+                DiskTransfer::Writing(record) => Some((record.live_objects(), true)),
+                DiskTransfer::Reading(_) => None,
             };
             if let Some(resource) = self.store.install(&read.key, queued) {
                 return Some(resource);
@@ -46,7 +48,12 @@ impl Proxy {
     }
 
     /// It has its own task, so it goes on for the others if this reader hangs up.
-    fn begin_recall(self: &Arc<Self>, read: &Read, name: Key, turn: OwnedSemaphorePermit) -> Arc<Recalled> {
+    fn begin_recall(
+        self: &Arc<Self>,
+        read: &Read,
+        name: CacheKey,
+        turn: OwnedSemaphorePermit,
+    ) -> Arc<Recalled> {
         let (proxy, key, publisher) = (Arc::clone(self), Arc::clone(&read.key), read.publisher.everything());
         let shared = Arc::<Recalled>::default();
         let recalled = Arc::clone(&shared);
@@ -56,12 +63,12 @@ impl Proxy {
             let end = || {
                 disk.end_transfer(
                     &name,
-                    |it| matches!(it, Transfer::Reading(it) if Arc::ptr_eq(it, &recalled)),
+                    |it| matches!(it, DiskTransfer::Reading(it) if Arc::ptr_eq(it, &recalled)),
                 )
             };
             let resource = proxy.store.install(&key, || {
                 let (record, is_near_its_end) = found.as_ref().filter(|_| end())?;
-                let objects = record.as_ref().map(Record::live_objects).unwrap_or_default();
+                let objects = record.as_ref().map(DiskRecord::live_objects).unwrap_or_default();
                 disk.counts.reads.inc_by((!objects.is_empty()).into());
                 let is_saved =
                     objects.is_empty() || !is_near_its_end || disk.save(Arc::clone(&name), &objects);

@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 use tokio::sync::SetOnce;
 
-use crate::cache::{Content, Object, Objects};
+use crate::cache::{Object, Objects, WholeBody};
 use crate::rules::freshness::Freshness;
 use crate::rules::vary::Variant;
 
 /// The age of a copy from the wall clock's future, as RFC 9111 has it for an age that cannot be counted.
 const UNKNOWN_AGE: Duration = Duration::from_secs(1 << 31);
 
-pub struct Record {
+pub struct DiskRecord {
     /// Dead once any of the copies has been superseded.
     pub stamp: Stamp,
     /// Each has its whole body.
@@ -66,7 +66,7 @@ fn time_since((then, wall_then): (Time, SystemTime), (now, wall_now): (Time, Sys
     wall_now.duration_since(wall_then).unwrap_or(UNKNOWN_AGE).max(now - then)
 }
 
-impl Record {
+impl DiskRecord {
     pub fn live_objects(&self) -> Objects {
         if self.stamp.is_dead() { Objects::new() } else { self.objects.clone() }
     }
@@ -105,7 +105,7 @@ impl Record {
         bytes: Vec<u8>,
         gate: &Gate,
         now: Time,
-        adopt: impl Fn(Vec<u8>) -> Content,
+        adopt: impl Fn(Vec<u8>) -> WholeBody,
     ) -> Option<Option<Self>> {
         let whole = adopt(bytes);
         let (description, mut rest) = postcard::take_from_bytes::<Description<'_>>(&whole.bytes).ok()?;

@@ -21,7 +21,7 @@ const BUCKET_BYTES: usize = 512;
 const ENTRY_BYTES: usize = 16;
 pub const SEALED_BYTES: usize = 32;
 
-pub struct Ring {
+pub struct DiskRing {
     file: File,
     /// Drawn when the file is begun.
     pub id: u64,
@@ -33,14 +33,14 @@ pub struct Ring {
 
 /// Where a record lies. The length of a free entry is zero.
 #[derive(Clone, Copy)]
-pub struct Entry {
+pub struct RingEntry {
     position: u64,
     pub length: u32,
     tag: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Wait {
+pub enum MayBlock {
     /// Fail unless the kernel has the bytes in its cache.
     No,
     Yes,
@@ -65,7 +65,7 @@ pub fn open_locked(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-impl Ring {
+impl DiskRing {
     pub fn open(path: &Path, bytes: u64) -> io::Result<Self> {
         // An entry for each 512 bytes of a small disk, and for each 8 KiB of a large one.
         let entries = (bytes / 512).min(1 << 24).max(bytes >> 13);
@@ -107,8 +107,8 @@ impl Ring {
         HEADER_BYTES + self.buckets * BUCKET_BYTES as u64 + position % self.capacity
     }
 
-    fn read_at(&self, bytes: &mut [u8], offset: u64, wait: Wait) -> io::Result<()> {
-        if wait == Wait::Yes {
+    fn read_at(&self, bytes: &mut [u8], offset: u64, wait: MayBlock) -> io::Result<()> {
+        if wait == MayBlock::Yes {
             return self.file.read_exact_at(bytes, offset);
         }
         let count = preadv2(&self.file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT)?;
@@ -116,34 +116,38 @@ impl Ring {
     }
 
     /// The entries that may be for this hash, each with its offset.
-    fn bucket(&self, hash: u64, wait: Wait) -> io::Result<[(Entry, u64); BUCKET_BYTES / ENTRY_BYTES]> {
+    fn bucket(
+        &self,
+        hash: u64,
+        wait: MayBlock,
+    ) -> io::Result<[(RingEntry, u64); BUCKET_BYTES / ENTRY_BYTES]> {
         let (offset, mut bytes) =
             (HEADER_BYTES + (hash >> 32) % self.buckets * BUCKET_BYTES as u64, [0; BUCKET_BYTES]);
         self.read_at(&mut bytes, offset, wait)?;
         Ok(std::array::from_fn(|place| {
             let bits = u128::from_le_bytes(bytes.as_chunks().0[place]);
             let entry =
-                Entry { position: bits as u64, length: (bits >> 64) as u32, tag: (bits >> 96) as u32 };
+                RingEntry { position: bits as u64, length: (bits >> 64) as u32, tag: (bits >> 96) as u32 };
             (entry, offset + (place * ENTRY_BYTES) as u64)
         }))
     }
 
-    fn written_since(&self, entry: Entry) -> u64 {
+    fn written_since(&self, entry: RingEntry) -> u64 {
         self.head.load(Relaxed).saturating_sub(entry.position)
     }
 
-    pub fn is_near_its_end(&self, entry: Entry) -> bool {
+    pub fn is_near_its_end(&self, entry: RingEntry) -> bool {
         self.written_since(entry) > self.capacity / 4 * 3
     }
 
     /// The latest record that was written under this hash, or under one much like it.
-    pub fn find(&self, hash: u64, wait: Wait) -> io::Result<Option<Entry>> {
-        let is_live = |entry: Entry| entry.length > 0 && self.written_since(entry) <= self.capacity;
+    pub fn find(&self, hash: u64, wait: MayBlock) -> io::Result<Option<RingEntry>> {
+        let is_live = |entry: RingEntry| entry.length > 0 && self.written_since(entry) <= self.capacity;
         Ok(self.bucket(hash, wait)?.iter().map(|it| it.0).find(|&it| it.tag == hash as u32 && is_live(it)))
     }
 
     /// Fills a buffer of the entry's length, and cuts off the checksum.
-    pub fn read(&self, entry: Entry, bytes: &mut Vec<u8>, wait: Wait) -> io::Result<()> {
+    pub fn read(&self, entry: RingEntry, bytes: &mut Vec<u8>, wait: MayBlock) -> io::Result<()> {
         self.read_at(bytes, self.offset_of(entry.position), wait)?;
         let (record, sum) = bytes.split_last_chunk().ok_or(ErrorKind::InvalidData)?;
         if xxh3_64_with_seed(record, self.id ^ entry.position) != u64::from_le_bytes(*sum) {
@@ -176,7 +180,7 @@ impl Ring {
             offset += part.len() as u64;
         }
         hashes.iter().try_for_each(|&hash| {
-            let bucket = self.bucket(hash, Wait::Yes)?.into_iter();
+            let bucket = self.bucket(hash, MayBlock::Yes)?.into_iter();
             let replaced =
                 bucket.min_by_key(|(old, _)| (old.tag != hash as u32, old.length > 0, old.position));
             let bits = u128::from(position) | u128::from(length) << 64 | u128::from(hash as u32) << 96;

@@ -12,18 +12,18 @@ use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
-use larkspur_service::pool::Pool;
+use larkspur_service::pool::FairPool;
 use larkspur_service::tls::Authorities;
 use larkspur_types::Fingerprint;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tower::{ServiceExt, service_fn};
 
-use super::Failure;
-use super::idle::Idle;
+use super::OriginFailure;
+use super::idle::IdleConnections;
 use super::metered::{HeadCount, Metered};
-use super::names::{Names, Resolver};
-use super::route::{Connection, PLAIN_BYTES, Route};
+use super::names::{DnsCache, Resolver};
+use super::route::{OriginConnection, OriginRoute, PLAIN_BYTES};
 use crate::body::Body;
 use crate::rules::fields;
 use crate::shares::Shares;
@@ -36,12 +36,12 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
 pub struct Connections {
-    names: Names,
-    idle: Arc<Idle>,
+    names: DnsCache,
+    idle: Arc<IdleConnections>,
     authorities: Authorities,
     /// For each request in progress, by publisher.
-    pub memory: Pool<Fingerprint>,
-    wide_buffers: Pool<Fingerprint>,
+    pub memory: FairPool<Fingerprint>,
+    wide_buffers: FairPool<Fingerprint>,
     /// How long an origin may leave an upload unread.
     timeout: Duration,
 }
@@ -54,13 +54,13 @@ impl Connections {
         resolver: Resolver,
     ) -> anyhow::Result<Self> {
         Ok(Self {
-            names: Names::new(resolver),
-            idle: Idle::new(
+            names: DnsCache::new(resolver),
+            idle: IdleConnections::new(
                 shares.idle_origin_connections.min(shares.idle_origin_files.saturating_mul(PLAIN_BYTES)),
             ),
             authorities: Authorities::load(extra_ca)?,
-            memory: Pool::new(shares.fetches),
-            wide_buffers: Pool::new(shares.wide_buffers),
+            memory: FairPool::new(shares.fetches),
+            wide_buffers: FairPool::new(shares.wide_buffers),
             timeout,
         })
     }
@@ -68,10 +68,10 @@ impl Connections {
     /// Returns when the reply's head has come.
     pub async fn send(
         &self,
-        route: Route,
+        route: OriginRoute,
         publisher: Fingerprint,
         mut request: Request<Body>,
-    ) -> Result<Response<Incoming>, Failure> {
+    ) -> Result<Response<Incoming>, OriginFailure> {
         let addresses = reach(&route, self.names.addresses(route.host())).await?;
         if let Some(mut connection) = self.idle.take(&route, &addresses) {
             let (head, body) = request.into_parts();
@@ -96,7 +96,12 @@ impl Connections {
         Ok(self.release(route, connection, reply))
     }
 
-    fn release(&self, route: Route, connection: Connection, reply: Response<Incoming>) -> Response<Incoming> {
+    fn release(
+        &self,
+        route: OriginRoute,
+        connection: OriginConnection,
+        reply: Response<Incoming>,
+    ) -> Response<Incoming> {
         let has_grown = connection.head.end();
         if !has_grown {
             tokio::spawn(Arc::clone(&self.idle).park(route, connection));
@@ -106,10 +111,10 @@ impl Connections {
 
     async fn open(
         &self,
-        route: &Route,
+        route: &OriginRoute,
         addresses: Vec<IpAddr>,
         publisher: Fingerprint,
-    ) -> io::Result<Connection> {
+    ) -> io::Result<OriginConnection> {
         let port = route.authority.port_u16().unwrap_or(if route.is_tls { 443 } else { 80 });
         let addresses: Vec<_> = addresses.into_iter().map(|address| SocketAddr::new(address, port)).collect();
         let known = service_fn(move |_| ready(io::Result::Ok(addresses.clone().into_iter())));
@@ -140,7 +145,7 @@ impl Connections {
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         address: IpAddr,
         publisher: Fingerprint,
-    ) -> io::Result<Connection> {
+    ) -> io::Result<OriginConnection> {
         let head = HeadCount::default();
         let (long_head, wide_buffers) = (self.memory.open(publisher), self.wide_buffers.open(publisher));
         let (sender, connection) = http1::Builder::new()
@@ -152,18 +157,21 @@ impl Connections {
             .await
             .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(Connection { sender, address, head })
+        Ok(OriginConnection { sender, address, head })
     }
 }
 
-async fn reach<T>(route: &Route, step: impl Future<Output = io::Result<T>>) -> Result<T, Failure> {
-    timeout(CONNECT_TIMEOUT, step).await.map_err(|_| Failure::Timeout)?.map_err(|error| {
+async fn reach<T>(
+    route: &OriginRoute,
+    step: impl Future<Output = io::Result<T>>,
+) -> Result<T, OriginFailure> {
+    timeout(CONNECT_TIMEOUT, step).await.map_err(|_| OriginFailure::Timeout)?.map_err(|error| {
         tracing::debug!(origin = %route.authority, ?error, "cannot reach an origin");
-        Failure::Unreachable
+        OriginFailure::Unreachable
     })
 }
 
-fn bad_reply(route: &Route, error: &hyper::Error) -> Failure {
+fn bad_reply(route: &OriginRoute, error: &hyper::Error) -> OriginFailure {
     tracing::debug!(origin = %route.authority, ?error, "an origin request failed");
-    Failure::BadReply
+    OriginFailure::BadReply
 }

@@ -1,6 +1,6 @@
 /// Why an origin gave no reply.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Failure {
+pub enum OriginFailure {
     Unreachable,
     BadReply,
     Timeout,

@@ -5,30 +5,30 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_service::pool::{Lease, Pool};
+use larkspur_service::pool::{FairPool, PoolShare};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::route::{Connection, Route};
+use super::route::{OriginConnection, OriginRoute};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-pub struct Idle {
-    state: Mutex<State>,
-    memory: Pool<Route>,
+pub struct IdleConnections {
+    state: Mutex<IdleState>,
+    memory: FairPool<OriginRoute>,
 }
 
 #[derive(Default)]
-struct State {
+struct IdleState {
     /// The most recently used last.
-    by_route: HashMap<Route, Vec<Parked>>,
+    by_route: HashMap<OriginRoute, Vec<Parked>>,
     is_swept: bool,
 }
 
 struct Parked {
-    connection: Connection,
+    connection: OriginConnection,
     until: Instant,
-    _memory: Lease<Route>,
+    _memory: PoolShare<OriginRoute>,
 }
 
 impl Parked {
@@ -37,13 +37,13 @@ impl Parked {
     }
 }
 
-impl Idle {
+impl IdleConnections {
     pub fn new(bytes: usize) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::default(), memory: Pool::new(bytes) })
+        Arc::new(Self { state: Mutex::default(), memory: FairPool::new(bytes) })
     }
 
     /// Closes any that it finds to an address which the origin no longer has.
-    pub fn take(&self, route: &Route, addresses: &[IpAddr]) -> Option<Connection> {
+    pub fn take(&self, route: &OriginRoute, addresses: &[IpAddr]) -> Option<OriginConnection> {
         let mut state = self.state.lock();
         let parked = state.by_route.get_mut(route)?;
         std::iter::from_fn(|| parked.pop())
@@ -52,12 +52,12 @@ impl Idle {
     }
 
     /// Whatever killed one connection, such as a firewall or a restart, has probably killed the older ones.
-    pub fn close_all(&self, route: &Route) {
+    pub fn close_all(&self, route: &OriginRoute) {
         self.state.lock().by_route.remove(route);
     }
 
     /// Keeps the connection once its reply has been read to the end.
-    pub async fn park(self: Arc<Self>, route: Route, mut connection: Connection) {
+    pub async fn park(self: Arc<Self>, route: OriginRoute, mut connection: OriginConnection) {
         if connection.sender.ready().await.is_err() {
             return;
         }

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
-use larkspur_service::pool::Lease;
+use larkspur_service::pool::PoolShare;
 use larkspur_types::Fingerprint;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 
@@ -51,8 +51,8 @@ impl HeadCount {
 pub struct Metered<S> {
     stream: Take<S>,
     head: HeadCount,
-    long_head: Lease<Fingerprint>,
-    wide_buffers: Lease<Fingerprint>,
+    long_head: PoolShare<Fingerprint>,
+    wide_buffers: PoolShare<Fingerprint>,
 }
 
 impl<S: AsyncRead> Metered<S> {
@@ -60,8 +60,8 @@ impl<S: AsyncRead> Metered<S> {
     pub fn new(
         stream: S,
         head: HeadCount,
-        long_head: Lease<Fingerprint>,
-        wide_buffers: Lease<Fingerprint>,
+        long_head: PoolShare<Fingerprint>,
+        wide_buffers: PoolShare<Fingerprint>,
     ) -> Self {
         Self { stream: stream.take(0), head, long_head, wide_buffers }
     }

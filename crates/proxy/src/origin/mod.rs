@@ -21,15 +21,15 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri,
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use larkspur_runtime::Clock;
-use larkspur_service::pool::{Lease, Pool};
-use larkspur_tier::Provenance;
+use larkspur_service::pool::{FairPool, PoolShare};
+use larkspur_tier::CopyProvenance;
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Fingerprint;
 use tokio::time::timeout;
 
 use self::connection::Connections;
-pub use self::failure::Failure;
-use self::route::Route;
+pub use self::failure::OriginFailure;
+use self::route::OriginRoute;
 use crate::Settings;
 use crate::body::{Body, Chunks};
 use crate::read::Read;
@@ -40,7 +40,7 @@ use crate::shares::Shares;
 const MAX_DISCARDED_BYTES: usize = 64 << 10;
 
 /// An origin's reply, with a valid `Date` and without hop-by-hop headers.
-pub struct Reply {
+pub struct OriginReply {
     pub status: StatusCode,
     pub headers: HeaderMap,
     pub body: Chunks,
@@ -49,10 +49,10 @@ pub struct Reply {
     /// if the origin did not announce them.
     pub has_late_headers: Arc<AtomicBool>,
     /// If it is a copy that a shield had.
-    pub shields_copy: Option<Provenance>,
+    pub shields_copy: Option<CopyProvenance>,
 }
 
-impl Reply {
+impl OriginReply {
     /// Reads a short body to its end, so that its connection can be used again.
     pub fn discard(self) {
         let count = |sum: usize, chunk: bytes::Bytes| async move {
@@ -67,7 +67,7 @@ impl Reply {
 pub struct Origins {
     connections: Connections,
     /// One for each request, until its upload and its reply's body have ended.
-    slots: Pool<Fingerprint>,
+    slots: FairPool<Fingerprint>,
     timeout: Duration,
     clock: Clock,
 }
@@ -82,7 +82,7 @@ impl Origins {
                 settings.origin_ca.as_deref(),
                 names::system_resolver(),
             )?,
-            slots: Pool::new(settings.max_fetches.min(shares.fetch_files)),
+            slots: FairPool::new(settings.max_fetches.min(shares.fetch_files)),
             timeout,
             clock,
         })
@@ -99,7 +99,7 @@ impl Origins {
         method: Method,
         headers: HeaderMap,
         body: Body,
-    ) -> Result<Reply, Failure> {
+    ) -> Result<OriginReply, OriginFailure> {
         let version = read.child.as_ref().map_or(Version::HTTP_11, |child| child.version);
         self.send_in(version, read.publisher.everything(), &read.origin_uri, method, headers, body).await
     }
@@ -111,7 +111,7 @@ impl Origins {
         method: Method,
         headers: HeaderMap,
         body: Body,
-    ) -> Result<Reply, Failure> {
+    ) -> Result<OriginReply, OriginFailure> {
         self.send_in(Version::HTTP_11, publisher, uri, method, headers, body).await
     }
 
@@ -123,18 +123,18 @@ impl Origins {
         method: Method,
         mut headers: HeaderMap,
         body: Body,
-    ) -> Result<Reply, Failure> {
+    ) -> Result<OriginReply, OriginFailure> {
         // Otherwise hyper would keep a connection that the origin is about to close.
         if version == Version::HTTP_10 {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
         let target = uri.path_and_query().cloned();
-        let route = Route::new(uri, method.is_safe() && body.is_end_stream());
+        let route = OriginRoute::new(uri, method.is_safe() && body.is_end_stream());
         // The head is held by the fetch, for a second attempt, and in the connection's buffer.
         let head_bytes = fields::bytes(&headers) + target.as_ref().map_or(0, |target| target.as_str().len());
         let bytes = route.connection_bytes() + 3 * head_bytes;
         let leases = self.slots.lease(publisher, 1).zip(self.connections.memory.lease(publisher, bytes));
-        let leases = Arc::new(leases.ok_or(Failure::Overloaded)?);
+        let leases = Arc::new(leases.ok_or(OriginFailure::Overloaded)?);
         let (body, upload) = watch_upload(body, Arc::clone(&leases));
         let mut request = Request::new(body);
         let target = target.map_or_else(Uri::default, Uri::from);
@@ -142,12 +142,12 @@ impl Origins {
         *request.version_mut() = version;
         let reply = tokio::select! {
             reply = self.connections.send(route, publisher, request) => reply?,
-            () = silence(upload, self.timeout) => return Err(Failure::Timeout),
+            () = silence(upload, self.timeout) => return Err(OriginFailure::Timeout),
         };
 
         let (http::response::Parts { status, mut headers, .. }, body) = reply.into_parts();
         if status.is_informational() || !body.is_end_stream() && fields::has_transfer_coding(&headers) {
-            return Err(Failure::BadReply);
+            return Err(OriginFailure::BadReply);
         }
         let governs_caching =
             |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::governs_caching(&name));
@@ -174,17 +174,17 @@ impl Origins {
         });
         let body =
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
-        Ok(Reply { status, headers, body, length, has_late_headers, shields_copy: None })
+        Ok(OriginReply { status, headers, body, length, has_late_headers, shields_copy: None })
     }
 }
 
-type Leases = Arc<(Lease<Fingerprint>, Lease<Fingerprint>)>;
-type Activity = Arc<tokio::sync::Notify>;
+type Leases = Arc<(PoolShare<Fingerprint>, PoolShare<Fingerprint>)>;
+type UploadActivity = Arc<tokio::sync::Notify>;
 
 /// A long upload is not the origin's delay, so each chunk of it starts the timeout again. It keeps the leases, since
 /// its connection can outlive both the request and the reply.
-fn watch_upload(body: Body, leases: Leases) -> (Body, Activity) {
-    let activity = Activity::default();
+fn watch_upload(body: Body, leases: Leases) -> (Body, UploadActivity) {
+    let activity = UploadActivity::default();
     let Body::Stream(chunks) = body else { return (body, activity) };
     let signal = Arc::clone(&activity);
     let chunks = chunks.inspect(move |_| {
@@ -194,7 +194,7 @@ fn watch_upload(body: Body, leases: Leases) -> (Body, Activity) {
     (Body::stream(chunks), activity)
 }
 
-async fn silence(activity: Activity, limit: Duration) {
+async fn silence(activity: UploadActivity, limit: Duration) {
     while timeout(limit, activity.notified()).await.is_ok() {}
 }
 

@@ -21,24 +21,24 @@ const KEEP_FOR: Duration = Duration::from_secs(3600);
 
 pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
 
-pub struct Names {
+pub struct DnsCache {
     resolver: Resolver,
     /// Only operators name origins, so readers cannot grow it.
-    names: Mutex<HashMap<Box<str>, Arc<Mutex<Name>>>>,
+    names: Mutex<HashMap<Box<str>, Arc<Mutex<DnsEntry>>>>,
 }
 
 #[derive(Default)]
-struct Name {
+struct DnsEntry {
     found: Option<(Instant, Vec<IpAddr>)>,
-    lookup: Option<Arc<Lookup>>,
+    lookup: Option<Arc<DnsLookup>>,
 }
 
-struct Lookup {
+struct DnsLookup {
     began: Instant,
     ended: SetOnce<Instant>,
 }
 
-impl Name {
+impl DnsEntry {
     fn addresses(&self) -> Option<&Vec<IpAddr>> {
         self.found.as_ref().filter(|(at, _)| at.elapsed() < KEEP_FOR).map(|(_, addresses)| addresses)
     }
@@ -48,7 +48,7 @@ pub fn system_resolver() -> Resolver {
     Arc::new(|host| Ok((host, 0).to_socket_addrs()?.map(|address| address.ip()).collect()))
 }
 
-impl Names {
+impl DnsCache {
     pub fn new(resolver: Resolver) -> Self {
         Self { resolver, names: Mutex::default() }
     }
@@ -82,8 +82,8 @@ impl Names {
         }
     }
 
-    fn look_up(&self, host: &str, name: &Arc<Mutex<Name>>) -> Arc<Lookup> {
-        let lookup = Arc::new(Lookup { began: Instant::now(), ended: SetOnce::new() });
+    fn look_up(&self, host: &str, name: &Arc<Mutex<DnsEntry>>) -> Arc<DnsLookup> {
+        let lookup = Arc::new(DnsLookup { began: Instant::now(), ended: SetOnce::new() });
         let (resolver, host) = (Arc::clone(&self.resolver), host.to_owned());
         let (name, running) = (Arc::clone(name), Arc::clone(&lookup));
         tokio::task::spawn_blocking(move || {

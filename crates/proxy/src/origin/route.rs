@@ -15,14 +15,14 @@ pub const PLAIN_BYTES: usize = 40 << 10;
 
 /// Requests with the same route can use the same connections.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Route {
+pub struct OriginRoute {
     pub authority: Authority,
     pub is_tls: bool,
     /// The request has no effect and no body, so it can be sent again if its connection proves dead.
     pub is_repeatable: bool,
 }
 
-impl Route {
+impl OriginRoute {
     pub fn new(origin: &Uri, is_repeatable: bool) -> Self {
         let authority = origin.authority().expect("an origin has a host").clone();
         Self { authority, is_tls: origin.scheme() == Some(&Scheme::HTTPS), is_repeatable }
@@ -43,7 +43,7 @@ impl Route {
     }
 }
 
-pub struct Connection {
+pub struct OriginConnection {
     pub sender: SendRequest<Body>,
     pub address: IpAddr,
     pub head: HeadCount,

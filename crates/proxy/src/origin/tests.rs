@@ -19,8 +19,8 @@ use tokio::time::sleep;
 
 use super::connection::Connections;
 use super::names::Resolver;
-use super::route::Route;
-use super::{Failure, Origins};
+use super::route::OriginRoute;
+use super::{OriginFailure, Origins};
 use crate::Settings;
 use crate::body::Body;
 use crate::shares::Shares;
@@ -69,8 +69,8 @@ fn connections(resolver: Resolver) -> Connections {
     Connections::new(Shares::of(64), Duration::from_secs(30), None, resolver).unwrap()
 }
 
-async fn get(connections: &Connections, host: &str, port: u16) -> Result<u16, Failure> {
-    let route = Route::new(&format!("http://{host}:{port}").parse().unwrap(), true);
+async fn get(connections: &Connections, host: &str, port: u16) -> Result<u16, OriginFailure> {
+    let route = OriginRoute::new(&format!("http://{host}:{port}").parse().unwrap(), true);
     let publisher = Fingerprinter::new([0; 32]).publisher(host).everything();
     Ok(connections.send(route, publisher, Request::new(Body::EMPTY)).await?.status().as_u16())
 }
@@ -91,7 +91,7 @@ async fn an_origin_whose_only_address_is_silent_times_out() {
     tokio::time::pause();
     let began = tokio::time::Instant::now();
     let connections = connections(Arc::new(|_| unreachable!("an address needs no lookup")));
-    assert_eq!(get(&connections, "127.0.0.1", port).await, Err(Failure::Timeout));
+    assert_eq!(get(&connections, "127.0.0.1", port).await, Err(OriginFailure::Timeout));
     assert_eq!(began.elapsed().as_secs(), 5);
 }
 

@@ -13,8 +13,8 @@ use super::fields::{self, X_FORWARDED_FOR};
 /// Every read of a URL compares this many headers for each of its variants.
 const MAX_NAMES: usize = 64;
 
-type Text = SmallVec<[u8; 64]>;
-type Selectors = Box<[(HeaderName, Option<Text>)]>;
+type VaryText = SmallVec<[u8; 64]>;
+type Selectors = Box<[(HeaderName, Option<VaryText>)]>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Variant {
@@ -65,7 +65,7 @@ impl Variant {
     }
 
     pub fn matches(&self, request: &HeaderMap) -> bool {
-        let selects = |(name, selected): &(HeaderName, Option<Text>)| {
+        let selects = |(name, selected): &(HeaderName, Option<VaryText>)| {
             let value = value(request, name);
             // `DE` may have the copy fetched for `de`. The reverse is unsafe, as an origin may not know `DE`.
             value == *selected || name == ACCEPT_LANGUAGE && value.map(|list| tidy(&list, false)) == *selected
@@ -112,8 +112,8 @@ fn read_selectors<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Selector
     Vec::deserialize(deserializer)?.into_iter().map(parse).collect()
 }
 
-fn value(request: &HeaderMap, name: &HeaderName) -> Option<Text> {
-    let mut joined: Option<Text> = None;
+fn value(request: &HeaderMap, name: &HeaderName) -> Option<VaryText> {
+    let mut joined: Option<VaryText> = None;
     for line in request.get_all(name) {
         if let Some(earlier) = &mut joined {
             earlier.extend_from_slice(fields::separator(name));
@@ -125,14 +125,14 @@ fn value(request: &HeaderMap, name: &HeaderName) -> Option<Text> {
 }
 
 /// A list in lower case, with one space after each comma.
-fn tidy(list: &[u8], is_unordered: bool) -> Text {
-    let mut lower = Text::from_slice(list);
+fn tidy(list: &[u8], is_unordered: bool) -> VaryText {
+    let mut lower = VaryText::from_slice(list);
     lower.make_ascii_lowercase();
     let mut members: SmallVec<[_; 8]> = fields::members(&lower).collect();
     if is_unordered {
         members.sort_unstable();
     }
-    let mut tidy = Text::new();
+    let mut tidy = VaryText::new();
     for member in members {
         tidy.extend_from_slice(if tidy.is_empty() { b"" } else { b", " });
         tidy.extend_from_slice(member);

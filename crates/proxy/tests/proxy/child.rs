@@ -6,7 +6,7 @@ use http_body_util::BodyExt;
 use larkspur_gate::validators::Trust;
 use larkspur_proxy::Settings;
 use larkspur_runtime::boot_time;
-use larkspur_tier::{Demand, Label, Provenance};
+use larkspur_tier::{CopyProvenance, Demand, ShieldLabel};
 use larkspur_types::Fingerprint;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -35,17 +35,17 @@ fn demand_in(asked: &Asked<TcpStream>) -> Demand {
 }
 
 /// A new copy of `/` with these keys besides the URL's.
-fn copy_with(tags: &[Fingerprint]) -> Provenance {
+fn copy_with(tags: &[Fingerprint]) -> CopyProvenance {
     let page = larkspur_keys::Url::parse("p0.example/").unwrap();
     let keys = keys().implicit(&page).chain(tags.iter().copied()).collect();
-    Provenance { keys, body_age: Duration::ZERO, held: Duration::ZERO, trust: Trust::Strong, headers: 1 }
+    CopyProvenance { keys, body_age: Duration::ZERO, held: Duration::ZERO, trust: Trust::Strong, headers: 1 }
 }
 
-fn label_of(asked: &Asked<TcpStream>, label: Label) -> String {
+fn label_of(asked: &Asked<TcpStream>, label: ShieldLabel) -> String {
     format!("Larkspur-Label: {}", label.to_text(&demand_in(asked)))
 }
 
-async fn answer(asked: Asked<TcpStream>, label: Label, status: u16, headers: &str, body: &str) {
+async fn answer(asked: Asked<TcpStream>, label: ShieldLabel, status: u16, headers: &str, body: &str) {
     let headers = format!("{headers}\n{}", label_of(&asked, label));
     asked.reply(status, &headers, body).await;
 }
@@ -131,8 +131,14 @@ async fn a_child_trusts_no_etag_that_its_shield_distrusts() {
         let reader = rig.get("/");
         let asked = asked_of(&shield).await;
         assert!(!asked.head.contains("if-none-match"));
-        answer(asked, Label::Shared(Provenance { trust: Trust::None, ..copy_with(&[]) }), 200, FRESH, "page")
-            .await;
+        answer(
+            asked,
+            ShieldLabel::Shared(CopyProvenance { trust: Trust::None, ..copy_with(&[]) }),
+            200,
+            FRESH,
+            "page",
+        )
+        .await;
         assert!(reader.await.unwrap().header("cache-status").contains("stored"));
         rig.purge(tag("t"), true);
     }
@@ -141,8 +147,9 @@ async fn a_child_trusts_no_etag_that_its_shield_distrusts() {
 #[tokio::test]
 async fn a_page_lives_once_over_both_tiers() {
     let (rig, shield) = shielded().await;
-    let held_for =
-        |seconds| Label::Shared(Provenance { held: Duration::from_secs(seconds), ..copy_with(&[]) });
+    let held_for = |seconds| {
+        ShieldLabel::Shared(CopyProvenance { held: Duration::from_secs(seconds), ..copy_with(&[]) })
+    };
     let reader = rig.get("/");
     answer(asked_of(&shield).await, held_for(1000), 200, &format!("{FRESH}\nAge: 2000"), "page").await;
     assert_eq!(reader.await.unwrap().header("age"), "3000");
@@ -158,7 +165,7 @@ async fn a_page_lives_once_over_both_tiers() {
 async fn a_shields_304_answers_no_purge_of_a_key_that_its_copy_lacks() {
     let (rig, shield) = shielded().await;
     let reader = rig.get("/");
-    answer(asked_of(&shield).await, Label::Own, 200, FRESH, "old").await;
+    answer(asked_of(&shield).await, ShieldLabel::Own, 200, FRESH, "old").await;
     reader.await.unwrap();
     rig.purge(tag("t"), true);
     let mut reader = rig.get("/");
@@ -167,7 +174,7 @@ async fn a_shields_304_answers_no_purge_of_a_key_that_its_copy_lacks() {
             asked = asked_of(&shield) => asked,
             _ = &mut reader => panic!("the copy was renewed"),
         };
-        answer(asked, Label::Shared(copy_with(&[])), status, "Cache-Control: max-age=60", body).await;
+        answer(asked, ShieldLabel::Shared(copy_with(&[])), status, "Cache-Control: max-age=60", body).await;
     }
     assert_eq!(reader.await.unwrap().body, "whole");
 }
@@ -176,7 +183,7 @@ async fn a_shields_304_answers_no_purge_of_a_key_that_its_copy_lacks() {
 async fn a_purged_copy_gives_way_to_no_older_one_of_a_shields() {
     let (rig, shield) = shielded().await;
     let (earlier, reader) = (boot_time() - Duration::from_secs(1), rig.get("/"));
-    answer(asked_of(&shield).await, Label::Own, 200, FRESH, "page").await;
+    answer(asked_of(&shield).await, ShieldLabel::Own, 200, FRESH, "page").await;
     reader.await.unwrap();
     rig.purge(tag("t"), false);
     let _reader = rig.get("/");
@@ -195,7 +202,7 @@ async fn a_child_that_has_lost_its_copy_from_the_origin_takes_no_older_one_of_th
         let _reader = rig.get(target);
         let asked = asked_of(&shield).await;
         assert_eq!(demand_in(&asked).allows_age(earlier), is_allowed, "{target}");
-        answer(asked, Label::Own, 200, FRESH, "page").await;
+        answer(asked, ShieldLabel::Own, 200, FRESH, "page").await;
     }
 }
 
@@ -233,7 +240,7 @@ async fn a_shield_that_freezes_in_a_body_does_not_hold_up_the_pages_next_reader(
     let (rig, shield) = shielded_with(Settings { origin_timeout_ms: 3_600_000, ..Settings::default() }).await;
     let reader = rig.stream("/");
     let mut asked = asked_of(&shield).await;
-    let label = label_of(&asked, Label::Own);
+    let label = label_of(&asked, ShieldLabel::Own);
     asked.start(200, &format!("{FRESH}\nContent-Length: 9\n{label}")).await;
     let reading = tokio::spawn(reader.await.unwrap().collect());
     until(|| reading.is_finished()).await;
@@ -257,7 +264,7 @@ async fn a_shield_that_has_stopped_listening_may_finish_its_bodies() {
     let (rig, shield) = shielded().await;
     let reader = rig.stream("/");
     let mut asked = asked_of(&shield).await;
-    let label = label_of(&asked, Label::Own);
+    let label = label_of(&asked, ShieldLabel::Own);
     asked.start(200, &format!("{FRESH}\nTransfer-Encoding: chunked\n{label}")).await;
     let reader = tokio::spawn(Got::read(reader.await.unwrap()));
     drop(shield);

@@ -1,7 +1,7 @@
 //! A purge reaches every copy that it names, and no other.
 
 use larkspur_keys::{Host, Prefix};
-use larkspur_service::inquiry::{Holding, Page};
+use larkspur_service::inquiry::{PageState, RequestedPage};
 
 use crate::rig::{FRESH, Rig, keys, publishers, tag, url};
 
@@ -148,14 +148,14 @@ async fn an_edge_that_has_yet_to_learn_of_a_hosts_new_owner_does_not_show_it_the
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "page").await;
     let look = |publisher: &str| {
-        rig.proxy.look(&Page {
+        rig.proxy.look(&RequestedPage {
             publisher: publisher.into(),
             authority: "p0.example".into(),
             target: "/".into(),
         })
     };
-    assert!(matches!(look("p0"), Holding::Copies(copies) if copies[0].tags == ["t"]));
-    assert!(matches!(look("p1"), Holding::UnknownHost));
+    assert!(matches!(look("p0"), PageState::Copies(copies) if copies[0].tags == ["t"]));
+    assert!(matches!(look("p1"), PageState::UnknownHost));
 }
 
 #[tokio::test]

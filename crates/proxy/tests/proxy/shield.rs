@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use larkspur_proxy::Settings;
 use larkspur_runtime::boot_time;
-use larkspur_service::inquiry::{Holding, Page};
-use larkspur_tier::{Holdings, Label, Terms};
+use larkspur_service::inquiry::{PageState, RequestedPage};
+use larkspur_tier::{CopyTerms, Holdings, ShieldLabel};
 
 use crate::rig::{CACHE_KEYS, FINGERPRINTER, FRESH, Got, Rig, keys, tag, url};
 
 const ETAG: &str = "If-None-Match: \"1\"";
 
-fn demand_for(terms: Terms) -> String {
+fn demand_for(terms: CopyTerms) -> String {
     let holdings = Holdings::default();
     holdings.settle();
     format!("Larkspur-Demand: {}", CACHE_KEYS.tier.demand(&holdings, boot_time(), || terms).to_text())
@@ -19,12 +19,12 @@ fn demand_for(terms: Terms) -> String {
 
 /// The headers of a child's request.
 fn child(lines: &str) -> String {
-    format!("{}\n{lines}", demand_for(Terms::default()))
+    format!("{}\n{lines}", demand_for(CopyTerms::default()))
 }
 
-fn label_in(request: &str, got: &Got) -> Option<Label> {
+fn label_in(request: &str, got: &Got) -> Option<ShieldLabel> {
     let text = request.lines().next()?.strip_prefix("Larkspur-Demand: ")?;
-    Label::parse(
+    ShieldLabel::parse(
         got.header("larkspur-label").as_bytes(),
         &CACHE_KEYS.tier.admit(text.as_bytes(), boot_time())?,
     )
@@ -53,7 +53,10 @@ async fn a_child_gets_the_origins_headers_and_a_label() {
         Surrogate-Control: content=\"ESI/1.0\"\nDate: Mon, 04 Jan 2021 10:00:00 GMT";
     for is_shared in [false, true] {
         let (mut got, head) = rig.read(&request, "/", 200, lines).await;
-        assert_eq!((label_in(&request, &got) != Some(Label::Own), head.is_none()), (is_shared, is_shared));
+        assert_eq!(
+            (label_in(&request, &got) != Some(ShieldLabel::Own), head.is_none()),
+            (is_shared, is_shared)
+        );
         assert!(["larkspur-label", "content-length"].iter().all(|name| got.headers.remove(*name).is_some()));
         let got = Vec::from_iter(
             got.headers.iter().map(|(name, value)| format!("{name}: {}", value.to_str().unwrap())),
@@ -76,7 +79,7 @@ async fn children_share_a_copy_only_if_their_requests_differ_as_any_two_guests_d
         assert!(!rig.reuses(&first, &second, 200, public).await, "{name}");
         assert!(!rig.reuses(&first, &child(""), 200, public).await, "{name}");
     }
-    let [one, other] = [1, 2].map(|cache_key| demand_for(Terms { cache_key, ..Terms::default() }));
+    let [one, other] = [1, 2].map(|cache_key| demand_for(CopyTerms { cache_key, ..CopyTerms::default() }));
     assert!(!rig.reuses(&one, &other, 200, FRESH).await);
     assert!(!rig.reuses(&child(""), "", 200, FRESH).await, "a reader of the shield has a child's copy");
     assert!(!rig.reuses(&child("X-A: 1\nConnection: x-a"), &child("X-A: 1"), 200, FRESH).await);
@@ -96,7 +99,10 @@ async fn what_a_shield_does_not_share_costs_one_request_and_is_the_childs_own() 
     ] {
         for _ in 0..2 {
             let got = rig.miss_as(&request, "/", &format!("{FRESH}\n{headers}"), body).await;
-            assert_eq!((label_in(&request, &got), got.header("surrogate-key")), (Some(Label::Own), "t"));
+            assert_eq!(
+                (label_in(&request, &got), got.header("surrogate-key")),
+                (Some(ShieldLabel::Own), "t")
+            );
         }
     }
     assert_eq!(rig.metric("origin_requests"), 12);
@@ -109,7 +115,7 @@ async fn a_reply_that_a_purge_overtakes_is_not_fetched_twice() {
     let asked = rig.asked().await;
     rig.purge(tag("t"), false);
     asked.reply(200, FRESH, "old").await;
-    assert_eq!(label_in(&request, &reader.await.unwrap()), Some(Label::Own));
+    assert_eq!(label_in(&request, &reader.await.unwrap()), Some(ShieldLabel::Own));
     rig.miss_as(&request, "/", FRESH, "new").await;
 }
 
@@ -124,7 +130,7 @@ async fn a_childs_304_is_its_own_and_renews_the_copy_only_if_it_asked_about_that
         let (got, head) = rig.read(&request, "/", 304, "X-Only: here").await;
         assert!(head.is_some(), "{question} found the copy renewed");
         assert_eq!((got.status, got.header("x-only"), got.header("etag")), (304, "here", ""));
-        assert_eq!(label_in(&request, &got), Some(Label::Own));
+        assert_eq!(label_in(&request, &got), Some(ShieldLabel::Own));
     }
     assert_eq!(rig.send("GET", "/", &child(ETAG)).await.unwrap().status, 304);
     assert_eq!(rig.send("GET", "/", &child("")).await.unwrap().body, "page");
@@ -157,7 +163,7 @@ async fn no_child_gets_a_stale_copy_or_an_error_of_the_shields_for_the_origins()
     let lenient = "Cache-Control: max-age=60, stale-while-revalidate=600, stale-if-error=600\nAge: 100";
     rig.miss_as(&request, "/", lenient, "page").await;
     let got = rig.read(&request, "/", 503, "").await.0;
-    assert_eq!((got.status, label_in(&request, &got)), (503, Some(Label::Own)));
+    assert_eq!((got.status, label_in(&request, &got)), (503, Some(ShieldLabel::Own)));
     let reader = rig.send("GET", "/", &request);
     drop(rig.asked().await);
     let got = reader.await.unwrap();
@@ -168,7 +174,7 @@ async fn no_child_gets_a_stale_copy_or_an_error_of_the_shields_for_the_origins()
 async fn a_copy_that_lacks_a_childs_spelling_must_be_newer_than_the_last_purge_of_that() {
     let rig = Rig::new().await;
     let spelled = |spelling: &str, clean_for| {
-        demand_for(Terms { keys: vec![url(spelling)], clean_for, ..Terms::default() })
+        demand_for(CopyTerms { keys: vec![url(spelling)], clean_for, ..CopyTerms::default() })
     };
     let (long, short) = (Duration::from_secs(3600), Duration::ZERO);
     rig.miss_as(&spelled("www.test/?a", long), "/", FRESH, "old").await;
@@ -181,7 +187,7 @@ async fn a_copy_that_lacks_a_childs_spelling_must_be_newer_than_the_last_purge_o
 #[tokio::test]
 async fn a_child_gets_no_copy_from_before_it_last_had_the_page() {
     let rig = Rig::new().await;
-    let within = |max_age| demand_for(Terms { max_age: Some(max_age), ..Terms::default() });
+    let within = |max_age| demand_for(CopyTerms { max_age: Some(max_age), ..CopyTerms::default() });
     rig.miss_as(&child(""), "/", FRESH, "old").await;
     assert_eq!(rig.send("GET", "/", &within(Duration::from_secs(3600))).await.unwrap().body, "old");
     assert_eq!(rig.read(&within(Duration::ZERO), "/", 500, "").await.0.status, 500);
@@ -204,7 +210,7 @@ async fn after_a_write_off_each_copy_is_checked_once_before_a_child_gets_it() {
 #[tokio::test]
 async fn a_request_that_a_child_could_not_use_is_refused_before_the_origin_is_asked() {
     let rig = Rig::new().await;
-    let of = |owner| demand_for(Terms { owners: vec![owner], ..Terms::default() });
+    let of = |owner| demand_for(CopyTerms { owners: vec![owner], ..CopyTerms::default() });
     for (method, request, status) in [
         ("GET", "Larkspur-Demand: probe".into(), 403),
         ("GET", of(FINGERPRINTER.publisher("p1").everything()), 421),
@@ -222,9 +228,10 @@ async fn a_request_that_a_child_could_not_use_is_refused_before_the_origin_is_as
 async fn explain_shows_the_copies_that_a_shield_keeps_for_its_children() {
     let rig = Rig::new().await;
     for (cache_key, target) in [(1, "/a"), (2, "/a"), (1, "/ab")] {
-        rig.miss_as(&demand_for(Terms { cache_key, ..Terms::default() }), target, FRESH, "page").await;
+        rig.miss_as(&demand_for(CopyTerms { cache_key, ..CopyTerms::default() }), target, FRESH, "page")
+            .await;
     }
-    let page = Page { publisher: "p0".into(), authority: "p0.example".into(), target: "/a".into() };
-    let Holding::Copies(copies) = rig.proxy.look(&page) else { panic!("the host is unknown") };
+    let page = RequestedPage { publisher: "p0".into(), authority: "p0.example".into(), target: "/a".into() };
+    let PageState::Copies(copies) = rig.proxy.look(&page) else { panic!("the host is unknown") };
     assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.variant.join(", "))), ["children"; 2]);
 }

@@ -1,4 +1,4 @@
-use larkspur_publishers::{PublishersFile, Revision};
+use larkspur_publishers::{FileRevision, PublishersFile};
 
 use crate::{Network, remove, revoke};
 
@@ -57,7 +57,7 @@ fn a_written_file_keeps_its_order_and_revision() {
     let network = Network::with(&ids);
     let read = network.pull();
     assert_eq!(read.publishers.iter().map(|publisher| &*publisher.id).collect::<Vec<_>>(), ids);
-    assert!(read.revision == Some(Revision::of(&network.intake)) && read.is_unedited());
+    assert!(read.revision == Some(FileRevision::of(&network.intake)) && read.is_unedited());
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::status::Status;
 
 impl Collector for Status {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (mut out, node) = (Metrics(encoder), self.report.node());
+        let (mut out, node) = (MetricsWriter(encoder), self.report.node());
         out.gauge("ready", "1 if /readyz gives 200", flag(self.ready))?;
         out.gauge("draining", "1 on an edge that an operator has taken out of service", flag(self.draining))?;
         out.gauge("uptime_seconds", "Time since the process started", self.uptime_s as f64)?;
@@ -85,9 +85,9 @@ fn seconds(ms: u64) -> f64 {
     ms as f64 / 1e3
 }
 
-struct Metrics<'a>(DescriptorEncoder<'a>);
+struct MetricsWriter<'a>(DescriptorEncoder<'a>);
 
-impl Metrics<'_> {
+impl MetricsWriter<'_> {
     fn network(&mut self, intake: &IntakeStatus) -> fmt::Result {
         self.gauge("epoch", "Rises at each start of this intake", intake.epoch.into())?;
         self.gauge("unsaved_purges", "Purges that wait for a majority", intake.unsaved_purges as f64)?;

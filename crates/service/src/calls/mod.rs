@@ -19,19 +19,19 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
-use self::packet::{MARK, Packet};
-use self::switchboard::{Question, Switchboard};
+use self::packet::{CallPacket, MARK};
+use self::switchboard::{IncomingCall, Switchboard};
 
-type Handler = Box<dyn Fn(Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
+type CallHandler = Box<dyn Fn(Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
 
 /// Clones share it.
 #[derive(Clone)]
-pub struct Calls(Arc<Shared>);
+pub struct Calls(Arc<CallsShared>);
 
-struct Shared {
+struct CallsShared {
     address: SocketAddr,
     switchboard: Mutex<Switchboard>,
-    handler: OnceLock<Handler>,
+    handler: OnceLock<CallHandler>,
     /// Where the handler runs.
     runtime: Handle,
     /// It does the sending.
@@ -42,7 +42,7 @@ struct Shared {
 impl Calls {
     /// Call it inside a Tokio runtime.
     pub(crate) fn new(address: SocketAddr, thread: BulkThread) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(CallsShared {
             address,
             switchboard: Mutex::new(Switchboard::new(address)),
             handler: OnceLock::new(),
@@ -70,14 +70,14 @@ impl Calls {
 
     /// The message has `waited` on this machine.
     pub(crate) fn take(&self, waited: Duration, message: &[u8]) {
-        if let Some((packet, tail)) = Packet::decode(message)
+        if let Some((packet, tail)) = CallPacket::decode(message)
             && let Some(question) = self.0.switchboard.lock().handle_packet(self.now() - waited, packet, tail)
         {
             self.0.runtime.spawn(self.clone().serve(question));
         }
     }
 
-    async fn serve(self, Question { call, bytes, abandoned }: Question) -> Option<()> {
+    async fn serve(self, IncomingCall { call, bytes, abandoned }: IncomingCall) -> Option<()> {
         let answer = abandoned.run_until_cancelled(self.0.handler.get()?(bytes)).await?;
         self.0.switchboard.lock().answer(call, answer.into());
         self.0.thread.wake();

@@ -1,43 +1,43 @@
-//! A call's datagrams: a mark, a [`Packet`] in postcard, and a tail of raw bytes.
+//! A call's datagrams: a mark, a [`CallPacket`] in postcard, and a tail of raw bytes.
 
 use std::net::SocketAddr;
 
 use larkspur_protocol::Network;
-use larkspur_protocol::bulk::{Fetch, Limits, Piece};
+use larkspur_protocol::bulk::{Piece, PieceRequest, TransferLimits};
 use serde::{Deserialize, Serialize};
 
 /// One of the bulk thread's marks that no version of the protocol has.
 pub const MARK: u8 = 0xde;
 /// With all that goes round it, a piece fits one datagram.
-pub const LIMITS: Limits = Limits { piece_bytes: 1120, blob_bytes: 4600 << 10 };
+pub const LIMITS: TransferLimits = TransferLimits { piece_bytes: 1120, blob_bytes: 4600 << 10 };
 
 /// The question or the answer of the call with this number.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Text {
+pub enum CallPayload {
     Question(u64),
     Answer(u64),
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Packet {
+pub struct CallPacket {
     pub from: SocketAddr,
-    pub body: Body,
+    pub body: CallBody,
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Body {
+pub enum CallBody {
     /// The tail is the whole text.
-    Short(Text),
+    Short(CallPayload),
     /// The text can be fetched.
     Long {
-        text: Text,
+        text: CallPayload,
         length: u32,
     },
-    Fetch(Box<Fetch<Text>>),
+    Fetch(Box<PieceRequest<CallPayload>>),
     Piece(Piece),
 }
 
-impl Packet {
+impl CallPacket {
     pub fn send(&self, to: SocketAddr, tail: &[u8], network: &mut impl Network) {
         let header = postcard::to_extend(self, vec![MARK]).expect("a Vec takes any write");
         network.send(&[to], &[&header, tail].concat());

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::Network;
-use larkspur_protocol::bulk::{Blob, Downloads, Received, Stock, Uploads};
+use larkspur_protocol::bulk::{Availability, Blob, Downloads, Received, Uploads};
 use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::packet::{Body, LIMITS, Packet, Text};
+use super::packet::{CallBody, CallPacket, CallPayload, LIMITS};
 use crate::random_u64;
 
 const MBIT_S: u32 = 7;
@@ -33,10 +33,10 @@ struct Asking {
 struct Serving {
     caller: SocketAddr,
     heard: Time,
-    stage: Stage,
+    stage: CallStage,
 }
 
-enum Stage {
+enum CallStage {
     FetchingQuestion,
     /// Dropping it ends the work.
     Working {
@@ -49,7 +49,7 @@ enum Stage {
 }
 
 /// A question that has come whole.
-pub struct Question {
+pub struct IncomingCall {
     pub call: u64,
     pub bytes: Vec<u8>,
     /// Fires when the caller has stopped asking.
@@ -60,9 +60,9 @@ pub struct Switchboard {
     address: SocketAddr,
     asking: FxHashMap<u64, Asking>,
     serving: FxHashMap<u64, Serving>,
-    fetching: Vec<Text>,
-    downloads: Downloads<Text>,
-    uploads: Uploads<Text>,
+    fetching: Vec<CallPayload>,
+    downloads: Downloads<CallPayload>,
+    uploads: Uploads<CallPayload>,
 }
 
 impl Switchboard {
@@ -88,42 +88,42 @@ impl Switchboard {
 
     pub fn answer(&mut self, call: u64, answer: Bytes) {
         if let Some(serving) = self.serving.get_mut(&call) {
-            serving.stage = Stage::Answered { answer: Blob::new(answer), is_due: true };
+            serving.stage = CallStage::Answered { answer: Blob::new(answer), is_due: true };
         }
     }
 
     pub fn handle_packet(
         &mut self,
         now: Time,
-        Packet { from, body }: Packet,
+        CallPacket { from, body }: CallPacket,
         tail: &[u8],
-    ) -> Option<Question> {
+    ) -> Option<IncomingCall> {
         match body {
-            Body::Short(text) if self.is_wanted(now, from, text) => {
+            CallBody::Short(text) if self.is_wanted(now, from, text) => {
                 return self.take_text(text, tail.to_vec());
             }
-            Body::Long { length, .. } if length as usize > LIMITS.blob_bytes => {}
-            Body::Long { text, length }
+            CallBody::Long { length, .. } if length as usize > LIMITS.blob_bytes => {}
+            CallBody::Long { text, length }
                 if self.is_wanted(now, from, text) && !self.fetching.contains(&text) =>
             {
-                if let Text::Answer(call) = text {
+                if let CallPayload::Answer(call) = text {
                     self.asking.entry(call).and_modify(|asking| asking.heard = now);
                 }
                 self.fetching.push(text);
                 self.downloads.begin(now, text, from, RETRY_INTERVAL, length as usize);
             }
-            Body::Short(_) | Body::Long { .. } => {}
-            Body::Fetch(fetch) => {
-                if let Text::Question(call) = fetch.name
+            CallBody::Short(_) | CallBody::Long { .. } => {}
+            CallBody::Fetch(fetch) => {
+                if let CallPayload::Question(call) = fetch.name
                     && let Some(asking) = self.asking.get_mut(&call)
                 {
                     asking.heard = now;
                 }
                 self.uploads.handle_fetch(now, from, *fetch);
             }
-            Body::Piece(piece) => {
+            CallBody::Piece(piece) => {
                 for (&call, asking) in self.asking.iter_mut().filter(|(_, asking)| asking.callee == from) {
-                    if piece.label.is_some() && self.fetching.contains(&Text::Answer(call)) {
+                    if piece.label.is_some() && self.fetching.contains(&CallPayload::Answer(call)) {
                         asking.heard = now;
                     }
                 }
@@ -137,35 +137,37 @@ impl Switchboard {
     }
 
     /// Notes that a text is on offer, and returns whether this node has yet to read it.
-    fn is_wanted(&mut self, now: Time, from: SocketAddr, text: Text) -> bool {
+    fn is_wanted(&mut self, now: Time, from: SocketAddr, text: CallPayload) -> bool {
         match text {
-            Text::Answer(call) => self.asking.contains_key(&call),
-            Text::Question(call) if self.serving.len() >= MAX_SERVED && !self.serving.contains_key(&call) => {
+            CallPayload::Answer(call) => self.asking.contains_key(&call),
+            CallPayload::Question(call)
+                if self.serving.len() >= MAX_SERVED && !self.serving.contains_key(&call) =>
+            {
                 false
             }
-            Text::Question(call) => {
-                let new = Serving { caller: from, heard: now, stage: Stage::FetchingQuestion };
+            CallPayload::Question(call) => {
+                let new = Serving { caller: from, heard: now, stage: CallStage::FetchingQuestion };
                 let serving = self.serving.entry(call).or_insert(new);
                 serving.heard = now;
-                if let Stage::Answered { is_due, .. } = &mut serving.stage {
+                if let CallStage::Answered { is_due, .. } = &mut serving.stage {
                     *is_due = true;
                 }
-                matches!(serving.stage, Stage::FetchingQuestion)
+                matches!(serving.stage, CallStage::FetchingQuestion)
             }
         }
     }
 
-    fn take_text(&mut self, text: Text, bytes: Vec<u8>) -> Option<Question> {
+    fn take_text(&mut self, text: CallPayload, bytes: Vec<u8>) -> Option<IncomingCall> {
         match text {
-            Text::Answer(call) => {
+            CallPayload::Answer(call) => {
                 _ = self.asking.remove(&call)?.answer.send(bytes);
                 None
             }
-            Text::Question(call) => {
+            CallPayload::Question(call) => {
                 let abandoned = CancellationToken::new();
                 self.serving.get_mut(&call)?.stage =
-                    Stage::Working { _guard: abandoned.clone().drop_guard() };
-                Some(Question { call, bytes, abandoned })
+                    CallStage::Working { _guard: abandoned.clone().drop_guard() };
+                Some(IncomingCall { call, bytes, abandoned })
             }
         }
     }
@@ -175,20 +177,22 @@ impl Switchboard {
         self.forget(now);
         let from = self.address;
         let mut offer = |to, text, blob: &Blob| match blob.bytes.len() <= LIMITS.piece_bytes {
-            true => Packet { from, body: Body::Short(text) }.send(to, &blob.bytes, network),
-            false => {
-                Packet { from, body: Body::Long { text, length: blob.label.length } }.send(to, &[], network)
-            }
+            true => CallPacket { from, body: CallBody::Short(text) }.send(to, &blob.bytes, network),
+            false => CallPacket { from, body: CallBody::Long { text, length: blob.label.length } }.send(
+                to,
+                &[],
+                network,
+            ),
         };
         for (&call, asking) in self.asking.iter_mut().filter(|(_, asking)| asking.next_try <= now) {
             asking.next_try = now + RETRY_INTERVAL;
-            offer(asking.callee, Text::Question(call), &asking.question);
+            offer(asking.callee, CallPayload::Question(call), &asking.question);
         }
         for (&call, serving) in &mut self.serving {
-            if let Stage::Answered { answer, is_due } = &mut serving.stage
+            if let CallStage::Answered { answer, is_due } = &mut serving.stage
                 && std::mem::take(is_due)
             {
-                offer(serving.caller, Text::Answer(call), answer);
+                offer(serving.caller, CallPayload::Answer(call), answer);
             }
         }
         let transfers_due = self.transfer(now, network);
@@ -199,8 +203,8 @@ impl Switchboard {
         self.asking.retain(|_, asking| now - asking.heard < asking.patience && !asking.answer.is_closed());
         self.serving.retain(|_, serving| now - serving.heard < FORGET_AFTER);
         self.fetching.retain(|text| match text {
-            Text::Question(call) => self.serving.contains_key(call),
-            Text::Answer(call) => self.asking.contains_key(call),
+            CallPayload::Question(call) => self.serving.contains_key(call),
+            CallPayload::Answer(call) => self.asking.contains_key(call),
         });
         self.downloads.retain(|text| self.fetching.contains(text));
     }
@@ -208,23 +212,23 @@ impl Switchboard {
     fn transfer(&mut self, now: Time, network: &mut impl Network) -> Time {
         let from = self.address;
         let downloads_due = self.downloads.poll(now, |to, fetch| {
-            Packet { from, body: Body::Fetch(Box::new(fetch.clone())) }.send(to, &[], network);
+            CallPacket { from, body: CallBody::Fetch(Box::new(fetch.clone())) }.send(to, &[], network);
         });
         while let Some(text) = self.downloads.take_given_up() {
             self.fetching.retain(|&other| other != text);
         }
-        let find = |text: &Text| {
+        let find = |text: &CallPayload| {
             let blob = match text {
-                Text::Question(call) => self.asking.get(call).map(|asking| &asking.question),
-                Text::Answer(call) => match self.serving.get(call).map(|serving| &serving.stage) {
-                    Some(Stage::Answered { answer, .. }) => Some(answer),
+                CallPayload::Question(call) => self.asking.get(call).map(|asking| &asking.question),
+                CallPayload::Answer(call) => match self.serving.get(call).map(|serving| &serving.stage) {
+                    Some(CallStage::Answered { answer, .. }) => Some(answer),
                     _ => None,
                 },
             };
-            blob.map_or(Stock::Missing, |blob| Stock::Ready(blob.clone().into()))
+            blob.map_or(Availability::Missing, |blob| Availability::Ready(blob.clone().into()))
         };
-        let send = |to, _: &Text, piece, bytes: &[u8]| {
-            Packet { from, body: Body::Piece(piece) }.send(to, bytes, network)
+        let send = |to, _: &CallPayload, piece, bytes: &[u8]| {
+            CallPacket { from, body: CallBody::Piece(piece) }.send(to, bytes, network)
         };
         downloads_due.min(self.uploads.poll(now, find, send))
     }

@@ -12,7 +12,7 @@ use hyper::Version;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::capacity::{Capacity, Need};
+use super::capacity::{Capacity, Priority};
 use super::limits::Limits;
 
 /// One coarse timer for a connection is much cheaper than an exact one for each request.
@@ -41,16 +41,16 @@ pub(super) fn connection_bytes(version: Version, is_tls: bool) -> usize {
     CONNECTION_BYTES + usize::from(is_tls) * TLS_BYTES + usize::from(version == Version::HTTP_2) * HTTP2_BYTES
 }
 
-pub(super) struct Activity {
+pub(super) struct ConnectionActivity {
     pub limits: Limits,
     pub capacity: Arc<Capacity>,
-    pub state: Mutex<State>,
+    pub state: Mutex<ActivityState>,
     is_woken: AtomicBool,
     task: OnceLock<Waker>,
 }
 
 #[derive(Default)]
-pub(super) struct State {
+pub(super) struct ActivityState {
     /// Requests whose reply has yet to be handed to the socket in full.
     pub requests: usize,
     /// Those of them that wait for the server, not for the client.
@@ -75,11 +75,11 @@ pub(super) struct State {
     charged_bytes: usize,
 }
 
-impl Activity {
+impl ConnectionActivity {
     pub fn new(limits: Limits, capacity: Arc<Capacity>, is_tls: bool) -> Arc<Self> {
         let charged_bytes = connection_bytes(Version::HTTP_11, is_tls);
         capacity.open(charged_bytes);
-        let state = Mutex::new(State { charged_bytes, ..State::default() });
+        let state = Mutex::new(ActivityState { charged_bytes, ..ActivityState::default() });
         Arc::new(Self { limits, capacity, state, is_woken: false.into(), task: OnceLock::new() })
     }
 
@@ -100,8 +100,8 @@ impl Activity {
             let may_be_unread = state.is_http2 && state.working > 0;
             if may_be_unread && self.capacity.is_exhausted() { 0 } else { usize::MAX }
         } else if state.head_bytes > NARROW_HEAD_BYTES && !is_in_body {
-            if self.widen(&mut state, Need::Required) { usize::MAX } else { 0 }
-        } else if bytes == NARROW_READ_BYTES && self.widen(&mut state, Need::Optional) {
+            if self.widen(&mut state, Priority::Required) { usize::MAX } else { 0 }
+        } else if bytes == NARROW_READ_BYTES && self.widen(&mut state, Priority::Optional) {
             usize::MAX
         } else {
             NARROW_READ_BYTES
@@ -109,7 +109,7 @@ impl Activity {
     }
 
     /// One request's part of what the connection pays for being wide, or will once `unread_bytes` of HTTP/2 have come.
-    pub fn part_of_width(&self, state: &State, unread_bytes: usize) -> usize {
+    pub fn part_of_width(&self, state: &ActivityState, unread_bytes: usize) -> usize {
         // Frames and records add to the body, and what comes with it counts too.
         let is_wide = state.is_wide || unread_bytes > NARROW_HEAD_BYTES / 4 * 3;
         let unpaid = self.wide_bytes().saturating_sub(state.paid_bytes);
@@ -122,7 +122,7 @@ impl Activity {
     }
 
     /// The buffer never shrinks again.
-    fn widen(&self, state: &mut State, need: Need) -> bool {
+    fn widen(&self, state: &mut ActivityState, need: Priority) -> bool {
         let bytes = self.wide_bytes();
         state.is_wide = self.capacity.charge(bytes, need);
         state.charged_bytes += if state.is_wide { bytes } else { 0 };
@@ -130,7 +130,7 @@ impl Activity {
     }
 
     /// Pays for a reply's head, since the buffer that it is written to never shrinks either.
-    pub fn fit_reply_head(&self, bytes: usize, need: Need) -> bool {
+    pub fn fit_reply_head(&self, bytes: usize, need: Priority) -> bool {
         if bytes <= NARROW_REPLY_HEAD_BYTES {
             return true;
         }
@@ -205,14 +205,14 @@ impl Activity {
     }
 }
 
-impl Wake for Activity {
+impl Wake for ConnectionActivity {
     fn wake(self: Arc<Self>) {
         self.is_woken.store(true, SeqCst);
         self.task.get().inspect(|task| task.wake_by_ref());
     }
 }
 
-impl Drop for Activity {
+impl Drop for ConnectionActivity {
     fn drop(&mut self) {
         self.capacity.close(self.state.get_mut().charged_bytes);
     }

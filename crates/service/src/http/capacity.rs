@@ -18,7 +18,7 @@ pub struct Capacity {
 
 /// How much of the memory may be in use after a charge. The last eighth is kept for new connections.
 #[derive(Clone, Copy)]
-pub(super) enum Need {
+pub(super) enum Priority {
     /// It only saves time.
     Optional = 2,
     Required = 7,
@@ -75,7 +75,7 @@ impl Capacity {
         self.release(bytes);
     }
 
-    pub(super) fn charge(&self, bytes: usize, need: Need) -> bool {
+    pub(super) fn charge(&self, bytes: usize, need: Priority) -> bool {
         let most = self.eighths(need as usize);
         self.bytes
             .fetch_update(Relaxed, Relaxed, |used| Some(used + bytes).filter(|&sum| sum <= most))

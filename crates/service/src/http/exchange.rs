@@ -13,8 +13,8 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Request, Uri, Version};
 
-use super::activity::{Activity, connection_bytes};
-use super::capacity::Need;
+use super::activity::{ConnectionActivity, connection_bytes};
+use super::capacity::Priority;
 
 /// An HTTP/2 stream's task and state. On HTTP/1 the connection has paid for its one request.
 const STREAM_BYTES: usize = 16 << 10;
@@ -53,8 +53,8 @@ fn stream_bytes(version: Version, uri: &Uri, headers: &HeaderMap) -> usize {
     STREAM_BYTES + 3 * (target + headers.sum::<usize>())
 }
 
-pub(super) struct Exchange {
-    activity: Arc<Activity>,
+pub(super) struct HttpExchange {
+    activity: Arc<ConnectionActivity>,
     charged_bytes: usize,
     width: usize,
     /// Charged until the reply begins. A handler that keeps the body for longer must count it itself.
@@ -66,13 +66,13 @@ pub(super) struct Exchange {
     sender: AtomicWaker,
 }
 
-impl Exchange {
+impl HttpExchange {
     /// `None` if there is no memory for another stream.
-    pub fn begin(activity: &Arc<Activity>, request: &mut Request<impl Body>) -> Option<Arc<Self>> {
+    pub fn begin(activity: &Arc<ConnectionActivity>, request: &mut Request<impl Body>) -> Option<Arc<Self>> {
         let charged_bytes = stream_bytes(request.version(), request.uri(), request.headers());
         let unread_bytes = unread_bytes(request.version(), request.body());
         let upload_bytes = if activity.limits.uploads_may_stall { unread_bytes } else { 0 };
-        if charged_bytes > 0 && !activity.capacity.charge(charged_bytes + upload_bytes, Need::Required) {
+        if charged_bytes > 0 && !activity.capacity.charge(charged_bytes + upload_bytes, Priority::Required) {
             return None;
         }
         let mut state = activity.state.lock();
@@ -107,13 +107,13 @@ impl Exchange {
     pub fn fit(&self, version: Version, headers: &mut HeaderMap) -> bool {
         let bytes =
             headers.iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len()).sum();
-        if self.activity.fit_reply_head(bytes, Need::Optional) {
+        if self.activity.fit_reply_head(bytes, Priority::Optional) {
             return true;
         }
         if version != Version::HTTP_2 {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        self.activity.fit_reply_head(bytes, Need::Required)
+        self.activity.fit_reply_head(bytes, Priority::Required)
     }
 
     fn set_working(&self, is_working: bool) {
@@ -132,7 +132,7 @@ impl Exchange {
     }
 }
 
-impl Drop for Exchange {
+impl Drop for HttpExchange {
     fn drop(&mut self) {
         if self.charged_bytes > 0 {
             self.activity.capacity.release(self.charged_bytes + *self.upload_bytes.get_mut());
@@ -144,16 +144,16 @@ impl Drop for Exchange {
 }
 
 /// A reply's body, taken no faster than the client takes it.
-pub(super) struct Paced<B>(pub Option<(B, Arc<Exchange>)>);
+pub(super) struct Paced<B>(pub Option<(B, Arc<HttpExchange>)>);
 
 impl<B: Body<Data = Bytes> + Unpin> Body for Paced<B> {
-    type Data = Chunk;
+    type Data = ChargedChunk;
     type Error = B::Error;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Chunk>, B::Error>>> {
+    ) -> Poll<Option<Result<Frame<ChargedChunk>, B::Error>>> {
         let Some((body, exchange)) = &mut self.0 else { return Poll::Ready(None) };
         let is_backed_up = || exchange.unsent_chunks.load(Acquire) >= MAX_UNSENT_CHUNKS;
         if is_backed_up() {
@@ -167,7 +167,7 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Paced<B> {
         frame.map_ok(|frame| {
             frame.map_data(|bytes| {
                 exchange.unsent_chunks.fetch_add(1, AcqRel);
-                Chunk { bytes, exchange: Arc::clone(exchange) }
+                ChargedChunk { bytes, exchange: Arc::clone(exchange) }
             })
         })
     }
@@ -182,12 +182,12 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Paced<B> {
 }
 
 /// hyper drops it once it has been written.
-pub(super) struct Chunk {
+pub(super) struct ChargedChunk {
     bytes: Bytes,
-    exchange: Arc<Exchange>,
+    exchange: Arc<HttpExchange>,
 }
 
-impl Buf for Chunk {
+impl Buf for ChargedChunk {
     fn remaining(&self) -> usize {
         self.bytes.len()
     }
@@ -202,7 +202,7 @@ impl Buf for Chunk {
     }
 }
 
-impl Drop for Chunk {
+impl Drop for ChargedChunk {
     fn drop(&mut self) {
         if self.exchange.unsent_chunks.fetch_sub(1, AcqRel) >= MAX_UNSENT_CHUNKS {
             self.exchange.sender.wake();

@@ -24,12 +24,12 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 pub use self::acknowledge::acknowledge_after;
-use self::activity::Activity;
+use self::activity::ConnectionActivity;
 pub use self::capacity::Capacity;
 pub use self::exchange::{held_bytes, unread_bytes};
 pub use self::limits::Limits;
 pub use self::session::{Session, http1_builder};
-pub use self::stream::{Ending, Stream};
+pub use self::stream::{MeteredStream, StreamEnd};
 
 /// How often a full server looks for room.
 const FULL_PAUSE: Duration = Duration::from_millis(10);
@@ -37,8 +37,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const BACKLOG: u32 = 4096;
 
 /// An accepted connection, past its TLS handshake and its first bytes.
-pub struct Connection {
-    pub stream: Stream,
+pub struct AcceptedConnection {
+    pub stream: MeteredStream,
     pub peer: SocketAddr,
     pub session: Session,
 }
@@ -76,14 +76,21 @@ pub async fn serve<H, F, B>(
     F: Future<Output = Response<B>> + Send + 'static,
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
 {
-    accept(listener, tls, limits, capacity, shutdown, move |Connection { mut stream, peer, session }| {
-        let handler = handler.clone();
-        async move {
-            let serving = session.serve(&mut stream, |request| handler(request, peer));
-            let ending = acknowledge::allow(serving).await;
-            stream.close(ending).await;
-        }
-    })
+    accept(
+        listener,
+        tls,
+        limits,
+        capacity,
+        shutdown,
+        move |AcceptedConnection { mut stream, peer, session }| {
+            let handler = handler.clone();
+            async move {
+                let serving = session.serve(&mut stream, |request| handler(request, peer));
+                let ending = acknowledge::allow(serving).await;
+                stream.close(ending).await;
+            }
+        },
+    )
     .await;
 }
 
@@ -96,7 +103,7 @@ pub async fn accept<R, F>(
     shutdown: CancellationToken,
     run: R,
 ) where
-    R: Fn(Connection) -> F + Send + Sync + 'static,
+    R: Fn(AcceptedConnection) -> F + Send + Sync + 'static,
     F: Future<Output = ()> + Send + 'static,
 {
     let run = Arc::new(run);
@@ -124,10 +131,10 @@ pub async fn accept<R, F>(
         peer.set_ip(peer.ip().to_canonical());
         // A child has its own lock, so connections do not contend when they poll it.
         let (run, tls, closing) = (Arc::clone(&run), tls.clone(), shutdown.child_token());
-        let activity = Activity::new(limits, Arc::clone(&capacity), tls.is_some());
+        let activity = ConnectionActivity::new(limits, Arc::clone(&capacity), tls.is_some());
         tasks.spawn(async move {
             if let Some((stream, session)) = Box::pin(open(socket, tls, activity, closing)).await {
-                run(Connection { stream, peer, session }).await;
+                run(AcceptedConnection { stream, peer, session }).await;
             }
         });
     }
@@ -139,11 +146,11 @@ pub async fn accept<R, F>(
 async fn open(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
-    activity: Arc<Activity>,
+    activity: Arc<ConnectionActivity>,
     closing: CancellationToken,
-) -> Option<(Stream, Session)> {
+) -> Option<(MeteredStream, Session)> {
     let opening = async {
-        let mut stream = Stream::open(socket, tls, Arc::clone(&activity)).await.ok()?;
+        let mut stream = MeteredStream::open(socket, tls, Arc::clone(&activity)).await.ok()?;
         let is_http2 = stream.is_http2().await.ok()?;
         Some((stream, is_http2))
     };

@@ -17,9 +17,9 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 
-use super::activity::Activity;
-use super::exchange::{Exchange, Paced, STREAM_WINDOW_BYTES};
-use super::stream::Ending;
+use super::activity::ConnectionActivity;
+use super::exchange::{HttpExchange, Paced, STREAM_WINDOW_BYTES};
+use super::stream::StreamEnd;
 
 const MAX_STREAMS: u32 = 100;
 
@@ -33,14 +33,14 @@ pub fn http1_builder(max_head_bytes: usize) -> http1::Builder {
 
 pub struct Session {
     pub is_http2: bool,
-    pub(super) activity: Arc<Activity>,
+    pub(super) activity: Arc<ConnectionActivity>,
     pub(super) closing: CancellationToken,
 }
 
 impl Session {
     /// `stream` borrows the connection's, which is then to be closed with the result. On a shutdown it ends
     /// after the requests in progress.
-    pub async fn serve<S, H, F, B>(self, stream: S, handler: H) -> Ending
+    pub async fn serve<S, H, F, B>(self, stream: S, handler: H) -> StreamEnd
     where
         S: AsyncRead + AsyncWrite + Unpin,
         H: Fn(Request<Incoming>) -> F,
@@ -52,7 +52,7 @@ impl Session {
             // hyper leaves out the body on HTTP/1 alone.
             let omits_body = is_http2 && request.method() == Method::HEAD;
             let version = request.version();
-            let Some(exchange) = Exchange::begin(&self.activity, &mut request) else {
+            let Some(exchange) = HttpExchange::begin(&self.activity, &mut request) else {
                 return Either::Left(ready(Ok::<_, Infallible>(no_memory())));
             };
             // An async block would hold the handler's future twice, and copy it once more.
@@ -92,7 +92,7 @@ impl Session {
         }
     }
 
-    async fn drive<C>(&self, connection: C, stop: impl Fn(Pin<&mut C>)) -> Ending
+    async fn drive<C>(&self, connection: C, stop: impl Fn(Pin<&mut C>)) -> StreamEnd
     where
         C: Future<Output = hyper::Result<()>>,
     {
@@ -100,19 +100,19 @@ impl Session {
         loop {
             let alarm = pin!(self.alarm(is_stopping));
             match select(connection.as_mut(), self.activity.only_when_woken(alarm)).await {
-                Either::Left((Err(error), _)) if error.is_user() => return Ending::CutShort,
+                Either::Left((Err(error), _)) if error.is_user() => return StreamEnd::CutShort,
                 // Any other error is the client's doing, and hyper has answered those that it could.
-                Either::Left(_) if is_stopping => return Ending::Idle,
-                Either::Left(_) => return Ending::Closed,
+                Either::Left(_) if is_stopping => return StreamEnd::Idle,
+                Either::Left(_) => return StreamEnd::Closed,
                 Either::Right((false, _)) => {}
                 Either::Right((true, _)) => {
                     let mut state = self.activity.state.lock();
                     if state.requests > 0 || state.is_blocked {
-                        return Ending::CutShort;
+                        return StreamEnd::CutShort;
                     }
                     // HTTP/2 can first say which requests it has seen, so that the client repeats the others.
                     if !self.is_http2 || std::mem::replace(&mut state.is_leaving, true) {
-                        return Ending::Idle;
+                        return StreamEnd::Idle;
                     }
                 }
             }

@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
 use super::acknowledge::{self, FIRST_BYTE};
-use super::activity::Activity;
+use super::activity::ConnectionActivity;
 
 /// Every HTTP/2 client begins with it, whether it chose by ALPN or by prior knowledge.
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -27,33 +27,33 @@ const LINGER: Duration = Duration::from_secs(2);
 
 #[must_use]
 #[derive(Clone, Copy, PartialEq)]
-pub enum Ending {
+pub enum StreamEnd {
     /// The client may still be sending.
     Closed,
     Idle,
     CutShort,
 }
 
-type Transport = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+type MaybeTls = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// Reads no more than the connection has memory for.
-pub struct Stream {
-    transport: Take<Transport>,
+pub struct MeteredStream {
+    transport: Take<MaybeTls>,
     /// What was read to learn the protocol.
     start: Bytes,
     /// The next reply's first byte has been sent already.
     has_acknowledged: bool,
-    activity: Arc<Activity>,
+    activity: Arc<ConnectionActivity>,
     // Copies of what `activity` knows, since hyper polls far more often than they change.
     read_limit: usize,
     is_blocked: bool,
 }
 
-impl Stream {
+impl MeteredStream {
     pub(super) async fn open(
         socket: TcpStream,
         tls: Option<TlsAcceptor>,
-        activity: Arc<Activity>,
+        activity: Arc<ConnectionActivity>,
     ) -> io::Result<Self> {
         let limits = activity.limits;
         socket.set_nodelay(true)?;
@@ -93,11 +93,11 @@ impl Stream {
         Ok(self.start.starts_with(HTTP2_PREFACE))
     }
 
-    pub async fn close(mut self, ending: Ending) {
-        if ending != Ending::CutShort {
+    pub async fn close(mut self, ending: StreamEnd) {
+        if ending != StreamEnd::CutShort {
             self.reset_on_close(false);
         }
-        if ending == Ending::Closed {
+        if ending == StreamEnd::Closed {
             _ = timeout(LINGER, tokio::io::copy(&mut self, &mut tokio::io::sink())).await;
         }
     }
@@ -110,7 +110,7 @@ impl Stream {
         let _ = SockRef::from(socket).set_linger(reset.then_some(Duration::ZERO));
     }
 
-    fn write<T>(&mut self, write: impl FnOnce(Pin<&mut Transport>) -> Poll<T>) -> Poll<T> {
+    fn write<T>(&mut self, write: impl FnOnce(Pin<&mut MaybeTls>) -> Poll<T>) -> Poll<T> {
         let result = write(Pin::new(self.transport.get_mut()));
         if result.is_pending() != self.is_blocked {
             self.is_blocked = result.is_pending();
@@ -121,7 +121,7 @@ impl Stream {
     }
 }
 
-impl AsyncRead for Stream {
+impl AsyncRead for MeteredStream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let Self { transport, start, activity, read_limit, .. } = self.get_mut();
         if *read_limit == 0 {
@@ -142,7 +142,7 @@ impl AsyncRead for Stream {
     }
 }
 
-impl AsyncWrite for Stream {
+impl AsyncWrite for MeteredStream {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         if !bytes.is_empty() && std::mem::take(&mut self.has_acknowledged) {
             debug_assert!(bytes.starts_with(FIRST_BYTE));

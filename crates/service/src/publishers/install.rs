@@ -18,9 +18,9 @@ pub fn table_content(Encoded { public, secret }: Encoded) -> TableContent {
 }
 
 /// The thread ends when this is dropped.
-pub struct Installer(Sender<Job>);
+pub struct Installer(Sender<InstallJob>);
 
-enum Job {
+enum InstallJob {
     Install(TableUpdate),
     StartOver,
 }
@@ -37,7 +37,7 @@ impl Installer {
         let run = move || {
             let (mut table, mut is_foreign) = (Publishers::default(), false);
             for job in jobs {
-                let Job::Install(update) = job else {
+                let InstallJob::Install(update) = job else {
                     is_foreign = true;
                     continue;
                 };
@@ -66,13 +66,13 @@ impl Installer {
 
     pub fn install(&self, update: TableUpdate) {
         // The thread has ended only if it could not read an update, and has said so.
-        _ = self.0.send(Job::Install(update));
+        _ = self.0.send(InstallJob::Install(update));
     }
 
     /// The next table is another network's, whose versions and generations say nothing of what has changed. So
     /// `prepare` sees every publisher go, and then the new ones come.
     pub fn start_over(&self) {
-        _ = self.0.send(Job::StartOver);
+        _ = self.0.send(InstallJob::StartOver);
     }
 }
 

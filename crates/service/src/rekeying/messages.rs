@@ -13,9 +13,9 @@ const ASK: &str = "ask for the packet key";
 const GRANT: &str = "grant of the packet key";
 
 #[derive(Serialize, Deserialize)]
-pub enum Message {
-    Ask(Ask, Mac),
-    /// A [`Grant`], encrypted for the one who asked.
+pub enum RekeyMessage {
+    Ask(KeyRequest, Mac),
+    /// A [`KeyGrant`], encrypted for the one who asked.
     Grant(Vec<u8>),
     /// A grant on its way back, which has the nodes of `trail` still to pass, the next one last. This and
     /// [`Self::PassOn`] travel under the packet key, so that no stranger can aim one.
@@ -26,7 +26,7 @@ pub enum Message {
     },
     /// An ask on its way to an intake, and the nodes that it has passed.
     PassOn {
-        ask: Ask,
+        ask: KeyRequest,
         mac: Mac,
         trail: Vec<SocketAddr>,
     },
@@ -37,7 +37,7 @@ pub enum Message {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Ask {
+pub struct KeyRequest {
     /// An intake has none.
     pub edge: Option<EdgeId>,
     pub nonce: u64,
@@ -47,7 +47,7 @@ pub struct Ask {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Grant {
+pub struct KeyGrant {
     pub nonce: u64,
     /// Of the table that the keys follow from.
     pub version: u64,
@@ -57,8 +57,8 @@ pub struct Grant {
     pub notices: Vec<Notice>,
 }
 
-impl Message {
-    pub fn ask(ask: Ask, key: &MacKey) -> Self {
+impl RekeyMessage {
+    pub fn ask(ask: KeyRequest, key: &MacKey) -> Self {
         Self::Ask(ask, key.mac(ASK, &ask))
     }
 
@@ -71,13 +71,13 @@ impl Message {
     }
 }
 
-impl Ask {
+impl KeyRequest {
     pub fn is_proven(&self, mac: &Mac, key: &MacKey) -> bool {
         key.verify(ASK, self, mac)
     }
 }
 
-impl Grant {
+impl KeyGrant {
     pub fn seal(&self, key: &MacKey) -> Vec<u8> {
         Cipher::new(key).seal(GRANT, &postcard::to_stdvec(self).expect("a Vec takes any write"))
     }

@@ -19,8 +19,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use self::contacts::{Contacts, in_turn};
-use self::messages::{Ask, Grant, Message};
-use self::schedule::{Notice, Schedule};
+use self::messages::{KeyGrant, KeyRequest, RekeyMessage};
+use self::schedule::{KeySchedule, Notice};
 use crate::memory::Memory;
 use crate::{Key, LivePublishers, NodeKeys, random_u64};
 
@@ -62,7 +62,7 @@ impl KeysInForce {
 }
 
 /// What a [`Rekeyer`] is made of, until the node runs.
-pub(crate) struct Parts {
+pub(crate) struct RekeyerParts {
     pub address: SocketAddr,
     pub memory: Memory,
     pub configured_intakes: Vec<SocketAddr>,
@@ -73,9 +73,9 @@ pub(crate) struct Parts {
 }
 
 pub(crate) struct Rekeyer<M: Machine> {
-    parts: Parts,
+    parts: RekeyerParts,
     protocol: Protocol<M>,
-    schedule: Schedule,
+    schedule: KeySchedule,
     /// The version of the table that the schedule follows from.
     version: u64,
     /// As of this node's own table.
@@ -94,8 +94,8 @@ pub(crate) struct Rekeyer<M: Machine> {
 }
 
 impl<M: Machine> Rekeyer<M> {
-    pub fn new(parts: Parts, protocol: Protocol<M>) -> Self {
-        let schedule = Schedule::new(Instant::now(), parts.keys.borrow().packet_keys[0]);
+    pub fn new(parts: RekeyerParts, protocol: Protocol<M>) -> Self {
+        let schedule = KeySchedule::new(Instant::now(), parts.keys.borrow().packet_keys[0]);
         Self {
             version: parts.memory.version(),
             contacts: Contacts::new(&parts.configured_intakes, &parts.seeds, &parts.memory),
@@ -145,7 +145,7 @@ impl<M: Machine> Rekeyer<M> {
         // The memory file may be lost, or from just before a revocation, while the edges have this table's key.
         let key = keys.packet_key(&revoked.ids());
         if version > self.version && key != self.schedule.newest() {
-            (self.schedule, self.version) = (Schedule::new(Instant::now(), key), version);
+            (self.schedule, self.version) = (KeySchedule::new(Instant::now(), key), version);
             self.put_in_force().await;
         }
         self.stored_revoked = Some(revoked).filter(|_| version > 0 && self.version > 0);
@@ -250,15 +250,16 @@ impl<M: Machine> Rekeyer<M> {
             return REVIEW_INTERVAL;
         }
         let (edge, key) = self.own_key();
-        let ask = Ask { edge, nonce: self.nonce, from: self.parts.address, via: None };
+        let ask = KeyRequest { edge, nonce: self.nonce, from: self.parts.address, via: None };
         let turn = self.nonce as usize / 2 + self.unanswered;
-        self.send_unsealed(self.contacts.intake(turn), &Message::ask(ask, &key)).await;
+        self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::ask(ask, &key)).await;
         for peer in self.contacts.go_betweens(turn).filter(|_| self.unanswered > 1) {
-            self.send_unsealed(peer, &Message::ask(Ask { via: Some(peer), ..ask }, &key)).await;
+            self.send_unsealed(peer, &RekeyMessage::ask(KeyRequest { via: Some(peer), ..ask }, &key)).await;
         }
         if let Some((network, signed)) = self.roster.clone().filter(|_| edge.is_some() && self.unanswered > 1)
         {
-            self.send_unsealed(self.contacts.intake(turn), &Message::Roster(network, Box::new(signed))).await;
+            self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::Roster(network, Box::new(signed)))
+                .await;
         }
         self.unanswered += 1;
         if is_behind { RETRY_INTERVAL } else { REVIEW_INTERVAL }
@@ -269,7 +270,7 @@ impl<M: Machine> Rekeyer<M> {
         if let (Credentials::Intake(_), Some((network, signed))) = (self.credentials(), &self.roster)
             && let Some(seed) = in_turn(&self.parts.seeds, random_u64() as usize)
         {
-            self.send_unsealed(seed, &Message::Roster(*network, Box::new(signed.clone()))).await;
+            self.send_unsealed(seed, &RekeyMessage::Roster(*network, Box::new(signed.clone()))).await;
         }
     }
 
@@ -278,12 +279,12 @@ impl<M: Machine> Rekeyer<M> {
         let (edge, key) = self.own_key();
         for &intake in self.contacts.silent_intakes.iter().filter(|_| !self.revoked.is_empty()) {
             // No grant is wanted, and none counts with this nonce.
-            let ask = Ask { edge, nonce: random_u64(), from: self.parts.address, via: None };
-            self.send_unsealed(intake, &Message::ask(ask, &key)).await;
+            let ask = KeyRequest { edge, nonce: random_u64(), from: self.parts.address, via: None };
+            self.send_unsealed(intake, &RekeyMessage::ask(ask, &key)).await;
         }
     }
 
-    fn note_asker(&mut self, ask: Ask, mac: Mac) {
+    fn note_asker(&mut self, ask: KeyRequest, mac: Mac) {
         if let (Credentials::Intake(keys), Some(edge)) = (self.credentials(), ask.edge)
             && self.is_starved
             && !self.revoked.contains(edge)
@@ -308,26 +309,26 @@ impl<M: Machine> Rekeyer<M> {
     }
 
     async fn handle(&mut self, Unsealed { message, has_packet_key }: &Unsealed) {
-        match Message::decode(message) {
-            Some(Message::Ask(ask, mac)) => {
+        match RekeyMessage::decode(message) {
+            Some(RekeyMessage::Ask(ask, mac)) => {
                 self.note_asker(ask, mac);
                 self.handle_ask(ask, mac, Vec::new()).await
             }
-            Some(Message::PassOn { ask, mac, trail }) if *has_packet_key => {
+            Some(RekeyMessage::PassOn { ask, mac, trail }) if *has_packet_key => {
                 self.handle_ask(ask, mac, trail).await
             }
-            Some(Message::Grant(sealed)) => self.handle_grant(&sealed),
-            Some(Message::PassBack { to, grant, trail }) if *has_packet_key => {
+            Some(RekeyMessage::Grant(sealed)) => self.handle_grant(&sealed),
+            Some(RekeyMessage::PassBack { to, grant, trail }) if *has_packet_key => {
                 self.pass_back(to, grant, trail).await
             }
-            Some(Message::Roster(network, signed)) if self.is_starved => {
+            Some(RekeyMessage::Roster(network, signed)) if self.is_starved => {
                 self.hear_roster(network, *signed).await
             }
             _ => {}
         }
     }
 
-    async fn handle_ask(&self, ask: Ask, mac: Mac, mut trail: Vec<SocketAddr>) {
+    async fn handle_ask(&self, ask: KeyRequest, mac: Mac, mut trail: Vec<SocketAddr>) {
         // Another intake may have told it of a key whose table it lacks, and so it would not know who is barred from it.
         let table = self.table();
         let knows_revoked = self.version > 0 && (ask.edge.is_none() || table.version() >= self.version);
@@ -345,7 +346,7 @@ impl<M: Machine> Rekeyer<M> {
             _ if trail.len() < MOST_HOPS && (ask.via == Some(self.parts.address) || !trail.is_empty()) => {
                 trail.push(self.parts.address);
                 let next = self.contacts.next_hop(|hop| hop != ask.from && !trail.contains(&hop));
-                self.send_sealed(next, &Message::PassOn { ask, mac, trail }).await;
+                self.send_sealed(next, &RekeyMessage::PassOn { ask, mac, trail }).await;
             }
             _ => {}
         }
@@ -353,21 +354,22 @@ impl<M: Machine> Rekeyer<M> {
 
     async fn pass_back(&self, to: SocketAddr, grant: Vec<u8>, mut trail: Vec<SocketAddr>) {
         match trail.pop() {
-            Some(next) => self.send_sealed(next, &Message::PassBack { to, grant, trail }).await,
-            None => self.send_unsealed(to, &Message::Grant(grant)).await,
+            Some(next) => self.send_sealed(next, &RekeyMessage::PassBack { to, grant, trail }).await,
+            None => self.send_unsealed(to, &RekeyMessage::Grant(grant)).await,
         }
     }
 
-    fn grant(&self, ask: Ask, mac: Mac, keys: &IntakeKeys, revoked: &RevokedEdges) -> Option<Vec<u8>> {
+    fn grant(&self, ask: KeyRequest, mac: Mac, keys: &IntakeKeys, revoked: &RevokedEdges) -> Option<Vec<u8>> {
         let key = ask.edge.map_or_else(|| keys.shared().clone(), |edge| keys.enrol(edge).key);
         let is_revoked = ask.edge.is_some_and(|edge| revoked.contains(edge));
         let notices = if is_revoked { Vec::new() } else { self.schedule.notices(Instant::now()) };
-        let grant = Grant { nonce: ask.nonce, version: self.version, is_current: !self.is_starved, notices };
+        let grant =
+            KeyGrant { nonce: ask.nonce, version: self.version, is_current: !self.is_starved, notices };
         ask.is_proven(&mac, &key).then(|| grant.seal(&key))
     }
 
     fn handle_grant(&mut self, sealed: &[u8]) {
-        let Some(grant) = Grant::open(sealed, &self.own_key().1).filter(|grant| grant.nonce == self.nonce)
+        let Some(grant) = KeyGrant::open(sealed, &self.own_key().1).filter(|grant| grant.nonce == self.nonce)
         else {
             return;
         };
@@ -398,12 +400,12 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
-    async fn send_sealed(&self, to: SocketAddr, message: &Message) {
+    async fn send_sealed(&self, to: SocketAddr, message: &RekeyMessage) {
         let message = message.encode();
         self.protocol.call_driver(move |driver| driver.outbox().send(&[to], &message)).await;
     }
 
-    async fn send_unsealed(&self, to: SocketAddr, message: &Message) {
+    async fn send_unsealed(&self, to: SocketAddr, message: &RekeyMessage) {
         let message = message.encode();
         self.protocol.call_driver(move |driver| driver.outbox().send_unsealed(to, &message)).await;
     }

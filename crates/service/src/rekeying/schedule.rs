@@ -38,17 +38,17 @@ impl Notice {
     }
 }
 
-struct Turn {
+struct ScheduledKey {
     key: Secret,
     seals_from: Instant,
 }
 
 /// The keys that are accepted, oldest first. There is always one that seals.
-pub struct Schedule(Vec<Turn>);
+pub struct KeySchedule(Vec<ScheduledKey>);
 
-impl Schedule {
+impl KeySchedule {
     pub fn new(now: Instant, key: Secret) -> Self {
-        Self(vec![Turn { key, seals_from: now }])
+        Self(vec![ScheduledKey { key, seals_from: now }])
     }
 
     /// Adds the notices that come after its own newest key, or all of them if that is not among them.
@@ -56,14 +56,14 @@ impl Schedule {
         let newest = self.newest();
         let known = notices.iter().rposition(|notice| notice.key == newest).map_or(0, |place| place + 1);
         for notice in &notices[known..] {
-            self.0.push(Turn { key: notice.key, seals_from: now + notice.seals_in.min(NOTICE) });
+            self.0.push(ScheduledKey { key: notice.key, seals_from: now + notice.seals_in.min(NOTICE) });
         }
     }
 
     /// Takes an intake's [`Self::notices`]. If it has dropped every key that this node has, so have all the others, and
     /// only a revoked edge still uses one.
     pub fn follow(&mut self, now: Instant, notices: &[Notice]) {
-        let is_accepted = |turn: &Turn| notices.iter().any(|notice| notice.key == turn.key);
+        let is_accepted = |turn: &ScheduledKey| notices.iter().any(|notice| notice.key == turn.key);
         if let Some(first) = notices.first().filter(|_| !self.0.iter().any(is_accepted)) {
             *self = Self::new(now, first.key);
         }
@@ -114,7 +114,7 @@ mod tests {
     fn nodes_that_are_told_at_different_times_always_hear_each_other_and_drop_the_old_keys() {
         for told_after_ms in [0, 400, 1400, 2900] {
             let start = Instant::now();
-            let (mut intake, mut edge) = (Schedule::new(start, KEYS[0]), Schedule::new(start, KEYS[0]));
+            let (mut intake, mut edge) = (KeySchedule::new(start, KEYS[0]), KeySchedule::new(start, KEYS[0]));
             for ms in (0..7000).step_by(50) {
                 let now = start + Duration::from_millis(ms);
                 match ms {
@@ -135,10 +135,10 @@ mod tests {
     #[test]
     fn a_node_that_is_told_late_keeps_its_old_key_only_if_the_intake_still_does() {
         let start = Instant::now();
-        let mut intake = Schedule::new(start, KEYS[0]);
+        let mut intake = KeySchedule::new(start, KEYS[0]);
         intake.extend(start, &[Notice::early(KEYS[1])]);
         let keys_if_told = |now| {
-            let mut edge = Schedule::new(now, KEYS[0]);
+            let mut edge = KeySchedule::new(now, KEYS[0]);
             edge.follow(now, &intake.notices(now));
             edge.keys(now)
         };
@@ -149,7 +149,7 @@ mod tests {
     #[test]
     fn it_names_each_time_at_which_the_keys_change() {
         let start = Instant::now();
-        let mut schedule = Schedule::new(start, KEYS[0]);
+        let mut schedule = KeySchedule::new(start, KEYS[0]);
         schedule.extend(start, &[Notice::early(KEYS[1])]);
         assert_eq!(schedule.keys(start), [KEYS[0], KEYS[1]]);
         let switch = schedule.next_change(start).unwrap();

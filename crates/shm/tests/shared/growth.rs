@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use larkspur_shm::{Checkpoints, Commit, Saved};
+use larkspur_shm::{CheckpointCommit, Checkpoints, SavedGate};
 use larkspur_types::Fingerprint;
 
 use super::*;
@@ -107,13 +107,13 @@ fn the_stamps_of_a_gate_in_one_process_outlive_it_as_bytes() {
     let stamp = |number| gate.begin_fetch(boot_time(), [key(number)]).finish([], None).to_bytes();
     let saved = [0, 1, 2].map(stamp);
     gate.apply([Purge::new(key(1), true)], boot_time());
-    let commit = Commit::new(gate.tables(), layout.network, vec![1]);
+    let commit = CheckpointCommit::new(gate.tables(), layout.network, vec![1]);
     Checkpoints::of_tables(gate.tables().clone(), path.clone()).save(commit).unwrap();
     let unsaved = [3, 4].map(stamp);
 
     let gate = larkspur_gate::Gate::new();
     assert!(gate.stamp_from(&saved[0]).is_none());
-    assert_eq!(Saved::open(&path).unwrap().restore_tables(gate.tables(), layout), [1]);
+    assert_eq!(SavedGate::open(&path).unwrap().restore_tables(gate.tables(), layout), [1]);
     gate.apply([2, 4].map(|number| Purge::new(key(number), false)), Time::ZERO);
     gate.confirm(far_ahead());
     let verdicts =

@@ -14,7 +14,7 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Quota, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
-use larkspur_shm::{Fetch, Gate, HeaderLine, Inheritance, Layout, Renewal, Request, Spelling, Writer};
+use larkspur_shm::{Fetch, Gate, GateWriter, HeaderLine, Inheritance, Layout, Renewal, Request, Spelling};
 use larkspur_types::{Purge, Time};
 use tempfile::TempDir;
 
@@ -52,8 +52,8 @@ fn open(
     path: &Path,
     index_bytes: usize,
     checkpoint: Option<&Path>,
-) -> std::io::Result<(Writer, Inheritance)> {
-    Writer::open(
+) -> std::io::Result<(GateWriter, Inheritance)> {
+    GateWriter::open(
         path,
         Layout { quota: Quota { index_bytes, ledger_bytes: index_bytes }, network: 3, former_network: 1 },
         checkpoint,
@@ -61,7 +61,7 @@ fn open(
 }
 
 struct Site {
-    agent: Writer,
+    agent: GateWriter,
     cache: Cache,
     path: PathBuf,
     _folder: TempDir,
@@ -209,10 +209,10 @@ fn a_304_answers_a_soft_purge_only_by_etag_and_a_hard_one_never() {
 
 #[test]
 fn a_change_of_owner_or_a_skip_kills_copies_and_fetches_in_flight() {
-    let changes: [fn(&mut Writer); 3] = [
+    let changes: [fn(&mut GateWriter); 3] = [
         |agent| assert!(agent.set_owner(&host(), keys("other"), 1)),
         |agent| agent.remove_host(&host()),
-        Writer::invalidate_all,
+        GateWriter::invalidate_all,
     ];
     for change in changes {
         let mut site = Site::new(ROOMY);

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use larkspur_shm::{Checkpoints, Commit};
+use larkspur_shm::{CheckpointCommit, Checkpoints};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -79,7 +79,7 @@ struct Modelled {
 struct Run {
     site: Site,
     checkpoints: Checkpoints,
-    commit: Option<Commit>,
+    commit: Option<CheckpointCommit>,
     issued: Vec<(usize, bool, Time)>,
     applied: usize,
     fetches: Vec<(Fetch, usize)>,

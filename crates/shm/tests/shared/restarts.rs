@@ -171,7 +171,7 @@ fn boots_that_left_no_checkpoint_lose_only_the_copies_that_purges_match() {
 
 #[test]
 fn a_host_that_changed_or_left_meanwhile_loses_its_copies() {
-    let changes: [fn(&mut Writer); 3] = [
+    let changes: [fn(&mut GateWriter); 3] = [
         |agent| assert!(agent.set_owner(&host(), keys("other"), 1)),
         |agent| assert!(agent.set_owner(&host(), keys("news"), 2)),
         |agent| agent.retain_hosts([]),
@@ -194,7 +194,7 @@ fn another_network_takes_over_neither_the_gate_nor_the_checkpoint() {
     let checkpoint = machine.site.checkpoint_path();
     drop(machine.site.agent);
     let layout = Layout { quota: Quota::default(), network: 2, former_network: 2 };
-    let (agent, inheritance) = Writer::open(&machine.site.path, layout, Some(&checkpoint)).unwrap();
+    let (agent, inheritance) = GateWriter::open(&machine.site.path, layout, Some(&checkpoint)).unwrap();
     assert!(matches!(inheritance, Inheritance::Nothing(_)) && agent.bookmark().is_none());
 }
 

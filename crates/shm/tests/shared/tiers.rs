@@ -1,7 +1,7 @@
 //! A cache as a child. Its shield is played by the test, which reads each demand and writes the label.
 
 use larkspur_gate::validators::Trust;
-use larkspur_tier::{Demand, Label, Provenance, Source, TierKeys};
+use larkspur_tier::{CopyProvenance, Demand, HeldStream, ShieldLabel, TierKeys};
 use larkspur_types::Fingerprint;
 
 use super::readers::{WWW, asking, tick, url, url_purge};
@@ -12,7 +12,7 @@ const KEYS: TierKeys = TierKeys([7; 3]);
 fn child() -> Site {
     let site = Site::with_www(ROOMY);
     site.agent.set_tier_keys(KEYS);
-    site.agent.holdings().hold_through(Source::Stream(0), 1);
+    site.agent.holdings().hold_through(HeldStream::Stream(0), 1);
     site.agent.holdings().settle();
     tick();
     site
@@ -30,14 +30,14 @@ fn tag_key(tag: &str) -> Fingerprint {
 fn share(fetch: &mut Fetch, tags: &[&str], at_origin: Time) {
     let demand = demand_of(fetch);
     let keys = demand.terms().keys.iter().copied().chain(tags.iter().map(|tag| tag_key(tag))).collect();
-    let copy = Provenance {
+    let copy = CopyProvenance {
         headers: 1,
         keys,
         body_age: demand.age_of(at_origin),
         held: boot_time() - at_origin,
         trust: Trust::Strong,
     };
-    assert!(fetch.accept_label(Label::Shared(copy).to_text(&demand).as_bytes()));
+    assert!(fetch.accept_label(ShieldLabel::Shared(copy).to_text(&demand).as_bytes()));
 }
 
 fn tagged(mut fetch: Fetch, tags: &str) -> Fetch {
@@ -78,7 +78,7 @@ fn an_own_reply_is_the_origins_and_a_copy_must_be_one_that_the_config_would_stor
     let mut fetch = site.cache.begin();
     let demand = demand_of(&mut fetch);
     assert!(!fetch.accept_label(b""));
-    assert!(fetch.accept_label(Label::Own.to_text(&demand).as_bytes()));
+    assert!(fetch.accept_label(ShieldLabel::Own.to_text(&demand).as_bytes()));
     assert!(!fetch.may_be_anothers(true) && fetch.held().is_zero());
     assert_eq!(site.cache.verdict(&finish(fetch, "a")), Verdict::Serve);
 
@@ -189,7 +189,7 @@ fn a_page_from_one_publishers_origin_goes_to_no_reader_of_another_under_the_same
     let (old, arrived) = (site.cache.fill("a"), boot_time());
     let mut fetch = site.cache.0.begin_fetch(&asking(&[url("shop.example", "/")]));
     fetch.replaces(old.as_bytes());
-    let label = Label::Own.to_text(&demand_of(&mut fetch));
+    let label = ShieldLabel::Own.to_text(&demand_of(&mut fetch));
     assert!(fetch.accept_label(label.as_bytes()));
     let finding = site.cache.0.check(&HOME, finish(fetch, "a").as_bytes());
     assert_eq!((finding.verdict, finding.is_newer_than(arrived)), (Verdict::Refetch, false));

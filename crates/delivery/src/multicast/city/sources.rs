@@ -8,7 +8,7 @@ use larkspur_base::Tuning;
 use larkspur_base::timing::{
     ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BEAT, LATE_AFTER, MEMBER_ROUND_TRIP, PARENT_LINGERS_FOR,
 };
-use larkspur_push::{Direct, Feed, Need, Source, Spacing, Subscription};
+use larkspur_push::{Direct, Feed, PullReason, Source, Spacing, Subscription};
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 
@@ -141,11 +141,11 @@ impl Membership {
     }
 
     /// Whom to ask on each try.
-    pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
+    pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<Source> {
         let view = self.view.as_ref()?;
         let through = match need {
-            Need::Gap { through, .. } => through,
-            Need::News { stream } => return self.news_source(now, stream, tries),
+            PullReason::Gap { through, .. } => through,
+            PullReason::News { stream } => return self.news_source(now, stream, tries),
         };
         // It is the one that is awake.
         let parent = self.near_parents().max_by_key(|&parent| Some(parent) == self.last_pusher);
@@ -185,7 +185,7 @@ impl Membership {
     /// Those whose parents are the feeders turn to other cities at once. The rest try a peer and each standby first.
     fn news_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
         if let Some(overlay) = self.overlay() {
-            return overlay.repair_source(now, Need::News { stream }, tries);
+            return overlay.repair_source(now, PullReason::News { stream }, tries);
         }
         let view = self.view.as_ref()?;
         let standbys = view.line[view.feeders().len()..].iter().copied();

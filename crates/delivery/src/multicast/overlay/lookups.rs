@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::timing::BEAT;
-use larkspur_push::{Direct, Need, Source};
+use larkspur_push::{Direct, PullReason, Source};
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 use larkspur_wire::{CityId, Join, NEIGHBOURS, OverlayRole, Rank};
@@ -79,14 +79,14 @@ impl Overlay {
     }
 
     /// Whom to ask on each try: for a gap a parent, then a stand-in, and so on.
-    pub fn repair_source(&self, now: Time, need: Need, tries: u8) -> Option<Source> {
+    pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<Source> {
         let turn = usize::from(tries);
         match need {
-            Need::Gap { stream, .. } => {
+            PullReason::Gap { stream, .. } => {
                 let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
                 parent.filter(|_| turn % 2 == 0).or_else(|| self.stand_in(now, stream, turn / 2))
             }
-            Need::News { stream } => self.stand_in(now, stream, turn % 4),
+            PullReason::News { stream } => self.stand_in(now, stream, turn % 4),
         }
     }
 

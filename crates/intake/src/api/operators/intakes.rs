@@ -11,10 +11,10 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::visit::{POLL_INTERVAL, Visit};
-use crate::api::common::{Reply, json_reply};
-use crate::body::Body;
-use crate::failure::Failure;
+use super::visit::{OperatorRequest, POLL_INTERVAL};
+use crate::api::common::{ApiReply, json_reply};
+use crate::body::RequestBody;
+use crate::failure::ApiError;
 use crate::machine::IntakeMachine;
 use crate::roster;
 
@@ -24,19 +24,23 @@ struct NewIntake {
     address: SocketAddr,
 }
 
-pub async fn list(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn list(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::ReadOnly)?;
     Ok(json_reply(StatusCode::OK, &json!({"intakes": ask(visit, roster::list).await?})))
 }
 
 /// It is in force once the intake is listed, or votes no longer.
-pub async fn change(visit: &Visit<'_>, body: &mut Body, city: &str) -> Result<Reply, Failure> {
+pub async fn change(
+    visit: &OperatorRequest<'_>,
+    body: &mut RequestBody,
+    city: &str,
+) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Administrator)?;
     let (deadline, adds) = (visit.came + visit.patience()?, visit.head.method == Method::PUT);
     let rules = &visit.service.desk.roster;
     let (change, detail) = if adds {
         let (NewIntake { address }, rules) = (visit.json(body).await?, rules.clone());
-        spawn_blocking(move || rules.check_growth()).await.map_err(|_| Failure::BUSY)?.map_err(conflict)?;
+        spawn_blocking(move || rules.check_growth()).await.map_err(|_| ApiError::BUSY)?.map_err(conflict)?;
         (RosterChange::Add { city: city.into(), address }, format!("asked to add {city:?} at {address}"))
     } else {
         (RosterChange::Remove { city: city.into() }, format!("asked to remove {city:?}"))
@@ -59,7 +63,7 @@ pub async fn change(visit: &Visit<'_>, body: &mut Body, city: &str) -> Result<Re
     }
 }
 
-pub async fn give_up(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn give_up(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Administrator)?;
     let deadline = visit.came + visit.patience()?;
     while !ask(visit, |machine, now| Some(roster::give_up(machine, now))).await?
@@ -73,24 +77,24 @@ pub async fn give_up(visit: &Visit<'_>) -> Result<Reply, Failure> {
 
 /// The question gives `None` if another intake should be asked.
 pub async fn ask<T: Send + 'static>(
-    visit: &Visit<'_>,
+    visit: &OperatorRequest<'_>,
     question: impl FnOnce(&mut IntakeMachine, Time) -> Option<anyhow::Result<T>> + Send + 'static,
-) -> Result<T, Failure> {
+) -> Result<T, ApiError> {
     let text = "this intake is not accepting purges; try another intake";
     let answer = visit.service.protocol.call(question).await.flatten();
     answer
-        .ok_or_else(|| Failure::Other(StatusCode::SERVICE_UNAVAILABLE, "unavailable", text.into()))?
+        .ok_or_else(|| ApiError::Other(StatusCode::SERVICE_UNAVAILABLE, "unavailable", text.into()))?
         .map_err(conflict)
 }
 
-fn conflict(error: anyhow::Error) -> Failure {
-    Failure::Other(StatusCode::CONFLICT, "conflict", format!("{error:#}"))
+fn conflict(error: anyhow::Error) -> ApiError {
+    ApiError::Other(StatusCode::CONFLICT, "conflict", format!("{error:#}"))
 }
 
-async fn pause(visit: &Visit<'_>, deadline: Time) -> Result<(), Failure> {
+async fn pause(visit: &OperatorRequest<'_>, deadline: Time) -> Result<(), ApiError> {
     if visit.service.clock.now() >= deadline {
         let text = "the intakes have yet to do that; ask again";
-        return Err(Failure::Other(StatusCode::GATEWAY_TIMEOUT, "not_in_force", text.into()));
+        return Err(ApiError::Other(StatusCode::GATEWAY_TIMEOUT, "not_in_force", text.into()));
     }
     sleep(POLL_INTERVAL).await;
     Ok(())

@@ -11,11 +11,11 @@ use larkspur_publishers::{Operation, OperatorRole};
 use larkspur_types::DrainKind;
 use percent_encoding::percent_decode;
 
-use self::visit::Visit;
-use super::common::{Reply, split_once};
-use crate::body::Body;
-use crate::failure::Failure;
-use crate::head::Head;
+use self::visit::OperatorRequest;
+use super::common::{ApiReply, split_once};
+use crate::body::RequestBody;
+use crate::failure::ApiError;
+use crate::head::RequestHead;
 use crate::service::Service;
 
 const ROOTS: [&[u8]; 9] = [
@@ -35,14 +35,19 @@ pub fn has_path(path: &[u8]) -> bool {
     root.is_some_and(|root| ROOTS.contains(&root))
 }
 
-pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]) -> Result<Reply, Failure> {
+pub async fn answer(
+    service: &Service,
+    head: &RequestHead,
+    body: &mut RequestBody,
+    path: &[u8],
+) -> Result<ApiReply, ApiError> {
     let (path, query) = split_once(path, b'?');
     let parts = path.strip_suffix(b"/").unwrap_or(path).split(|&byte| byte == b'/').skip(2);
     let parts = Vec::from_iter(parts.map(|part| percent_decode(part).decode_utf8_lossy()));
     let joins = head.method == "POST" && parts == ["servers"];
     let least = if joins { OperatorRole::Join } else { OperatorRole::ReadOnly };
-    let visit = &Visit::begin(service, head, query, least).await?;
-    let only = |allow| Err(Failure::WrongMethod { allow });
+    let visit = &OperatorRequest::begin(service, head, query, least).await?;
+    let only = |allow| Err(ApiError::WrongMethod { allow });
     match (head.method.as_str(), &Vec::from_iter(parts.iter().map(|part| &**part))[..]) {
         ("GET", ["publishers"]) => publishers::list(visit).await,
         ("GET", ["publishers", id]) => publishers::read(visit, id).await,
@@ -83,6 +88,6 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         ("PUT" | "DELETE", ["drains", "cities", name]) => servers::drain(visit, DrainKind::City, name).await,
         (_, ["drains", "servers" | "cities", _]) => only("PUT, DELETE"),
         (_, [_]) => only("GET"),
-        _ => Err(Failure::NotFound("no such path; see /v1/openapi.json")),
+        _ => Err(ApiError::NotFound("no such path; see /v1/openapi.json")),
     }
 }

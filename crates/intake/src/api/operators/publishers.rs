@@ -7,13 +7,13 @@ use http::{Method, StatusCode};
 use larkspur_publishers::{Operation, OperatorRole, Publisher, Publishers};
 use serde_json::{Map, Value, json};
 
-use super::visit::{Visit, changed_reply, denied};
-use crate::api::common::{Reply, json_reply};
-use crate::body::Body;
-use crate::failure::{Failure, quote};
+use super::visit::{OperatorRequest, changed_reply, denied};
+use crate::api::common::{ApiReply, json_reply};
+use crate::body::RequestBody;
+use crate::failure::{ApiError, quote};
 use crate::publishers::messages::{ListQuery, ShownPublisher, ShownToken};
 
-pub async fn list(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn list(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     let listed = |table: &Publishers, query: &ListQuery, limit| {
         let (publishers, next) = page(table, query, limit);
         Ok((publishers.into_iter().map(ShownPublisher::from).collect(), next))
@@ -22,7 +22,7 @@ pub async fn list(visit: &Visit<'_>) -> Result<Reply, Failure> {
 }
 
 /// Those of a page of publishers.
-pub async fn list_tokens(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn list_tokens(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     let listed = |table: &Publishers, query: &ListQuery, limit| {
         let (publishers, next) = page(table, query, limit);
         Ok((publishers.into_iter().flat_map(ShownToken::all_of).collect(), next))
@@ -47,14 +47,18 @@ fn page<'a>(table: &'a Publishers, query: &ListQuery, limit: usize) -> (Vec<&'a 
     (ids.iter().take(limit).filter_map(|id| Some(&**table.by_id(id)?)).collect(), next)
 }
 
-pub async fn read(visit: &Visit<'_>, id: &str) -> Result<Reply, Failure> {
+pub async fn read(visit: &OperatorRequest<'_>, id: &str) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::ReadOnly)?;
     let table = visit.table().await?;
     let publisher = &**table.require(id).map_err(|error| denied(&error))?;
     Ok(tagged(json_reply(StatusCode::OK, &ShownPublisher::from(publisher)), publisher))
 }
 
-pub async fn change(visit: &Visit<'_>, body: &mut Body, id: &str) -> Result<Reply, Failure> {
+pub async fn change(
+    visit: &OperatorRequest<'_>,
+    body: &mut RequestBody,
+    id: &str,
+) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Manager)?;
     let mut operations = conditions(visit, id)?;
     operations.push(match visit.head.method {
@@ -71,21 +75,21 @@ pub async fn change(visit: &Visit<'_>, body: &mut Body, id: &str) -> Result<Repl
     })
 }
 
-fn conditions(visit: &Visit, id: &str) -> Result<Vec<Operation>, Failure> {
+fn conditions(visit: &OperatorRequest, id: &str) -> Result<Vec<Operation>, ApiError> {
     let lines = visit.head.headers.get_all(IF_MATCH).iter().map(|line| line.to_str().unwrap_or_default());
     let etags = Vec::from_iter(lines.flat_map(|line| line.split(',')).map(|etag| etag.trim().to_owned()));
     let absent = match visit.head.header(IF_NONE_MATCH) {
         None => None,
         Some(b"*") => Some(Vec::new()),
-        Some(_) => return Err(Failure::BadRequest("on a change, If-None-Match can only be *".into())),
+        Some(_) => return Err(ApiError::BadRequest("on a change, If-None-Match can only be *".into())),
     };
     let all = Some(etags).filter(|etags| !etags.is_empty()).into_iter().chain(absent);
     Ok(all.map(|etags| Operation::Expect { id: id.into(), etags }).collect())
 }
 
-fn record(mut fields: Map<String, Value>, id: &str) -> Result<Publisher, Failure> {
+fn record(mut fields: Map<String, Value>, id: &str) -> Result<Publisher, ApiError> {
     if *fields.entry("id").or_insert(id.into()) != id {
-        return Err(Failure::BadRequest(format!(
+        return Err(ApiError::BadRequest(format!(
             "the body's `id` must be the path's, {}, or be left out",
             quote(id)
         )));
@@ -95,7 +99,7 @@ fn record(mut fields: Map<String, Value>, id: &str) -> Result<Publisher, Failure
     serde_json::from_value(fields.into()).map_err(|error| denied(&error.into()))
 }
 
-fn tagged(mut reply: Reply, publisher: &Publisher) -> Reply {
+fn tagged(mut reply: ApiReply, publisher: &Publisher) -> ApiReply {
     reply.headers_mut().insert(ETAG, publisher.etag().try_into().expect("it is hex digits in quotes"));
     reply
 }

@@ -8,35 +8,35 @@ use larkspur_service::{IntakeEntry, Secrets, random_u64};
 use larkspur_types::{Drain, DrainKind};
 
 use super::intakes;
-use super::visit::Visit;
-use crate::api::common::{Reply, json_reply};
-use crate::body::Body;
-use crate::failure::Failure;
+use super::visit::OperatorRequest;
+use crate::api::common::{ApiReply, json_reply};
+use crate::body::RequestBody;
+use crate::failure::ApiError;
 use crate::publishers::messages::{JoinedServer, NewServer};
 use crate::roster;
 
 const MAX_PREFIX_BYTES: usize = 64;
 
-pub async fn list(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn list(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::ReadOnly)?;
     let query: ServerQuery = visit.query()?;
-    let size = page_size(query.limit).map_err(Failure::BadRequest)?;
+    let size = page_size(query.limit).map_err(ApiError::BadRequest)?;
     Ok(json_reply(StatusCode::OK, &find(visit, &query, size).await?))
 }
 
-async fn find(visit: &Visit<'_>, query: &ServerQuery, size: usize) -> Result<ServerPage, Failure> {
+async fn find(visit: &OperatorRequest<'_>, query: &ServerQuery, size: usize) -> Result<ServerPage, ApiError> {
     let _turn = visit.service.desk.listing.lock().await;
-    query.run(&visit.service.protocol, size).await.ok_or(Failure::BUSY)
+    query.run(&visit.service.protocol, size).await.ok_or(ApiError::BUSY)
 }
 
 /// An edge's keys follow from its name. The caller does not choose how that ends, so it gets no other edge's keys.
-pub async fn join(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> {
+pub async fn join(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result<ApiReply, ApiError> {
     if visit.role != Some(OperatorRole::Join) {
         visit.require(OperatorRole::Administrator)?;
     }
     let (NewServer { prefix }, desk) = (visit.json(body).await?, &visit.service.desk);
     if prefix.len() > MAX_PREFIX_BYTES || check_edge_name(&prefix).is_err() {
-        return Err(Failure::BadRequest(format!(
+        return Err(ApiError::BadRequest(format!(
             "`prefix` must be 1 to {MAX_PREFIX_BYTES} bytes of letters, digits, '-', '_', '.' or '%'"
         )));
     }
@@ -52,7 +52,7 @@ pub async fn join(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> 
     let secrets =
         tokio::task::spawn_blocking(move || Secrets::load(&path)?.enrol_after(&name, &revoked)).await;
     let text = "this intake cannot read its secrets; try another intake";
-    let secrets = secrets.ok().and_then(Result::ok).ok_or(Failure::Other(
+    let secrets = secrets.ok().and_then(Result::ok).ok_or(ApiError::Other(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",
         text.into(),
@@ -63,13 +63,13 @@ pub async fn join(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> 
     ))
 }
 
-pub async fn list_drains(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn list_drains(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::ReadOnly)?;
     Ok(json_reply(StatusCode::OK, &visit.table().await?.drains))
 }
 
 /// It takes only a name that is listed or draining, since a misspelt one would leave the server in service.
-pub async fn drain(visit: &Visit<'_>, kind: DrainKind, name: &str) -> Result<Reply, Failure> {
+pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Administrator)?;
     let (table, wanted) = (visit.table().await?, name.to_lowercase());
     let listed = find(visit, &ServerQuery::default(), usize::MAX).await?.servers;
@@ -77,7 +77,7 @@ pub async fn drain(visit: &Visit<'_>, kind: DrainKind, name: &str) -> Result<Rep
     let drained = table.drains.iter().filter(|it| it.kind == kind).map(|it| it.name);
     let name = drained.chain(listed).find(|name| name.to_lowercase() == wanted);
     let name =
-        name.ok_or(Failure::NotFound("no such server or city is known: see `larkspur status --servers`"))?;
+        name.ok_or(ApiError::NotFound("no such server or city is known: see `larkspur status --servers`"))?;
     visit
         .answer(vec![Operation::Drain(Drain { kind, name, draining: visit.head.method == Method::PUT })])
         .await

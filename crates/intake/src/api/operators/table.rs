@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, StatusCode};
-use larkspur_publishers::{Objection, OperatorRole, Publishers, PublishersFile, Revision};
+use larkspur_publishers::{FileRevision, Objection, OperatorRole, Publishers, PublishersFile};
 use larkspur_service::files::MAX_INPUT_MIB;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::visit::{Visit, changed_reply, denied, patience, unsaved};
-use crate::api::common::{Reply, json_bytes_reply};
-use crate::body::Body;
-use crate::failure::Failure;
+use super::visit::{OperatorRequest, changed_reply, denied, patience, unsaved};
+use crate::api::common::{ApiReply, json_bytes_reply};
+use crate::body::RequestBody;
+use crate::failure::ApiError;
 use crate::machine::IntakeMachine;
 use crate::publishers::messages::{FileQuery, ListQuery, Operations};
 use crate::publishers::on;
@@ -22,11 +22,11 @@ use crate::publishers::on;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const UNTAKEN_EDITS: &str = "it has edits that are not in force. `larkspur publisher push --dry-run` shows them, and `pull` drops them";
 
-pub async fn change(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> {
+pub async fn change(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result<ApiReply, ApiError> {
     visit.answer(visit.json::<Operations>(body).await?.operations).await
 }
 
-pub async fn pull(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn pull(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Administrator)?;
     visit.require_majority()?;
     let (query, desk) = (visit.query::<FileQuery>()?, &visit.service.desk);
@@ -34,7 +34,7 @@ pub async fn pull(visit: &Visit<'_>) -> Result<Reply, Failure> {
     if query.version.is_none_or(|version| version > table.version()) {
         table = desk.editor.latest().await?;
     }
-    let revision = query.unedited.and_then(|text| text.parse::<Revision>().ok());
+    let revision = query.unedited.and_then(|text| text.parse::<FileRevision>().ok());
     let is_taken = |file| settled == Some(file) || table.version_made_by_file(file).is_some();
     if !revision.is_some_and(|revision| revision.is_of(&table)) && !query.replaces.is_none_or(is_taken) {
         return Err(denied(&Objection::Conflict.because(UNTAKEN_EDITS).into()));
@@ -44,7 +44,7 @@ pub async fn pull(visit: &Visit<'_>) -> Result<Reply, Failure> {
         rerouted.retain(|id| machine.is_misrouted(id));
         rerouted
     };
-    let rerouted = visit.service.protocol.call(still_waiting).await.ok_or(Failure::BUSY)?;
+    let rerouted = visit.service.protocol.call(still_waiting).await.ok_or(ApiError::BUSY)?;
     if query.watched {
         desk.watcher.expect_copy_of(table.version());
     }
@@ -62,13 +62,13 @@ struct PushQuery {
     timeout_s: Option<u32>,
 }
 
-pub async fn push(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> {
+pub async fn push(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Administrator)?;
     let (PushQuery { force, timeout_s }, desk) = (visit.query()?, &visit.service.desk);
     let patience = patience(timeout_s)?;
     let text = body.read_large(MAX_INPUT_MIB << 20, UPLOAD_TIMEOUT).await?;
     if text.is_empty() {
-        return Err(Failure::BadRequest(
+        return Err(ApiError::BadRequest(
             "the body has no bytes. A file with no publishers holds a blank line".into(),
         ));
     }
@@ -89,7 +89,7 @@ pub async fn push(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> 
     // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
     let (editor, author) = (Arc::clone(&desk.editor), visit.author());
     let work = tokio::spawn(async move { editor.commit(author, came, request, plan).await });
-    let table = work.await.map_err(|_| Failure::ShuttingDown)?.map_err(unsaved)?;
+    let table = work.await.map_err(|_| ApiError::ShuttingDown)?.map_err(unsaved)?;
     let bars_edges = *table.revoked_edges() != revoked;
     Ok(changed_reply(
         &visit.follow(table.version(), table.last_rerouted_at(), bars_edges, patience).await?,
@@ -98,11 +98,11 @@ pub async fn push(visit: &Visit<'_>, body: &mut Body) -> Result<Reply, Failure> 
 }
 
 /// Newest first.
-pub async fn audit(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn audit(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     let page = |table: &Publishers, ListQuery { cursor, publisher, .. }: &ListQuery, limit: usize| {
         let before = cursor.as_deref().map_or(Ok(u64::MAX), str::parse);
         let before =
-            before.map_err(|_| Failure::BadRequest("`cursor` must be the `next` of a page".into()))?;
+            before.map_err(|_| ApiError::BadRequest("`cursor` must be the `next` of a page".into()))?;
         let wanted = table
             .audit()
             .filter(|it| it.number < before && (publisher.is_none() || it.publisher == *publisher));

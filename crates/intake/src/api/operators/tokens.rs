@@ -5,32 +5,36 @@ use larkspur_history::wall_ms;
 use larkspur_publishers::{Operation, OperatorRole, OperatorToken, Token};
 use serde_json::json;
 
-use super::visit::{Visit, changed_reply, denied};
-use crate::api::common::{Reply, json_reply};
-use crate::body::Body;
-use crate::failure::Failure;
+use super::visit::{OperatorRequest, changed_reply, denied};
+use crate::api::common::{ApiReply, json_reply};
+use crate::body::RequestBody;
+use crate::failure::ApiError;
 use crate::publishers::messages::{NewToken, ShownToken};
 
-pub async fn list(visit: &Visit<'_>, id: &str) -> Result<Reply, Failure> {
+pub async fn list(visit: &OperatorRequest<'_>, id: &str) -> Result<ApiReply, ApiError> {
     visit.require_unless_own(OperatorRole::ReadOnly, id)?;
     let (table, whole) = (visit.table().await?, Token::from(visit.token));
     let publisher = table.require(id).map_err(|error| denied(&error))?;
     let own = if visit.publisher.is_some() { publisher.token(&visit.token) } else { Some(&whole) };
-    let tokens = publisher.tokens_under(own.ok_or(Failure::WrongToken)?);
+    let tokens = publisher.tokens_under(own.ok_or(ApiError::WrongToken)?);
     Ok(listed(tokens.map(|token| ShownToken::new(token, Some(id), None))))
 }
 
-pub async fn list_operators(visit: &Visit<'_>) -> Result<Reply, Failure> {
+pub async fn list_operators(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::ReadOnly)?;
     Ok(listed(visit.table().await?.operators().map(ShownToken::from)))
 }
 
-fn listed(tokens: impl Iterator<Item = ShownToken>) -> Reply {
+fn listed(tokens: impl Iterator<Item = ShownToken>) -> ApiReply {
     json_reply(StatusCode::OK, &json!({"tokens": Vec::from_iter(tokens)}))
 }
 
 /// For a publisher, or else for an operator.
-pub async fn add(visit: &Visit<'_>, body: &mut Body, id: Option<&str>) -> Result<Reply, Failure> {
+pub async fn add(
+    visit: &OperatorRequest<'_>,
+    body: &mut RequestBody,
+    id: Option<&str>,
+) -> Result<ApiReply, ApiError> {
     match id {
         Some(id) => visit.require_unless_own(OperatorRole::Manager, id)?,
         None => visit.require(OperatorRole::Administrator)?,
@@ -42,7 +46,7 @@ pub async fn add(visit: &Visit<'_>, body: &mut Body, id: Option<&str>) -> Result
         (Some(id), None) => Operation::AddToken { id: id.into(), token: token.clone() },
         (None, Some(role)) => Operation::AddOperator(OperatorToken { token: token.clone(), role }),
         _ => {
-            return Err(Failure::BadRequest(
+            return Err(ApiError::BadRequest(
                 "an operator's token needs a `role`, and a publisher's has none".into(),
             ));
         }

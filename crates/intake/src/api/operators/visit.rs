@@ -20,13 +20,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::api::common::{BEARER_HEADER, Reply, bearer_token, json_reply, to_json};
+use crate::api::common::{ApiReply, BEARER_HEADER, bearer_token, json_reply, to_json};
 use crate::api::json::parse_object;
-use crate::body::Body;
+use crate::body::RequestBody;
 use crate::caller::{Authority, Caller};
 use crate::desk::MAX_OWN_WAITING;
-use crate::failure::Failure;
-use crate::head::Head;
+use crate::failure::ApiError;
+use crate::head::RequestHead;
 use crate::publishers::messages::{Changed, IN_DOUBT, ListQuery, MAX_TIMEOUT_S};
 use crate::publishers::{EditError, on};
 use crate::service::Service;
@@ -41,9 +41,9 @@ const ABSENT: &str =
     "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`.";
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-pub struct Visit<'a> {
+pub struct OperatorRequest<'a> {
     pub service: &'a Service,
-    pub head: &'a Head,
+    pub head: &'a RequestHead,
     query: &'a [u8],
     pub came: Time,
     pub token: TokenHash,
@@ -58,14 +58,14 @@ struct WaitQuery {
     timeout_s: Option<u32>,
 }
 
-impl<'a> Visit<'a> {
+impl<'a> OperatorRequest<'a> {
     pub async fn begin(
         service: &'a Service,
-        head: &'a Head,
+        head: &'a RequestHead,
         query: &'a [u8],
         least: OperatorRole,
-    ) -> Result<Self, Failure> {
-        let text = bearer_token(head).ok_or(Failure::NoToken { header: BEARER_HEADER })?;
+    ) -> Result<Self, ApiError> {
+        let text = bearer_token(head).ok_or(ApiError::NoToken { header: BEARER_HEADER })?;
         let (token, came) = (TokenHash::of(text), service.clock.now());
         let role = service.operator(head, &token, least)?.map(|operator| operator.role);
         let mut publisher =
@@ -79,11 +79,11 @@ impl<'a> Visit<'a> {
         Ok(Self { service, head, query, came, token, role, publisher })
     }
 
-    pub fn require(&self, least: OperatorRole) -> Result<(), Failure> {
-        if self.role >= Some(least) { Ok(()) } else { Err(Failure::Forbidden(least.is_needed())) }
+    pub fn require(&self, least: OperatorRole) -> Result<(), ApiError> {
+        if self.role >= Some(least) { Ok(()) } else { Err(ApiError::Forbidden(least.is_needed())) }
     }
 
-    pub fn require_unless_own(&self, least: OperatorRole, id: &str) -> Result<(), Failure> {
+    pub fn require_unless_own(&self, least: OperatorRole, id: &str) -> Result<(), ApiError> {
         if self.publisher.as_ref().is_some_and(|own| own.id == id) { Ok(()) } else { self.require(least) }
     }
 
@@ -91,18 +91,18 @@ impl<'a> Visit<'a> {
         self.service.desk.is_local(&self.token, self.head.peer)
     }
 
-    pub fn query<T: DeserializeOwned>(&self) -> Result<T, Failure> {
-        let refusal = |error| Failure::BadRequest(format!("cannot read the query: {error:.300}"));
+    pub fn query<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
+        let refusal = |error| ApiError::BadRequest(format!("cannot read the query: {error:.300}"));
         serde_urlencoded::from_bytes(self.query).map_err(|error| refusal(error.to_string()))
     }
 
     /// How long to wait until a saved change is in force.
-    pub fn patience(&self) -> Result<Duration, Failure> {
+    pub fn patience(&self) -> Result<Duration, ApiError> {
         patience(self.query::<WaitQuery>()?.timeout_s)
     }
 
     /// No body is as good as `{}`.
-    pub async fn json<T: DeserializeOwned>(&self, body: &mut Body) -> Result<T, Failure> {
+    pub async fn json<T: DeserializeOwned>(&self, body: &mut RequestBody) -> Result<T, ApiError> {
         let reserve = |bytes| {
             self.publisher.as_ref().map(|it| self.service.admission.reserve_body(it, bytes)).transpose()
         };
@@ -112,7 +112,7 @@ impl<'a> Visit<'a> {
 
     /// It has every change that is in force. A command on this machine also sees those that are only saved, and any
     /// edit of the file that came just before it.
-    pub async fn table(&self) -> Result<Arc<Publishers>, Failure> {
+    pub async fn table(&self) -> Result<Arc<Publishers>, ApiError> {
         if !self.is_local() {
             return Ok(Arc::clone(&*self.service.publishers()?));
         }
@@ -125,13 +125,13 @@ impl<'a> Visit<'a> {
     pub async fn list<T: Serialize>(
         &self,
         name: &'static str,
-        page: impl FnOnce(&Publishers, &ListQuery, usize) -> Result<(Vec<T>, Option<String>), Failure>
+        page: impl FnOnce(&Publishers, &ListQuery, usize) -> Result<(Vec<T>, Option<String>), ApiError>
         + Send
         + 'static,
-    ) -> Result<Reply, Failure> {
+    ) -> Result<ApiReply, ApiError> {
         self.require(OperatorRole::ReadOnly)?;
         let query: ListQuery = self.query()?;
-        let limit = page_size(query.limit).map_err(Failure::BadRequest)?;
+        let limit = page_size(query.limit).map_err(ApiError::BadRequest)?;
         let (table, _turn) = (self.table().await?, self.service.desk.listing.lock().await);
         let reply = move |table: &Publishers| {
             page(table, &query, limit)
@@ -140,7 +140,7 @@ impl<'a> Visit<'a> {
         on(&table, reply).await?
     }
 
-    pub fn require_majority(&self) -> Result<(), Failure> {
+    pub fn require_majority(&self) -> Result<(), ApiError> {
         let is_recent = |as_of| self.service.clock.now() - as_of < SILENCE;
         if self.service.confirmation.as_of().is_some_and(is_recent) {
             Ok(())
@@ -164,12 +164,12 @@ impl<'a> Visit<'a> {
     }
 
     /// Returns a table that has the change.
-    pub async fn save(&self, request: &Arc<ChangeRequest>) -> Result<Arc<Publishers>, Failure> {
+    pub async fn save(&self, request: &Arc<ChangeRequest>) -> Result<Arc<Publishers>, ApiError> {
         let (desk, operations, came) = (&self.service.desk, &request.operations, self.service.clock.now());
         let limit = if self.role.is_some() { MAX_OPERATIONS } else { MAX_OWN_WAITING };
         if operations.len() > limit {
             let text = format!("the request has more than the limit of {limit} operations; split it");
-            return Err(Failure::Other(StatusCode::PAYLOAD_TOO_LARGE, "too_large", text));
+            return Err(ApiError::Other(StatusCode::PAYLOAD_TOO_LARGE, "too_large", text));
         }
         if self
             .role
@@ -188,13 +188,13 @@ impl<'a> Visit<'a> {
     }
 
     /// Puts on record what is done outside the table.
-    pub async fn note(&self, action: AuditAction, detail: String) -> Result<Arc<Publishers>, Failure> {
+    pub async fn note(&self, action: AuditAction, detail: String) -> Result<Arc<Publishers>, ApiError> {
         let operations = vec![Operation::Note(action, detail)];
         self.save(&Arc::new(ChangeRequest { number: random_u64(), author: Some(self.author()), operations }))
             .await
     }
 
-    pub async fn change(&self, operations: Vec<Operation>) -> Result<(Changed, Arc<Publishers>), Failure> {
+    pub async fn change(&self, operations: Vec<Operation>) -> Result<(Changed, Arc<Publishers>), ApiError> {
         let (patience, before) = (self.patience()?, self.service.desk.editor.table());
         let number = self.request_number(&operations);
         // A wildcard's owner can inherit a host, and with it a wait.
@@ -211,7 +211,7 @@ impl<'a> Visit<'a> {
         Ok((self.follow(table.version(), rerouted_at, bars_edges, patience).await?, table))
     }
 
-    pub async fn answer(&self, operations: Vec<Operation>) -> Result<Reply, Failure> {
+    pub async fn answer(&self, operations: Vec<Operation>) -> Result<ApiReply, ApiError> {
         Ok(changed_reply(&self.change(operations).await?.0, json!({})))
     }
 
@@ -223,7 +223,7 @@ impl<'a> Visit<'a> {
         rerouted_at: u64,
         bars_edges: bool,
         patience: Duration,
-    ) -> Result<Changed, Failure> {
+    ) -> Result<Changed, ApiError> {
         let Service { clock, confirmation, protocol, shutdown, .. } = self.service;
         let (saved_at, mut progress) = (clock.now(), confirmation.in_force.subscribe());
         loop {
@@ -252,15 +252,15 @@ impl<'a> Visit<'a> {
     }
 }
 
-pub fn patience(timeout_s: Option<u32>) -> Result<Duration, Failure> {
+pub fn patience(timeout_s: Option<u32>) -> Result<Duration, ApiError> {
     match timeout_s.unwrap_or(USUAL_TIMEOUT_S) {
         seconds @ ..=MAX_TIMEOUT_S => Ok(Duration::from_secs(seconds.into())),
-        _ => Err(Failure::BadRequest(format!("`timeout_s` must be from 0 to {MAX_TIMEOUT_S}"))),
+        _ => Err(ApiError::BadRequest(format!("`timeout_s` must be from 0 to {MAX_TIMEOUT_S}"))),
     }
 }
 
 /// A success only if the change is in force. Either way it has the fields of `result`.
-pub fn changed_reply(changed: &Changed, mut result: Value) -> Reply {
+pub fn changed_reply(changed: &Changed, mut result: Value) -> ApiReply {
     result
         .as_object_mut()
         .expect("it is an object")
@@ -304,7 +304,7 @@ fn lagging(status: &IntakeStatus, version: u64, reroutes: bool) -> String {
 }
 
 /// Errors quote their input, and people paste tokens into the wrong field.
-pub fn denied(error: &anyhow::Error) -> Failure {
+pub fn denied(error: &anyhow::Error) -> ApiError {
     let (status, code) = match error.downcast_ref::<Denial>().map(|denial| denial.0) {
         None => (StatusCode::BAD_REQUEST, "bad_request"),
         Some(Objection::Forbidden) => (StatusCode::FORBIDDEN, "forbidden"),
@@ -313,16 +313,16 @@ pub fn denied(error: &anyhow::Error) -> Failure {
         Some(Objection::Limit) => (StatusCode::CONFLICT, "over_limit"),
         Some(Objection::Unexpected) => (StatusCode::PRECONDITION_FAILED, "precondition_failed"),
     };
-    Failure::Other(status, code, format!("{:.2000}", redact(&format!("{error:#}"))))
+    ApiError::Other(status, code, format!("{:.2000}", redact(&format!("{error:#}"))))
 }
 
-pub fn unsaved(error: EditError) -> Failure {
+pub fn unsaved(error: EditError) -> ApiError {
     let EditError::Unavailable = error else { return error.into() };
     let text = format!("{error}, and the change may still take effect; try another intake");
-    Failure::Other(StatusCode::SERVICE_UNAVAILABLE, IN_DOUBT, text)
+    ApiError::Other(StatusCode::SERVICE_UNAVAILABLE, IN_DOUBT, text)
 }
 
-impl From<EditError> for Failure {
+impl From<EditError> for ApiError {
     fn from(error: EditError) -> Self {
         match &error {
             EditError::Refused(cause) => denied(cause),

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use larkspur_intake::Limits;
+use larkspur_intake::IntakeLimits;
 use serde_json::json;
 
 use crate::fixture::{Fixture, eventually, tags};
@@ -48,7 +48,7 @@ fn both_purges_are_charged_at_once() {
 
 #[test]
 fn one_publisher_cannot_take_all_the_room_for_repeats() {
-    let intake = Fixture::with_limits(Limits { repeat_memory_mib: 1, ..Limits::default() });
+    let intake = Fixture::with_limits(IntakeLimits { repeat_memory_mib: 1, ..IntakeLimits::default() });
     let send =
         |publisher, seconds| intake.purge(publisher, json!({"tags": tags(9000), "again_after_s": seconds}));
     (0..7).for_each(|_| _ = send(0, 3600).expect(200, "id"));

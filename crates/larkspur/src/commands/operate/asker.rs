@@ -107,7 +107,7 @@ fn real_path(path: &Path) -> Option<PathBuf> {
 
 /// For the questions that publishers may ask too.
 #[derive(clap::Args)]
-pub struct Asker {
+pub struct Inquirer {
     #[command(flatten)]
     operator: Operator,
     /// With --intake, how long to keep trying
@@ -115,7 +115,7 @@ pub struct Asker {
     timeout: u32,
 }
 
-impl Asker {
+impl Inquirer {
     pub fn ask<T: DeserializeOwned>(&self, path: &str, question: &impl Serialize) -> Result<T> {
         if self.operator.may_be_remote() {
             return self.operator.access.sender(self.timeout)?.get(path, question);

@@ -8,7 +8,7 @@ use super::asker::Operator;
 use super::table::{self, joined, time, word};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct AuditArgs {
     /// Only changes to this publisher and its tokens
     #[arg(long, value_name = "ID")]
     publisher: Option<String>,
@@ -19,7 +19,7 @@ pub struct Args {
     operator: Operator,
 }
 
-pub fn run(Args { publisher, limit, operator }: Args) -> Result<()> {
+pub fn run(AuditArgs { publisher, limit, operator }: AuditArgs) -> Result<()> {
     let entries =
         operator.intakes()?.list("/v1/audit", publisher, limit)?.with_context(|| operator.no_intake())?;
     if operator.print_json(&json!({"entries": entries}))? {

@@ -4,13 +4,13 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use larkspur_client::text::printable;
-use larkspur_intake::history::messages::{EdgeReport, Explanation, Ticket};
+use larkspur_intake::history::messages::{EdgeReport, ExplainQuery, Explanation};
 
-use super::asker::{Asker, HELP};
+use super::asker::{HELP, Inquirer};
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
-pub struct Args {
+pub struct ExplainArgs {
     /// The page, spelt as the reader asks for it
     url: String,
     /// Ask every edge in this city. Without it or --edge, edges in every city are asked
@@ -20,11 +20,11 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     edge: Option<String>,
     #[command(flatten)]
-    asker: Asker,
+    asker: Inquirer,
 }
 
-pub fn run(Args { url, city, edge, asker }: Args) -> Result<ExitCode> {
-    let answer: Explanation = asker.ask("/v1/explain", &Ticket { url, city, edge })?;
+pub fn run(ExplainArgs { url, city, edge, asker }: ExplainArgs) -> Result<ExitCode> {
+    let answer: Explanation = asker.ask("/v1/explain", &ExplainQuery { url, city, edge })?;
     let mut lines = vec![printable(&format!("{}, of {}", answer.url, answer.publisher))];
     // Edges without a copy are the most, and the least of interest.
     let (holding, mut rest): (Vec<_>, Vec<_>) =

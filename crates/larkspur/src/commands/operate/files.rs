@@ -12,8 +12,8 @@ pub fn check(path: &Path) -> Result<()> {
     if table.contains_key(larkspur_intake::Settings::SECTION) {
         larkspur_intake::check_company(&crate::config::load(path)?)?;
         check_role(path, |settings: &larkspur_intake::Settings| settings.tls.as_ref())
-    } else if table.contains_key(larkspur_agent::Settings::SECTION) {
-        check_role(path, |_: &larkspur_agent::Settings| None)
+    } else if table.contains_key(larkspur_agent::AgentSettings::SECTION) {
+        check_role(path, |_: &larkspur_agent::AgentSettings| None)
     } else if table.contains_key(larkspur_proxy::Settings::SECTION) {
         check_role(path, |settings: &larkspur_proxy::Settings| settings.tls.as_ref())
     } else {

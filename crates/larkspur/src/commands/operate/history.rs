@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use larkspur_client::text::{key_lines, printable};
-use larkspur_intake::history::messages::{Entry, Listing, MAX_PAGE, Search};
+use larkspur_intake::history::messages::{ListedPurge, MAX_PAGE, PurgeListing, Search};
 
-use super::asker::{Asker, HELP};
+use super::asker::{HELP, Inquirer};
 
 const KEYS_SHOWN: usize = 5;
 /// A search of a busy publisher's history can give many empty pages.
@@ -14,7 +14,7 @@ const MAX_PAGES: usize = 200;
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
-pub struct Args {
+pub struct HistoryArgs {
     /// Only purges that cover this URL: its own, and those of its prefixes, its host and everything
     #[arg(long, conflicts_with = "page")]
     url: Option<String>,
@@ -40,13 +40,15 @@ pub struct Args {
     #[arg(long)]
     cursor: Option<String>,
     #[command(flatten)]
-    asker: Asker,
+    asker: Inquirer,
 }
 
-pub fn run(Args { url, page, tag, id, since, publisher, limit, cursor, asker }: Args) -> Result<ExitCode> {
+pub fn run(
+    HistoryArgs { url, page, tag, id, since, publisher, limit, cursor, asker }: HistoryArgs,
+) -> Result<ExitCode> {
     let (limit, keys_shown) = (limit as usize, if id.is_some() { usize::MAX } else { KEYS_SHOWN });
     let search = Search { url: url.or(page), tag, id, since, cursor, limit: None, publisher };
-    let ask = |cursor, left: usize| -> Result<Listing> {
+    let ask = |cursor, left: usize| -> Result<PurgeListing> {
         asker.ask("/v1/purges", &Search { cursor, limit: Some(left.min(MAX_PAGE)), ..search.clone() })
     };
     let mut listing = ask(search.cursor.clone(), limit)?;
@@ -72,8 +74,8 @@ pub fn run(Args { url, page, tag, id, since, publisher, limit, cursor, asker }: 
 }
 
 /// The keys that were searched for come first, since a long request may not list them.
-pub fn lines(entry: &Entry, keys_shown: usize) -> Vec<String> {
-    let Entry { id, publisher, at, from, intake, api, .. } = entry;
+pub fn lines(entry: &ListedPurge, keys_shown: usize) -> Vec<String> {
+    let ListedPurge { id, publisher, at, from, intake, api, .. } = entry;
     let done = match entry.done_at {
         Some(done_at) => format!("done after {} ms", done_at.duration_since(*at).as_millis()),
         None => if entry.done { "done" } else { "not done" }.into(),

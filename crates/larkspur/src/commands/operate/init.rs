@@ -15,19 +15,19 @@ const EDGE_TLS_PORT: u16 = 8443;
 pub const STATE_FOLDER: &str = "/var/lib/larkspur";
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct InitArgs {
     /// The folder to write, which must be new or empty
     #[arg(long, value_name = "FOLDER")]
     dir: PathBuf,
     /// An intake's city and its IP address or DNS name, once for each. Seven ride out three failures, five two, three one
-    #[arg(long = "intake", value_name = "CITY=IP", value_parser = Place::parse, required = true)]
-    intakes: Vec<Place>,
+    #[arg(long = "intake", value_name = "CITY=IP", value_parser = PlannedNode::parse, required = true)]
+    intakes: Vec<PlannedNode>,
     /// An edge's city and machine, once for each. More can be added at any time
-    #[arg(long = "edge", value_name = "CITY=IP", value_parser = Place::parse)]
-    edges: Vec<Place>,
+    #[arg(long = "edge", value_name = "CITY=IP", value_parser = PlannedNode::parse)]
+    edges: Vec<PlannedNode>,
     /// The same for an edge whose cache is your own Varnish, nginx or Traffic Server
-    #[arg(long = "agent", value_name = "CITY=IP", value_parser = Place::parse)]
-    agents: Vec<Place>,
+    #[arg(long = "agent", value_name = "CITY=IP", value_parser = PlannedNode::parse)]
+    agents: Vec<PlannedNode>,
     /// Serve HTTPS with certificate.pem and key.pem, which you put beside each config.
     /// Without it, intakes take tokens on loopback only
     #[arg(long)]
@@ -38,14 +38,14 @@ pub struct Args {
 }
 
 #[derive(Clone)]
-struct Place {
+struct PlannedNode {
     city: String,
     ip: IpAddr,
     /// If it was given by DNS name.
     name: Option<String>,
 }
 
-impl Place {
+impl PlannedNode {
     fn parse(text: &str) -> Result<Self> {
         let (city, machine) = text.split_once('=').context("write it like frankfurt=192.0.2.1")?;
         let city = city.split_whitespace().collect::<Vec<_>>().join("-").to_lowercase();
@@ -83,7 +83,7 @@ pub fn secrets_file_name(edge: &str) -> String {
     format!("{edge}.secrets.toml")
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: InitArgs) -> Result<()> {
     let secrets = Secrets::generate();
     let configs = args.configs()?;
     let edges: Vec<_> = args.edge_names().iter().map(|name| secrets.enrol(name)).collect::<Result<_>>()?;
@@ -118,7 +118,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-impl Args {
+impl InitArgs {
     /// Each file's name and text, all checked before any is written.
     fn configs(&self) -> Result<Vec<(String, String)>> {
         let tls = self.tls.then(|| TlsFiles {
@@ -155,13 +155,13 @@ impl Args {
                     let role = larkspur_proxy::Settings { data, ..self.proxy_settings(place, tls.clone()) };
                     self.edge_config(place, &name, role)?
                 }
-                false => self.edge_config(place, &name, larkspur_agent::Settings::default())?,
+                false => self.edge_config(place, &name, larkspur_agent::AgentSettings::default())?,
             });
         }
         Ok(configs)
     }
 
-    fn proxy_settings(&self, place: &Place, tls: Option<TlsFiles>) -> larkspur_proxy::Settings {
+    fn proxy_settings(&self, place: &PlannedNode, tls: Option<TlsFiles>) -> larkspur_proxy::Settings {
         let mut role = larkspur_proxy::Settings { tls, ..Default::default() };
         role.listen.set_ip(place.ip);
         role.purge_intakes = self.intakes.iter().filter_map(|intake| self.api_url(intake)).collect();
@@ -172,21 +172,26 @@ impl Args {
         role
     }
 
-    fn edge_config<S: RoleSettings>(&self, place: &Place, name: &str, role: S) -> Result<(String, String)> {
+    fn edge_config<S: RoleSettings>(
+        &self,
+        place: &PlannedNode,
+        name: &str,
+        role: S,
+    ) -> Result<(String, String)> {
         let mut config = self.config(place, EDGE_UDP_PORT, role)?;
         config.secrets = secrets_file_name(name).into();
         Ok((format!("{}-{name}.toml", S::SECTION), config.to_toml()?))
     }
 
     /// The built-in edges, and then the agents.
-    fn servers(&self) -> Vec<&Place> {
+    fn servers(&self) -> Vec<&PlannedNode> {
         self.edges.iter().chain(&self.agents).collect()
     }
 
     /// Each server's city, and its number there.
     fn edge_names(&self) -> Vec<String> {
         let servers = self.servers();
-        let name = |(index, place): (usize, &&Place)| {
+        let name = |(index, place): (usize, &&PlannedNode)| {
             let number = 1 + servers[..index].iter().filter(|other| other.city == place.city).count();
             format!("{}-{number}", place.city)
         };
@@ -194,7 +199,7 @@ impl Args {
     }
 
     /// Where an edge can reach the intake's API. Over TLS that takes a name, for the certificate.
-    fn api_url(&self, intake: &Place) -> Option<Url> {
+    fn api_url(&self, intake: &PlannedNode) -> Option<Url> {
         let port = larkspur_intake::Settings::default().listen.port();
         let url = match (self.tls, &intake.name) {
             (true, Some(name)) => format!("https://{name}:{port}"),
@@ -204,8 +209,8 @@ impl Args {
         url.parse().ok()
     }
 
-    fn config<S: RoleSettings>(&self, place: &Place, port: u16, role: S) -> Result<Config<S>> {
-        let entry = |intake: &Place| IntakeEntry {
+    fn config<S: RoleSettings>(&self, place: &PlannedNode, port: u16, role: S) -> Result<Config<S>> {
+        let entry = |intake: &PlannedNode| IntakeEntry {
             city: intake.city.clone(),
             address: (intake.ip, INTAKE_UDP_PORT).into(),
             name: intake.name.as_ref().map(|name| format!("{name}:{INTAKE_UDP_PORT}")),

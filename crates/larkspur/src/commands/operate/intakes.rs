@@ -25,7 +25,7 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 const WAIT_S: u32 = 10;
 
 #[derive(clap::Subcommand)]
-pub enum Action {
+pub enum IntakesAction {
     /// Show each intake, and whether it votes
     List(Operator),
     /// Add an intake. It prints the `index` for that intake's config, and waits until it has been started and votes
@@ -37,16 +37,16 @@ pub enum Action {
         #[arg(long)]
         no_wait: bool,
         #[command(flatten)]
-        network: Network,
+        network: RosterOptions,
     },
     /// Remove an intake, running or dead. Its process hands its history over, and stops
     Remove {
         city: String,
         #[command(flatten)]
-        network: Network,
+        network: RosterOptions,
     },
     /// Go on without the missing intakes, which must be off. A change to the publishers that only they hold is lost
-    GiveUp(Network),
+    GiveUp(RosterOptions),
     /// Add an intake in another city, and remove the old one once the new one votes
     Move {
         /// The city of the intake to remove
@@ -55,12 +55,12 @@ pub enum Action {
         #[arg(value_name = "CITY=ADDRESS")]
         new: String,
         #[command(flatten)]
-        network: Network,
+        network: RosterOptions,
     },
 }
 
 #[derive(clap::Args)]
-pub struct Network {
+pub struct RosterOptions {
     #[command(flatten)]
     operator: Operator,
     /// How long to wait for each step. After that, exit 1. The same command goes on from where it stopped
@@ -68,19 +68,19 @@ pub struct Network {
     timeout_s: u32,
 }
 
-pub fn run(action: Action) -> Result<ExitCode> {
+pub fn run(action: IntakesAction) -> Result<ExitCode> {
     let is_done = match action {
-        Action::List(operator) => {
+        IntakesAction::List(operator) => {
             let intakes = list(&operator)?;
             if !operator.print_json(&json!({"intakes": intakes}))? {
                 print_intakes(intakes.iter().filter(|intake| intake.standing != Standing::Removed))?;
             }
             true
         }
-        Action::Add { new, no_wait, network } => network.add(&new, !no_wait)?,
-        Action::Remove { city, network } => network.shown(network.remove(&city)?)?,
-        Action::GiveUp(network) => network.shown(network.give_up()?)?,
-        Action::Move { old, new, network } => {
+        IntakesAction::Add { new, no_wait, network } => network.add(&new, !no_wait)?,
+        IntakesAction::Remove { city, network } => network.shown(network.remove(&city)?)?,
+        IntakesAction::GiveUp(network) => network.shown(network.give_up()?)?,
+        IntakesAction::Move { old, new, network } => {
             ensure!(find(&list(&network.operator)?, &old).is_some(), "there is no intake in {old:?}");
             ensure!(
                 new.split('=').next().map(str::to_lowercase) != Some(old.to_lowercase()),
@@ -102,7 +102,7 @@ fn find(intakes: &[PeerStatus], city: &str) -> Option<(u8, Standing)> {
     Some((index, intake.standing))
 }
 
-impl Network {
+impl RosterOptions {
     fn shown(&self, is_done: bool) -> Result<bool> {
         self.operator.print_json(&json!({"in_force": is_done})).map(|_| is_done)
     }

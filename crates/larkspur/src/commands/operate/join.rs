@@ -12,7 +12,7 @@ use larkspur_service::{Config, EDGE_UDP_PORT, EdgeSecrets, RoleSettings, check_c
 use super::init::STATE_FOLDER;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct JoinArgs {
     /// Spelt as its neighbours' configs spell it
     #[arg(long, env = "LARKSPUR_CITY")]
     city: String,
@@ -32,10 +32,10 @@ pub struct Args {
     access: Access,
 }
 
-impl Args {
+impl JoinArgs {
     pub fn run(&self) -> Result<()> {
         if self.agent {
-            return self.join(|_| larkspur_agent::Settings::default());
+            return self.join(|_| larkspur_agent::AgentSettings::default());
         }
         self.join(|any| {
             let mut role = larkspur_proxy::Settings::default();

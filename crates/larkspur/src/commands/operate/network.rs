@@ -18,7 +18,7 @@ use super::asker::Operator;
 const PUSH_ADVICE: &str = ". Run `larkspur publisher pull` and make the edit again, or add --force to make all the changes that are listed";
 
 #[derive(clap::Args)]
-pub struct Network {
+pub struct EditOptions {
     #[command(flatten)]
     pub operator: Operator,
     /// Fail if no intake is running, instead of editing only the file
@@ -54,7 +54,7 @@ impl Made {
     }
 }
 
-impl Network {
+impl EditOptions {
     /// From the table, or from the file if no intake can give that.
     pub fn list<T: DeserializeOwned>(
         &self,

@@ -11,11 +11,11 @@ use larkspur_publishers::{Operation, check_edge_name};
 use larkspur_service::{Secrets, city_in_name, files, publishers_file};
 
 use super::init::secrets_file_name;
-use super::network::Network;
+use super::network::EditOptions;
 use super::servers::DrainArgs;
 
 #[derive(clap::Subcommand)]
-pub enum Action {
+pub enum NodeAction {
     /// Write the file of keys for one edge. No other node needs to be told
     #[command(alias = "enroll")]
     Enrol {
@@ -29,7 +29,7 @@ pub enum Action {
         out: Option<PathBuf>,
     },
     /// On a new server: get its keys from an intake with a join token, and write its config. It keeps files that exist
-    Join(super::join::Args),
+    Join(super::join::JoinArgs),
     /// Bar edges for good, and replace the packet key. It waits until they can serve nothing from cache and are not heard
     Revoke(Revoke),
     /// Take a server or a city out of service: its /readyz gives 503, and it raises no alert. It is still purged
@@ -47,10 +47,10 @@ pub struct Revoke {
     #[arg(long)]
     unlisted: bool,
     #[command(flatten)]
-    network: Network,
+    network: EditOptions,
 }
 
-impl Action {
+impl NodeAction {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Enrol { name, secrets, out } => enrol(&name, &secrets, out).map(|()| ExitCode::SUCCESS),

@@ -9,13 +9,13 @@ use larkspur_intake::publishers::messages::ShownPublisher;
 use larkspur_publishers::{Fields, Operation, Publisher};
 use url::Url;
 
-use super::network::Network;
+use super::network::EditOptions;
 use super::table::{self, joined};
 
 #[derive(clap::Args)]
-pub struct Args<Action: clap::Subcommand> {
+pub struct EditArgs<Action: clap::Subcommand> {
     #[command(flatten)]
-    pub network: Network,
+    pub network: EditOptions,
     #[command(subcommand)]
     pub action: Action,
 }
@@ -77,7 +77,7 @@ pub struct FieldArgs {
 }
 
 impl PublisherAction {
-    pub fn run(self, network: &Network) -> Result<ExitCode> {
+    pub fn run(self, network: &EditOptions) -> Result<ExitCode> {
         match self {
             Self::Add(args) => {
                 let (id, fields) = args.split();
@@ -130,7 +130,7 @@ impl FieldArgs {
     }
 }
 
-fn list(network: &Network) -> Result<()> {
+fn list(network: &EditOptions) -> Result<()> {
     let publishers = network
         .list("/v1/publishers", |table| Ok(table.iter().map(|it| ShownPublisher::from(&**it)).collect()))?;
     if network.operator.print_json(&BTreeMap::from([("publishers", &publishers)]))? {

@@ -24,7 +24,7 @@ const EDGE_ADMIN: &str = "127.0.0.1:7411";
 const CONFIG_FOLDERS: [&str; 2] = ["/etc/larkspur", "."];
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct StatusArgs {
     /// Admin ports to try in turn [default: 127.0.0.1:7401, and then 127.0.0.1:7411 unless /etc/larkspur or this
     /// folder has the config of an intake on this machine]
     #[arg(value_name = "ADMIN", conflicts_with_all = ["dir", "servers"])]
@@ -38,7 +38,7 @@ pub struct Args {
     operator: Operator,
 }
 
-impl Args {
+impl StatusArgs {
     fn admins(&self) -> Result<Vec<String>> {
         #[cfg(feature = "lab")]
         if let Some(dir) = &self.operator.dir {
@@ -63,7 +63,7 @@ fn default_admins(config_folders: &[&Path]) -> Vec<String> {
     [INTAKE_ADMIN].into_iter().chain((!has_intake).then_some(EDGE_ADMIN)).map(String::from).collect()
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: StatusArgs) -> Result<ExitCode> {
     if args.servers || args.operator.names_intakes() {
         return servers::list(args.filter, &args.operator).map(|()| ExitCode::SUCCESS);
     }

@@ -12,7 +12,7 @@ use larkspur_publishers::{
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::network::Network;
+use super::network::EditOptions;
 use super::table::{self, joined, time, word};
 
 #[derive(clap::Subcommand)]
@@ -71,7 +71,7 @@ pub fn parse<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
 }
 
 impl TokenAction {
-    pub fn run(self, network: &Network) -> Result<ExitCode> {
+    pub fn run(self, network: &EditOptions) -> Result<ExitCode> {
         match self {
             Self::Add { publisher: id, common, kinds, prefixes } => {
                 let wanted =
@@ -93,7 +93,7 @@ impl TokenAction {
 }
 
 impl OperatorAction {
-    pub fn run(self, network: &Network) -> Result<ExitCode> {
+    pub fn run(self, network: &EditOptions) -> Result<ExitCode> {
         match self {
             Self::Add { role, common } => {
                 let add = |token| Operation::AddOperator(OperatorToken { token, role });
@@ -110,7 +110,7 @@ impl OperatorAction {
 impl TokenArgs {
     fn add(
         self,
-        network: &Network,
+        network: &EditOptions,
         command: &str,
         wanted: NewToken,
         operation: impl FnOnce(Token) -> Operation,
@@ -137,7 +137,7 @@ fn id_of(token: &str) -> String {
 }
 
 fn list(
-    network: &Network,
+    network: &EditOptions,
     path: &str,
     in_file: impl FnOnce(&Publishers) -> Result<Vec<ShownToken>>,
 ) -> Result<ExitCode> {
