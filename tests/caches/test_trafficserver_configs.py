@@ -32,7 +32,7 @@ from rig import (
 )
 from shielded import serving
 from sites import Site
-from traffic_server import PLUGIN, Config
+from traffic_server import FOLLOWING, PLUGIN, Config
 
 PLAIN = "map / ORIGIN/"
 SHIELDED = f"{PLAIN} @plugin={PLUGIN} @pparam=SHIELD"
@@ -65,10 +65,6 @@ end"""
 JOINED = f"map http://p0.example/whole ORIGIN/whole @plugin=tslua.so @pparam=join.lua\n{PLAIN}"
 KEYED = f"{PLAIN} @plugin=cachekey.so @pparam=--exclude-params=utm"
 SLICED = "@plugin=slice.so @plugin=cache_range_requests.so"
-FOLLOWING: dict[str, int | str] = {
-    "http.number_of_redirections": 2,
-    "http.redirect.actions": "default:follow,self:follow,loopback:follow",
-}
 RENAMING: dict[str, int | str] = {"url_remap.pristine_host_hdr": 0}
 
 
@@ -179,7 +175,13 @@ class Fallbacks(Case):
         self.cluster.publisher("set", "p4", "--serve-stale-s", "3600")
         self.addCleanup(self.cluster.publisher, "set", "p4", "--serve-stale-s", "0")
         site = self.start(Config(PLAIN, {"cache.read_while_writer.max_retries": 1}))
-        path, page = self.await_fallback(site, "p4")
+        # The first reader may itself give up on an earlier one, and so hide no copy from the second.
+        for _ in range(20):
+            path, page = self.await_fallback(site, "p4")
+            status = self.read_behind_another(site, path, page)
+            self.assertEqual(status, 200, "the second reader had no copy to fall back on")
+
+    def read_behind_another(self, site: Site, path: str, page: Page) -> int:
         page.hold, asked = (release := threading.Event()), len(page.requests)
         with ThreadPoolExecutor() as pool:
             pool.submit(
@@ -189,7 +191,7 @@ class Fallbacks(Case):
             page.hold = None
             status = site.get(path, "p4.example").status
             release.set()
-        self.assertEqual(status, 200, "the second reader had no copy to fall back on")
+        return status
 
     def test_a_reader_who_finds_another_revalidating_gets_no_purged_copy(self) -> None:
         for action in range(6):
@@ -341,6 +343,15 @@ class OtherPlugins(Case):
         self.change(target)
         self.assertEqual(site.get(path).body, b"2")
 
+    def test_a_redirect_that_is_followed_again_after_a_soft_purge_leaves_its_page_unlocked(self) -> None:
+        site, (target, page) = self.start(Config(PLAIN, FOLLOWING)), self.page()
+        path, redirect = self.page("from", Location=target)
+        redirect.status = 302
+        for page.version in 1, 2, 3:
+            site.warm(path)
+            self.assertEqual(int(site.get(path).body), page.version)
+            self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+
     def test_a_purge_uncovers_no_copy_that_a_miss_has_passed(self) -> None:
         rule = f"{PLAIN} @plugin=tslua.so @pparam=miss.lua"
         site = self.start(Config(rule, files={"miss.lua": LUA_MISSES}))
@@ -443,6 +454,10 @@ class Names(Case):
     @classmethod
     def setUpClass(cls) -> None:
         cls.cluster.publisher("set", "p6", "--host", "www.shop.test,app.shop.test")
+        port, headers = port_of(cls.cluster.edge), {"Host": "www.shop.test"}
+        eventually(
+            "the hosts are known", lambda: send(port, "GET", "/", headers).cache_status == "larkspur; hit"
+        )
 
     def child(self, rule: str, parent: Config, is_proxy: bool = True) -> Site:
         records = {"http.no_dns_just_forward_to_parent": 1, "http.parent_proxy.self_detect": 0}

@@ -11,6 +11,10 @@ PLUGIN = LARKSPUR.with_name("larkspur.so")
 SMALL = MODULES.parent / "lab/harness/src/trafficserver"
 # Debian 12's esi.so never initialises its four options, so they are whatever malloc() returned.
 ZEROED_MEMORY = "GLIBC_TUNABLES=glibc.malloc.tcache_count=0:glibc.malloc.perturb=255"
+FOLLOWING: dict[str, int | str] = {
+    "http.number_of_redirections": 2,
+    "http.redirect.actions": "default:follow,self:follow,loopback:follow",
+}
 
 
 def write_certificate(folder: Path) -> Path:

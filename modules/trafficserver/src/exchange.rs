@@ -165,6 +165,8 @@ impl Exchange {
         self.visit.begin_lookup();
         if let Some(fetch) = &mut self.fetch {
             fetch.add_url(&self.names, self.names.latest());
+            // With a retry left, Traffic Server locks the target too, and never frees the lock that it holds.
+            transaction.override_setting("http.cache.max_open_write_retries", 0);
             self.route.iter_mut().for_each(|route| route.leave(transaction));
         }
         let (gate, mut is_template) = (&self.settings.gate, false);
@@ -283,7 +285,8 @@ impl Exchange {
         let (gate, mut request) = (&self.settings.gate, transaction.upstream_request()?);
         match &self.relay {
             Some(relay) => relay.ask(gate, &mut request),
-            None if is_first_cache && !transaction.is_intercepted() => {
+            // A rule with shields names the origin itself.
+            None if is_first_cache && self.shields.is_none() && !transaction.is_intercepted() => {
                 relay::mark(gate, self.names.publishers_host()?, &mut request)
             }
             None => None,
