@@ -19,7 +19,7 @@ from http.server import BaseHTTPRequestHandler
 
 import sites
 from rig import OriginServer, send
-from shielded import Publishers, Shielded, hosts_of, nginx_upstream, parse_arguments, serving, varnish_lines
+from shielded import Publishers, Shielded, argument_parser, hosts_of, nginx_upstream, serving, varnish_lines
 from sites import Place, Site
 
 CHILDREN = 3
@@ -365,7 +365,7 @@ def comparable(headers: Message) -> list[tuple[str, str]]:
 
 
 def main() -> None:
-    args = parse_arguments(__doc__, steps=200)
+    args = argument_parser(__doc__, steps=200).parse_args()
     counts: Counter[str] = Counter()
 
     def passes(seed: int) -> bool:

@@ -1,4 +1,4 @@
-"""Draws a cache's config at random, and writes it for nginx or for Varnish.
+"""Draws a cache's config at random, and writes it for nginx, Varnish or Traffic Server.
 
 A config folds several spellings of a URL into one copy. It does so either by rewriting the request, which makes the
 result another name of the page, or only in its cache key, where the module cannot see it.
@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 import sites
+import traffic_server
 from gateways import GATEWAYS, gateway
 from shielded import nginx_upstream, varnish_lines
 from sites import Place, Site
@@ -43,6 +44,13 @@ class Fold:
     def vcl_result(self) -> str:
         return self.result.replace("$", "\\")
 
+    @property
+    def lua(self) -> str:
+        pattern = self.pattern.replace(".*?", ".-").replace("\\", "%")
+        if pattern.startswith("(?i)"):
+            pattern = re.sub("[a-z]", lambda letter: f"[{letter[0]}{letter[0].upper()}]", pattern[4:])
+        return f'{self.part} = {self.part}:gsub("{pattern}", "{self.result.replace("$", "%")}")'
+
 
 NO_QUERY = Fold("query", "^.*$", "")
 FOLDS = [
@@ -74,8 +82,20 @@ VARNISH_SETTINGS = [
     "sub vcl_backend_error { set beresp.ttl = 10m; }",
     MOUNT,
 ]
+TRAFFIC_SERVER_SETTINGS = {
+    "url_remap.pristine_host_hdr": 0,
+    "http.cache.when_to_revalidate": 3,
+    "http.cache.open_write_fail_action": 2,
+    "http.negative_caching_enabled": 1,
+    "http.negative_revalidating_enabled": 0,
+}
+SETTINGS = {"nginx": NGINX_SETTINGS, "varnish": VARNISH_SETTINGS, "trafficserver": [*TRAFFIC_SERVER_SETTINGS]}
 # How a request gets from its rewrites to its cache.
-ROUTES = {"nginx": ["direct", "last", "try_files", "error_page", "slice"], "varnish": ["direct", "restart"]}
+ROUTES = {
+    "nginx": ["direct", "last", "try_files", "error_page", "slice"],
+    "varnish": ["direct", "restart"],
+    "trafficserver": ["direct", "parent"],
+}
 
 
 @dataclass
@@ -87,19 +107,19 @@ class Config:
     settings: list[str]
     protocol: str = "proxy"
     assembles: bool = False
+    redirects: bool = False
 
     @classmethod
     def draw(cls, rng: random.Random, cache: str, has_shield: bool) -> "Config":
         folds = rng.sample(FOLDS, rng.randint(1, 4))
         # nginx cannot change a request's host.
         rewrites = [fold for fold in folds if rng.random() < 0.5 and (cache, fold.part) != ("nginx", "host")]
-        settings = NGINX_SETTINGS if cache == "nginx" else VARNISH_SETTINGS
         config = cls(
             cache,
             rewrites,
             key_folds=[fold for fold in folds if fold not in rewrites],
             route=rng.choice(ROUTES[cache]),
-            settings=[setting for setting in settings if rng.random() < 0.4],
+            settings=[setting for setting in SETTINGS[cache] if rng.random() < 0.4],
             protocol=rng.choice(["proxy"] * 3 + [*GATEWAYS])
             if cache == "nginx" and not has_shield
             else "proxy",
@@ -116,12 +136,42 @@ class Config:
     def start(self, stack: contextlib.ExitStack, place: Place, shield: int | None) -> Site:
         if self.cache == "varnish":
             return stack.enter_context(sites.varnish(place, f"{self.vcl()}\n{varnish_lines(shield)}"))
+        if self.cache == "trafficserver":
+            return self.start_traffic_server(stack, place, shield)
         backend = "http://site"
         if self.protocol != "proxy":
             backend = f"127.0.0.1:{stack.enter_context(gateway(self.protocol, place.origin_port))}"
         maps, key = self.nginx_key()
         http = f"{maps} {self.protocol}_cache_path own keys_zone=own:1m; {nginx_upstream(place.origin_port, shield)}"
         return stack.enter_context(sites.nginx(place, self.nginx_server(backend, key), http))
+
+    def start_traffic_server(self, stack: contextlib.ExitStack, place: Place, shield: int | None) -> Site:
+        def start(config: traffic_server.Config) -> Site:
+            site = place.new_site()
+            config.write(site.folder, place.gate, site.port)
+            return stack.enter_context(site.running(*traffic_server.command(site.folder)))
+
+        rule = f"map / http://127.0.0.1:{place.origin_port}/"
+        if self.route == "parent" and not shield:
+            rule = f"map / http://127.0.0.1:{start(traffic_server.Config(rule)).port}/"
+        rule += " @plugin=tslua.so @pparam=--states=1 @pparam=folds.lua" + " @plugin=esi.so" * self.assembles
+        if shield:
+            rule += f" @plugin={traffic_server.PLUGIN} @pparam=http://127.0.0.1:{shield}"
+        records = {name: TRAFFIC_SERVER_SETTINGS[name] for name in self.settings}
+        following = traffic_server.FOLLOWING if self.redirects else {}
+        return start(traffic_server.Config(rule, {**records, **following}, files={"folds.lua": self.lua()}))
+
+    def lua(self) -> str:
+        rewrites, key_folds = (" ".join(fold.lua for fold in it) for it in (self.rewrites, self.key_folds))
+        return f"""function do_remap() ts.hook(TS_LUA_HOOK_POST_REMAP, function()
+            local request = ts.client_request
+            local host, path, query = ts.ctx.host, request.get_uri(), request.get_uri_args() or ""
+            {rewrites}
+            if host ~= ts.ctx.host then request.header.Host = host end
+            request.set_uri(path) request.set_uri_args(query)
+            {key_folds}
+            ts.http.set_cache_url("http://" .. host .. path .. "?" .. query)
+        end) ts.ctx.host = ts.client_request.header.Host end"""
 
     def nginx_key(self) -> tuple[str, str]:
         """The maps that make it, and the key."""

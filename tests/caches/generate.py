@@ -1,4 +1,4 @@
-"""Reads and purges random spellings through random configs of Varnish and nginx, with a shield and without.
+"""Reads and purges random spellings through random configs of the caches, with a shield and without.
 
 The model is one rule. The origin has one version for all its pages, which rises before each purge. Once a purge is
 done, a read that it names gets that version or a later one. Beside that, the caches must go on caching.
@@ -18,7 +18,7 @@ from urllib.parse import unquote
 
 from configs import NO_QUERY, Config, Url
 from rig import OriginServer, Reply
-from shielded import Publishers, Shielded, hosts_of, parse_arguments
+from shielded import Publishers, Shielded, argument_parser, hosts_of
 from sites import Place, Site
 
 PATHS = ["/docs/a", "/docs/a/", "/Docs/a", "/old/a", "/docs/a/index.html", "/docs/%61", "/docs/b"]
@@ -26,7 +26,8 @@ QUERIES = ["", "", "v=1", "v=2", "utm_source=mail", "v=1&utm_source=mail"]
 PREFIXES = ["/docs", "/Docs", "/old", "/docs/a"]
 # The origin leads a path with such a start to another URL. That follows in hexadecimal, which no config folds.
 REDIRECT, INCLUDE = "/redirect/", "/include/"
-MARKUP = {"nginx": '<!--# include virtual="{}" -->', "varnish": '<esi:include src="{}"/>'}
+ESI = '<esi:include src="{}"/>'
+MARKUP = {"nginx": '<!--# include virtual="{}" -->', "varnish": ESI, "trafficserver": ESI}
 
 
 def destination(path: str) -> str:
@@ -39,7 +40,7 @@ class Origin(OriginServer):
     edition = 0
     is_down = False
     requests = 0
-    markup = ""
+    cache = ""
 
 
 class Pages(BaseHTTPRequestHandler):
@@ -60,14 +61,17 @@ class Pages(BaseHTTPRequestHandler):
         headers["Cache-Tag"] = f"{tag}, edition{origin.edition}"
         # Long enough for several slices, each of which shows its version.
         status, body = 200, f"[{origin.version:04} {tag}]".encode() * 5
-        if path.startswith(REDIRECT):
+        if path.startswith(REDIRECT) and origin.cache == "trafficserver":
+            status, body = 302, b""
+            headers = {"Location": destination(path), "Cache-Tag": "redirected"}
+        elif path.startswith(REDIRECT):
             headers = {
                 "X-Accel-Redirect": destination(path),
                 "Cache-Tag": f"redirected, {headers['Cache-Tag']}",
             }
         elif path.startswith(INCLUDE):
-            body, headers["ETag"] = origin.markup.format(destination(path)).encode(), '"page"'
-            headers["Cache-Tag"] = "page"
+            body, headers["ETag"] = MARKUP[origin.cache].format(destination(path)).encode(), '"page"'
+            headers |= {"Cache-Tag": "page", "X-Esi": "1"}
         if self.headers["If-None-Match"] == headers.get("ETag", ""):
             status, body = 304, b""
         elif (wanted := self.headers["Range"]) and not path.startswith((REDIRECT, INCLUDE)):
@@ -114,17 +118,23 @@ class Case:
     site: Site
 
     def __init__(
-        self, seed: int, cluster: Shielded, publisher: str, origin: Origin, counts: Counter[str]
+        self,
+        seed: int,
+        caches: list[str],
+        cluster: Shielded,
+        publisher: str,
+        origin: Origin,
+        counts: Counter[str],
     ) -> None:
         self.rng, self.cluster, self.publisher, self.counts = random.Random(seed), cluster, publisher, counts
         self.hosts, self.origin = hosts_of(publisher), origin
         self.shield = self.rng.choice([None, cluster.shield])
-        self.config = Config.draw(self.rng, self.rng.choice([*MARKUP]), bool(self.shield))
+        self.config = Config.draw(self.rng, self.rng.choice(caches), bool(self.shield))
         self.lead = ""
         if self.rng.random() < 0.3 and self.config.route != "slice":
-            self.lead = self.rng.choice([INCLUDE, REDIRECT] if self.config.cache == "nginx" else [INCLUDE])
-            self.config.assembles = self.lead == INCLUDE
-        origin.markup, origin.is_down = MARKUP[self.config.cache], False
+            self.lead = self.rng.choice([INCLUDE] if self.config.cache == "varnish" else [INCLUDE, REDIRECT])
+            self.config.assembles, self.config.redirects = self.lead == INCLUDE, self.lead == REDIRECT
+        origin.cache, origin.is_down = self.config.cache, False
         self.purges: list[Purge] = []
         self.failed_at = 0
         self.etags: dict[Url, tuple[str, Reply]] = {}
@@ -150,7 +160,10 @@ class Case:
         names = [] if url.path.startswith(INCLUDE) else [url, self.config.rewrite(url)]
         if url.path.startswith((INCLUDE, REDIRECT)):
             path, _, query = destination(url.path).partition("?")
-            names += [sent := Url(url.host, path, query), self.config.rewrite(sent)]
+            names.append(sent := Url(url.host, path, query))
+            # No remap rule applies to a redirect that is followed.
+            if self.config.cache != "trafficserver" or url.path.startswith(INCLUDE):
+                names.append(self.config.rewrite(sent))
         return [name for name in map(plain, names) if name.host in self.hosts]
 
     def read(self, url: Url) -> Reply:
@@ -253,12 +266,16 @@ class Case:
 
 
 def main() -> None:
-    args = parse_arguments(__doc__, steps=30)
+    parser = argument_parser(__doc__, steps=30)
+    parser.add_argument(
+        "--caches", nargs="+", choices=MARKUP, default=["nginx", "varnish"], help="to draw from"
+    )
+    args = parser.parse_args()
     counts: Counter[str] = Counter()
 
     def passes(seed: int) -> bool:
         with publishers.borrow() as (publisher, origin):
-            case = Case(seed, cluster, publisher, origin, counts)
+            case = Case(seed, args.caches, cluster, publisher, origin, counts)
             try:
                 with contextlib.ExitStack() as case_stack:
                     case.start(case_stack)

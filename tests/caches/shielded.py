@@ -69,7 +69,7 @@ class Publishers(Generic[AnyOrigin]):
             self.free.put((publisher, origin))
 
 
-def parse_arguments(about: str, steps: int) -> argparse.Namespace:
+def argument_parser(about: str, steps: int) -> argparse.ArgumentParser:
     """For a script that runs random cases."""
     parser = argparse.ArgumentParser(
         description=about, formatter_class=argparse.ArgumentDefaultsHelpFormatter
@@ -77,4 +77,4 @@ def parse_arguments(about: str, steps: int) -> argparse.Namespace:
     parser.add_argument("--first", type=int, default=random.randrange(10**9), help="seed")
     parser.add_argument("--cases", type=int, default=40, help="each with the next seed")
     parser.add_argument("--steps", type=int, default=steps, help="in each case")
-    return parser.parse_args()
+    return parser
