@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Fence, Frame, FrameRef, Marks, Mileages, NetworkMarks, Positions, Roster, Span};
+use larkspur_protocol::{
+    Fence, Frame, FrameRef, Marks, Mileages, NetworkMarks, Position, Positions, Roster, Span,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -49,8 +51,8 @@ pub enum Record<'a> {
     Branches(Box<Branches>),
     /// Follows each state. Releases up to 0.4.0 wrote none.
     Repeated(Box<Positions>),
-    /// Follows each state, once there has been a sweep.
-    Swept(Vec<(u8, Span)>),
+    /// Follows each state, once there is [`Marks::unread`] or [`Marks::left_branches`].
+    Coverage(Vec<(u8, Span)>, Vec<(u8, u16, Position)>),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.

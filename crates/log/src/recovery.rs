@@ -254,7 +254,9 @@ impl Recovered {
                     branches.restore(&mut self.stored.marks);
                 }
                 Record::Repeated(repeated) => self.stored.marks.repeated = *repeated,
-                Record::Swept(spans) => self.stored.marks.swept = spans,
+                Record::Coverage(unread, left) => {
+                    (self.stored.marks.unread, self.stored.marks.left_branches) = (unread, left)
+                }
                 Record::Network(network) => self.stored.marks.network = network,
             }
         }
@@ -286,7 +288,7 @@ impl Recovered {
             Marks { network: self.stored.marks.network, roster: self.stored.marks.roster.take(), ..marks };
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
         (self.stored.marks.owes_sweep, self.stored.marks.repeated) = (earlier.owes_sweep, earlier.repeated);
-        self.stored.marks.swept = earlier.swept;
+        (self.stored.marks.unread, self.stored.marks.left_branches) = (earlier.unread, earlier.left_branches);
         for (fence, earlier) in self.stored.marks.fences.iter_mut().zip(&earlier.fences) {
             fence.branch = earlier.branch;
         }

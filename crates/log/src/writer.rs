@@ -377,8 +377,9 @@ impl Log {
             if !self.state.marks.repeated.is_empty() {
                 encoder.push(&Record::Repeated(self.state.marks.repeated.clone().into()));
             }
-            if !self.state.marks.swept.is_empty() {
-                encoder.push(&Record::Swept(self.state.marks.swept.clone()));
+            let larkspur_protocol::Marks { unread, left_branches, .. } = &self.state.marks;
+            if !unread.is_empty() || !left_branches.is_empty() {
+                encoder.push(&Record::Coverage(unread.clone(), left_branches.clone()));
             }
         }
         let place = |frame: Frame| {

@@ -242,11 +242,13 @@ fn the_mileages_last_as_long_as_the_checkpoint() {
 fn the_marks_of_repeats_are_read_back_at_their_largest() {
     let mut written = marks(1);
     written.repeated = [Position(u64::MAX); 3].into_iter().collect();
-    written.swept = vec![(2, larkspur_protocol::Span::at(Position(u64::MAX))); 64];
+    written.left_branches = vec![(2, u16::MAX, Position(u64::MAX)); 48];
+    written.unread = vec![(2, larkspur_protocol::Span::at(Position(u64::MAX))); 64];
     let (disk, batch) = (MemoryDisk::default(), Batch { frames: Vec::new(), marks: Some(written.clone()) });
     open(&disk, small()).0.commit(at(0), &batch).unwrap();
     let read = open(&disk, small()).1.marks;
-    assert_eq!((read.repeated, read.swept), (written.repeated, written.swept));
+    assert_eq!((read.repeated, read.unread), (written.repeated, written.unread));
+    assert_eq!(read.left_branches, written.left_branches);
 }
 
 #[test]

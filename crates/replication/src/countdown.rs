@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use larkspur_base::timing::REPEAT_STEP;
 use larkspur_types::Time;
-use larkspur_types::position::{MAX_INTAKES, Position};
+use larkspur_types::position::Position;
 
-use crate::memo::MemoId;
+use crate::memo::RequestId;
 
 /// As [`crate::lease::PeerClocks::horizon`], at the present time.
 pub(crate) type Horizon<'a> = &'a dyn Fn(Duration) -> Time;
@@ -17,9 +17,9 @@ pub(crate) type Horizon<'a> = &'a dyn Fn(Duration) -> Time;
 #[derive(Default)]
 pub(super) struct Countdown {
     /// Frames come in any order, so a wait begins only when the time that is known to have passed has been read too.
-    unbegun: BTreeMap<MemoId, Term>,
+    unbegun: BTreeMap<RequestId, Term>,
     /// When each one's step ends, that step's length, and what is left after it.
-    running: BinaryHeap<Reverse<(Time, MemoId, Duration, Duration)>>,
+    running: BinaryHeap<Reverse<(Time, RequestId, Duration, Duration)>>,
 }
 
 enum Term {
@@ -28,22 +28,22 @@ enum Term {
 }
 
 impl Countdown {
-    pub fn add(&mut self, request: MemoId, seconds: u16) {
+    pub fn add(&mut self, request: RequestId, seconds: u16) {
         self.unbegun.insert(request, Term::Wait(seconds));
     }
 
-    pub fn credit(&mut self, stream: u8, since: Position, seconds: u16) {
-        self.unbegun.insert(*MemoId::all_through(stream, since).end(), Term::Passed(seconds));
+    pub fn credit(&mut self, branch: u16, stream: u8, since: Position, seconds: u16) {
+        self.unbegun.insert(*RequestId::all_through(branch, stream, since).end(), Term::Passed(seconds));
     }
 
-    pub fn forget(&mut self, request: &MemoId) {
+    pub fn forget(&mut self, request: &RequestId) {
         self.unbegun.remove(request);
     }
 
     pub fn begin(&mut self, now: Time) {
-        let mut passed = [Duration::ZERO; MAX_INTAKES];
+        let mut passed = BTreeMap::<_, Duration>::new();
         while let Some((id, term)) = self.unbegun.pop_last() {
-            let passed = &mut passed[usize::from(id.stream)];
+            let passed = passed.entry((id.branch, id.memo.stream)).or_default();
             match term {
                 Term::Passed(seconds) => *passed += Duration::from_secs(seconds.into()),
                 Term::Wait(seconds) => {
@@ -54,13 +54,13 @@ impl Countdown {
         }
     }
 
-    fn step(&mut self, now: Time, request: MemoId, left: Duration) {
+    fn step(&mut self, now: Time, request: RequestId, left: Duration) {
         let step = left.min(REPEAT_STEP);
         self.running.push(Reverse((now + step, request, step, left - step)));
     }
 
     /// A request whose wait is over.
-    pub fn pop(&mut self, now: Time, horizon: Horizon) -> Option<MemoId> {
+    pub fn pop(&mut self, now: Time, horizon: Horizon) -> Option<RequestId> {
         loop {
             let &Reverse((ends, request, step, left)) = self.running.peek()?;
             if ends - step >= horizon(step) {

@@ -66,9 +66,12 @@ pub struct Marks {
     /// Every repeat that was asked for up to here is done. It is empty in a log from before there were repeats.
     #[serde(skip)]
     pub repeated: Positions,
-    /// But for those in these spans of these streams, which sweeps have covered.
+    /// But for those in these spans of these streams, which a sweep has covered, or the log had dropped at a start.
     #[serde(skip)]
-    pub swept: Vec<(u8, Span)>,
+    pub unread: Vec<(u8, Span)>,
+    /// And but for those on other branches than the present ones, unless the log followed that branch so far.
+    #[serde(skip)]
+    pub left_branches: Vec<(u8, u16, Position)>,
     /// The intake is in no working majority, so its log must not age: a frame that expired before a majority had it
     /// would cost every edge its cache. It is not stored.
     #[serde(skip)]
@@ -87,7 +90,8 @@ impl Marks {
             mileages: Mileages::default(),
             roster: None,
             repeated: Positions::default(),
-            swept: Vec::new(),
+            unread: Vec::new(),
+            left_branches: Vec::new(),
             is_cut_off: false,
         }
     }

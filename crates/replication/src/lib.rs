@@ -8,6 +8,7 @@ mod birth;
 mod claimer;
 mod copies;
 mod countdown;
+mod coverage;
 mod disk;
 mod framer;
 mod memo;
@@ -356,8 +357,8 @@ impl Replication {
         if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
             return Err(Refusal::BadSize);
         }
-        self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering))?.append(purges);
-        self.repeats.submit(ticket, purges, after_s);
+        let first = self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering))?.append(purges);
+        self.repeats.submit(ticket, first.branch, purges, after_s);
         Ok(())
     }
 
@@ -463,6 +464,7 @@ impl Replication {
         if self.quorum.is_voting() {
             self.voted_at = Some(self.birth.wall_time(now));
         }
+        self.repeats.follow_branches(&self.quorum);
         let marks = Marks {
             fences: self.quorum.fences().clone(),
             clocks,
@@ -473,7 +475,8 @@ impl Replication {
             mileages: self.mileages,
             roster: self.roster.clone(),
             repeated: self.repeats.finished().clone(),
-            swept: self.repeats.swept.clone(),
+            unread: self.repeats.coverage.unread.clone(),
+            left_branches: self.repeats.coverage.left_branches.clone(),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
         let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);
@@ -562,7 +565,8 @@ impl Replication {
     }
 
     /// Tells the streams which frames to take. Its own takes any epoch, since a forgotten one must be heard of.
-    pub fn show_fences(&self, streams: &mut Streams) {
+    pub fn show_fences(&mut self, streams: &mut Streams) {
+        self.repeats.follow_branches(&self.quorum);
         let mut fences = self.quorum.fences().clone();
         fences[usize::from(self.index)].epoch = Position::LAST_EPOCH;
         streams.set_fences(&fences);

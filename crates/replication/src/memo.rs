@@ -19,22 +19,25 @@ pub(super) enum Memo {
     Padding,
     /// A publisher wants these purges again, so long after this frame.
     Again {
+        branch: u16,
         after_s: u16,
         purges: Vec<[u8; Purge::BYTES]>,
     },
     /// That request's purges have been sent again, and a majority has saved them, by this position of this stream.
     Repeated {
-        request: MemoId,
+        request: RequestId,
         at: Position,
     },
-    /// So much time has passed since this position of this stream, beyond what its other memos count.
+    /// So much time has passed since this branch's requests up to this position of this stream, beyond what its other
+    /// memos count.
     Waited {
+        branch: u16,
         since: Position,
         seconds: u16,
     },
     /// A request that still waits, and that a log has dropped.
     Copied {
-        request: MemoId,
+        request: RequestId,
         after_s: u16,
         purges: Vec<[u8; Purge::BYTES]>,
     },
@@ -48,19 +51,33 @@ pub(super) struct MemoId {
     pub index: u8,
 }
 
+/// Where a request was first written. After a fork, another branch may have a request in the same place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct RequestId {
+    /// As in [`PurgeId`].
+    pub branch: u16,
+    pub memo: MemoId,
+}
+
+impl RequestId {
+    pub fn all_through(branch: u16, stream: u8, position: Position) -> RangeInclusive<Self> {
+        let at = |position, index| Self { branch, memo: MemoId { stream, position, index } };
+        at(Position(0), 0)..=at(position, u8::MAX)
+    }
+
+    /// Each memo of a request but the first begins a frame.
+    pub fn all_of(id: PurgeId) -> impl Iterator<Item = Self> {
+        let PurgeId { stream, position, index, branch, frames } = id;
+        let earlier = (frames & !PurgeId::TWICE).saturating_sub(1);
+        let positions = (position.0.saturating_sub(earlier.into())..=position.0).map(Position);
+        let indexes = [index].into_iter().chain(std::iter::repeat(0));
+        positions
+            .zip(indexes)
+            .map(move |(position, index)| Self { branch, memo: MemoId { stream, position, index } })
+    }
+}
+
 impl MemoId {
-    pub fn all_through(stream: u8, position: Position) -> RangeInclusive<Self> {
-        Self { stream, position: Position(0), index: 0 }..=Self { stream, position, index: u8::MAX }
-    }
-
-    /// A request of several memos fills a frame with each but the last.
-    pub fn all_of(id: PurgeId) -> RangeInclusive<Self> {
-        let PurgeId { stream, position, index, .. } = id;
-        let earlier = (id.frames & !PurgeId::TWICE).saturating_sub(1);
-        let first = Self { stream, position: Position(position.0.saturating_sub(earlier.into())), index };
-        first..=Self { position, ..first }
-    }
-
     pub fn is_within(&self, positions: &Positions) -> bool {
         self.position <= positions[usize::from(self.stream)]
     }
@@ -102,6 +119,12 @@ impl Memos {
         self.payloads[last].extend(bytes);
         self.in_last += 1;
         (last as u64, self.in_last - 1)
+    }
+
+    pub fn end_frame(&mut self) {
+        if let Some(last) = self.payloads.last_mut() {
+            last.resize(MAX_FRAME_PURGES * Purge::BYTES, 0);
+        }
     }
 
     pub fn take(&mut self) -> impl Iterator<Item = Vec<u8>> {

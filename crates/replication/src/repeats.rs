@@ -4,9 +4,9 @@
 //! request. The one that took it sends the purges, and any other does if its turn comes and no memo says that they went.
 //!
 //! Invariant: a request that this intake has read stays in `waiting` until a repeat of it is saved and done.
-//! If its log drops the request sooner, or a sweep covers it, it writes a copy.
+//! If its log drops the request sooner, a sweep covers it or a stream forks, it writes a copy.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use larkspur_base::timing::{
     INTAKE_UNHEARD_AFTER, REPEAT_MEMO_INTERVAL, REPEAT_REVIEW_INTERVAL, REPEAT_STEP, REPEAT_TURN,
@@ -17,9 +17,10 @@ use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Purge, Time};
 
 use crate::countdown::{Countdown, Horizon};
+use crate::coverage::Coverage;
 use crate::disk::{Read, Stored};
 use crate::framer::Framer;
-use crate::memo::{MAX_MEMO_PURGES, Memo, MemoId, Memos};
+use crate::memo::{MAX_MEMO_PURGES, Memo, MemoId, Memos, RequestId};
 use crate::quorum::Quorum;
 use crate::request::{PurgeId, Refusal, SaveResult};
 use crate::walk::Walk;
@@ -28,8 +29,7 @@ use crate::walk::Walk;
 const PURGES_PER_TICK: usize = 2000;
 /// At one for each step, they outlast the longest time for which a publisher may serve stale.
 const MAX_PAST: usize = 12_000;
-/// So many fit a record of the log.
-const MAX_SWEPT: usize = 64;
+const MAX_WITNESSED: usize = 100_000;
 
 struct RepeatRequest {
     purges: Box<[[u8; Purge::BYTES]]>,
@@ -48,18 +48,20 @@ pub struct Repeats {
     /// reads the memo of its repeat, in whichever stream that is.
     later: VecDeque<Positions>,
     next_review: Time,
-    waiting: BTreeMap<MemoId, RepeatRequest>,
+    waiting: BTreeMap<RequestId, RepeatRequest>,
     /// Each waiting request that the log has dropped within this, or that a sweep has covered, has a later copy.
     copied: Option<Positions>,
-    /// A request in these may be known only to intakes that are away, so no receipt covers its repeat.
-    pub(super) swept: Vec<(u8, Span)>,
+    /// A request outside it may be known only to intakes that are away.
+    pub(super) coverage: Coverage,
+    /// The requests outside it whose repeats this process has seen done.
+    witnessed: BTreeSet<RequestId>,
     countdown: Countdown,
     /// For each stream, the requests whose waits have ended, and when.
-    due: [VecDeque<(Time, MemoId)>; MAX_INTAKES],
+    due: [VecDeque<(Time, RequestId)>; MAX_INTAKES],
     /// Sent by this intake, and not yet saved.
-    sent: Vec<(Position, Vec<MemoId>)>,
+    sent: Vec<(Position, Vec<RequestId>)>,
     /// Where each request's repeat was saved.
-    repeated: BTreeMap<MemoId, MemoId>,
+    repeated: BTreeMap<RequestId, MemoId>,
     /// Every repeat that has been forgotten lies within this.
     forgotten: Positions,
     /// `finished` and `forgotten` as they were at some times, so that later repeats do not hold up an old one's receipt.
@@ -69,8 +71,8 @@ pub struct Repeats {
     tickets: Vec<(u64, (u64, u8), u64)>,
     /// Since when it has had every memo that the others had saved.
     abreast_since: Option<Time>,
-    /// When the stretch began that the next [`Memo::Waited`] counts, and the last frame before that.
-    stretch: Option<(Time, Position)>,
+    /// When the stretch began that the next [`Memo::Waited`] counts, the last frame before that, and whose requests waited.
+    stretch: Option<(Time, Position, Vec<u16>)>,
 }
 
 impl Repeats {
@@ -79,9 +81,12 @@ impl Repeats {
         if repeats.finished.is_empty() {
             repeats.finished = stored.held.iter().map(SpanSet::prefix).collect();
         }
-        (repeats.forgotten, repeats.swept) = (repeats.finished.clone(), stored.marks.swept.clone());
+        (repeats.forgotten, repeats.coverage) = (repeats.finished.clone(), Coverage::new(&stored.marks));
         for (stream, held) in (0..).zip(&stored.held) {
             let unfinished = Span { after: repeats.finished[usize::from(stream)], through: held.highest() };
+            // The last process may have ended before it had copied what the log dropped.
+            let dropped = Span { through: stored.marks.discarded[usize::from(stream)], ..unfinished };
+            repeats.coverage.exclude(stream, dropped);
             let spans = held.spans().filter_map(|span| span.intersection(unfinished));
             repeats.walk.unread.extend(spans.map(|span| (stream, span)));
         }
@@ -105,19 +110,27 @@ impl Repeats {
         self.walk.unread.is_empty()
     }
 
+    pub(super) fn follow_branches(&mut self, quorum: &Quorum) {
+        if self.coverage.follow(quorum.fences(), quorum.synced()) {
+            // Other logs may have other frames where these memos lie, so each counts as dropped.
+            self.waiting.values_mut().for_each(|request| request.memo.position = Position(0));
+            self.copied = None;
+        }
+    }
+
     /// Takes any stream's frames, in any order.
     pub(super) fn notice(&mut self, frame: &Frame) {
-        if frame.is_sweep() && !self.swept.contains(&(frame.stream, frame.span())) {
-            self.swept.push((frame.stream, frame.span()));
-            self.swept.drain(..self.swept.len().saturating_sub(MAX_SWEPT));
+        if frame.is_sweep() {
+            self.coverage.exclude(frame.stream, frame.span());
             self.copied = None;
         }
         for (id, memo) in Memo::all_in(frame) {
             match memo {
                 _ if id.is_within(&self.finished) => {}
                 Memo::Padding => {}
-                Memo::Again { after_s, purges } => {
-                    self.add(id, RepeatRequest { purges: purges.into(), after_s, memo: id })
+                Memo::Again { branch, after_s, purges } => {
+                    let request = RequestId { branch, memo: id };
+                    self.add(request, RepeatRequest { purges: purges.into(), after_s, memo: id })
                 }
                 Memo::Copied { request, after_s, purges } => {
                     self.add(request, RepeatRequest { purges: purges.into(), after_s, memo: id })
@@ -125,23 +138,32 @@ impl Repeats {
                 Memo::Repeated { request, at } => {
                     self.repeated.entry(request).or_insert(MemoId { position: at, ..id });
                 }
-                Memo::Waited { since, seconds } => self.countdown.credit(id.stream, since, seconds),
+                Memo::Waited { branch, since, seconds } => {
+                    self.countdown.credit(branch, id.stream, since, seconds)
+                }
             }
         }
     }
 
-    fn add(&mut self, id: MemoId, request: RepeatRequest) {
+    fn add(&mut self, id: RequestId, request: RepeatRequest) {
         let after_s = request.after_s;
-        let is_finished = id.is_within(&self.finished) && !id.is_among(&self.swept);
+        let is_finished =
+            id.memo.is_within(&self.finished) && self.coverage.includes(id) || self.witnessed.contains(&id);
         if !is_finished && self.waiting.insert(id, request).is_none() {
             self.countdown.add(id, after_s);
         }
     }
 
-    pub fn submit(&mut self, ticket: u64, purges: &[Purge], after_s: u16) {
-        let mut places = purges.chunks(MAX_MEMO_PURGES).map(|purges| {
-            self.unsealed
-                .push(&Memo::Again { after_s, purges: purges.iter().map(|it| it.to_bytes()).collect() })
+    pub fn submit(&mut self, ticket: u64, branch: u16, purges: &[Purge], after_s: u16) {
+        let mut places = purges.chunks(MAX_MEMO_PURGES).enumerate().map(|(part, purges)| {
+            if part > 0 {
+                self.unsealed.end_frame();
+            }
+            self.unsealed.push(&Memo::Again {
+                branch,
+                after_s,
+                purges: purges.iter().map(|it| it.to_bytes()).collect(),
+            })
         });
         let first = places.next().expect("a request has purges");
         self.tickets.push((ticket, first, places.fold(first, |_, next| next).0));
@@ -166,7 +188,7 @@ impl Repeats {
         if let Some(abreast_since) = self.abreast_since {
             self.countdown.begin(now);
             while let Some(request) = self.countdown.pop(now, horizon) {
-                self.due[usize::from(request.stream)].push_back((now, request));
+                self.due[usize::from(request.memo.stream)].push_back((now, request));
             }
             self.note_saved(now, framer);
             self.send_due(now, abreast_since, framer, quorum);
@@ -186,7 +208,7 @@ impl Repeats {
             for request in requests {
                 match framer.outcome(at) {
                     Some(true) => _ = self.unsealed.push(&Memo::Repeated { request, at }),
-                    _ => self.due[usize::from(request.stream)].push_back((now, request)),
+                    _ => self.due[usize::from(request.memo.stream)].push_back((now, request)),
                 }
             }
         }
@@ -221,7 +243,7 @@ impl Repeats {
         }
         let mut room = PURGES_PER_TICK;
         for (&request, RepeatRequest { purges, after_s, memo }) in &mut self.waiting {
-            let is_dropped = memo.is_within(discarded) || memo.is_among(&self.swept);
+            let is_dropped = memo.is_within(discarded) || memo.is_among(&self.coverage.unread);
             if is_dropped && !self.repeated.contains_key(&request) {
                 let Some(left) = room.checked_sub(purges.len()) else { return };
                 self.unsealed.push(&Memo::Copied { request, after_s: *after_s, purges: purges.to_vec() });
@@ -233,17 +255,30 @@ impl Repeats {
 
     /// Lets an intake that starts later go on with this one's waits, and not begin them again.
     fn note_time(&mut self, now: Time, framer: &Framer, own: u8, horizon: Horizon) {
-        if let Some((_, since)) = self.stretch.take_if(|(began, _)| *began < horizon(REPEAT_MEMO_INTERVAL)) {
-            self.unsealed.push(&Memo::Waited { since, seconds: REPEAT_MEMO_INTERVAL.as_secs() as u16 });
+        if let Some((_, since, branches)) = self.stretch.take_if(|it| it.0 < horizon(REPEAT_MEMO_INTERVAL)) {
+            let seconds = REPEAT_MEMO_INTERVAL.as_secs() as u16;
+            for branch in branches {
+                self.unsealed.push(&Memo::Waited { branch, since, seconds });
+            }
         }
-        let sealed = framer.next_position().previous();
-        if self.has_waiting(own, sealed) {
-            self.stretch.get_or_insert((now, sealed));
+        if self.stretch.is_none() {
+            let sealed = framer.next_position().previous();
+            let branches = Vec::from_iter(self.branches_waiting(own, sealed));
+            self.stretch = (!branches.is_empty()).then_some((now, sealed, branches));
         }
     }
 
-    fn has_waiting(&self, stream: u8, through: Position) -> bool {
-        self.waiting.range(MemoId::all_through(stream, through)).next().is_some()
+    /// The branches on which a request waits in that stream, up to that position.
+    fn branches_waiting(&self, stream: u8, through: Position) -> impl Iterator<Item = u16> {
+        let first_from = |branch| {
+            let start = *RequestId::all_through(branch, 0, Position(0)).start();
+            self.waiting.range(start..).next().map(|(id, _)| id.branch)
+        };
+        std::iter::successors(first_from(0), move |branch| first_from(branch.checked_add(1)?)).filter(
+            move |&branch| {
+                self.waiting.range(RequestId::all_through(branch, stream, through)).next().is_some()
+            },
+        )
     }
 
     /// Forgets the requests whose repeats are `done`.
@@ -256,8 +291,11 @@ impl Repeats {
         let read = if self.abreast_since.is_some() { synced } else { &self.finished };
         self.repeated.retain(|request, repeat| {
             self.countdown.forget(request);
-            let is_over =
-                repeat.is_within(done) && (self.waiting.remove(request).is_some() || request.is_within(read));
+            let is_over = repeat.is_within(done)
+                && (self.waiting.remove(request).is_some() || request.memo.is_within(read));
+            if is_over && !self.coverage.includes(*request) && self.witnessed.len() < MAX_WITNESSED {
+                self.witnessed.insert(*request);
+            }
             if is_over && !repeat.is_within(&self.forgotten) {
                 if self.past.back().is_none_or(|&(at, ..)| now - at >= REPEAT_STEP) {
                     self.past.push_back((now, self.finished.clone(), self.forgotten.clone()));
@@ -271,7 +309,9 @@ impl Repeats {
             self.later.push_back(read.clone());
         }
         while let Some(next) = self.later.front()
-            && !(0..).zip(next.iter()).any(|(stream, &through)| self.has_waiting(stream, through))
+            && !(0..)
+                .zip(next.iter())
+                .any(|(stream, &through)| self.branches_waiting(stream, through).next().is_some())
         {
             self.finished.raise_to(next);
             self.later.pop_front();
@@ -280,11 +320,13 @@ impl Repeats {
 
     /// Once the repeat that this ID asked for is done by leases, positions within which it lies.
     pub fn bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
-        let is_forgotten = id.has_repeat()
-            && !MemoId::all_of(id).end().is_among(&self.swept)
-            && id.is_within(if self.abreast_since.is_some() { synced } else { &self.finished })
-            && self.waiting.range(MemoId::all_of(id)).next().is_none();
-        is_forgotten.then(|| {
+        if !id.has_repeat() || RequestId::all_of(id).any(|it| self.waiting.contains_key(&it)) {
+            return None;
+        }
+        if !RequestId::all_of(id).all(|it| self.coverage.includes(it)) {
+            return RequestId::all_of(id).all(|it| self.witnessed.contains(&it)).then_some(&self.forgotten);
+        }
+        id.is_within(if self.abreast_since.is_some() { synced } else { &self.finished }).then(|| {
             let first = self.past.partition_point(|(_, finished, _)| !id.is_within(finished));
             self.past.get(first).map_or(&self.forgotten, |(.., forgotten)| forgotten)
         })

@@ -3,6 +3,8 @@
 //! The other models show that every recovered intake has a saved frame, that a saved frame is never covered, and what
 //! `done` means. Time counts in whole steps, each of which stands for one that peers' clocks can witness.
 
+pub mod logs;
+
 use stateright::{Model, Property};
 
 pub const NEVER_EARLY: &str = "no repeat is sent before its wait has passed";

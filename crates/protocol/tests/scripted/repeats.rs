@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{Frame, IntakeState, PurgeId};
+use larkspur_protocol::{Frame, IntakeConfig, IntakeState, PurgeId};
 use larkspur_types::Purge;
 
-use crate::bare_majorities::lose_with_one_disk;
+use crate::bare_majorities::{all_accept, await_service, lose_with_one_disk};
 use crate::network::{Disk, Net, NodeId, Told, ms, secs};
 
 struct Repeat {
@@ -220,6 +220,77 @@ fn one_that_a_sweep_has_covered_has_no_false_receipt_and_comes_once_its_holder_i
     }
 }
 
+/// Intake 0 takes a request that only intake 1 saves with it, and goes on for `lasts`. Then it is put back with its wall
+/// clock while 1 is away, and takes another request in the very same place.
+fn fork(waits: [u16; 2], lasts: Duration) -> (Net, NodeId, [Repeat; 2]) {
+    let set_clock = |net: &mut Net, wall_time| {
+        net[0].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(0) });
+    };
+    let (mut net, edge) = network(3);
+    set_clock(&mut net, secs(1000));
+    net.restart(0);
+    net.settle();
+    let forgotten = lose_with_one_disk(&mut net, edge, |net| {
+        let taken = net.now();
+        net.restart(0);
+        net.run_until(secs(7), |net| all_accept(net, 0..2));
+        let repeat = Repeat::ask(net, 0, waits[0]);
+        net.run(lasts);
+        set_clock(net, secs(1000) - (net.now() - taken));
+        repeat
+    });
+    let later = Repeat::ask(&mut net, 0, waits[1]);
+    assert_eq!(
+        PurgeId { branch: later.id.branch, ..forgotten.id },
+        later.id,
+        "the script has missed its aim"
+    );
+    (net, edge, [forgotten, later])
+}
+
+#[test]
+fn one_on_a_forgotten_branch_has_no_false_receipt_and_comes_once_its_holder_is_back() {
+    let faults: [fn(&mut Net); 3] =
+        [|_| (), |net| net.crash(1), |net| (0..3).for_each(|intake| net.restart(intake))];
+    for fault in faults {
+        let (mut net, edge, [forgotten, later]) = fork([60, 1], ms(100));
+        let is_open = |net: &Net| !net.ids().any(|node| forgotten.is_done_at(net, node));
+        later.finish(&mut net, edge);
+        assert!(is_open(&net), "a false receipt");
+        [0, 2].into_iter().for_each(|intake| net.restart_process(intake));
+        net.run_while(secs(10), is_open);
+        net.restart(1);
+        net.run_while(secs(10), is_open);
+        fault(&mut net);
+        assert!(!forgotten.finish(&mut net, edge).is_empty());
+    }
+}
+
+/// The holder comes back with memos which say that the request in this place has gone, or has waited for long.
+#[test]
+fn a_forgotten_branchs_memos_do_not_speak_for_a_later_request_in_the_same_place() {
+    for wait in [1, 60] {
+        let (mut net, edge, [_, later]) = fork([wait, 30], secs(20));
+        net.restart(1);
+        assert!(!later.finish(&mut net, edge).is_empty());
+    }
+}
+
+#[test]
+fn receipts_cover_both_after_many_skips_even_at_an_intake_that_missed_them() {
+    let (mut net, edge) = network(3);
+    let mut repeats = vec![Repeat::ask(&mut net, 0, 1)];
+    net.crash(2);
+    for after_s in [1, 40, 40, 1] {
+        net.restart(0);
+        await_service(&mut net, &[0, 1], edge);
+        repeats.push(Repeat::ask(&mut net, 0, after_s));
+    }
+    net.restart_process(1);
+    net.restart(2);
+    repeats.iter().for_each(|repeat| assert!(!repeat.finish(&mut net, edge).is_empty()));
+}
+
 /// Set `SEEDS` for more.
 #[test]
 fn under_random_faults_none_is_early_or_lost_and_no_receipt_is_false() {
@@ -287,4 +358,19 @@ fn it_outlives_logs_that_wrap_during_its_wait() {
         fault(&mut net);
         repeats.iter().for_each(|repeat| repeat.comes_once(&mut net, edge, secs(20)));
     }
+}
+
+#[test]
+fn an_intake_that_restarts_between_dropping_a_request_and_copying_it_gives_no_false_receipt() {
+    let (mut net, edge) = network(3);
+    let repeat = Repeat::ask(&mut net, 0, 30);
+    net.run_with_purges(secs(3), 0, ms(20));
+    net.crash(2);
+    let disk = &mut net[2].host.disk;
+    disk.marks.discarded = disk.once_held.clone();
+    net.restart(2);
+    net.run_until(secs(40), |net| {
+        repeat.check(net, edge);
+        repeat.is_done_at(net, 0)
+    });
 }

@@ -1,0 +1,93 @@
+//! Which requests for repeats an intake must have read, once it has synced as far as their positions.
+//!
+//! It keeps no list of finished requests, and takes one for finished if it does not wait. That holds only for these.
+//! Invariant: when a list overflows, fewer requests are covered, never more.
+
+use larkspur_types::position::{PerIntake, Position, Positions};
+use larkspur_types::span::Span;
+use larkspur_wire::Fence;
+
+use crate::disk::Marks;
+use crate::memo::RequestId;
+
+/// Together they fit a record of the log.
+const MAX_UNREAD: usize = 64;
+const MAX_LEFT_BRANCHES: usize = 48;
+
+#[derive(Default)]
+pub(super) struct Coverage {
+    /// See [`Marks::unread`].
+    pub unread: Vec<(u8, Span)>,
+    /// See [`Marks::left_branches`].
+    pub left_branches: Vec<(u8, u16, Position)>,
+    fences: PerIntake<Fence>,
+}
+
+impl Coverage {
+    pub fn new(marks: &Marks) -> Self {
+        let Marks { unread, left_branches, fences, .. } = marks.clone();
+        Self { unread, left_branches, fences }
+    }
+
+    pub fn includes(&self, RequestId { branch, memo }: RequestId) -> bool {
+        let is_present = |fence: &Fence| fence.branch.name as u16 == branch;
+        let was_followed =
+            |&(stream, name, through)| (stream, name) == (memo.stream, branch) && memo.position <= through;
+        !memo.is_among(&self.unread)
+            && (self.fences.get(usize::from(memo.stream)).is_some_and(is_present)
+                || self.left_branches.iter().any(was_followed))
+    }
+
+    pub fn exclude(&mut self, stream: u8, span: Span) {
+        if span.is_empty() || self.unread.contains(&(stream, span)) {
+            return;
+        }
+        self.unread.push((stream, span));
+        if self.unread.len() > MAX_UNREAD {
+            let mut pairs = (0..MAX_UNREAD).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
+            let (earlier, later) = pairs
+                .find(|&(earlier, later)| self.unread[earlier].0 == self.unread[later].0)
+                .expect("there are fewer streams than spans");
+            let span = self.unread.remove(later).1;
+            let Span { after, through } = &mut self.unread[earlier].1;
+            (*after, *through) = (span.after.min(*after), span.through.max(*through));
+        }
+    }
+
+    /// Call it before any frame is taken under these fences. Returns whether a stream may have forked.
+    pub fn follow(&mut self, fences: &PerIntake<Fence>, synced: &Positions) -> bool {
+        let mut has_forked = false;
+        for (stream, new) in fences.iter().enumerate() {
+            let old = self.fences.get(stream).copied().unwrap_or_default();
+            if old.branch != new.branch {
+                // After a fork, the rest of the old branch's epochs may be filled with another's frames.
+                let (name, through) = match new.continues(old) {
+                    true => (new.branch.parent, Position::new(new.branch.since, 0)),
+                    false => (old.branch.name, synced[stream]),
+                };
+                has_forked |= !new.continues(old);
+                self.left_branches.push((stream as u8, name as u16, through));
+                self.left_branches.drain(..self.left_branches.len().saturating_sub(MAX_LEFT_BRANCHES));
+            }
+        }
+        self.fences.clone_from(fences);
+        has_forked
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memo::MemoId;
+
+    #[test]
+    fn an_unread_span_stays_unread_however_many_follow() {
+        let mut coverage = Coverage::new(&Marks::empty(3));
+        let memo =
+            |epoch: u32| MemoId { stream: epoch as u8 % 3, position: Position::new(epoch, 5), index: 0 };
+        (1..200).map(memo).for_each(|memo| coverage.exclude(memo.stream, Span::at(memo.position)));
+        let included =
+            (1..=200).filter(|&epoch| coverage.includes(RequestId { branch: 0, memo: memo(epoch) }));
+        assert_eq!((Vec::from_iter(included), coverage.unread.len()), (vec![200], MAX_UNREAD));
+    }
+}

@@ -1,0 +1,175 @@
+//! What an intake may conclude from finding no waiting request, when logs drop frames and a stream forks.
+//!
+//! Each branch has one request, and both lie in the same place. Timing is left to [the other model](super), so a repeat
+//! is sent, saved and applied in one step.
+
+use stateright::{Model, Property};
+
+use super::{FINISHES, INTAKES};
+
+pub const COVERS_ONLY_WHAT_CAME: &str = "a receipt covers a repeat only once edges have it";
+pub const IS_KNOWN: &str = "until its repeat is saved, some intake or log has each request";
+
+const BRANCHES: usize = 2;
+
+/// The rules that a test can remove, one at a time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LogRule {
+    /// A waiting request is copied into a new memo when its log drops it, or its stream forks.
+    CopiedForward,
+    /// A start concludes nothing about what its log has dropped.
+    DroppedIsUnread,
+    /// An intake concludes nothing about a branch that it has not followed.
+    OnlyItsOwnBranch,
+    /// The memo of a repeat names its request's branch.
+    NamedByBranch,
+}
+
+#[derive(Clone, Debug)]
+pub struct Logs {
+    /// How many restarts come between an intake's dropping a request and saving its copy. Others are unlimited.
+    pub untimely_restarts: u8,
+    pub without: Option<LogRule>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Reader {
+    /// Whose frames its log has had.
+    branch: usize,
+    has_dropped: bool,
+    started_after_dropping: bool,
+    waiting: [bool; BRANCHES],
+    witnessed: [bool; BRANCHES],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Memos {
+    readers: [Reader; INTAKES],
+    copied: [bool; BRANCHES],
+    repeated: [bool; BRANCHES],
+    untimely_restarts: u8,
+}
+
+impl Memos {
+    fn requests(&self) -> impl Iterator<Item = usize> {
+        (0..BRANCHES).filter(|&branch| self.readers.iter().any(|it| it.branch == branch))
+    }
+
+    fn has_forked(&self) -> bool {
+        self.requests().count() > 1
+    }
+}
+
+/// Each names an intake, and then a request by its branch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LogAction {
+    Drop(usize),
+    Restart(usize),
+    Copy(usize, usize),
+    ReadCopy(usize, usize),
+    Repeat(usize, usize),
+    Forget(usize, usize),
+}
+
+impl Logs {
+    fn has(&self, rule: LogRule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn owes_copy(&self, memos: &Memos, own: usize, request: usize) -> bool {
+        let reader = memos.readers[own];
+        let is_at_risk = reader.has_dropped || memos.has_forked();
+        self.has(LogRule::CopiedForward) && is_at_risk && reader.waiting[request] && !memos.copied[request]
+    }
+
+    fn is_untimely(&self, memos: &Memos, own: usize) -> bool {
+        memos.requests().any(|request| self.owes_copy(memos, own, request))
+    }
+
+    fn covers(&self, reader: &Reader, request: usize) -> bool {
+        let is_unread = reader.started_after_dropping && self.has(LogRule::DroppedIsUnread)
+            || reader.branch != request && self.has(LogRule::OnlyItsOwnBranch);
+        !reader.waiting[request] && (!is_unread || reader.witnessed[request])
+    }
+
+    fn allows(&self, memos: &Memos, action: LogAction) -> bool {
+        match action {
+            // A request of a forgotten branch may be in one log only, so that one fault more loses it.
+            LogAction::Drop(_) => !memos.has_forked(),
+            LogAction::Restart(own) => {
+                memos.untimely_restarts < self.untimely_restarts || !self.is_untimely(memos, own)
+            }
+            LogAction::Copy(own, request) => self.owes_copy(memos, own, request),
+            LogAction::ReadCopy(_, request) => memos.copied[request],
+            LogAction::Repeat(own, request) => memos.readers[own].waiting[request],
+            LogAction::Forget(own, request) => {
+                let is_mistaken = !self.has(LogRule::NamedByBranch) && memos.repeated.contains(&true);
+                memos.readers[own].waiting[request] && (memos.repeated[request] || is_mistaken)
+            }
+        }
+    }
+}
+
+impl Model for Logs {
+    type State = Memos;
+    type Action = LogAction;
+
+    fn init_states(&self) -> Vec<Memos> {
+        let reader = |branch| Reader { branch, waiting: [branch == 0, branch == 1], ..Reader::default() };
+        [[0, 0, 0], [1, 0, 1]]
+            .map(|branches| Memos { readers: branches.map(reader), ..Memos::default() })
+            .into()
+    }
+
+    fn actions(&self, memos: &Memos, actions: &mut Vec<LogAction>) {
+        use LogAction::*;
+        for own in 0..INTAKES {
+            actions.extend([Drop(own), Restart(own)]);
+            for request in memos.requests() {
+                actions.extend([Copy, ReadCopy, Repeat, Forget].map(|action| action(own, request)));
+            }
+        }
+        actions.retain(|&action| self.allows(memos, action));
+    }
+
+    fn next_state(&self, memos: &Memos, action: LogAction) -> Option<Memos> {
+        let mut next = memos.clone();
+        match action {
+            LogAction::Drop(own) => next.readers[own].has_dropped = true,
+            LogAction::Restart(own) => {
+                next.untimely_restarts += u8::from(self.is_untimely(memos, own));
+                let reader = &mut next.readers[own];
+                (reader.waiting, reader.witnessed) = (memos.copied, [false; BRANCHES]);
+                reader.waiting[reader.branch] |= !reader.has_dropped;
+                reader.started_after_dropping = reader.has_dropped;
+            }
+            LogAction::Copy(_, request) => next.copied[request] = true,
+            LogAction::ReadCopy(own, request) => next.readers[own].waiting[request] = true,
+            LogAction::Repeat(_, request) => next.repeated[request] = true,
+            LogAction::Forget(own, request) => {
+                next.readers[own].waiting[request] = false;
+                next.readers[own].witnessed[request] = true;
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(COVERS_ONLY_WHAT_CAME, |logs, memos| {
+                let is_covered = |request| memos.readers.iter().any(|it| logs.covers(it, request));
+                memos.requests().all(|request| memos.repeated[request] || !is_covered(request))
+            }),
+            Property::<Self>::always(IS_KNOWN, |_, memos| {
+                memos.requests().all(|request| {
+                    let has_it = |it: &Reader| it.waiting[request] || it.branch == request && !it.has_dropped;
+                    memos.repeated[request] || memos.copied[request] || memos.readers.iter().any(has_it)
+                })
+            }),
+            Property::<Self>::sometimes(FINISHES, |logs, memos| {
+                let is_covered = |request| memos.readers.iter().all(|it| logs.covers(it, request));
+                memos.has_forked() && memos.requests().all(is_covered)
+            }),
+        ]
+    }
+}
