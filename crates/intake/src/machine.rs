@@ -11,7 +11,7 @@ use larkspur_log::VoteFile;
 use larkspur_protocol::{
     Batch, CityStatus, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId,
     Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, ServerStatus,
-    SignedRoster, SilentServer, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
+    SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
     VoteRecord,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
@@ -229,7 +229,7 @@ impl IntakeMachine {
         self.cities(now).into_iter().map(with_heard).collect()
     }
 
-    pub fn recall_servers(&mut self, now: Time, servers: Vec<SilentServer>) {
+    pub fn recall_servers(&mut self, now: Time, servers: SilentServers) {
         self.intake.recall_servers(now, servers);
     }
 

@@ -73,9 +73,16 @@ impl KnownServer {
     }
 }
 
-/// A server's last word, for an intake that has started since.
+/// The last words of an intake's silent servers, for one that has started since.
 #[derive(Serialize, Deserialize)]
-pub struct SilentServer {
+pub struct SilentServers {
+    servers: Vec<SilentServer>,
+    /// How many it knows, silent or not.
+    known: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SilentServer {
     edge: EdgeId,
     nonce: Nonce,
     silence: Duration,
@@ -114,8 +121,8 @@ pub(crate) struct Fleet {
     pub sound_servers: u32,
     /// The most that another intake has lately had, and when it said so.
     others_count: (u32, Time),
-    /// How many servers it first knew of as another intake's silent ones.
-    recalled: u32,
+    /// How many the intake knew that last told it of silent ones.
+    others_known: u32,
     pub drains: Arc<Drains>,
 }
 
@@ -160,18 +167,19 @@ impl Fleet {
         Some(&server.about)
     }
 
-    pub fn silent(&self, now: Time) -> Vec<SilentServer> {
+    pub fn silent(&self, now: Time) -> SilentServers {
         let silent = self.cities.values().flat_map(|city| &city.servers).filter(|(_, it)| !it.is_live(now));
         let last_word = |(&edge, it): (_, &KnownServer)| {
             let (progress, about) = (it.progress.clone(), it.about.clone());
             SilentServer { edge, nonce: it.nonce, silence: now - it.heard, progress, about }
         };
-        silent.map(last_word).collect()
+        SilentServers { servers: silent.map(last_word).collect(), known: self.count() as u32 }
     }
 
     /// The silence keeps its length, so that every intake forgets the server at the same time.
-    pub fn recall(&mut self, now: Time, servers: Vec<SilentServer>, is_revoked: impl Fn(&EdgeId) -> bool) {
-        for SilentServer { edge, nonce, silence, progress, about } in servers {
+    pub fn recall(&mut self, now: Time, silent: SilentServers, is_revoked: impl Fn(&EdgeId) -> bool) {
+        self.others_known = silent.known;
+        for SilentServer { edge, nonce, silence, progress, about } in silent.servers {
             if !self.homes.contains_key(&edge) && !is_revoked(&edge) {
                 let (name, heard, described) =
                     (about.true_name(edge).map(String::from), now - silence, nonce.sent);
@@ -179,7 +187,6 @@ impl Fleet {
                 let server =
                     KnownServer { nonce, described, heard, lag, progress, about, name, claims_unguarded };
                 self.insert(now, edge, server);
-                self.recalled += 1;
             }
         }
     }
@@ -218,8 +225,13 @@ impl Fleet {
 
     /// How many sound servers a new process has yet to hear of, by the other intakes' counts.
     fn unheard(&self, now: Time) -> u32 {
-        let is_new = self.in_touch_since.is_none_or(|since| now - since < SERVER_SILENT_AFTER);
-        if is_new { (self.others_count.0 + self.recalled).saturating_sub(self.count() as u32) } else { 0 }
+        if self.in_touch_since.is_some_and(|since| now - since >= SERVER_SILENT_AFTER) {
+            return 0;
+        }
+        let servers = self.cities.values().flat_map(|city| city.servers.values());
+        let (sound, silent) = (self.others_count.0, servers.filter(|it| !it.is_live(now)).count() as u32);
+        // A server that is silent here may be back and sound there, so the sum counts only up to what one intake knew.
+        (sound + silent).min(self.others_known).max(sound).saturating_sub(self.count() as u32)
     }
 
     pub fn tick(&mut self, now: Time, has_majority: bool) {

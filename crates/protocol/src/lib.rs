@@ -48,7 +48,7 @@ pub use larkspur_wire::{
 
 pub use catch_up::{Brief, ChunkWorker, Note};
 pub use edge::Edge;
-pub use fleet::SilentServer;
+pub use fleet::SilentServers;
 pub use host::{EdgeHost, IntakeHost, TableHost};
 pub use intake::Intake;
 pub use status::{CityStatus, IntakeStatus, NodeStatus, Receipt, ServerState, ServerStatus};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkspur_protocol::{MAX_INTAKES, PeerStatus, SilentServer, Standing};
+use larkspur_protocol::{MAX_INTAKES, PeerStatus, SilentServers, Standing};
 use tokio::time::sleep;
 
 use super::record::Health;
@@ -46,7 +46,7 @@ async fn recall_silent_servers(peers: &Peers) {
             let others = (0..).zip(&status.intakes).zip(&mut answered);
             let due = others.filter(|((index, it), at)| *index != peers.own && it.is_heard() && **at < stage);
             for ((_, intake), at) in Vec::from_iter(due) {
-                let answer = peers.ask::<Option<Vec<SilentServer>>>(
+                let answer = peers.ask::<Option<SilentServers>>(
                     intake.address,
                     &Question::SilentServers,
                     SHORT_PATIENCE,

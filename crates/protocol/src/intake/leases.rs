@@ -17,7 +17,7 @@ use larkspur_wire::{
 };
 
 use super::Intake;
-use crate::fleet::SilentServer;
+use crate::fleet::SilentServers;
 use crate::status::ServerStatus;
 
 fn asker(ask: &LeaseAsk) -> EdgeProcess {
@@ -251,11 +251,11 @@ impl Intake {
     }
 
     /// What an intake that has just started cannot hear for itself. `None` if this one may miss servers that are well.
-    pub fn silent_servers(&self, now: Time) -> Option<Vec<SilentServer>> {
+    pub fn silent_servers(&self, now: Time) -> Option<SilentServers> {
         self.fleet.hears_all(now).then(|| self.fleet.silent(now))
     }
 
-    pub fn recall_servers(&mut self, now: Time, servers: Vec<SilentServer>) {
+    pub fn recall_servers(&mut self, now: Time, servers: SilentServers) {
         self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge));
     }
 

@@ -99,6 +99,26 @@ fn a_new_process_counts_the_servers_that_only_the_other_intakes_have_heard() {
 }
 
 #[test]
+fn a_new_process_counts_a_silent_server_once_when_that_comes_back() {
+    let mut net = Net::new(3);
+    let [_, _, dead, crashed] = net.add_city("north");
+    [dead, crashed].into_iter().for_each(|edge| net.crash(edge));
+    net.run(secs(10));
+    let id = purge(&mut net, 1);
+    net.restart(2);
+    let silent = net.with_intake(1, |intake, now, _| intake.silent_servers(now)).unwrap();
+    net.with_intake(2, |intake, now, _| intake.recall_servers(now, silent));
+    net.run(ms(700));
+    net.restart(crashed);
+    for _ in 0..400 {
+        net.run(ms(10));
+        let Receipt { applied, barred, pending, .. } = receipt(&mut net, 2, id);
+        assert_eq!(applied + barred + pending, 4);
+    }
+    assert_eq!(receipt(&mut net, 2, id).applied, 3);
+}
+
+#[test]
 fn a_dead_server_is_forgotten_with_no_operator() {
     let mut net = Net::new(3);
     let [dead, _] = net.add_city("north");
