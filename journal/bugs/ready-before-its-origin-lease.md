@@ -11,4 +11,7 @@ An edge with no origin lease answers 503 when its confirmation ends, as one that
 | Have the test wait | No. Every test and user that begins with a split has the same race |
 | **The status says `awaits_origin_lease`, and the lab's start waits for that** | Chosen. The test is unchanged. Six more clusters gave no 503 |
 
-In production, an edge that is cut off in about its first second still answers 503.
+That left production as it was: an edge that was cut off in about its first second answered 503. So the first option was taken after all, with a limit that meets its objection.
+For its first 10 s a built-in edge fails `/readyz`, on both ports, until it has the lease. After that, a confirmation is enough.
+
+**Tests.** `a_new_edge_is_not_ready_before_its_origin_lease`, for each port. Both failed before.

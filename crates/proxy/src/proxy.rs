@@ -9,9 +9,9 @@ use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
 use http::{HeaderName, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use larkspur_service::CancellationToken;
 use larkspur_service::http::acknowledge_after;
 use larkspur_service::tls::TlsAcceptor;
+use larkspur_service::{CancellationToken, ORIGIN_LEASE_PATIENCE};
 use larkspur_tier::LABEL_HEADER;
 use tokio::net::TcpListener;
 
@@ -170,9 +170,11 @@ impl Proxy {
     }
 
     fn readiness(&self) -> Response {
+        let now = self.clock.now();
+        let awaits_lease = !self.origin_lease.is_valid(now) && now - self.started < ORIGIN_LEASE_PATIENCE;
         if self.draining.load(std::sync::atomic::Ordering::Relaxed) {
             Refusal(StatusCode::SERVICE_UNAVAILABLE, "draining").response()
-        } else if self.gate.is_confirmed(self.clock.now()) && self.publishers.current().version() > 0 {
+        } else if self.gate.is_confirmed(now) && self.publishers.current().version() > 0 && !awaits_lease {
             reply::assemble(StatusCode::OK, Default::default(), Body::Whole("larkspur ready\n".into()))
         } else {
             Refusal(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed").response()

@@ -51,6 +51,7 @@ pub struct Proxy {
     pub(crate) purge_intakes: Vec<url::Url>,
     pub(crate) publishers: LivePublishers,
     pub(crate) origin_lease: OriginLease,
+    pub(crate) started: Time,
     pub(crate) draining: Arc<std::sync::atomic::AtomicBool>,
     pub(crate) fingerprinter: Fingerprinter,
 }
@@ -87,6 +88,7 @@ impl Proxy {
             default_ttl_s: settings.default_ttl_s,
             trusted_proxies: settings.trusted_proxies.clone(),
             purge_intakes: settings.purge_intakes.clone(),
+            started: clock.now(),
             gate,
             clock,
             publishers,

@@ -35,6 +35,7 @@ pub const FINGERPRINTER: Fingerprinter = Fingerprinter::new([1; 32]);
 pub struct Rig {
     pub gate: Gate,
     pub holdings: Arc<larkspur_tier::Holdings>,
+    pub origin_lease: larkspur_agent::OriginLease,
     pub proxy: Arc<Proxy>,
     pub publishers: LivePublishers,
     pub edge: SocketAddr,
@@ -88,13 +89,14 @@ impl Rig {
             holdings: Arc::default(),
             keys: Arc::new(CACHE_KEYS.into()),
         };
-        guard.origin_lease.set_end(larkspur_types::Time::NEVER);
+        let origin_lease = guard.origin_lease.clone();
+        origin_lease.set_end(larkspur_types::Time::NEVER);
         let holdings = Arc::clone(&guard.holdings);
         holdings.settle();
         let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());
         tokio::spawn(Arc::clone(&proxy).serve(listener, tls, CancellationToken::new()));
-        Self { gate, holdings, proxy, publishers, edge, origin }
+        Self { gate, holdings, origin_lease, proxy, publishers, edge, origin }
     }
 
     /// Lasts for the whole test, however busy the machine.

@@ -8,6 +8,19 @@ use crate::rig::{FRESH, Rig, tag, until};
 const EXPIRED: &str =
     "Cache-Control: max-age=10, stale-while-revalidate=3600, stale-if-error=3600\nAge: 20\nSurrogate-Key: t";
 
+/// If it were cut off without one, it would answer 503 as soon as its confirmation ended.
+#[tokio::test]
+async fn a_new_edge_is_not_ready_before_its_origin_lease() {
+    let began = std::time::Instant::now();
+    let rig = Rig::new().await;
+    rig.origin_lease.give_up();
+    let probe = || rig.send("GET", "/readyz", "Host: 192.0.2.1");
+    let status = probe().await.unwrap().status;
+    assert!(status == 503 || began.elapsed() >= larkspur_service::ORIGIN_LEASE_PATIENCE, "{status}");
+    rig.origin_lease.set_end(larkspur_types::Time::NEVER);
+    assert_eq!(probe().await.unwrap().status, 200);
+}
+
 #[tokio::test]
 async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() {
     let rig = Rig::unconfirmed(Settings::default()).await;

@@ -35,6 +35,9 @@ use crate::servers::{ServerPage, ServerQuery, page_size};
 
 pub(crate) const METRIC_PREFIX: &str = "larkspur";
 const PROTOCOL_PATIENCE: Duration = Duration::from_secs(5);
+/// For so long after its start, a built-in edge is not ready without an origin lease. That takes a write on most intakes,
+/// and their full disks must not keep out an edge that could give hits.
+pub const ORIGIN_LEASE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a role adds to the admin port.
 pub struct Admin {
@@ -148,12 +151,15 @@ impl<M: Machine> Port<M> {
         let (keys, publishers) = (self.keys.borrow().clone(), self.publishers.current());
         let draining =
             keys.node.enrolled_as.as_ref().is_some_and(|name| publishers.drains.cover(name, &self.city));
+        let uptime = boot_time() - self.started;
+        let awaits_lease = report.node().awaits_origin_lease && uptime < ORIGIN_LEASE_PATIENCE;
         let trouble = self
             .shutdown
             .is_cancelled()
             .then_some("shutting down")
             .or(report.trouble())
-            .or(draining.then_some("draining"));
+            .or(draining.then_some("draining"))
+            .or(awaits_lease.then_some("waiting for its first origin lease"));
         let revoked = keys.is_revoked.then(|| REVOKED_ADVICE.to_owned());
         let secrets_error = self.secrets_error.borrow().clone().or(revoked);
         let is_intake = matches!(report, larkspur_runtime::Report::Intake(_));
@@ -163,7 +169,7 @@ impl<M: Machine> Port<M> {
             name: self.name.clone(),
             city: self.city.clone(),
             address: self.address,
-            uptime_s: (boot_time() - self.started).as_secs(),
+            uptime_s: uptime.as_secs(),
             ready: trouble.is_none(),
             draining,
             trouble: trouble.map(String::from),

@@ -46,6 +46,19 @@ async fn an_edge_is_ready_only_while_it_is_confirmed_and_not_shutting_down() {
 }
 
 #[tokio::test]
+async fn a_new_edge_is_not_ready_before_its_origin_lease_unless_none_comes() {
+    let began = std::time::Instant::now();
+    let node = Running::start(&Files::new().config());
+    let status = larkspur_protocol::NodeStatus { awaits_origin_lease: true, ..node_status(Some(200)) };
+    node.protocol.call(move |relay, _| relay.report = Report::Edge(status)).await.unwrap();
+    while node.get("/readyz").await.0 != 200 {
+        assert!(began.elapsed() < 6 * larkspur_service::ORIGIN_LEASE_PATIENCE, "it stays out of service");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    assert!(began.elapsed() >= larkspur_service::ORIGIN_LEASE_PATIENCE, "it was ready at once");
+}
+
+#[tokio::test]
 async fn a_citys_name_stays_one_label_value() {
     let node = Running::start(&Files::new().config());
     let city = json!({
