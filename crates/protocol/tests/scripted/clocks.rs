@@ -563,6 +563,36 @@ fn a_copy_that_was_fetched_in_a_split_after_its_purge_keeps_its_body_and_is_chec
     assert_eq!(Vec::from_iter(effects), [(false, true)]);
 }
 
+/// The stopped intake passes on old readings as new, so the edge takes the other streams' clocks to be 3 s behind.
+/// A frame that is just so old then passes for prompt, if it comes before the first true reading.
+#[test]
+#[should_panic(expected = "a copy from after the purge is dropped")]
+fn known_issue_a_split_beside_a_stopped_clock_drops_copies_from_after_their_purges() {
+    for age in (2400..3800).step_by(100) {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        net.run(secs(2));
+        net.isolate(&[edge]);
+        net.run(ms(400));
+        net.isolate(&[0]);
+        net[0].set_clock_rate(0.0);
+        net.run(secs(3));
+        net.heal();
+        net.isolate(&[0, edge]);
+        net.run(secs(1));
+        net.isolate(&[edge]);
+        net[0].set_clock_rate(1.0);
+        let purge = net.acknowledged_purge(1);
+        net.run(ms(age));
+        net.heal();
+        net.drop_if(|packet| packet.kind() == kind::LEASE_GRANTS);
+        net.run(secs(1));
+        net.heal();
+        net.run_until(secs(5), |net| !net.lacks(edge, purge));
+        assert!(lateness(&net, edge) > secs(2), "a copy from after the purge is dropped");
+    }
+}
+
 #[test]
 fn grants_that_come_again_after_the_intakes_have_restarted_end_no_lease() {
     let mut net = Net::new(3);

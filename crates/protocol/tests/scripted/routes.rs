@@ -261,6 +261,18 @@ fn a_small_stream_pays_a_sudden_delay_once() {
     took.expect("the delay is paid twice");
 }
 
+/// Such a stream has no direct push, which would cost 25 bytes a purge.
+#[test]
+#[should_panic(expected = "the delay is paid twice")]
+fn known_issue_a_busy_stream_pays_a_sudden_delay_on_each_hop() {
+    let World { mut net, far, .. } = World::new(2);
+    net.run_with_purges(secs(1), 0, ms(5));
+    net.filter(|_| Fate::Delay(ms(600)));
+    let purge = net.submit(0, 1);
+    net.run_with_purges(ms(700), 0, ms(5));
+    assert!(far.iter().all(|&head| !net.lacks(head, purge)), "the delay is paid twice");
+}
+
 #[test]
 fn a_large_stream_goes_only_down_the_tree() {
     let mut world = World::tuned(Tuning::default());

@@ -16,6 +16,18 @@ fn known_issue_a_city_with_an_intake_is_slow_on_two_megabits_however_few_the_pur
     assert_fast(trial.fault("bandwidth", 1.0..4.0, "where = 'frankfurt', mbit_s = 2").run());
 }
 
+/// The purges alone take 2.6 Mbit/s. About one seed in three misses, by the backlog from before the link is found thin.
+#[test]
+#[should_panic(expected = "some servers miss the promise of speed")]
+fn known_issue_a_city_whose_link_shrinks_to_twice_the_purges_is_late_once() {
+    for seed in 0..30 {
+        let trial = Trial::lasting(3)
+            .args(|args| (args.seed, args.servers, args.settle) = (seed, Some(60), Some(0.0)));
+        let trial = trial.and_load("purges_per_s = 40000, from = 'washington', batch = 10").lossy(0.0..3.0);
+        assert_fast(trial.fault("bandwidth", 1.0..3.0, "where = 'new-york', mbit_s = 5.3").run());
+    }
+}
+
 /// It takes a quarter of a second or more to find the links thin, so about half of all seeds miss.
 #[test]
 #[should_panic(expected = "some servers miss the promise of speed")]
