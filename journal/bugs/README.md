@@ -47,7 +47,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A foreign folder replaced the table](a-foreign-folder-replaced-the-table.md)
 - [A former customer's token purged the site of the next one with its ID](reused-id-keeps-a-former-token.md)
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
+- [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
+- [A request that an intake had never read passed for a finished one](a-missing-request-passed-for-a-finished-one.md)
 - [A third intake's slow clock dated purges late](a-third-clock-dated-purges-late.md)
+- [An intake of 0.4.0 denies the IDs of an upgraded one](an-old-intake-denies-new-ids.md)
 - [Forged frames outlived their liar](forged-frames-outlived-their-liar.md)
 - [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
 - [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)

@@ -48,6 +48,9 @@ class Privacy:
     def __init__(self, workload: Workload) -> None:
         self.workload, self.clients = workload, workload.clients
         self.turns = itertools.cycle(workload.random.sample(CASES, len(CASES)))
+        # What another cache shares is up to its own config.
+        guarded = {node["name"] for node in self.clients.nodes if node.get("cache")}
+        self.edges = [edge for edge in self.clients.edges if edge not in guarded]
 
     def start(self) -> None:
         self.workload.tell([(self.visit_after_another, 2)])
@@ -57,7 +60,7 @@ class Privacy:
         request, reply = next(self.turns)
         path, edge = (
             f"/account/{self.clients.recorder.number()}",
-            self.workload.random.choice(self.clients.edges),
+            self.workload.random.choice(self.edges),
         )
         self.workload.origin.echoes[MAIN + path] = reply
 

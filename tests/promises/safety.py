@@ -384,6 +384,19 @@ def right_page(history: History) -> Finding:
     return finding
 
 
+def is_asked_of_the_earlier_release(history: History, receipt: Receipt) -> bool:
+    """An intake that is left running beside upgraded ones neither hears them nor reads their IDs.
+
+    The upgrade's steps stop it first. Once upgraded it must know them, which `upgrade_keeps_purges` checks too.
+    """
+    if "upgrade" not in history.run.topics:
+        return False
+    restarts = {fault.nodes[0]: fault for fault in history.faults if fault.kind == "leave"}
+    purge = history.purges[receipt.purge]
+    taker, asked = restarts.get(purge.intake), restarts.get(receipt.intake)
+    return bool(taker and asked and taker.end < purge.end and receipt.at < asked.end)
+
+
 def right_reply(history: History) -> Finding:
     """Bad requests are refused, good ones are not called bad, and a receipt agrees with itself."""
     finding = Finding()
@@ -393,7 +406,8 @@ def right_reply(history: History) -> Finding:
         finding.judge(purge.status in (*allowed, *refusals, NO_REPLY, 429, 503), purge)
     for each in history.all(Receipt):
         done = each.status == 200 and each.body["done"]
-        finding.judge(each.status in (200, 202, NO_REPLY, 429, 503), each)
+        cannot_know = each.status == 404 and is_asked_of_the_earlier_release(history, each)
+        finding.judge(each.status in (200, 202, NO_REPLY, 429, 503) or cannot_know, each)
         if done:
             finding.judge(each.body["servers"]["pending"] == 0, each)
     return finding

@@ -318,6 +318,21 @@ class CheckerTest(unittest.TestCase):
             finding = trust_checks.revoked_edge_has_no_hits(story.history())
             self.assertEqual((finding.examined, finding.violations), (examined, []))
 
+    def test_only_an_intake_that_is_not_yet_upgraded_may_deny_an_upgraded_ones_purge(self) -> None:
+        # Intake a acknowledges at 10.1 s, and b answers at 10.5 s.
+        for topics, taker, asked, violations in [
+            (["upgrade"], 5, 11, 0),
+            (["upgrade"], 5, 10.4, 1),
+            (["upgrade"], 10.2, 11, 1),
+            ([], 5, 11, 1),
+        ]:
+            with self.subTest(topics=topics, taker=taker, asked=asked):
+                story = Story().doctor("receipt", status=404)
+                story.events[0] = Run(0, 0, NODES, topics, ONE_WAY_S)
+                story.with_fault("leave", taker, taker, nodes=["a"])
+                story.with_fault("leave", asked, asked, nodes=["b"])
+                self.assertEqual(len(safety.right_reply(story.history()).violations), violations)
+
     def test_only_an_edges_own_wildly_slow_clock_excuses_it_and_only_for_the_time_lost(self) -> None:
         # The stale read comes 14.9 s after the acknowledgement.
         for node, ppm, seconds, violations in [

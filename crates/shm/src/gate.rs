@@ -235,7 +235,10 @@ impl Gate {
         stored.all(|line| {
             let mut is_alike = !line.keeps_reply_out();
             line.read_tags(|tag| {
-                is_alike &= stamp.owners(region).all(|owner| stamp.carries(owner.tag(&tag)))
+                // Whoever purges such a tag purges the bare one too. Release 0.4.0 kept only that of a cache group.
+                let is_quoted =
+                    matches!(tag.as_bytes(), [b'"', bare @ .., b'"'] if larkspur_keys::Tag::is_plain(bare));
+                is_alike &= is_quoted || stamp.owners(region).all(|owner| stamp.carries(owner.tag(&tag)));
             });
             is_alike
         })
