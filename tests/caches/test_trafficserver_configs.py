@@ -735,6 +735,15 @@ class Shields(Case):
                     self.change(path)
                 self.assertEqual([asked["Larkspur-Demand"] for asked in page.requests], [None, None])
 
+    def test_a_redirects_tag_counts_though_its_rule_has_a_shield(self) -> None:
+        site, (target, page) = self.start(Config(SHIELDED, FOLLOWING)), self.page()
+        path, redirect = self.page("from", Location=target, Cache_Tag="moved")
+        redirect.status = 302
+        site.warm(path)
+        page.version = 2
+        self.cluster.purge(tags=["moved"])
+        self.assertEqual(site.get(path).body, b"2")
+
     def test_a_rule_with_a_shield_can_be_verified_and_reloaded(self) -> None:
         site, (path, _) = self.start(Config(SHIELDED), "traffic_manager"), self.page()
         site.warm(path)

@@ -324,7 +324,7 @@ impl Exchange {
         if is_at_shield {
             request.add(DEMAND, fetch.refill.demand());
         } else if self.shields.is_some() {
-            fetch.refill.pass_over_shield();
+            fetch.pass_over_shield();
         }
         self.served = Served::Fetched;
         is_at_shield.then_some(Next::ComeOnceSent)
@@ -352,7 +352,7 @@ impl Exchange {
         self.hand_on(transaction.request()?, false);
         if let Some(fetch) = &mut self.fetch {
             let is_unlabelled = is_at_shield && !fetch.refill.hear_shield(reply.lines());
-            fetch.refill.hear(reply.lines());
+            fetch.hear(&reply);
             fetch.is_dropped = is_unlabelled;
             if is_unlabelled {
                 // Other plugins see it all the same. With this status, none transforms it or takes it for a failure.
@@ -379,7 +379,7 @@ impl Exchange {
         );
         let is_at_shield = self.is_at_shield(transaction);
         if let Some(fetch) = &mut self.fetch {
-            fetch.refill.hear(transaction.upstream_reply()?.lines());
+            fetch.hear(&transaction.upstream_reply()?);
             if is_at_shield && (fetch.is_dropped || fetch.may_be_anothers(transaction)) {
                 transaction.set_control(TS_HTTP_CNTL_SERVER_NO_STORE, false);
                 self.route.as_mut()?.try_next(transaction);

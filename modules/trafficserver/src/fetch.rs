@@ -1,9 +1,11 @@
 //! What the plugin does to the upstream request and reply of a read that may be stored.
 
 use larkspur_policy::{
-    Fate, Gate, OldCopy, Refill, Sent, Served, Spelling, StoragePlan, Usable, Wishes, vary,
+    Fate, Gate, HeaderLine, OldCopy, Refill, Sent, Served, Spelling, StoragePlan, Usable, Wishes,
+    is_tag_header, vary,
 };
 
+use crate::head::Head;
 use crate::names::Names;
 use crate::stored;
 use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
@@ -20,6 +22,8 @@ pub struct Fetch {
     pub passes_copy: bool,
     /// Those that it has gone on to since the first lookup.
     targets: Vec<Vec<u8>>,
+    /// The name and value of each tag header of the redirects that led there.
+    redirects_tags: Vec<[Vec<u8>; 2]>,
     sent: Sent,
 }
 
@@ -32,7 +36,14 @@ impl Fetch {
         // So that this server can drop any copy, whichever URL has filled it.
         refill.be_variant();
         refill.ask_shield([&cache_key[..], &generation], Wishes::default());
-        Self { refill, is_dropped: false, passes_copy: false, targets: Vec::new(), sent: Sent::Nothing }
+        Self {
+            refill,
+            is_dropped: false,
+            passes_copy: false,
+            targets: Vec::new(),
+            redirects_tags: Vec::new(),
+            sent: Sent::Nothing,
+        }
     }
 
     /// Has a purge of this URL remove the copy, under each reader's hosts too.
@@ -42,6 +53,21 @@ impl Fetch {
         for host in names.readers_hosts().into_iter().chain([url.host]) {
             self.refill.add_url(Spelling { host, ..url });
         }
+    }
+
+    pub fn hear(&mut self, reply: &Head<'_>) {
+        let lines = reply.lines();
+        if reply.get("Location").is_some() {
+            let tags = lines.iter().filter(|line| is_tag_header(line.name));
+            self.redirects_tags.extend(tags.map(|line| [line.name.into(), line.value.into()]));
+        }
+        self.refill.hear(lines);
+    }
+
+    /// Forgets all of the earlier replies but their redirects' tags.
+    pub fn pass_over_shield(&mut self) {
+        self.refill.pass_over_shield();
+        self.refill.hear(self.redirects_tags.iter().map(|[name, value]| HeaderLine { name, value }));
     }
 
     /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
