@@ -10,7 +10,8 @@ use larkspur_protocol::Edge;
 use larkspur_runtime::{Clock, FreezeWatch, Protocol, Seams};
 use larkspur_service::inquiry::{PageState, RequestedPage};
 use larkspur_service::{
-    Admin, CacheKeys, CancellationToken, Config, Installer, KeysInForce, LivePublishers, Node, RoleSettings,
+    Admin, BoundNode, CacheKeys, CancellationToken, Installer, KeysInForce, LivePublishers, NodeConfig,
+    RoleSettings,
 };
 use larkspur_shm::Layout;
 use larkspur_tier::{HeldStream, Holdings};
@@ -61,7 +62,7 @@ pub struct Guard {
 
 /// An agent whose files are read and whose ports are bound, but which has yet to join the network.
 pub struct Agent {
-    node: Node,
+    node: BoundNode,
     gate: Gate,
     /// With its checkpoint's path.
     kept: Option<(Arc<KeptGate>, PathBuf)>,
@@ -76,8 +77,8 @@ pub struct Agent {
 
 impl Agent {
     /// Call it inside a Tokio runtime. `S` is the cache's own section of the config.
-    pub fn open<S: RoleSettings>(config: &Config<S>, seams: Seams) -> Result<Self> {
-        let node = Node::start(config, seams)?;
+    pub fn open<S: RoleSettings>(config: &NodeConfig<S>, seams: Seams) -> Result<Self> {
+        let node = BoundNode::start(config, seams)?;
         let keys = Arc::new(RwLock::new(cache_keys(&node.keys)));
         let current = Arc::clone(&keys);
         follow_keys(node.keys.clone(), move |new| *current.write() = new);

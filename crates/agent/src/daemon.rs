@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use larkspur_gate::Quota;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
-use larkspur_service::{Config, RoleSettings};
+use larkspur_service::{NodeConfig, RoleSettings};
 use larkspur_shm::{GateWriter, Inheritance, Layout, Purger};
 use serde::{Deserialize, Serialize};
 
@@ -90,13 +90,13 @@ pub enum AgentExit {
 }
 
 /// Runs an agent until SIGINT or SIGTERM, or until its gate's file is deleted.
-pub fn run(config: &Config<AgentSettings>, seams: Seams) -> Result<AgentExit> {
+pub fn run(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<AgentExit> {
     // The cache reads the machine's clock, so the agent can have no other.
     let seams = Seams { clock: Clock::default(), ..seams };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(config, seams))
 }
 
-async fn serve(config: &Config<AgentSettings>, seams: Seams) -> Result<AgentExit> {
+async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<AgentExit> {
     let mut agent = Agent::open(config, seams)?;
     let fingerprinter = agent.guard().fingerprinter;
     let writer = open_gate(config, &fingerprinter)?;
@@ -183,7 +183,7 @@ async fn lasting_fault(gate: &SharedGateOwner) -> Option<String> {
     }
 }
 
-fn open_gate(config: &Config<AgentSettings>, fingerprinter: &Fingerprinter) -> Result<GateWriter> {
+fn open_gate(config: &NodeConfig<AgentSettings>, fingerprinter: &Fingerprinter) -> Result<GateWriter> {
     let AgentSettings { gate: path, index_mib, ledger_mib, .. } = &config.role;
     let usual = default_quota();
     // The bookmark's witness shows whether its positions are this network's. Release 0.2.0 went by the intakes' cities.

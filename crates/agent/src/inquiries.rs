@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use larkspur_service::Node;
+use larkspur_service::BoundNode;
 use larkspur_service::inquiry::{EdgeView, Inquiry, PageState, RequestedPage};
 
 /// Tells what a cache holds of a page, and changes nothing.
 pub type Look = Arc<dyn Fn(&RequestedPage) -> PageState + Send + Sync>;
 
-pub fn answer(node: &Node, look: Option<Look>) {
+pub fn answer(node: &BoundNode, look: Option<Look>) {
     let (own, keys) = (node.name.clone(), node.keys.clone());
     node.questions.answer_with(move |question| {
         let (own, look, enrolled_as) = (own.clone(), look.clone(), keys.borrow().node.enrolled_as.clone());

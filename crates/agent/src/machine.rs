@@ -7,7 +7,7 @@ use larkspur_protocol::{
     Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, NetworkId, Skip, TableContent,
     TableHost, TableUpdate,
 };
-use larkspur_runtime::{Clock, FreezeWatch, Machine, Observer, Outbox, Report};
+use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, Observer, Outbox};
 use larkspur_service::{Bulk, Installer, Stopwatch};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
@@ -102,8 +102,8 @@ impl Machine for EdgeMachine {
         Some(self.core.events())
     }
 
-    fn report(&self, now: Time) -> Report {
-        Report::Edge(self.core.status(now))
+    fn report(&self, now: Time) -> CoreReport {
+        CoreReport::Edge(self.core.status(now))
     }
 
     fn set_edge_keys(&mut self, keys: larkspur_protocol::EdgeKeys) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use larkspur_catch_up::Account;
+use larkspur_catch_up::CatchUpReport;
 use larkspur_types::Time;
 use larkspur_types::position::Position;
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ pub enum Event {
     TimeLost,
     CatchUpBegan,
     /// Every few seconds of a catch-up, and once more when no chunk is wanted.
-    CatchUpWentOn(Account),
+    CatchUpWentOn(CatchUpReport),
     /// It is not complete if no source could be heard any longer.
     CatchUpEnded {
         took_ms: u64,

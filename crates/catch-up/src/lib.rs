@@ -29,4 +29,4 @@ pub use spans::PackedSpans;
 pub use swarm::{Outlet, Settings, Swarm};
 pub use timing::{CHUNKS_KEPT_FOR, VIEW_INTERVAL};
 pub use view::{NodeView, StreamView, Surroundings};
-pub use wants::Account;
+pub use wants::CatchUpReport;

@@ -25,7 +25,7 @@ use crate::timing::{
 };
 use crate::tracker::Tracker;
 use crate::view::NodeView;
-use crate::wants::{Account, MOST_WANTS, Outlook, WantedChunks};
+use crate::wants::{CatchUpReport, MOST_WANTS, Outlook, WantedChunks};
 
 /// Two feeders fill a slower link by themselves, however busy they are. More readers would only lengthen its queue.
 const AMPLE_BYTES_PER_S: u64 = 15_000_000;
@@ -137,7 +137,7 @@ impl Swarm {
         &self.downloads
     }
 
-    pub fn account(&self, now: Time) -> Account {
+    pub fn account(&self, now: Time) -> CatchUpReport {
         self.wants.account(now)
     }
 

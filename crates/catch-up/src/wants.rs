@@ -106,7 +106,7 @@ struct Choice {
 
 /// How a catch-up is going, for those who must explain a slow one. The counts are since it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Account {
+pub struct CatchUpReport {
     /// Chunks that are wanted now, how many of those some peer offers, and how many are being fetched.
     pub wanted: u32,
     pub offered: u32,
@@ -148,7 +148,7 @@ pub(crate) struct WantedChunks {
     /// Whether some chunk is not to be had from the feeders, and whether one is not to be had from the logs either.
     pub needs_logs: bool,
     pub needs_relay: bool,
-    account: Account,
+    account: CatchUpReport,
 }
 
 impl WantedChunk {
@@ -199,7 +199,7 @@ impl WantedChunks {
             declining: 0,
             needs_logs: false,
             needs_relay: false,
-            account: Account::default(),
+            account: CatchUpReport::default(),
         }
     }
 
@@ -238,9 +238,9 @@ impl WantedChunks {
         self.downloads().fold(0, |mask, (_, download)| mask | download.mask)
     }
 
-    pub fn account(&self, now: Time) -> Account {
+    pub fn account(&self, now: Time) -> CatchUpReport {
         let slowest = self.downloads().map(|(_, download)| download).min_by_key(|download| download.began);
-        Account {
+        CatchUpReport {
             wanted: self.count as u32,
             offered: each(&self.all).filter(|want| want.ready != 0).count() as u32,
             fetching: self.fetching.len() as u32,
@@ -256,7 +256,7 @@ impl WantedChunks {
         wanted.sort_by_key(|(name, _)| name.first());
         wanted.dedup_by_key(|(name, _)| name.first());
         if self.count == 0 && !wanted.is_empty() {
-            (self.account, self.peak_count) = (Account::default(), 0);
+            (self.account, self.peak_count) = (CatchUpReport::default(), 0);
         }
         let mut former = std::mem::take(&mut self.all).into_iter().peekable();
         self.all = Vec::from_iter(wanted.into_iter().map(|(name, relays)| {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 pub use http::Method;
 use http::StatusCode;
-use larkspur_intake::Settings;
+use larkspur_intake::IntakeSettings;
 use larkspur_intake::publishers::messages::{
     Changed, FileQuery, IN_DOUBT, LOCAL_TOKEN_FILE, ListPage, ListQuery, Operations,
 };
@@ -55,8 +55,8 @@ impl Intakes {
     }
 
     /// Those with these settings that have run on this machine.
-    pub fn local(settings: impl IntoIterator<Item = Settings>) -> Result<Self> {
-        let endpoint = |Settings { listen, tls, data, .. }| {
+    pub fn local(settings: impl IntoIterator<Item = IntakeSettings>) -> Result<Self> {
+        let endpoint = |IntakeSettings { listen, tls, data, .. }| {
             // The unspecified address, which a config may give, leads to this machine too.
             let url = format!("http{}://{listen}", if tls.is_some() { "s" } else { "" });
             let token = data.join(LOCAL_TOKEN_FILE);

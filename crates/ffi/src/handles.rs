@@ -2,7 +2,7 @@
 
 use std::ffi::{c_char, c_void};
 
-use larkspur_policy::{HeaderLine, Request, Spelling};
+use larkspur_policy::{CacheRequest, HeaderLine, Spelling};
 use smallvec::SmallVec;
 
 /// Bytes, with no terminator. `data` may be NULL if `length` is 0.
@@ -88,7 +88,7 @@ pub struct CRequest {
 }
 
 impl CRequest {
-    pub(crate) unsafe fn lend<T>(&self, to: impl FnOnce(&Request<'_>) -> T) -> T {
+    pub(crate) unsafe fn lend<T>(&self, to: impl FnOnce(&CacheRequest<'_>) -> T) -> T {
         let &Self { urls, url_count, front_host, headers, is_last_url_canonical, ignores_query } = self;
         // SAFETY: each pointer is null where the header allows that, and otherwise valid during the call.
         unsafe {
@@ -102,7 +102,7 @@ impl CRequest {
                 }
                 all.push(url);
             }
-            to(&Request {
+            to(&CacheRequest {
                 urls: &all,
                 front_host: front_host.bytes(),
                 headers: &headers.to_vec(),

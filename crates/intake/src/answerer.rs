@@ -8,18 +8,18 @@ use postcard::to_stdvec;
 use tokio::sync::Mutex;
 
 use crate::disk::DiskFailure;
-use crate::peers::{Peers, Question};
+use crate::peers::{OtherIntakes, PeerQuestion};
 
 /// Searches take one core at most, and single purges another, so that purging keeps the rest.
 struct Answerer {
     recorder: Recorder,
     disk_failure: DiskFailure,
-    peers: Peers,
+    peers: OtherIntakes,
     searching: Mutex<()>,
     finding: Mutex<()>,
 }
 
-pub fn start(peers: &Peers, recorder: Recorder, disk_failure: DiskFailure) {
+pub fn start(peers: &OtherIntakes, recorder: Recorder, disk_failure: DiskFailure) {
     let answerer = Arc::new(Answerer {
         recorder,
         disk_failure,
@@ -36,22 +36,22 @@ pub fn start(peers: &Peers, recorder: Recorder, disk_failure: DiskFailure) {
 impl Answerer {
     async fn answer(&self, question: &[u8]) -> Result<Vec<u8>> {
         Ok(match postcard::from_bytes(question)? {
-            Question::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
-            Question::Holdings => to_stdvec(&self.recorder.holdings())?,
-            Question::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
-            Question::SilentServers => {
+            PeerQuestion::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
+            PeerQuestion::Holdings => to_stdvec(&self.recorder.holdings())?,
+            PeerQuestion::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
+            PeerQuestion::SilentServers => {
                 to_stdvec(&self.peers.protocol.call(|it, now| it.core().silent_servers(now)).await.flatten())?
             }
-            Question::Search(query) => {
+            PeerQuestion::Search(query) => {
                 let _turn = self.searching.lock().await;
                 to_stdvec(&self.recorder.search(query).await?)?
             }
-            Question::Find { publisher, id } => {
+            PeerQuestion::Find { publisher, id } => {
                 let _turn = self.finding.lock().await;
                 let before = id.network.is_named().then_some(id.network);
                 to_stdvec(&self.recorder.find(publisher, id.id(), before).await?)?
             }
-            Question::Brief { publisher, id } => match self.recorder.recent(&publisher, id.id()) {
+            PeerQuestion::Brief { publisher, id } => match self.recorder.recent(&publisher, id.id()) {
                 None => {
                     let _turn = self.finding.lock().await;
                     to_stdvec(&self.recorder.brief(publisher, id.id()).await?)?

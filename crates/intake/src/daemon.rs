@@ -10,11 +10,11 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_history::Recorder;
 use larkspur_keys::Fingerprinter;
-use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore, VoteFile};
+use larkspur_log::{Folder, Log, LogOptions, LogReader, Storage, TableStore, VoteFile};
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
 use larkspur_service::{
-    Admin, CancellationToken, Config, Installer, Node, NodeKeys, TlsFiles, http, workers,
+    Admin, BoundNode, CancellationToken, Installer, NodeConfig, NodeKeys, TlsFiles, http, workers,
 };
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
@@ -23,22 +23,22 @@ use tokio::task::JoinHandle;
 use crate::admission::Admission;
 use crate::desk::OperatorDesk;
 use crate::disk::DiskFailure;
-use crate::health::record::Health;
+use crate::health::record::HealthRecord;
 use crate::health::watch::watch;
 use crate::history::History;
 use crate::history::messages::ROWS_TO_REFILL;
 use crate::id::IdKey;
-use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
+use crate::machine::{DiskQueues, IntakeCommand, IntakeMachine, Services, TableLinks};
 use crate::metrics::IntakeMetrics;
 use crate::origin_file::OriginFile;
 use crate::outcomes::SaveOutcomes;
-use crate::peers::Peers;
-use crate::publishers::{Confirmation, TableEditor};
+use crate::peers::OtherIntakes;
+use crate::publishers::{TableEditor, TableFreshness};
 use crate::receipt_times::ReceiptTimes;
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
-use crate::{IntakeLimits, Settings, answerer, index, owner, roster};
+use crate::{IntakeLimits, IntakeSettings, answerer, index, owner, roster};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -58,7 +58,7 @@ pub enum IntakeExit {
 }
 
 /// Runs an intake until SIGINT or SIGTERM, or until it must start again.
-pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<IntakeExit> {
+pub fn run(config: &NodeConfig<IntakeSettings>, seams: Seams, trust_disks: bool) -> Result<IntakeExit> {
     roster::check_company(config)?;
     let folder = Folder::lock(&config.role.data)?;
     owner::check(&config.role.data, &NodeKeys::of(config)?.fingerprint_key.0)?;
@@ -91,7 +91,7 @@ pub struct Daemon {
 impl Daemon {
     /// Needs a tokio runtime, for all but the publishers' port. For `trust_disks`, see [`IntakeConfig::trust_disks`].
     pub fn start(
-        config: &Config<Settings>,
+        config: &NodeConfig<IntakeSettings>,
         seams: Seams,
         storage: impl Storage + 'static,
         table_storage: impl Storage + 'static,
@@ -108,7 +108,7 @@ impl Daemon {
             origin_lease: Duration::from_secs(settings.origin_lease_s.into()),
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
-        let mut node = Node::start(config, seams)?;
+        let mut node = BoundNode::start(config, seams)?;
         node.stored_table = stored_table.entries();
         let (log, mut stored) = open_log(storage, settings, intake_config, &node)?;
         let log_opened = node.clock.now();
@@ -134,7 +134,7 @@ impl Daemon {
         let (votes, last_votes) = VoteFile::open(&settings.data)
             .inspect_err(|error| tracing::warn!(%error, "cannot record votes in /dev/shm, so a restart will count as a reboot"))
             .map_or((None, None), |(file, last)| (Some(file), last));
-        let confirmation = Arc::new(Confirmation::new(node.clock.clone()));
+        let confirmation = Arc::new(TableFreshness::new(node.clock.clone()));
         let editor = TableEditor::start(
             node.publishers.clone(),
             Arc::clone(&confirmation),
@@ -143,9 +143,12 @@ impl Daemon {
         );
         let desk = OperatorDesk::open(config, intake_config.index, editor, settings.data.join(TABLE_FOLDER));
         let recorder = start_recorder(settings, intake_config.index, &node)?;
-        let peers =
-            Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
-        let (failure, health) = (DiskFailure::default(), Arc::new(Health::new(intake_config.index)));
+        let peers = OtherIntakes {
+            questions: node.questions.clone(),
+            protocol: protocol.clone(),
+            own: intake_config.index,
+        };
+        let (failure, health) = (DiskFailure::default(), Arc::new(HealthRecord::new(intake_config.index)));
         answerer::start(&peers, recorder.clone(), Arc::clone(&failure));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(watch(Arc::clone(&health), peers.clone())));
         let history = History::start(recorder.clone(), &node, &peers);
@@ -183,12 +186,12 @@ impl Daemon {
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
         let disk =
-            Disk::start(log, store, votes, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
+            DiskQueues::start(log, store, votes, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
         let results = protocol.clone();
         let (origin_file, origin_leases) = OriginFile::open(
             settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE),
             stored_table.version(),
-            move || results.send(Command::OriginLeasesWritten),
+            move || results.send(IntakeCommand::OriginLeasesWritten),
         )?;
         // The streams' clocks go on from the marks, and must not lose the time that this start has taken.
         stored.marks_age += node.clock.now() - log_opened;
@@ -207,9 +210,9 @@ impl Daemon {
             move || json!({"log": reader.stats(), "disk_failure": failure.get(), ROWS_TO_REFILL: history.keeping.rows_to_refill(&live_roster.borrow())}),
         );
         let results = protocol.clone();
-        let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
+        let installed = move |snapshot| results.send(IntakeCommand::TableInstalled { snapshot });
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
-        let table = Table { publishers: node.publishers.clone(), installer, confirmation };
+        let table = TableLinks { publishers: node.publishers.clone(), installer, confirmation };
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(Arc::clone(&desk.watcher).run()));
         tokio::spawn(
             shutdown
@@ -282,7 +285,7 @@ impl Daemon {
     }
 }
 
-fn start_recorder(settings: &Settings, stream: u8, node: &Node) -> Result<Recorder> {
+fn start_recorder(settings: &IntakeSettings, stream: u8, node: &BoundNode) -> Result<Recorder> {
     let options = larkspur_history::HistoryOptions {
         folder: settings.data.join(HISTORY_FOLDER),
         stream,
@@ -294,7 +297,10 @@ fn start_recorder(settings: &Settings, stream: u8, node: &Node) -> Result<Record
     Recorder::start(options)
 }
 
-fn open_table(storage: impl Storage + 'static, settings: &Settings) -> Result<(TableStore, StoredTable)> {
+fn open_table(
+    storage: impl Storage + 'static,
+    settings: &IntakeSettings,
+) -> Result<(TableStore, StoredTable)> {
     let (store, stored) = TableStore::open(storage)
         .with_context(|| format!("cannot open the table of publishers in {}", settings.data.display()))?;
     if store.damaged_bytes() > 0 {
@@ -319,15 +325,15 @@ fn affordable(wanted: usize, threads: usize) -> usize {
 
 fn open_log(
     storage: impl Storage + 'static,
-    settings: &Settings,
+    settings: &IntakeSettings,
     intake_config: IntakeConfig,
-    node: &Node,
+    node: &BoundNode,
 ) -> Result<(Log, Stored)> {
-    let options = Options {
+    let options = LogOptions {
         retention: Duration::from_secs(settings.retention_s.into()),
         max_disk_bytes: u64::from(settings.max_disk_mib) << 20,
         may_be_more: node.protocol.roster.is_unknown(),
-        ..Options::new(intake_config.index, node.protocol.intakes.len(), node.protocol.incarnation)
+        ..LogOptions::new(intake_config.index, node.protocol.intakes.len(), node.protocol.incarnation)
     };
     let (log, stored) = Log::open(storage, options, node.clock.now())
         .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
@@ -340,7 +346,7 @@ fn open_log(
     Ok((log, stored))
 }
 
-async fn sample_metrics(service: Arc<Service>, log: Reader) {
+async fn sample_metrics(service: Arc<Service>, log: LogReader) {
     while service.shutdown.run_until_cancelled(tokio::time::sleep(Duration::from_secs(1))).await.is_some() {
         service.metrics.sample_history(service.history.recorder.usage());
         service.metrics.sample(service.waiters.count(), &service.admission, &log.stats());

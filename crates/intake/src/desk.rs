@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use http::StatusCode;
 use larkspur_publishers::TokenHash;
-use larkspur_service::{Config, files, new_token};
+use larkspur_service::{NodeConfig, files, new_token};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Settings;
+use crate::IntakeSettings;
 use crate::failure::ApiError;
 use crate::publishers::messages::LOCAL_TOKEN_FILE;
 use crate::publishers::{TableEditor, Watcher};
@@ -49,7 +49,12 @@ type OwnUse = (Arc<Semaphore>, usize);
 
 impl OperatorDesk {
     /// The watcher keeps its note of the publishers file in `folder`.
-    pub fn open(config: &Config<Settings>, seat: u8, editor: Arc<TableEditor>, folder: PathBuf) -> Arc<Self> {
+    pub fn open(
+        config: &NodeConfig<IntakeSettings>,
+        seat: u8,
+        editor: Arc<TableEditor>,
+        folder: PathBuf,
+    ) -> Arc<Self> {
         let (token, local_token) = new_token();
         let path = config.role.data.join(LOCAL_TOKEN_FILE);
         // An earlier one may have another mode. An intake whose disk is full must still start.

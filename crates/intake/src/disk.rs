@@ -5,12 +5,12 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use larkspur_log::{Error, Log, Reader, TableStore, VoteFile};
+use larkspur_log::{Error, Log, LogReader, TableStore, VoteFile};
 use larkspur_protocol::{Batch, Positions, Read, TableBatch};
 use larkspur_runtime::{Clock, Protocol};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::machine::{Command, Disk, IntakeMachine};
+use crate::machine::{DiskQueues, IntakeCommand, IntakeMachine};
 
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// By then every request that waited for the commit has been refused.
@@ -50,7 +50,7 @@ struct DiskWriter {
     failure: DiskFailure,
 }
 
-impl Disk {
+impl DiskQueues {
     pub fn start(
         log: Log,
         store: TableStore,
@@ -94,12 +94,12 @@ impl DiskWriter {
                 let synced = appended.and_then(|()| log.sync());
                 *self.failure.commit.lock() = CommitState::None;
                 if matches!(synced, Err(Error::Full)) {
-                    self.protocol.send(Command::DiskFull);
+                    self.protocol.send(IntakeCommand::DiskFull);
                 }
                 synced
             });
             match committed {
-                Ok(discarded) => self.protocol.send(Command::Synced { discarded }),
+                Ok(discarded) => self.protocol.send(IntakeCommand::Synced { discarded }),
                 Err(error) => return self.fail("the log", &error),
             }
         }
@@ -116,7 +116,7 @@ impl DiskWriter {
                 }
             });
             match written {
-                Ok(()) => self.protocol.send(Command::TableSynced),
+                Ok(()) => self.protocol.send(IntakeCommand::TableSynced),
                 Err(error) => return self.fail("the table of publishers", &error),
             }
         }
@@ -147,7 +147,7 @@ impl DiskWriter {
     fn fail(&self, what: &str, error: &Error) {
         tracing::error!(%error, "cannot save to {what}");
         *self.failure.error.lock() = Some(error.to_string());
-        self.protocol.send(Command::DiskFailed);
+        self.protocol.send(IntakeCommand::DiskFailed);
     }
 }
 
@@ -159,15 +159,15 @@ fn watch(failure: &Weak<DiskStatus>, protocol: &Protocol<IntakeMachine>) {
         if matches!(*commit, CommitState::Open(since) if since.elapsed() >= HUNG_AFTER) {
             *commit = CommitState::Hung;
             tracing::error!("{HUNG}. The intake votes again when it returns");
-            protocol.send(Command::DiskFull);
+            protocol.send(IntakeCommand::DiskFull);
         }
         drop(commit);
         thread::sleep(ROOM_CHECK_INTERVAL);
     }
 }
 
-fn read(reader: &Reader, requests: &Receiver<Read>, protocol: &Protocol<IntakeMachine>) {
+fn read(reader: &LogReader, requests: &Receiver<Read>, protocol: &Protocol<IntakeMachine>) {
     for read in requests {
-        protocol.send(Command::Read { read, frames: reader.read(read) });
+        protocol.send(IntakeCommand::Read { read, frames: reader.read(read) });
     }
 }

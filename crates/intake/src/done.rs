@@ -7,13 +7,13 @@ use larkspur_publishers::Publishers;
 use larkspur_service::LivePublishers;
 use larkspur_types::Time;
 
-pub struct Done {
+pub struct DoneTracker {
     publishers: LivePublishers,
     /// With the version of the table that it was worked out for, how far changes of origin were done, and the second.
     exceptions: ([u64; 3], Exceptions),
 }
 
-impl Done {
+impl DoneTracker {
     pub fn new(publishers: LivePublishers) -> Self {
         Self { publishers, exceptions: Default::default() }
     }

@@ -8,20 +8,20 @@ use anyhow::{Context, Result};
 use larkspur_log::Folder;
 use larkspur_protocol::StoredTable;
 use larkspur_runtime::Protocol;
-use larkspur_service::{CancellationToken, Config, files};
+use larkspur_service::{CancellationToken, NodeConfig, files};
 
-use crate::Settings;
+use crate::IntakeSettings;
 use crate::machine::IntakeMachine;
 
 const FILE_NAME: &str = "index";
 const POLL: Duration = Duration::from_millis(200);
 
 /// The config with the index that the table records, or else that peers have shown.
-pub fn with_recorded(config: &Config<Settings>, table: &StoredTable) -> Config<Settings> {
+pub fn with_recorded(config: &NodeConfig<IntakeSettings>, table: &StoredTable) -> NodeConfig<IntakeSettings> {
     let recorded = table.roster().and_then(|roster| roster.find(&config.city)).map(|(index, _)| index);
     let shown = || files::read_text(&config.role.data.join(FILE_NAME)).ok()?.trim().parse().ok();
     let index = config.index.or(recorded.filter(|_| recorded != config.intake_index())).or_else(shown);
-    Config { index, ..config.clone() }
+    NodeConfig { index, ..config.clone() }
 }
 
 pub async fn shown(protocol: &Protocol<IntakeMachine>) -> Option<u8> {

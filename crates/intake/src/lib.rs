@@ -47,7 +47,7 @@ pub use id::parse_id;
 pub use meaning::{LiteralKind, without_comment};
 pub use order::count_readings;
 pub use roster::check_company;
-pub use settings::{HistorySettings, IntakeLimits, MAX_BODY_BYTES, Settings};
+pub use settings::{HistorySettings, IntakeLimits, IntakeSettings, MAX_BODY_BYTES};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.
 pub const ARRIVAL_HEADER: &str = "larkspur-arrival-ns";

@@ -14,7 +14,7 @@ use larkspur_protocol::{
     SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
     VoteRecord,
 };
-use larkspur_runtime::{Machine, Outbox, Report};
+use larkspur_runtime::{CoreReport, Machine, Outbox};
 use larkspur_service::{Bulk, Installer, LivePublishers, Stopwatch, table_content};
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
@@ -22,11 +22,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 
 use crate::admission::Allowance;
-use crate::done::Done;
-use crate::health::record::Health;
+use crate::done::DoneTracker;
+use crate::health::record::HealthRecord;
 use crate::origin_file::OriginFile;
-use crate::outcomes::Ticket;
-use crate::publishers::{APPROVAL_ADVICE, Confirmation};
+use crate::outcomes::SaveTicket;
+use crate::publishers::{APPROVAL_ADVICE, TableFreshness};
 use crate::receipt_times::ReceiptTimes;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
@@ -42,11 +42,11 @@ const OWN_BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
 
 type TableOutcome = oneshot::Sender<Result<u64, TableRefusal>>;
 
-pub enum Command {
+pub enum IntakeCommand {
     Submit {
         purges: Vec<Purge>,
         again_after_s: Option<u16>,
-        ticket: Ticket,
+        ticket: SaveTicket,
     },
     Synced {
         discarded: Positions,
@@ -75,7 +75,7 @@ pub enum Command {
 
 /// The queues to the disk's threads, which end when this is dropped. The protocol bounds them: one batch of
 /// each kind at a time, and a few reads.
-pub struct Disk {
+pub struct DiskQueues {
     pub writes: mpsc::Sender<Batch>,
     pub reads: mpsc::Sender<Read>,
     pub table_writes: mpsc::Sender<TableBatch>,
@@ -86,20 +86,20 @@ pub struct Disk {
 }
 
 /// What joins the protocol's table to the rest of the intake.
-pub struct Table {
+pub struct TableLinks {
     pub publishers: LivePublishers,
     pub installer: Installer,
-    pub confirmation: Arc<Confirmation>,
+    pub confirmation: Arc<TableFreshness>,
 }
 
 /// What runs beside the protocol, and is kept informed by its thread.
 pub struct Services {
     pub recorder: Recorder,
     pub bulk: Bulk,
-    pub health: Arc<Health>,
+    pub health: Arc<HealthRecord>,
     pub origin_file: OriginFile,
     pub roster: watch::Sender<Roster>,
-    /// As in [`crate::Settings`].
+    /// As in [`crate::IntakeSettings`].
     pub one_disk_trial: bool,
     pub succession: SuccessionFile,
     pub stopwatch: Arc<Stopwatch>,
@@ -108,11 +108,11 @@ pub struct Services {
 
 pub struct IntakeMachine {
     intake: Intake,
-    disk: Disk,
-    table: Table,
+    disk: DiskQueues,
+    table: TableLinks,
     recorder: Recorder,
     bulk: Bulk,
-    unsettled: FxHashMap<u64, (Ticket, Time)>,
+    unsettled: FxHashMap<u64, (SaveTicket, Time)>,
     stopwatch: Arc<Stopwatch>,
     receipt_times: ReceiptTimes,
     proposals: FxHashMap<u64, TableOutcome>,
@@ -120,13 +120,13 @@ pub struct IntakeMachine {
     last_save: LastSave,
     waiters: Arc<Waiters>,
     allowance: Arc<Allowance>,
-    health: Arc<Health>,
+    health: Arc<HealthRecord>,
     origin_file: OriginFile,
     roster: watch::Sender<Roster>,
     succession: SuccessionFile,
     one_disk_trial: bool,
     announced_done: Positions,
-    done: Done,
+    done: DoneTracker,
     /// What the history has been told.
     marked_done: Positions,
     next_own_bounds_check: Time,
@@ -144,12 +144,12 @@ enum LastSave {
     TimedOut(Time),
 }
 
-struct Host<'a> {
+struct IntakeIo<'a> {
     last_save: &'a mut LastSave,
     outbox: &'a mut Outbox,
-    disk: &'a Disk,
-    table: &'a Table,
-    unsettled: &'a mut FxHashMap<u64, (Ticket, Time)>,
+    disk: &'a DiskQueues,
+    table: &'a TableLinks,
+    unsettled: &'a mut FxHashMap<u64, (SaveTicket, Time)>,
     receipt_times: &'a mut ReceiptTimes,
     proposals: &'a mut FxHashMap<u64, TableOutcome>,
 }
@@ -157,8 +157,8 @@ struct Host<'a> {
 impl IntakeMachine {
     pub fn new(
         mut intake: Intake,
-        disk: Disk,
-        table: Table,
+        disk: DiskQueues,
+        table: TableLinks,
         Services {
             recorder,
             bulk,
@@ -178,7 +178,7 @@ impl IntakeMachine {
             intake.succeed(succession);
         }
         Self {
-            done: Done::new(table.publishers.clone()),
+            done: DoneTracker::new(table.publishers.clone()),
             intake,
             disk,
             table,
@@ -206,9 +206,9 @@ impl IntakeMachine {
         }
     }
 
-    fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, Host<'a>) {
+    fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, IntakeIo<'a>) {
         let Self { intake, disk, table, unsettled, proposals, last_save, receipt_times, .. } = self;
-        (intake, Host { last_save, outbox, disk, table, unsettled, receipt_times, proposals })
+        (intake, IntakeIo { last_save, outbox, disk, table, unsettled, receipt_times, proposals })
     }
 
     pub fn core(&self) -> &Intake {
@@ -318,22 +318,22 @@ impl IntakeMachine {
 }
 
 impl Machine for IntakeMachine {
-    type Command = Command;
+    type Command = IntakeCommand;
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
         let (intake, mut host) = self.with_host(outbox);
         intake.handle_message(now, message, &mut host);
     }
 
-    fn handle_command(&mut self, now: Time, command: Command, outbox: &mut Outbox) {
+    fn handle_command(&mut self, now: Time, command: IntakeCommand, outbox: &mut Outbox) {
         match command {
-            Command::Submit { ticket, .. } if self.lacks_second_disk() => {
+            IntakeCommand::Submit { ticket, .. } if self.lacks_second_disk() => {
                 ticket.settle(Err(Refusal::NoMajority))
             }
-            Command::Propose { outcome, .. } if self.lacks_second_disk() => {
+            IntakeCommand::Propose { outcome, .. } if self.lacks_second_disk() => {
                 _ = outcome.send(Err(TableRefusal::Unavailable))
             }
-            Command::Submit { purges, again_after_s, ticket } => {
+            IntakeCommand::Submit { purges, again_after_s, ticket } => {
                 self.last_ticket += 1;
                 let number = self.last_ticket;
                 self.unsettled.insert(number, (ticket, now));
@@ -343,21 +343,21 @@ impl Machine for IntakeMachine {
                     Some(seconds) => intake.submit_twice(number, &purges, seconds, &mut host),
                 }
             }
-            Command::Synced { discarded } => self.intake.handle_synced(now, &discarded),
-            Command::DiskFull => self.intake.handle_disk_full(),
-            Command::DiskFailed => self.intake.handle_disk_failure(),
-            Command::Read { read, frames } => self.intake.handle_read(now, read, frames),
-            Command::Propose { base, change, outcome } => {
+            IntakeCommand::Synced { discarded } => self.intake.handle_synced(now, &discarded),
+            IntakeCommand::DiskFull => self.intake.handle_disk_full(),
+            IntakeCommand::DiskFailed => self.intake.handle_disk_failure(),
+            IntakeCommand::Read { read, frames } => self.intake.handle_read(now, read, frames),
+            IntakeCommand::Propose { base, change, outcome } => {
                 self.last_ticket += 1;
                 let ticket = self.last_ticket;
                 self.proposals.insert(ticket, outcome);
                 let (intake, mut host) = self.with_host(outbox);
                 intake.propose_table(now, ticket, base, change, &mut host);
             }
-            Command::Offer { edit } => self.intake.offer_edit(now, &edit, outbox),
-            Command::TableSynced => self.intake.handle_table_synced(now),
-            Command::OriginLeasesWritten => self.intake.handle_origin_write(now),
-            Command::TableInstalled { snapshot } => {
+            IntakeCommand::Offer { edit } => self.intake.offer_edit(now, &edit, outbox),
+            IntakeCommand::TableSynced => self.intake.handle_table_synced(now),
+            IntakeCommand::OriginLeasesWritten => self.intake.handle_origin_write(now),
+            IntakeCommand::TableInstalled { snapshot } => {
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.set_drains(Arc::clone(&self.table.publishers.current().drains));
                 self.intake.handle_table_installed(now, snapshot);
@@ -411,7 +411,7 @@ impl Machine for IntakeMachine {
         Some(self.intake.events())
     }
 
-    fn report(&self, now: Time) -> Report {
+    fn report(&self, now: Time) -> CoreReport {
         let mut status = self.status(now);
         self.health.add_to(&mut status);
         self.done.add_to(&self.intake, &mut status);
@@ -420,7 +420,7 @@ impl Machine for IntakeMachine {
             LastSave::JustRefused => true,
             LastSave::TimedOut(at) => now - at < TIMEOUT_SHOWN_FOR,
         };
-        Report::Intake(status)
+        CoreReport::Intake(status)
     }
 
     fn servers_after(&self, now: Time, city: Option<&str>) -> Vec<ServerStatus> {
@@ -438,20 +438,20 @@ impl Machine for IntakeMachine {
     }
 }
 
-impl Network for Host<'_> {
+impl Network for IntakeIo<'_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         self.outbox.send(to, message);
     }
 }
 
-impl TableHost for Host<'_> {
+impl TableHost for IntakeIo<'_> {
     fn install_table(&mut self, update: TableUpdate) {
         self.table.installer.install(update);
     }
 }
 
 // A send fails only if its receiver has gone: the writer after a disk failure, or a request at shutdown.
-impl IntakeHost for Host<'_> {
+impl IntakeHost for IntakeIo<'_> {
     fn write(&mut self, batch: Batch) {
         _ = self.disk.writes.send(batch);
     }

@@ -21,7 +21,7 @@ struct SaveWaiter {
 pub struct SaveOutcomes(mpsc::UnboundedSender<Settled>);
 
 /// Goes to the protocol thread with a submission.
-pub struct Ticket(mpsc::UnboundedSender<Settled>, Box<SaveWaiter>);
+pub struct SaveTicket(mpsc::UnboundedSender<Settled>, Box<SaveWaiter>);
 
 impl SaveOutcomes {
     /// The future must run on the HTTP thread. It ends once this and every ticket have gone.
@@ -46,13 +46,13 @@ impl SaveOutcomes {
     pub fn ticket(
         &self,
         request: Option<RecordedRequest>,
-    ) -> (Ticket, oneshot::Receiver<(SaveOutcome, Option<RecordedRequest>)>) {
+    ) -> (SaveTicket, oneshot::Receiver<(SaveOutcome, Option<RecordedRequest>)>) {
         let (reply, outcome) = oneshot::channel();
-        (Ticket(self.0.clone(), Box::new(SaveWaiter { request, reply })), outcome)
+        (SaveTicket(self.0.clone(), Box::new(SaveWaiter { request, reply })), outcome)
     }
 }
 
-impl Ticket {
+impl SaveTicket {
     pub fn settle(self, outcome: SaveOutcome) {
         _ = self.0.send((outcome, self.1));
     }

@@ -18,7 +18,7 @@ pub const SHORT_PATIENCE: Duration = Duration::from_millis(700);
 
 /// In postcard. A later release may add variants, which an earlier one answers with nothing.
 #[derive(Serialize, Deserialize)]
-pub enum Question {
+pub enum PeerQuestion {
     Rows(Wanted),
     Search(Query),
     /// One purge, with all its keys. If `id` names a network, it asks for one of an earlier network.
@@ -37,14 +37,14 @@ pub enum Question {
 }
 
 #[derive(Clone)]
-pub struct Peers {
+pub struct OtherIntakes {
     pub questions: Questions,
     pub protocol: Protocol<IntakeMachine>,
     /// This intake's index.
     pub own: u8,
 }
 
-impl Peers {
+impl OtherIntakes {
     pub async fn roster(&self) -> Result<Roster, ApiError> {
         self.protocol.call(|machine, _| machine.core().roster().clone()).await.ok_or(ApiError::BUSY)
     }
@@ -65,7 +65,7 @@ impl Peers {
     pub async fn ask<T: DeserializeOwned>(
         &self,
         to: SocketAddr,
-        question: &Question,
+        question: &PeerQuestion,
         patience: Duration,
     ) -> Option<T> {
         postcard::from_bytes(

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use larkspur_history::Recorder;
 use larkspur_protocol::{IntakeState, PeerStatus, Roster, RosterChange, Standing};
-use larkspur_runtime::{Machine, Protocol, Report};
-use larkspur_service::{CancellationToken, Config, check_city};
+use larkspur_runtime::{CoreReport, Machine, Protocol};
+use larkspur_service::{CancellationToken, NodeConfig, check_city};
 use larkspur_types::Time;
 use tokio::time::{sleep, timeout};
 
-use crate::Settings;
+use crate::IntakeSettings;
 use crate::machine::IntakeMachine;
 
 /// Long enough for the command that removed an intake to hear of that from it, and for one that has started on an old
@@ -21,7 +21,7 @@ pub const ALONE: &str = "this is the network's only intake, so a purge would be 
     For a trial, or until `larkspur intakes add` has added another, put `one_disk_trial = true` under [intake]";
 
 /// Refuses a config that would start a network of one intake, unless it asks for that.
-pub fn check_company(config: &Config<Settings>) -> anyhow::Result<()> {
+pub fn check_company(config: &NodeConfig<IntakeSettings>) -> anyhow::Result<()> {
     anyhow::ensure!(config.role.one_disk_trial || !founds_alone(config), ALONE);
     Ok(())
 }
@@ -35,7 +35,7 @@ pub struct RosterRules {
 }
 
 impl RosterRules {
-    pub fn of(config: &Config<Settings>) -> Self {
+    pub fn of(config: &NodeConfig<IntakeSettings>) -> Self {
         Self {
             lone_config: config.path.clone().filter(|_| founds_alone(config)),
             is_trial: config.role.one_disk_trial,
@@ -47,7 +47,7 @@ impl RosterRules {
     pub fn check_growth(&self) -> anyhow::Result<()> {
         let Some(path) = &self.lone_config else { return Ok(()) };
         anyhow::ensure!(
-            !founds_alone(&Config::load(path)?),
+            !founds_alone(&NodeConfig::load(path)?),
             "first put `index = 0` at the top of {}, with no restart. Without it, that intake would start a \
              network of its own if it lost its disk",
             path.display()
@@ -78,7 +78,7 @@ impl RosterRules {
 
 pub fn list(machine: &mut IntakeMachine, now: Time) -> Option<anyhow::Result<Vec<PeerStatus>>> {
     // Unlike the protocol's own status, it knows whose disk hangs.
-    let Report::Intake(status) = machine.report(now) else { return None };
+    let CoreReport::Intake(status) = machine.report(now) else { return None };
     (status.state != IntakeState::Unlisted).then_some(Ok(status.intakes))
 }
 
@@ -100,7 +100,7 @@ fn leaves_one(change: &RosterChange, roster: &Roster) -> bool {
     voters.count() == 2 && roster.find(city).is_some_and(|(index, _)| voters.contains(index))
 }
 
-fn founds_alone(config: &Config<Settings>) -> bool {
+fn founds_alone(config: &NodeConfig<IntakeSettings>) -> bool {
     config.index.is_none() && config.intakes.len() == 1
 }
 

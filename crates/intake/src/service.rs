@@ -12,7 +12,7 @@ use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publishers, TokenHash};
 use larkspur_runtime::{Clock, Machine, Protocol};
-use larkspur_service::http::Capacity;
+use larkspur_service::http::ConnectionBudget;
 use larkspur_service::{CancellationToken, LivePublishers};
 use larkspur_types::{Purge, Time};
 use tokio::sync::Mutex;
@@ -28,11 +28,11 @@ use crate::failure::ApiError;
 use crate::head::RequestHead;
 use crate::history::History;
 use crate::id::IdKey;
-use crate::machine::{Command, IntakeMachine};
+use crate::machine::{IntakeCommand, IntakeMachine};
 use crate::metrics::IntakeMetrics;
 use crate::order::{Manner, PurgeOrder, Purges};
 use crate::outcomes::SaveOutcomes;
-use crate::publishers::{Confirmation, wait_until};
+use crate::publishers::{TableFreshness, wait_until};
 use crate::waiters::Waiters;
 
 /// A body, or the keys made from it, take work and memory even if they are few. So many bytes count as a purge.
@@ -73,14 +73,14 @@ pub struct Acknowledged {
 /// Each HTTP thread has one. All but `outcomes` is shared with the other threads.
 pub struct Service {
     pub limits: IntakeLimits,
-    pub capacity: Arc<Capacity>,
+    pub capacity: Arc<ConnectionBudget>,
     pub reports_arrival: bool,
-    /// As in [`crate::Settings::names`].
+    /// As in [`crate::IntakeSettings::names`].
     pub names: Vec<Host>,
     pub trouble: Arc<Mutex<Trouble>>,
     pub clock: Clock,
     pub publishers: LivePublishers,
-    pub confirmation: Arc<Confirmation>,
+    pub confirmation: Arc<TableFreshness>,
     pub fingerprinter: Fingerprinter,
     pub keys: larkspur_protocol::IntakeKeys,
     pub ids: IdKey,
@@ -244,7 +244,7 @@ impl Service {
         let (count, began) = (purges.len(), self.clock.now());
         let (ticket, settled) = self.outcomes.ticket(request);
         self.protocol
-            .try_send(Command::Submit { purges, again_after_s, ticket })
+            .try_send(IntakeCommand::Submit { purges, again_after_s, ticket })
             .map_err(|_| Refusal::Overloaded)?;
         if let Some(_pass) = pass {
             // The lap runs behind the purge, and ends before it can have been saved.

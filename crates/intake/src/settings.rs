@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_keys::Host;
-use larkspur_log::Options;
+use larkspur_log::LogOptions;
 use larkspur_protocol::IntakeConfig;
 use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ fn is_usual_origin_lease(seconds: &u32) -> bool {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Settings {
+pub struct IntakeSettings {
     /// Where publishers send purges.
     pub listen: SocketAddr,
     /// A second port without TLS, for a private network. Varnish can pass a `PURGE` on only in plain HTTP.
@@ -88,15 +88,15 @@ pub struct IntakeLimits {
     pub read_timeout_s: u32,
 }
 
-impl Settings {
+impl IntakeSettings {
     pub fn new(listen: SocketAddr, data: impl Into<PathBuf>) -> Self {
         Self {
             listen,
             plain_listen: None,
             names: Vec::new(),
             data: data.into(),
-            retention_s: Options::DEFAULT_RETENTION.as_secs() as u32,
-            max_disk_mib: (Options::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
+            retention_s: LogOptions::DEFAULT_RETENTION.as_secs() as u32,
+            max_disk_mib: (LogOptions::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
             origin_lease_s: USUAL_ORIGIN_LEASE_S,
             one_disk_trial: false,
             tls: None,
@@ -112,7 +112,7 @@ impl Settings {
     }
 }
 
-impl Default for Settings {
+impl Default for IntakeSettings {
     fn default() -> Self {
         Self::new((Ipv4Addr::LOCALHOST, 7402).into(), "data")
     }
@@ -144,7 +144,7 @@ impl IntakeLimits {
     }
 }
 
-impl RoleSettings for Settings {
+impl RoleSettings for IntakeSettings {
     const SECTION: &'static str = "intake";
 
     fn data_folder(&self) -> Option<&Path> {

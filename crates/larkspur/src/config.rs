@@ -5,21 +5,21 @@ use std::path::Path;
 use anyhow::{Context, Result};
 #[cfg(feature = "lab")]
 pub use larkspur_emulator::seams;
-use larkspur_service::{Config, RoleSettings};
+use larkspur_service::{NodeConfig, RoleSettings};
 
-pub fn load<S: RoleSettings>(path: &Path) -> Result<Config<S>> {
-    let config = Config::load(path)?;
+pub fn load<S: RoleSettings>(path: &Path) -> Result<NodeConfig<S>> {
+    let config = NodeConfig::load(path)?;
     check_lab(&config).with_context(|| format!("in {}", path.display()))?;
     Ok(config)
 }
 
 #[cfg(feature = "lab")]
-fn check_lab<S>(config: &Config<S>) -> Result<()> {
+fn check_lab<S>(config: &NodeConfig<S>) -> Result<()> {
     larkspur_emulator::LabConfig::of(config).map(drop)
 }
 
 #[cfg(not(feature = "lab"))]
-fn check_lab<S>(config: &Config<S>) -> Result<()> {
+fn check_lab<S>(config: &NodeConfig<S>) -> Result<()> {
     anyhow::ensure!(
         config.lab.is_none(),
         "this binary was built to deploy, so it has no emulated links or clocks: remove the [lab] section, \
@@ -29,6 +29,6 @@ fn check_lab<S>(config: &Config<S>) -> Result<()> {
 }
 
 #[cfg(not(feature = "lab"))]
-pub fn seams<S>(_: &Config<S>) -> Result<larkspur_runtime::Seams> {
+pub fn seams<S>(_: &NodeConfig<S>) -> Result<larkspur_runtime::Seams> {
     Ok(Default::default())
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
-use larkspur_log::{Error, Folder, Log, Options, Reader};
+use larkspur_log::{Error, Folder, Log, LogOptions, LogReader};
 use larkspur_protocol::{Batch, CHUNK_FRAMES, Frame, Position, Read, Span};
 use larkspur_types::{Purge, Time};
 
@@ -70,12 +70,12 @@ impl Load {
     }
 }
 
-fn read_chunk(reader: &Reader, stream: usize, chunk: u64) -> Vec<Frame> {
+fn read_chunk(reader: &LogReader, stream: usize, chunk: u64) -> Vec<Frame> {
     let [after, through] = [chunk, chunk + 1].map(|chunk| Position::new(1, chunk * CHUNK_FRAMES));
     reader.read(Read { stream: stream as u8, span: Span { after, through } })
 }
 
-fn time_reads(reader: &Reader, stream: usize, stored_frames: u64) {
+fn time_reads(reader: &LogReader, stream: usize, stored_frames: u64) {
     let (began, chunks) = (Instant::now(), stored_frames.div_ceil(CHUNK_FRAMES).min(1000));
     let frames = (0..chunks).flat_map(|chunk| read_chunk(reader, stream, chunk));
     let (count, bytes) =
@@ -89,7 +89,7 @@ fn time_reads(reader: &Reader, stream: usize, stored_frames: u64) {
 fn run(label: &str, streams: &[Stream], fill_bytes: u64) -> Result<(), Error> {
     println!("{label}");
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let open = || Log::open(Folder::lock(&folder)?, Options::new(0, streams.len(), 1), Time::ZERO);
+    let open = || Log::open(Folder::lock(&folder)?, LogOptions::new(0, streams.len(), 1), Time::ZERO);
     let mut load =
         Load { log: open()?.0, streams: streams.to_vec(), positions: vec![0; streams.len()], now_ms: 0 };
     load.time_commits("1,000 commits/s")?;

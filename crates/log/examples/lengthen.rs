@@ -1,7 +1,7 @@
 //! `lengthen FOLDER HOURS` appends so long of the usual load to a stopped lone intake's log, for `benchmarks/a-day-away`.
 
 use larkspur_frame::FRAME_TAG_BYTES;
-use larkspur_log::{Folder, Log, Options};
+use larkspur_log::{Folder, Log, LogOptions};
 use larkspur_protocol::{Batch, Frame};
 use larkspur_types::{Fingerprint, Purge, Time};
 
@@ -12,7 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [_, folder, hours] = &Vec::from_iter(std::env::args())[..] else {
         return Err("give FOLDER HOURS".into());
     };
-    let (mut log, stored) = Log::open(Folder::lock(folder)?, Options::new(0, 1, 1), Time::ZERO)?;
+    let (mut log, stored) = Log::open(Folder::lock(folder)?, LogOptions::new(0, 1, 1), Time::ZERO)?;
     let last = stored.ends.last().ok_or("the log is empty")?;
     let (mut tip, stamp_us, mut payload) = (last.borrowed().tip(), last.stamp_us, Vec::new());
     let mut seal = move |number: u64| {

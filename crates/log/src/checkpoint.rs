@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use crate::record::{self, Checkpoint, Encoder, Record};
-use crate::{Error, File, Storage};
+use crate::record::{self, Checkpoint, LogRecord, RecordEncoder};
+use crate::{Error, Storage, StorageFile};
 
 pub const FILE_NAME: &str = "checkpoint";
 
@@ -22,7 +22,7 @@ const SLOT_OFFSETS: [usize; 3] = [0, 512, BLOCK_BYTES];
 const SALT: u64 = 0;
 
 /// The file as it was found.
-pub struct Found {
+pub struct FoundCheckpoint {
     bytes: [u8; FILE_BYTES],
     /// The newest intact one.
     newest: Option<CheckpointSlot>,
@@ -35,7 +35,7 @@ struct CheckpointSlot {
     checkpoint: Checkpoint,
 }
 
-impl Found {
+impl FoundCheckpoint {
     pub fn read(storage: &dyn Storage) -> Result<Self, Error> {
         let mut bytes = [0; FILE_BYTES];
         if storage.list()?.iter().any(|name| name == FILE_NAME) {
@@ -71,14 +71,14 @@ impl Found {
 fn read_slot(offset: usize, file: &[u8]) -> Option<CheckpointSlot> {
     let mut records =
         record::decode(SALT, offset as u64, &file[offset..][..SLOT_BYTES]).map(|(_, record)| record);
-    let Record::Checkpoint(serial, mut checkpoint) = records.next()? else { return None };
+    let LogRecord::Checkpoint(serial, mut checkpoint) = records.next()? else { return None };
     for record in records {
         match record {
-            Record::Network(network) => checkpoint.network = network,
-            Record::Voted(ms) => checkpoint.voted_at = Some(Duration::from_millis(ms)),
-            Record::Mileages(mileages) => checkpoint.mileages = Some(*mileages),
-            Record::Roster(roster) => checkpoint.roster = Some(roster.into()),
-            Record::Branches(branches) => checkpoint.branches = Some(branches),
+            LogRecord::Network(network) => checkpoint.network = network,
+            LogRecord::Voted(ms) => checkpoint.voted_at = Some(Duration::from_millis(ms)),
+            LogRecord::Mileages(mileages) => checkpoint.mileages = Some(*mileages),
+            LogRecord::Roster(roster) => checkpoint.roster = Some(roster.into()),
+            LogRecord::Branches(branches) => checkpoint.branches = Some(branches),
             _ => break,
         }
     }
@@ -86,23 +86,23 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<CheckpointSlot> {
 }
 
 pub struct CheckpointFile {
-    file: Box<dyn File>,
+    file: Box<dyn StorageFile>,
     next_block: usize,
     next_serial: u64,
 }
 
 impl CheckpointFile {
     pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
-        let mut encoder = Encoder::new(SALT, (self.next_block * BLOCK_BYTES) as u64);
+        let mut encoder = RecordEncoder::new(SALT, (self.next_block * BLOCK_BYTES) as u64);
         let Checkpoint { network, mileages, voted_at, roster, branches, .. } = checkpoint.clone();
-        encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
-        encoder.push(&Record::Network(network));
-        encoder.push(&Record::Mileages(Box::new(mileages.unwrap_or_default())));
+        encoder.push(&LogRecord::Checkpoint(self.next_serial, Box::new(checkpoint)));
+        encoder.push(&LogRecord::Network(network));
+        encoder.push(&LogRecord::Mileages(Box::new(mileages.unwrap_or_default())));
         encoder.push_roster(roster.as_deref());
         if let Some(at) = voted_at {
-            encoder.push(&Record::Voted(at.as_millis() as u64));
+            encoder.push(&LogRecord::Voted(at.as_millis() as u64));
         }
-        branches.into_iter().for_each(|it| _ = encoder.push(&Record::Branches(it)));
+        branches.into_iter().for_each(|it| _ = encoder.push(&LogRecord::Branches(it)));
         // This also wipes the slot of release 0.2.0, which must not stand in for newer ones that are lost.
         encoder.bytes.resize(SLOT_BYTES, 0);
         encoder.write_to(&*self.file)?;

@@ -1,6 +1,6 @@
 //! An intake's durable log: a bag of frames plus the latest marks, in checksummed segment files.
 //!
-//! One thread owns the [`Log`] and commits batches. Any number of [`Reader`]s read beside it. The same
+//! One thread owns the [`Log`] and commits batches. Any number of [`LogReader`]s read beside it. The same
 //! code runs on a real [`Folder`] and on the simulator's [`MemoryDisk`].
 //!
 //! ```
@@ -34,10 +34,10 @@ mod writer;
 
 pub use damage::Damage;
 pub use error::Error;
-pub use options::Options;
-pub use reader::{Reader, Stats};
+pub use options::LogOptions;
+pub use reader::{LogReader, Stats};
 pub use recovery::erase;
-pub use storage::{File, Folder, MemoryDisk, Storage};
+pub use storage::{Folder, MemoryDisk, Storage, StorageFile};
 pub use table_store::TableStore;
 pub use vote_file::VoteFile;
 pub use writer::Log;

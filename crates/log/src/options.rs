@@ -11,7 +11,7 @@ const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 pub const MIN_SEGMENTS: u32 = 8;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Options {
+pub struct LogOptions {
     /// The intake's place among the intakes.
     pub index: u8,
     /// How many the network began with. A log that has a later roster goes by that.
@@ -26,7 +26,7 @@ pub struct Options {
     pub max_disk_bytes: u64,
 }
 
-impl Options {
+impl LogOptions {
     /// A day away, and time to read it.
     pub const DEFAULT_RETENTION: Duration = Duration::from_secs(26 * 3600);
     pub const DEFAULT_MAX_DISK_BYTES: u64 = 16 << 30;

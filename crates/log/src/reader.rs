@@ -7,12 +7,12 @@ use larkspur_protocol::{Frame, Read};
 use parking_lot::RwLock;
 
 use crate::index::Extent;
-use crate::record::{self, Record};
+use crate::record::{self, LogRecord};
 use crate::segment::{Segment, SegmentName};
 use crate::{Damage, Storage, checkpoint};
 
 /// What the writer and the readers have in common.
-pub struct Shared {
+pub struct LogShared {
     pub storage: Box<dyn Storage>,
     /// Oldest first, never empty, and listing only synced frames. Nobody holds the lock during IO.
     pub segments: RwLock<VecDeque<Segment>>,
@@ -23,7 +23,7 @@ pub struct Shared {
 
 /// Reads synced frames without delaying the writer. It keeps the folder locked while it lives.
 #[derive(Clone)]
-pub struct Reader(pub(crate) Arc<Shared>);
+pub struct LogReader(pub(crate) Arc<LogShared>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Stats {
@@ -38,7 +38,7 @@ pub struct Stats {
     pub segments_dropped_early: u64,
 }
 
-impl Reader {
+impl LogReader {
     /// Every stored frame that overlaps the span, in any order and with duplicates. Damaged and deleted
     /// frames are left out, so only the frames themselves say how much of the span they cover.
     pub fn read(&self, read: Read) -> Vec<Frame> {
@@ -67,7 +67,7 @@ impl Reader {
     }
 }
 
-impl Shared {
+impl LogShared {
     pub fn read_extents(&self, name: SegmentName, extents: &[Extent], read: Read, frames: &mut Vec<Frame>) {
         let intact = self.try_read_extents(name, extents, read, frames).unwrap_or(false);
         // Retention may have deleted the segment meanwhile, which is no damage.
@@ -92,7 +92,7 @@ impl Shared {
             if file.read_at(extent.start.into(), &mut bytes).is_ok() {
                 for (place, record) in record::decode(name.salt, extent.start.into(), &bytes) {
                     unexplained_bytes -= place.end - place.start;
-                    if let Record::Frame(frame) = record
+                    if let LogRecord::Frame(frame) = record
                         && frame.stream == read.stream
                         && frame.span().intersection(read.span).is_some()
                     {

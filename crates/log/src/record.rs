@@ -15,7 +15,7 @@ use larkspur_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::File;
+use crate::StorageFile;
 
 pub const FORMAT_VERSION: u32 = 1;
 
@@ -25,12 +25,12 @@ const HEADER_BYTES: usize = 10;
 const MAX_BODY_BYTES: usize = 2048;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Record<'a> {
+pub enum LogRecord<'a> {
     /// Begins a commit, and so proves that everything before it was synced.
     Commit,
     #[serde(borrow)]
     Frame(FrameRef<'a>),
-    State(Box<State>),
+    State(Box<LogState>),
     /// Recovery has already reported the holes in this commit as a torn write.
     Torn,
     /// Says that the folder has a checkpoint file, which a log written by release 0.1.0 lacks.
@@ -57,7 +57,7 @@ pub enum Record<'a> {
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct State {
+pub struct LogState {
     pub index: u8,
     pub marks: Marks,
     /// The log's own clock: how long processes have had it open, in all.
@@ -122,13 +122,13 @@ impl Branches {
 }
 
 /// Records on their way to one place in a segment.
-pub struct Encoder {
+pub struct RecordEncoder {
     salt: u64,
     start: u64,
     pub bytes: Vec<u8>,
 }
 
-impl Encoder {
+impl RecordEncoder {
     pub fn new(salt: u64, start: u64) -> Self {
         Self { salt, start, bytes: Vec::new() }
     }
@@ -137,18 +137,18 @@ impl Encoder {
         self.start + self.bytes.len() as u64
     }
 
-    pub fn write_to(&self, file: &dyn File) -> io::Result<()> {
+    pub fn write_to(&self, file: &dyn StorageFile) -> io::Result<()> {
         file.write_at(self.start, &self.bytes)
     }
 
     pub fn push_roster(&mut self, roster: Option<&Roster>) {
         if let Some(roster) = roster {
-            self.push(&Record::Roster(Box::new(roster.clone())));
+            self.push(&LogRecord::Roster(Box::new(roster.clone())));
         }
     }
 
     /// Returns where the record will lie. The caller has checked that it is not too long.
-    pub fn push(&mut self, record: &Record<'_>) -> Range<u64> {
+    pub fn push(&mut self, record: &LogRecord<'_>) -> Range<u64> {
         let offset = self.end();
         let mut buffer = [0; MAX_BODY_BYTES];
         let body = postcard::to_slice(record, &mut buffer).expect("frames and marks fit a record");
@@ -170,7 +170,7 @@ fn checksum(salt: u64, offset: u64, body: &[u8]) -> u64 {
 }
 
 /// Each intact record in `bytes`, which were read at `start`, with its place. Damage shows as a gap.
-pub fn decode(salt: u64, start: u64, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, Record<'_>)> {
+pub fn decode(salt: u64, start: u64, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, LogRecord<'_>)> {
     let mut cursor = 0;
     std::iter::from_fn(move || {
         while cursor < bytes.len() {
@@ -186,7 +186,7 @@ pub fn decode(salt: u64, start: u64, bytes: &[u8]) -> impl Iterator<Item = (Rang
 }
 
 #[inline]
-fn decode_one(salt: u64, offset: u64, bytes: &[u8]) -> Option<(usize, Record<'_>)> {
+fn decode_one(salt: u64, offset: u64, bytes: &[u8]) -> Option<(usize, LogRecord<'_>)> {
     let (length, rest) = bytes.split_first_chunk()?;
     let length = usize::from(u16::from_le_bytes(*length));
     if !(1..=MAX_BODY_BYTES).contains(&length) {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use larkspur_protocol::{Fence, MAX_INTAKES, Marks, Position, Span, SpanSet, Stored};
 
-use crate::record::{self, Checkpoint, Encoder, Record};
+use crate::record::{self, Checkpoint, LogRecord, RecordEncoder};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
-use crate::{Damage, Error, Options, Storage, checkpoint, retention, summary};
+use crate::{Damage, Error, LogOptions, Storage, checkpoint, retention, summary};
 
 /// With the checkpoint lost, so may be the segments that named the latest epochs. Edges would drop the
 /// frames of a reused epoch as duplicates, so this many are passed over.
@@ -26,7 +26,7 @@ pub struct Recovered {
     pub marks_written_ms: Option<u64>,
     pub damage: Damage,
     /// The last commit, which must be written again before anything counts.
-    pub unsettled: Option<(SegmentName, Encoder)>,
+    pub unsettled: Option<(SegmentName, RecordEncoder)>,
     /// A number of intakes that a record has, and the options do not.
     other_size: Option<usize>,
     expects_checkpoint: bool,
@@ -36,14 +36,14 @@ pub struct Recovered {
 
 /// The last commit that a scan has seen so far in a segment.
 #[derive(Default)]
-struct Tail {
+struct LastCommit {
     start: u64,
     holes: Vec<Range<u64>>,
 }
 
 pub fn recover(
     storage: &dyn Storage,
-    options: &Options,
+    options: &LogOptions,
     checkpoint: Option<&Checkpoint>,
 ) -> Result<Recovered, Error> {
     let mut stored = Stored::empty(options.intakes);
@@ -143,7 +143,7 @@ fn segment_names(storage: &dyn Storage) -> Result<Vec<SegmentName>, Error> {
 
 impl Recovered {
     /// Only a roster may change the number. If every config were given one more, majorities would no longer meet.
-    fn intakes(&self, options: &Options) -> Result<usize, Error> {
+    fn intakes(&self, options: &LogOptions) -> Result<usize, Error> {
         let roster = self.stored.marks.roster.as_ref().filter(|it| it.version > 0 || options.may_be_more);
         match (roster, self.other_size) {
             (Some(roster), _) => Ok(roster.members.len().max(usize::from(options.index) + 1)),
@@ -153,7 +153,7 @@ impl Recovered {
         }
     }
 
-    fn compare_with(&mut self, checkpoint: &Checkpoint, options: &Options) {
+    fn compare_with(&mut self, checkpoint: &Checkpoint, options: &LogOptions) {
         let numbers = self.segments.front().zip(self.segments.back());
         let numbers = numbers.map(|(oldest, newest)| (oldest.name.number, newest.name.number));
         let after_newest = checkpoint.newest_segment.saturating_add(1);
@@ -177,7 +177,7 @@ impl Recovered {
     }
 
     /// Nothing says what damage has cost, so any of it may have cost every frame up to the next epoch.
-    fn judge_without_checkpoint(&mut self, options: &Options) {
+    fn judge_without_checkpoint(&mut self, options: &LogOptions) {
         let own = usize::from(options.index);
         let mut epoch = self.stored.marks.fences[own].epoch.max(self.stored.held[own].highest().epoch());
         if self.expects_checkpoint {
@@ -196,24 +196,29 @@ impl Recovered {
         }
     }
 
-    fn begin_segment(&mut self, number: u64, options: &Options) {
+    fn begin_segment(&mut self, number: u64, options: &LogOptions) {
         let name = SegmentName::new(number, options.seed);
         self.segments.push_back(Segment::empty(name, self.uptime));
     }
 
-    fn raise_own_epoch(&mut self, epoch: u32, options: &Options) {
+    fn raise_own_epoch(&mut self, epoch: u32, options: &LogOptions) {
         let fence = &mut self.stored.marks.fences[usize::from(options.index)];
         if fence.epoch < epoch {
             *fence = Fence { epoch, claimant: None, ..*fence };
         }
     }
 
-    fn scan(&mut self, name: SegmentName, bytes: &[u8], options: &Options) -> Result<(Segment, Tail), Error> {
+    fn scan(
+        &mut self,
+        name: SegmentName,
+        bytes: &[u8],
+        options: &LogOptions,
+    ) -> Result<(Segment, LastCommit), Error> {
         let mut segment = Segment::empty(name, Duration::MAX);
         segment.file_bytes = bytes.len() as u64;
         self.previous_segment_end = self.segments.back().map_or(0, |previous| previous.end);
 
-        let mut tail = Tail::default();
+        let mut tail = LastCommit::default();
         for (place, record) in record::decode(name.salt, 0, bytes) {
             if place.start > segment.end {
                 tail.holes.push(segment.end..place.start);
@@ -221,21 +226,21 @@ impl Recovered {
             }
             segment.end = place.end;
             match record {
-                Record::Commit => {
+                LogRecord::Commit => {
                     self.count_corruption(tail.holes.drain(..));
                     tail.start = place.start;
                 }
-                Record::Torn => tail.holes.clear(),
-                Record::HasCheckpoint => self.expects_checkpoint = true,
-                Record::MarksWritten(written_ms) => self.next_marks_written_ms = Some(written_ms),
-                Record::Checkpoint(..) | Record::Mileages(_) | Record::Voted(_) => {}
-                Record::Frame(frame) => {
+                LogRecord::Torn => tail.holes.clear(),
+                LogRecord::HasCheckpoint => self.expects_checkpoint = true,
+                LogRecord::MarksWritten(written_ms) => self.next_marks_written_ms = Some(written_ms),
+                LogRecord::Checkpoint(..) | LogRecord::Mileages(_) | LogRecord::Voted(_) => {}
+                LogRecord::Frame(frame) => {
                     if let Some(held) = self.stored.held.get_mut(usize::from(frame.stream)) {
                         held.insert(frame.span());
                         segment.index.add(&frame, place.into());
                     }
                 }
-                Record::State(state) => {
+                LogRecord::State(state) => {
                     check_owner(state.index, options)?;
                     self.other_size = other_network_size(&state.marks, options.intakes).or(self.other_size);
                     segment.began = state.segment_began;
@@ -243,21 +248,21 @@ impl Recovered {
                     self.uptime = self.uptime.max(state.uptime);
                     self.take_marks(state.marks);
                 }
-                Record::Roster(roster) => {
+                LogRecord::Roster(roster) => {
                     let known = &mut self.stored.marks.roster;
                     if known.as_ref().is_none_or(|known| known.version < roster.version) {
                         *known = Some(roster.into());
                     }
                 }
-                Record::Branches(branches) => {
+                LogRecord::Branches(branches) => {
                     self.stored.marks.owes_sweep = false;
                     branches.restore(&mut self.stored.marks);
                 }
-                Record::Repeated(repeated) => self.stored.marks.repeated = *repeated,
-                Record::Coverage(unread, left) => {
+                LogRecord::Repeated(repeated) => self.stored.marks.repeated = *repeated,
+                LogRecord::Coverage(unread, left) => {
                     (self.stored.marks.unread, self.stored.marks.left_branches) = (unread, left)
                 }
-                Record::Network(network) => self.stored.marks.network = network,
+                LogRecord::Network(network) => self.stored.marks.network = network,
             }
         }
 
@@ -307,7 +312,7 @@ impl Recovered {
     }
 }
 
-fn check_owner(index: u8, options: &Options) -> Result<(), Error> {
+fn check_owner(index: u8, options: &LogOptions) -> Result<(), Error> {
     if index != options.index {
         return Err(Error::OtherIntake { found: index, expected: options.index });
     }
@@ -318,7 +323,7 @@ pub fn other_network_size(marks: &Marks, intakes: usize) -> Option<usize> {
     [marks.fences.len(), marks.clocks.len(), marks.discarded.len()].into_iter().find(|&size| size != intakes)
 }
 
-fn torn_bytes(end: u64, tail: &Tail, bytes: &[u8]) -> u64 {
+fn torn_bytes(end: u64, tail: &LastCommit, bytes: &[u8]) -> u64 {
     let trailing =
         bytes[bytes.len().min(end as usize)..].iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
     trailing as u64 + tail.holes.iter().map(|hole| hole.end - hole.start).sum::<u64>()
@@ -331,14 +336,14 @@ fn torn_bytes(end: u64, tail: &Tail, bytes: &[u8]) -> u64 {
 fn cut_tail(
     storage: &dyn Storage,
     segment: &mut Segment,
-    tail: &Tail,
+    tail: &LastCommit,
     bytes: &[u8],
-) -> Result<Encoder, Error> {
+) -> Result<RecordEncoder, Error> {
     storage.open_to_write(&segment.name.to_string())?.truncate(segment.end)?;
-    let mut encoder = Encoder::new(segment.name.salt, tail.start);
+    let mut encoder = RecordEncoder::new(segment.name.salt, tail.start);
     encoder.bytes.extend_from_slice(&bytes[tail.start as usize..segment.end as usize]);
     if !tail.holes.is_empty() {
-        encoder.push(&Record::Torn);
+        encoder.push(&LogRecord::Torn);
     }
     (segment.end, segment.file_bytes) = (encoder.end(), encoder.end());
     Ok(encoder)

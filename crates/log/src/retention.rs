@@ -6,10 +6,10 @@ use std::time::Duration;
 use larkspur_protocol::{Frame, Positions, Read, Span, SpanSet};
 
 use crate::options::MIN_SEGMENTS;
-use crate::reader::Shared;
+use crate::reader::LogShared;
 use crate::record::bytes_at_most;
 use crate::segment::Segment;
-use crate::{Options, checkpoint};
+use crate::{LogOptions, checkpoint};
 
 /// A byte of index counts as this many against the disk cap, if that is more than its segment's size.
 /// So the index stays under this share of the cap, in whatever order frames arrive.
@@ -34,12 +34,12 @@ pub fn weight(segment: &Segment) -> u64 {
 
 /// The weight at which the newest segment ends. A small log has small segments, so that one on a small disk
 /// can make room by deleting a part of itself.
-pub fn full_weight(segments: &VecDeque<Segment>, options: &Options) -> u64 {
+pub fn full_weight(segments: &VecDeque<Segment>, options: &LogOptions) -> u64 {
     let share = segments.iter().map(weight).sum::<u64>() / u64::from(MIN_SEGMENTS);
     share.max(SMALL_SEGMENT_BYTES).min(options.segment_bytes())
 }
 
-pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) -> Expiry {
+pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &LogOptions) -> Expiry {
     // The newest segment counts as full, so that it has room to grow.
     let sealed = segments.range(..segments.len() - 1);
     let mut total =
@@ -59,7 +59,7 @@ pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) ->
 }
 
 /// Whether either limit could have removed the segment before the oldest of these.
-pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) -> bool {
+pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &LogOptions) -> bool {
     let is_old = |oldest: &Segment| uptime.saturating_sub(oldest.began) >= options.retention;
     segments.front().is_some_and(is_old)
         || segments.iter().map(weight).sum::<u64>() > options.max_disk_bytes / 2
@@ -71,11 +71,11 @@ pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &
 /// and send every edge after frames that never existed. Only when they are too many does that happen.
 /// A quiet stream's last frame is written again too, since its link is how a new edge is told where to start.
 pub fn discard(
-    shared: &Shared,
+    shared: &LogShared,
     expiry: &Expiry,
     held: &[SpanSet],
     discarded: &mut Positions,
-    options: &Options,
+    options: &LogOptions,
 ) -> Vec<Frame> {
     let mut carried = Vec::new();
     for (stream, (held, discarded)) in held.iter().zip(discarded.iter_mut()).enumerate() {

@@ -14,10 +14,10 @@ pub use memory::MemoryDisk;
 pub trait Storage: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
 
-    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    fn open(&self, name: &str) -> io::Result<Box<dyn StorageFile>>;
 
     /// Creates the file if there is none.
-    fn open_to_write(&self, name: &str) -> io::Result<Box<dyn File>>;
+    fn open_to_write(&self, name: &str) -> io::Result<Box<dyn StorageFile>>;
 
     /// A file that somebody else has removed is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
@@ -29,7 +29,7 @@ pub trait Storage: Send + Sync {
     fn wall_time(&self) -> SystemTime;
 }
 
-pub trait File: Send {
+pub trait StorageFile: Send {
     fn size(&self) -> io::Result<u64>;
 
     /// Fills the whole buffer, or fails.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use larkspur_protocol::{StoredTable, TableBatch};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use crate::{Error, File, Storage};
+use crate::{Error, Storage, StorageFile};
 
 const FORMAT_VERSION: u32 = 1;
 const SUFFIX: &str = ".table";
@@ -17,7 +17,7 @@ pub struct TableStore {
     storage: Box<dyn Storage>,
     /// The present file's number. It is created by the first write.
     number: u64,
-    file: Option<Box<dyn File>>,
+    file: Option<Box<dyn StorageFile>>,
     end: u64,
     damaged_bytes: u64,
     is_poisoned: bool,
@@ -129,7 +129,7 @@ impl TableStore {
 }
 
 /// Syncs it too, and returns where it ends.
-fn write_record(file: &dyn File, start: u64, batch: &TableBatch) -> Result<u64, Error> {
+fn write_record(file: &dyn StorageFile, start: u64, batch: &TableBatch) -> Result<u64, Error> {
     let mut checksum = Xxh3::with_seed(start);
     let mut end = start + HEADER_BYTES as u64;
     for part in batch.parts.iter().filter(|part| !part.is_empty()) {

@@ -9,12 +9,12 @@ use larkspur_types::Time;
 
 use crate::checkpoint::{self, CheckpointFile};
 use crate::index::Extent;
-use crate::reader::Shared;
-use crate::record::{self, Branches, Checkpoint, Encoder, Record, State};
+use crate::reader::LogShared;
+use crate::record::{self, Branches, Checkpoint, LogRecord, LogState, RecordEncoder};
 use crate::recovery::{self, Recovered};
 use crate::retention::{self, Expiry};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
-use crate::{Damage, Error, File, Options, Reader, Storage, summary};
+use crate::{Damage, Error, LogOptions, LogReader, Storage, StorageFile, summary};
 
 /// So that a segment and one more commit stay under the largest file.
 const MAX_BATCH_BYTES: u64 = MAX_FILE_BYTES / 2;
@@ -28,34 +28,34 @@ const KEPT_SEGMENTS: usize = 2;
 /// The writing side. On a full disk it deletes its oldest segments, if they are spare. After any other failed write or
 /// sync it refuses all further ones.
 pub struct Log {
-    options: Options,
-    shared: Arc<Shared>,
+    options: LogOptions,
+    shared: Arc<LogShared>,
     /// The newest segment.
-    file: Box<dyn File>,
+    file: Box<dyn StorageFile>,
     checkpoint_file: CheckpointFile,
-    state: State,
+    state: LogState,
     held: Vec<SpanSet>,
     once_held: Positions,
     /// When the clocks in the marks were read, by the wall clock.
     marks_written_ms: Option<u64>,
     opened: (Time, Duration),
-    phase: Phase,
+    phase: WriterPhase,
     /// Present while the marks in memory must still be committed, with the frames that must go with them.
     owed: Option<Vec<Frame>>,
     /// How far a full disk may delete each stream. `None` sets no limit.
     spare: Option<Positions>,
 }
 
-enum Phase {
+enum WriterPhase {
     Synced,
-    Appended(Commit),
+    Appended(PendingCommit),
     Poisoned,
 }
 
 /// What takes effect once it is synced.
-struct Commit {
+struct PendingCommit {
     frames: Vec<(Frame, Extent)>,
-    records: Encoder,
+    records: RecordEncoder,
     /// Whether the records have reached the file since the last failure.
     is_written: bool,
     /// The last of the oldest segments, which then go.
@@ -72,11 +72,11 @@ impl Log {
     /// Recovers the log in `storage`, or begins one. All that it returns is synced.
     pub fn open(
         storage: impl Storage + 'static,
-        options: Options,
+        options: LogOptions,
         now: Time,
     ) -> Result<(Self, Stored), Error> {
         options.check()?;
-        let found = checkpoint::Found::read(&storage)?;
+        let found = checkpoint::FoundCheckpoint::read(&storage)?;
         let Recovered {
             segments,
             mut stored,
@@ -96,7 +96,7 @@ impl Log {
         let marks = stored.marks.clone();
         let mut log = Self {
             options,
-            shared: Arc::new(Shared {
+            shared: Arc::new(LogShared {
                 storage: Box::new(storage),
                 segments: segments.into(),
                 damage,
@@ -105,12 +105,12 @@ impl Log {
             }),
             file,
             checkpoint_file,
-            state: State { index: options.index, marks, uptime, segment_began, previous_segment_end },
+            state: LogState { index: options.index, marks, uptime, segment_began, previous_segment_end },
             held: stored.held.clone(),
             once_held: stored.once_held.clone(),
             marks_written_ms,
             opened: (now, uptime),
-            phase: Phase::Synced,
+            phase: WriterPhase::Synced,
             // The folder belongs to this intake from its first state on.
             owed: is_unwritten.then(Vec::new),
             spare: None,
@@ -151,8 +151,8 @@ impl Log {
         self.shared.damage
     }
 
-    pub fn reader(&self) -> Reader {
-        Reader(self.shared.clone())
+    pub fn reader(&self) -> LogReader {
+        LogReader(self.shared.clone())
     }
 
     /// [`Self::append`], then [`Self::sync`].
@@ -165,9 +165,11 @@ impl Log {
     /// After [`Error::Full`] it has taken nothing.
     pub fn append(&mut self, now: Time, batch: &Batch) -> Result<(), Error> {
         match self.phase {
-            Phase::Synced => self.check(batch)?,
-            Phase::Appended(_) => return Err(Error::BadBatch("the previous batch has not been synced")),
-            Phase::Poisoned => return Err(Error::Poisoned),
+            WriterPhase::Synced => self.check(batch)?,
+            WriterPhase::Appended(_) => {
+                return Err(Error::BadBatch("the previous batch has not been synced"));
+            }
+            WriterPhase::Poisoned => return Err(Error::Poisoned),
         }
         self.pay_owed()?;
         if batch.marks.as_ref().unwrap_or(&self.state.marks).is_cut_off {
@@ -205,23 +207,23 @@ impl Log {
             Err(Error::Full) => {}
             Err(error) => return Err(error),
         }
-        self.phase = Phase::Appended(commit);
+        self.phase = WriterPhase::Appended(commit);
         Ok(())
     }
 
     /// Makes the appended batch durable and readable. Returns how far each stream has been discarded.
     /// After [`Error::Full`], call it again.
     pub fn sync(&mut self) -> Result<Positions, Error> {
-        match std::mem::replace(&mut self.phase, Phase::Synced) {
-            Phase::Synced => {}
-            Phase::Appended(mut commit) => {
+        match std::mem::replace(&mut self.phase, WriterPhase::Synced) {
+            WriterPhase::Synced => {}
+            WriterPhase::Appended(mut commit) => {
                 let finished = self.finish(&mut commit);
                 if matches!(finished, Err(Error::Full)) {
-                    self.phase = Phase::Appended(commit);
+                    self.phase = WriterPhase::Appended(commit);
                 }
                 finished?;
             }
-            Phase::Poisoned => return self.note(Err(Error::Poisoned)),
+            WriterPhase::Poisoned => return self.note(Err(Error::Poisoned)),
         }
         self.pay_owed()?;
         Ok(self.state.marks.discarded.clone())
@@ -234,17 +236,17 @@ impl Log {
 
     /// Deletes the oldest segment, for another file on the same disk.
     pub fn make_room(&mut self) -> Result<(), Error> {
-        if matches!(self.phase, Phase::Poisoned) {
+        if matches!(self.phase, WriterPhase::Poisoned) {
             return Err(Error::Poisoned);
         }
         let dropped = self.drop_oldest();
         self.note(dropped)?;
-        if matches!(self.phase, Phase::Synced) { self.pay_owed() } else { Ok(()) }
+        if matches!(self.phase, WriterPhase::Synced) { self.pay_owed() } else { Ok(()) }
     }
 
     fn note<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
         if result.as_ref().is_err_and(|error| !matches!(error, Error::Full)) {
-            self.phase = Phase::Poisoned;
+            self.phase = WriterPhase::Poisoned;
         }
         result
     }
@@ -357,39 +359,39 @@ impl Log {
         Ok(true)
     }
 
-    fn encode(&self, frames: Vec<Frame>, with_state: bool, expiry: &Expiry) -> Commit {
+    fn encode(&self, frames: Vec<Frame>, with_state: bool, expiry: &Expiry) -> PendingCommit {
         let (salt, start) = self.with_newest(|newest| (newest.name.salt, newest.end));
-        let mut encoder = Encoder::new(salt, start);
-        encoder.push(&Record::Commit);
+        let mut encoder = RecordEncoder::new(salt, start);
+        encoder.push(&LogRecord::Commit);
         if with_state {
             encoder.push_roster(self.state.marks.roster.as_deref());
             if let Some(written_ms) = self.marks_written_ms {
-                encoder.push(&Record::MarksWritten(written_ms));
+                encoder.push(&LogRecord::MarksWritten(written_ms));
             }
-            encoder.push(&Record::State(Box::new(self.state.clone())));
-            encoder.push(&Record::HasCheckpoint);
+            encoder.push(&LogRecord::State(Box::new(self.state.clone())));
+            encoder.push(&LogRecord::HasCheckpoint);
             if self.state.marks.network.id.is_named() {
-                encoder.push(&Record::Network(self.state.marks.network));
+                encoder.push(&LogRecord::Network(self.state.marks.network));
             }
             if let Some(branches) = Branches::of(&self.state.marks) {
-                encoder.push(&Record::Branches(branches));
+                encoder.push(&LogRecord::Branches(branches));
             }
             if !self.state.marks.repeated.is_empty() {
-                encoder.push(&Record::Repeated(self.state.marks.repeated.clone().into()));
+                encoder.push(&LogRecord::Repeated(self.state.marks.repeated.clone().into()));
             }
             let larkspur_protocol::Marks { unread, left_branches, .. } = &self.state.marks;
             if !unread.is_empty() || !left_branches.is_empty() {
-                encoder.push(&Record::Coverage(unread.clone(), left_branches.clone()));
+                encoder.push(&LogRecord::Coverage(unread.clone(), left_branches.clone()));
             }
         }
         let place = |frame: Frame| {
-            let extent = encoder.push(&Record::Frame(frame.borrowed())).into();
+            let extent = encoder.push(&LogRecord::Frame(frame.borrowed())).into();
             (frame, extent)
         };
         let frames = frames.into_iter().map(place).collect();
         let expires_through =
             expiry.segments.checked_sub(1).map(|last| self.shared.segments.read()[last].name.number);
-        Commit { frames, records: encoder, is_written: false, expires_through, early: expiry.early }
+        PendingCommit { frames, records: encoder, is_written: false, expires_through, early: expiry.early }
     }
 
     /// Call it before the segments up to `expires_through` are deleted.
@@ -420,7 +422,7 @@ impl Log {
     }
 
     /// After [`Error::Full`] it may be called again, and does only what is left.
-    fn finish(&mut self, commit: &mut Commit) -> Result<(), Error> {
+    fn finish(&mut self, commit: &mut PendingCommit) -> Result<(), Error> {
         self.with_room(|log| {
             // After a failed sync, only writing the same bytes again makes the next one save them.
             if !std::mem::take(&mut commit.is_written) {

@@ -3,7 +3,7 @@
 mod common;
 
 use common::*;
-use larkspur_log::{Damage, Log, MemoryDisk, Options, Storage};
+use larkspur_log::{Damage, Log, LogOptions, MemoryDisk, Storage};
 use larkspur_protocol::{Batch, Frame};
 use proptest::prelude::*;
 
@@ -148,7 +148,7 @@ fn the_newest_intact_marks_win() {
 fn records_inside_a_damaged_payload_are_not_believed() {
     for (seed, is_aligned) in [(1, true), (options().seed, false)] {
         let donor = MemoryDisk::default();
-        let (mut log, _) = open(&donor, Options { seed, ..options() });
+        let (mut log, _) = open(&donor, LogOptions { seed, ..options() });
         log.commit(at(0), &batch(2, 1..=9)).unwrap();
         let records = contents(&donor, &segment_names(&donor)[0]);
 

@@ -7,14 +7,14 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use common::*;
-use larkspur_log::{Damage, Error, Folder, Log, Options};
+use larkspur_log::{Damage, Error, Folder, Log, LogOptions};
 use larkspur_protocol::{Batch, ClockReading, Fence, Frame, Marks, Position, Read, Stored};
 
-fn open_folder(path: impl AsRef<Path>, options: Options) -> Result<(Log, Stored), Error> {
+fn open_folder(path: impl AsRef<Path>, options: LogOptions) -> Result<(Log, Stored), Error> {
     Log::open(Folder::lock(path)?, options, at(0))
 }
 
-fn refusal(path: impl AsRef<Path>, options: Options) -> String {
+fn refusal(path: impl AsRef<Path>, options: LogOptions) -> String {
     open_folder(path, options).err().expect("it was opened").to_string()
 }
 
@@ -36,9 +36,9 @@ fn the_wrong_folder_is_refused_and_left_alone() {
     fs::write(folder.path().join("notes.txt"), "other files are ignored").unwrap();
     open_folder(&folder, options()).unwrap().0.commit(at(0), &batch(2, 1..=3)).unwrap();
 
-    assert!(refusal(&folder, Options { index: 2, ..options() }).contains("intake 1, not to intake 2"));
-    assert!(refusal(&folder, Options { intakes: 2, ..options() }).contains("of 3 intakes, but 2"));
-    assert!(refusal(&folder, Options { index: 3, ..options() }).contains("index"));
+    assert!(refusal(&folder, LogOptions { index: 2, ..options() }).contains("intake 1, not to intake 2"));
+    assert!(refusal(&folder, LogOptions { intakes: 2, ..options() }).contains("of 3 intakes, but 2"));
+    assert!(refusal(&folder, LogOptions { index: 3, ..options() }).contains("index"));
     assert!(refusal(folder.path().join("notes.txt/log"), options()).contains("notes.txt"));
     for (name, cause) in [
         ("v2-anything.segment", "log format 2"),
@@ -180,7 +180,7 @@ fn a_segment_that_somebody_has_deleted_expires_like_any_other() {
 fn a_log_from_before_writes_were_counted_is_not_taken_for_an_empty_disk() {
     let folder = copy_of("format-1-recovered");
     for _ in 0..2 {
-        let (log, stored) = open_folder(&folder, Options { index: 0, ..options() }).unwrap();
+        let (log, stored) = open_folder(&folder, LogOptions { index: 0, ..options() }).unwrap();
         assert_eq!((log.damage(), stored.marks.mileages.counts[0]), (Damage::default(), Position::new(1, 0)));
     }
 }
@@ -190,7 +190,7 @@ fn a_log_from_before_writes_were_counted_is_not_taken_for_an_empty_disk() {
 fn a_log_with_an_era_opens_whole_and_its_versions_keep_their_leap() {
     let folder = copy_of("format-1-era");
     for _ in 0..2 {
-        let (log, stored) = open_folder(&folder, Options { index: 0, ..options() }).unwrap();
+        let (log, stored) = open_folder(&folder, LogOptions { index: 0, ..options() }).unwrap();
         let Stored { marks, held, .. } = stored;
         assert_eq!((log.damage(), marks.network.leaps), (Damage::default(), 1));
         assert!(marks.network.id.is_named());
@@ -203,7 +203,7 @@ fn a_log_with_an_era_opens_whole_and_its_versions_keep_their_leap() {
 
 #[test]
 fn damage_to_the_checkpoints_record_of_the_network_leaves_the_segments() {
-    let (intact, options) = (copy_of("format-1-era"), Options { index: 0, ..options() });
+    let (intact, options) = (copy_of("format-1-era"), LogOptions { index: 0, ..options() });
     let network = open_folder(&intact, options).unwrap().1.marks.network;
     let path = intact.path().join("checkpoint");
     let mut bytes = fs::read(&path).unwrap();

@@ -3,7 +3,7 @@
 mod common;
 
 use common::*;
-use larkspur_log::{Error, Log, MemoryDisk, Options};
+use larkspur_log::{Error, Log, LogOptions, MemoryDisk};
 use larkspur_protocol::Position;
 
 const FRAMES_IN_A_BATCH: u64 = 100;
@@ -52,7 +52,7 @@ fn a_lower_cap_frees_a_full_disk_at_every_restart() {
     fill(&mut open(&disk, options()).0, 0..400).unwrap();
     for (number, max_disk_bytes) in (400..).zip([2 << 20, 1 << 20]) {
         disk.set_capacity(Some(disk.used_bytes()));
-        let (mut log, _) = open(&disk, Options { max_disk_bytes, ..options() });
+        let (mut log, _) = open(&disk, LogOptions { max_disk_bytes, ..options() });
         fill(&mut log, number..number + 1).unwrap();
         assert!(disk.used_bytes() <= max_disk_bytes && !log.damage().is_corruption());
     }

@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use common::*;
-use larkspur_log::{Error, File, Folder, Log, MemoryDisk, Options, Storage, TableStore};
+use larkspur_log::{Error, Folder, Log, LogOptions, MemoryDisk, Storage, StorageFile, TableStore};
 use larkspur_protocol::{Batch, Fence, Frame, MAX_INTAKES, MAX_STORED_FRAME_PURGES, Marks, Position};
 
 fn small_frames(positions: impl IntoIterator<Item = u64>) -> Batch {
@@ -18,13 +18,13 @@ fn small_frames(positions: impl IntoIterator<Item = u64>) -> Batch {
 fn options_are_taken_up_to_their_limits_and_no_further() {
     let opens = |options| Log::open(MemoryDisk::default(), options, at(0)).is_ok();
     for (intakes, is_taken) in [(MAX_INTAKES, true), (MAX_INTAKES + 1, false)] {
-        assert_eq!(opens(Options { intakes, ..options() }), is_taken);
+        assert_eq!(opens(LogOptions { intakes, ..options() }), is_taken);
     }
     for (max_disk_bytes, is_taken) in [(64 << 10, true), ((64 << 10) - 1, false)] {
-        assert_eq!(opens(Options { max_disk_bytes, ..options() }), is_taken);
+        assert_eq!(opens(LogOptions { max_disk_bytes, ..options() }), is_taken);
     }
     for (millis, is_taken) in [(1000, true), (999, false)] {
-        assert_eq!(opens(Options { retention: Duration::from_millis(millis), ..options() }), is_taken);
+        assert_eq!(opens(LogOptions { retention: Duration::from_millis(millis), ..options() }), is_taken);
     }
 }
 
@@ -151,7 +151,7 @@ fn real_files_are_shortened_removed_and_synced() {
 
     // A pipe cannot be synced, so the error shows that the kernel was asked.
     let pipe = fs::File::from(std::os::fd::OwnedFd::from(std::io::pipe().unwrap().1));
-    assert!(File::sync(&pipe).is_err());
+    assert!(StorageFile::sync(&pipe).is_err());
 }
 
 /// Records left behind its first could otherwise pass for part of the next table.

@@ -3,7 +3,7 @@
 mod common;
 
 use common::*;
-use larkspur_log::{Damage, MemoryDisk, Options, Storage};
+use larkspur_log::{Damage, LogOptions, MemoryDisk, Storage};
 use larkspur_protocol::{Batch, Home, MAX_INTAKES, Marks, NetworkId, NetworkMarks, Position, Roster, Stored};
 
 const CHECKPOINT: &str = "checkpoint";
@@ -145,7 +145,7 @@ fn lost_newest_segments_can_be_put_back_later() {
     let written = Written::new(370);
     let (disk, lost) = (written.disk.snapshot(), &written.names[2..]);
     lost.iter().for_each(|name| disk.remove(name).unwrap());
-    let restarted = Options { seed: 2, ..small() };
+    let restarted = LogOptions { seed: 2, ..small() };
     open(&disk, restarted).0.commit(at(0), &batch(2, 1..=100)).unwrap();
     lost.iter().for_each(|name| replace(&disk, name, &contents(&written.disk, name)));
     let (_, stored) = open(&disk, restarted);
@@ -156,9 +156,10 @@ fn lost_newest_segments_can_be_put_back_later() {
 fn a_checkpoint_alone_shows_whose_folder_it_is() {
     let written = Written::new(370);
     written.names.iter().for_each(|name| written.disk.remove(name).unwrap());
-    for (options, cause) in
-        [(Options { index: 2, ..small() }, "intake 1"), (Options { intakes: 5, ..small() }, "of 3 intakes")]
-    {
+    for (options, cause) in [
+        (LogOptions { index: 2, ..small() }, "intake 1"),
+        (LogOptions { intakes: 5, ..small() }, "of 3 intakes"),
+    ] {
         let refusal = larkspur_log::Log::open(written.disk.clone(), options, at(0)).err().unwrap();
         assert!(refusal.to_string().contains(cause), "{refusal}");
     }
@@ -220,7 +221,7 @@ fn a_log_grows_with_its_roster_which_outlives_either_the_checkpoint_or_every_seg
 fn a_log_with_no_roster_opens_for_a_config_that_gives_only_its_index() {
     let disk = MemoryDisk::default();
     open(&disk, small()).0.commit(at(0), &batch(2, 1..3)).unwrap();
-    let (_, stored) = open(&disk, Options { intakes: OWN + 1, may_be_more: true, ..small() });
+    let (_, stored) = open(&disk, LogOptions { intakes: OWN + 1, may_be_more: true, ..small() });
     assert_eq!(stored.held[2].prefix(), Position(2));
 }
 

@@ -1,7 +1,7 @@
 mod common;
 
 use common::*;
-use larkspur_log::{MemoryDisk, Options};
+use larkspur_log::{LogOptions, MemoryDisk};
 use larkspur_protocol::{Batch, Frame, Position, Read};
 use proptest::prelude::*;
 
@@ -17,7 +17,7 @@ proptest! {
         batches in prop::collection::vec(prop::collection::vec(any_frame(), 0..150), 1..30),
         reads in prop::collection::vec((0..INTAKES as u8, 0..1500u64, 0..=256u64), 10),
     ) {
-        let (disk, options) = (MemoryDisk::default(), Options { max_disk_bytes: 1 << 20, ..options() });
+        let (disk, options) = (MemoryDisk::default(), LogOptions { max_disk_bytes: 1 << 20, ..options() });
         let (mut log, _) = open(&disk, options);
         for frames in &batches {
             log.commit(at(0), &Batch { frames: frames.clone(), marks: None }).unwrap();
@@ -60,7 +60,7 @@ fn the_index_is_far_smaller_than_an_entry_for_each_frame() {
 
 #[test]
 fn the_index_is_bounded_even_if_each_frame_is_in_a_chunk_of_its_own() {
-    let options = Options { max_disk_bytes: 1 << 20, ..options() };
+    let options = LogOptions { max_disk_bytes: 1 << 20, ..options() };
     let (mut log, _) = open(&MemoryDisk::default(), options);
     for commit in 0..500 {
         log.commit(at(0), &batch(0, (1..=10).map(|index| (commit * 10 + index) * 256))).unwrap();

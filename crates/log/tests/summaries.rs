@@ -3,12 +3,12 @@
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use larkspur_log::{Damage, Folder, Log, Options};
+use larkspur_log::{Damage, Folder, Log, LogOptions};
 use larkspur_protocol::{Batch, Frame, Position, Read, Span, Stored};
 use larkspur_types::Time;
 
 fn open(folder: &Path) -> (Log, Stored) {
-    Log::open(Folder::lock(folder).unwrap(), Options::new(0, 2, 1), Time::ZERO).unwrap()
+    Log::open(Folder::lock(folder).unwrap(), LogOptions::new(0, 2, 1), Time::ZERO).unwrap()
 }
 
 /// Writes 100 MB with a gap in one stream, and returns the summaries.

@@ -42,7 +42,7 @@ pub use delivery::{is_tag_header, reader_has_date};
 pub use directives::Directives;
 pub use larkspur_gate::validators::Usable;
 pub use larkspur_keys::is_purge_method;
-pub use larkspur_shm::{Gate, HeaderLine, Joint, Likeness, Request, Spelling, Wishes};
+pub use larkspur_shm::{CacheRequest, Gate, HeaderLine, Joint, Likeness, Spelling, Wishes};
 pub use refill::{Fate, OldCopy, Refill, Sent, StoragePlan};
 pub use request::{
     ATTEND_INTERVAL, DEFAULT_GATE, NAME_BYTES, OwnAnswer, is_health_check, own_answer, sender, settles_purge,

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use larkspur_shm::{Gate, Readiness, Request};
+use larkspur_shm::{CacheRequest, Gate, Readiness};
 
 pub const DEFAULT_GATE: &str = "/run/larkspur/gate";
 /// Room for [`Gate::name`], which each reply gets as `Larkspur-Edge`.
@@ -24,7 +24,12 @@ pub fn is_health_check(method: &[u8], target: &[u8]) -> bool {
 }
 
 /// Call it before any rule of the config, with the request as it was sent. `has_demand` if that has `Larkspur-Demand`.
-pub fn own_answer(gate: &Gate, method: &[u8], request: &Request<'_>, has_demand: bool) -> Option<OwnAnswer> {
+pub fn own_answer(
+    gate: &Gate,
+    method: &[u8],
+    request: &CacheRequest<'_>,
+    has_demand: bool,
+) -> Option<OwnAnswer> {
     if has_demand {
         return Some(OwnAnswer { status: 501, body: "only the built-in edge can be a shield\n" });
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_shm::{Gate, Request};
+use larkspur_shm::{CacheRequest, Gate};
 
 use crate::directives::Directives;
 use crate::head;
@@ -25,7 +25,7 @@ impl Occasion {
     pub(crate) fn allows(
         self,
         gate: &Gate,
-        request: &Request<'_>,
+        request: &CacheRequest<'_>,
         stamp: &[u8],
         head: &[u8],
         ttl_left_s: f64,

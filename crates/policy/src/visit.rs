@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_keys::Tag;
-use larkspur_shm::{Finding, Gate, HeaderLine, Request, Sighting};
+use larkspur_shm::{CacheRequest, Gate, GateFinding, HeaderLine, ServedCopy};
 use larkspur_types::Time;
 
 use crate::stale::Occasion;
@@ -23,7 +23,7 @@ const MOST_PAUSE: Duration = Duration::from_millis(500);
 pub struct Visit {
     arrived: Time,
     /// On the copy that is served, or is to be replaced.
-    pub(crate) found: Option<Finding>,
+    pub(crate) found: Option<GateFinding>,
     is_refused: bool,
     /// Why a refused copy is served all the same.
     stand_in: Option<(Occasion, &'static str)>,
@@ -90,13 +90,13 @@ impl Visit {
         self.stand_in = None;
     }
 
-    fn allows(&self, finding: Finding) -> bool {
+    fn allows(&self, finding: GateFinding) -> bool {
         finding.verdict == Verdict::Serve || finding.is_newer_than(self.arrived)
     }
 
     /// Whether this reader may have the copy. Call it before every use of one: a hit, a stale fallback, or another
     /// reader's fetch. A missing or malformed stamp reads as purged.
-    pub fn judge(&mut self, gate: &Gate, request: &Request<'_>, stamp: &[u8]) -> bool {
+    pub fn judge(&mut self, gate: &Gate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
         let finding = gate.check(request, stamp);
         (self.found, self.is_refused, self.stand_in) = (Some(finding), !self.allows(finding), None);
         !self.is_refused
@@ -107,7 +107,7 @@ impl Visit {
     pub fn stands_in(
         &mut self,
         gate: &Gate,
-        request: &Request<'_>,
+        request: &CacheRequest<'_>,
         stamp: &[u8],
         head: &[u8],
         ttl_left_s: f64,
@@ -133,7 +133,7 @@ impl Visit {
     }
 
     /// As [`Self::judge`], for each entry that one lookup meets, newest first.
-    pub fn choose(&mut self, gate: &Gate, request: &Request<'_>, stamp: &[u8], met: Candidate) -> Pick {
+    pub fn choose(&mut self, gate: &Gate, request: &CacheRequest<'_>, stamp: &[u8], met: Candidate) -> Pick {
         let is_newest = !std::mem::replace(&mut self.has_met_any, true);
         if met == Candidate::FailureMarker {
             return if is_newest { Pick::Hurry } else { Pick::Discard };
@@ -179,7 +179,7 @@ impl Visit {
     /// Whether this reader's own fetch, which made this stamp, brought headers from another reader's: a shield's copy
     /// answered it, or only the module revalidated. A config may give a header only to the reader who fetched it, so
     /// it must see such a read as a hit.
-    pub fn is_reuse(&self, gate: &Gate, request: &Request<'_>, stamp: &[u8]) -> bool {
+    pub fn is_reuse(&self, gate: &Gate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
         let fetched = gate.check(request, stamp);
         let was_in_doubt = self.found.is_none_or(|found| matches!(found.verdict, Verdict::Revalidate(_)));
         fetched.is_shared || was_in_doubt && fetched.is_second_hand
@@ -195,7 +195,7 @@ impl Visit {
     pub fn show<'a, Lines: IntoIterator<Item = HeaderLine<'a>>>(
         &self,
         gate: &Gate,
-        request: &Request<'_>,
+        request: &CacheRequest<'_>,
         copy: impl FnOnce() -> (&'a [u8], u16, Lines),
     ) {
         if self.is_watched() {
@@ -206,7 +206,7 @@ impl Visit {
                     Tag::is_header(&name) || matches!(&*name, "age" | "etag" | "last-modified" | "vary");
                 is_shown.then(|| (name, value.trim_ascii().into()))
             });
-            gate.show(request, &Sighting { stamp: stamp.into(), status, headers: headers.collect() });
+            gate.show(request, &ServedCopy { stamp: stamp.into(), status, headers: headers.collect() });
         }
     }
 

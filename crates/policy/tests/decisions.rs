@@ -4,12 +4,12 @@ use larkspur_clock::boot_time;
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Url};
 use larkspur_policy::Candidate::{FailureMarker, PassMarker, Reply};
 use larkspur_policy::{
-    Candidate, Fate, Gate, OldCopy, Pick, Refill, Request, Sent, Served, Spelling, Usable, Visit, head,
+    CacheRequest, Candidate, Fate, Gate, OldCopy, Pick, Refill, Sent, Served, Spelling, Usable, Visit, head,
 };
 use larkspur_shm::{GateWriter, Layout};
 use larkspur_types::Purge;
 
-const PAGE: Request<'_> = Request {
+const PAGE: CacheRequest<'_> = CacheRequest {
     urls: &[Spelling { host: b"news.example", target: b"/a" }],
     front_host: b"",
     headers: &[],
@@ -125,7 +125,7 @@ fn the_agent_is_shown_only_the_page_that_it_watches_for_and_no_cookie() {
     let (stamp, url) = (rig.fetch(TAGGED), Url::from_request(Host::parse("news.example").unwrap(), "/a"));
     let read = |host: &[u8]| {
         let (mut visit, request) =
-            (Visit::arrive(), Request { urls: &[Spelling { host, target: b"/a" }], ..PAGE });
+            (Visit::arrive(), CacheRequest { urls: &[Spelling { host, target: b"/a" }], ..PAGE });
         assert!(visit.judge(&rig.gate, &request, &stamp));
         visit.show(&rig.gate, &request, || {
             (&stamp[..], 200, head::whole_lines(b"Cache-Tag: red\nSet-Cookie: a"))

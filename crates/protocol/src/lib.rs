@@ -24,7 +24,7 @@ pub use larkspur_base::{
     RosterChange, RosterRefusal, RouteCause, SignedRoster, Skip, Standing, TAG_BYTES, Tuning, Voters,
     is_bulk, is_patient,
 };
-pub use larkspur_catch_up::{Account, SpoolJob};
+pub use larkspur_catch_up::{CatchUpReport, SpoolJob};
 pub use larkspur_credentials::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Mac, MacKey};
 pub use larkspur_delivery::Role;
 pub use larkspur_frame::trailer::{Link, Tip};

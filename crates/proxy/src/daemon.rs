@@ -6,19 +6,19 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_agent::Agent;
 use larkspur_runtime::Seams;
-use larkspur_service::{Admin, Config, TlsFiles, workers};
+use larkspur_service::{Admin, NodeConfig, TlsFiles, workers};
 use tokio::runtime::Handle;
 
-use crate::disk::Disk;
+use crate::disk::DiskCache;
 use crate::shares::Shares;
 use crate::{Proxy, Settings};
 
 /// Runs an edge until SIGINT or SIGTERM.
-pub fn run(config: &Config<Settings>, seams: Seams) -> Result<()> {
+pub fn run(config: &NodeConfig<Settings>, seams: Seams) -> Result<()> {
     workers::runtime()?.block_on(serve(config, seams))
 }
 
-async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
+async fn serve(config: &NodeConfig<Settings>, seams: Seams) -> Result<()> {
     let settings = &config.role;
     let mut agent = Agent::open(config, seams)?;
     if let Some(data) = &settings.data {
@@ -53,6 +53,6 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     try_join_all(serving).await?;
     // Only now may receipts stop waiting for this edge: until here it could still serve a copy.
     agent.leave().await;
-    proxy.store.disk.clone().into_iter().for_each(Disk::close);
+    proxy.store.disk.clone().into_iter().for_each(DiskCache::close);
     Ok(())
 }

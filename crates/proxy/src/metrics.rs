@@ -18,7 +18,7 @@ pub enum Unstored {
 pub const UNSTORED_NAMES: [&str; 4] = ["http_rules", "size", "tags", "overtaken"];
 
 #[derive(Default)]
-pub struct Metrics {
+pub struct ProxyMetrics {
     pub hits: Counter,
     pub disk: DiskCounts,
     pub stale: Counter,
@@ -33,7 +33,7 @@ pub struct Metrics {
     pub unstored: [Counter; UNSTORED_NAMES.len()],
 }
 
-impl Metrics {
+impl ProxyMetrics {
     pub fn forwarded(&self, reason: Reason) -> &Counter {
         &self.forwarded[reason as usize]
     }

@@ -18,7 +18,7 @@ use url::Url;
 
 use crate::body::{Body, Chunks};
 use crate::detours::Detours;
-use crate::origin::{OriginFailure, OriginReply, Origins};
+use crate::origin::{OriginClient, OriginFailure, OriginReply};
 use crate::read::{Read, origin_uri};
 
 /// A shield that keeps a request this long may be waiting for the origin, or may be frozen. A probe tells which.
@@ -34,7 +34,7 @@ pub struct Shields {
 
 pub struct Shield {
     url: Url,
-    origins: Arc<Origins>,
+    origins: Arc<OriginClient>,
     is_up: watch::Sender<bool>,
     is_probing: AtomicBool,
 }
@@ -49,7 +49,7 @@ pub enum PassedOver {
 pub const PASSED_OVER_NAMES: [&str; 2] = ["down", "refused"];
 
 impl Shields {
-    pub fn new(urls: &[Url], origins: &Arc<Origins>) -> Self {
+    pub fn new(urls: &[Url], origins: &Arc<OriginClient>) -> Self {
         let shield = |url: &Url| Shield {
             url: url.clone(),
             origins: Arc::clone(origins),

@@ -9,17 +9,17 @@ use larkspur_agent::{Guard, OriginLease};
 use larkspur_gate::{Fetch, Gate};
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, FreezeWatch};
-use larkspur_service::http::Capacity;
+use larkspur_service::http::ConnectionBudget;
 use larkspur_service::{LivePublishers, PerPublisher};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
 use crate::Settings;
-use crate::cache::{Budget, Object, Store};
-use crate::disk::Disk;
+use crate::cache::{MemoryBudget, MemoryCache, Object};
+use crate::disk::DiskCache;
 use crate::flight::Flights;
-use crate::metrics::Metrics;
-use crate::origin::Origins;
+use crate::metrics::ProxyMetrics;
+use crate::origin::OriginClient;
 use crate::read::Read;
 use crate::shares::Shares;
 use crate::shields::Shields;
@@ -31,18 +31,18 @@ pub struct Proxy {
     pub(crate) gate: Gate,
     pub(crate) clock: Clock,
     pub(crate) freezes: FreezeWatch,
-    pub(crate) store: Store,
-    pub(crate) budget: Budget,
+    pub(crate) store: MemoryCache,
+    pub(crate) budget: MemoryBudget,
     pub(crate) shares: Shares,
-    pub(crate) readers: Arc<Capacity>,
+    pub(crate) readers: Arc<ConnectionBudget>,
     pub(crate) waiting: Waiting,
     pub(crate) flights: Flights,
-    pub(crate) origins: Arc<Origins>,
+    pub(crate) origins: Arc<OriginClient>,
     pub(crate) throttles: Throttles,
     pub(crate) shields: Shields,
     pub(crate) keys: Arc<parking_lot::RwLock<larkspur_service::CacheKeys>>,
     pub(crate) holdings: Arc<Holdings>,
-    pub(crate) metrics: Metrics,
+    pub(crate) metrics: ProxyMetrics,
     /// Requests and hits.
     pub(crate) per_publisher: PerPublisher<2>,
     pub(crate) name: &'static HeaderValue,
@@ -61,15 +61,15 @@ impl Proxy {
         let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name, draining } =
             guard;
         let shares = Shares::of(settings.memory_mib);
-        let origins = Arc::new(Origins::new(settings, shares, clock.clone())?);
-        let metrics = Metrics::default();
-        let disk = Disk::open(settings, shares.disk_transfers, &gate, &clock, &metrics.disk)?;
+        let origins = Arc::new(OriginClient::new(settings, shares, clock.clone())?);
+        let metrics = ProxyMetrics::default();
+        let disk = DiskCache::open(settings, shares.disk_transfers, &gate, &clock, &metrics.disk)?;
         Ok(Arc::new(Self {
             // A quarter more than the largest body leaves room for its headers and keys.
-            store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4, disk),
-            budget: Budget::new(shares),
+            store: MemoryCache::new(shares.copies, shares.largest_body + shares.largest_body / 4, disk),
+            budget: MemoryBudget::new(shares),
             shares,
-            readers: Capacity::new(shares.reader_files, shares.readers),
+            readers: ConnectionBudget::new(shares.reader_files, shares.readers),
             waiting: Waiting::new(shares),
             freezes: FreezeWatch::new(clock.clone()),
             flights: Flights::default(),

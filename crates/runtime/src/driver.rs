@@ -10,7 +10,7 @@ use larkspur_types::Time;
 use crate::batch::Inbox;
 use crate::bulk::BulkThread;
 use crate::outbox::{Outbox, Traffic};
-use crate::report::Report;
+use crate::report::CoreReport;
 use crate::rest::Rest;
 use crate::seal::{Keyring, REKEYING_MARK, Unsealed};
 use crate::socket::Lane;
@@ -39,7 +39,7 @@ pub trait Machine: Send + Sized + 'static {
         None
     }
 
-    fn report(&self, now: Time) -> Report;
+    fn report(&self, now: Time) -> CoreReport;
 
     /// As [`larkspur_protocol::Intake::servers_after`]. An edge knows of none.
     fn servers_after(&self, _now: Time, _city: Option<&str>) -> Vec<ServerStatus> {

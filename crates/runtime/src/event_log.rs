@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_protocol::{Account, Event, EventCursor, Events};
+use larkspur_protocol::{CatchUpReport, Event, EventCursor, Events};
 use larkspur_types::{Time, TokenBucket};
 use tracing::{debug, field, info, warn};
 
@@ -120,8 +120,17 @@ fn write((event, skipped): (Event, u64)) {
         Event::LeaseLost => warn!(topic, skipped, "unconfirmed: this node may lack an acknowledged purge"),
         Event::CatchUpBegan => info!(topic, skipped, "catching up on missed purges"),
         Event::CatchUpWentOn(account) => {
-            let Account { wanted, offered, fetching, slowest, slowest_ms, bytes, out_of_turn, moved, failed } =
-                account;
+            let CatchUpReport {
+                wanted,
+                offered,
+                fetching,
+                slowest,
+                slowest_ms,
+                bytes,
+                out_of_turn,
+                moved,
+                failed,
+            } = account;
             let [host_kb, city_kb, feeders_kb, region_kb, logs_kb, far_kb] = bytes.map(|bytes| bytes / 1000);
             let slowest = slowest.map(field::display);
             info!(

@@ -23,7 +23,7 @@ pub use driver::{Driver, Machine};
 pub use larkspur_clock::{Clock, ClockSource, FreezeWatch, boot_time, process_cpu_ns, thread_cpu_ns};
 pub use mailbox::Protocol;
 pub use outbox::{Outbox, Traffic};
-pub use report::Report;
+pub use report::CoreReport;
 pub use rest::Rest;
 pub use seal::{Keyring, REKEYING_MARK, Unsealed};
 pub use seams::{Observer, Seams, Transport};

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 /// What a role's protocol core says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Report {
+pub enum CoreReport {
     Edge(NodeStatus),
     Intake(IntakeStatus),
 }
 
-impl Report {
+impl CoreReport {
     pub fn node(&self) -> &NodeStatus {
         match self {
             Self::Edge(node) => node,

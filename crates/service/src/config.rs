@@ -30,7 +30,7 @@ pub trait RoleSettings: Serialize + DeserializeOwned {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, bound = "S: RoleSettings")]
-pub struct Config<S> {
+pub struct NodeConfig<S> {
     /// The UDP address at which other nodes reach this one. An edge's file may leave it to be found at each start.
     #[serde(default = "no_address", skip_serializing_if = "is_no_address")]
     pub address: SocketAddr,
@@ -105,7 +105,7 @@ fn is_default_tuning(tuning: &Tuning) -> bool {
     *tuning == Tuning::default()
 }
 
-impl<S: RoleSettings> Config<S> {
+impl<S: RoleSettings> NodeConfig<S> {
     pub fn new(address: SocketAddr, city: impl Into<String>, intakes: Vec<IntakeEntry>, role: S) -> Self {
         Self {
             address,

@@ -17,7 +17,7 @@ const MAX_QUEUED_BYTES: usize = 4 << 20;
 const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Dropping it waits a moment for the lines that are still queued.
-pub struct Log(Arc<LineQueue>);
+pub struct LogGuard(Arc<LineQueue>);
 
 struct LineQueue {
     lines: Sender<String>,
@@ -25,7 +25,7 @@ struct LineQueue {
     dropped_lines: AtomicUsize,
 }
 
-impl Log {
+impl LogGuard {
     /// Logs to standard error: one JSON object a line, or plain text on a terminal.
     /// `LARKSPUR_LOG` names the least level, and `info` is the default.
     pub fn start() -> io::Result<Self> {
@@ -50,7 +50,7 @@ impl Log {
     }
 }
 
-impl Drop for Log {
+impl Drop for LogGuard {
     fn drop(&mut self) {
         let began = Instant::now();
         while self.0.bytes.load(SeqCst) > 0 && began.elapsed() < EXIT_PATIENCE {

@@ -12,7 +12,7 @@ use larkspur_protocol::{FormerTable, NetworkId, NodeStatus, SignedRoster, Standi
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
-use crate::{Config, Key, NodeKeys, RoleSettings, files};
+use crate::{NodeConfig, NodeKeys, RoleSettings, SecretKey, files};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Remembered {
@@ -21,7 +21,7 @@ struct Remembered {
     secrets: String,
     /// Shows that they are the same network's, though the edge was enrolled again with a later packet key.
     #[serde(default)]
-    intakes_public_key: Option<Key>,
+    intakes_public_key: Option<SecretKey>,
     /// Whose the roster is.
     #[serde(default)]
     network_id: u64,
@@ -31,7 +31,7 @@ struct Remembered {
     /// So that a restarted edge still shows intakes that they have lost a change.
     #[serde(default)]
     table: Option<FormerTable>,
-    packet_key: Key,
+    packet_key: SecretKey,
     /// Of a table that the packet key follows from.
     version: u64,
 }
@@ -49,14 +49,14 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn open<S: RoleSettings>(config: &Config<S>, keys: &NodeKeys) -> Self {
+    pub fn open<S: RoleSettings>(config: &NodeConfig<S>, keys: &NodeKeys) -> Self {
         let secrets =
             hex::encode(larkspur_credentials::MacKey::new(&keys.first_packet_key.0).mac("memory", &()).0);
         let path = config.role.data_folder().map(|folder| folder.join(format!("{}-memory.json", S::SECTION)));
-        Self::new(path, secrets, Key(keys.credentials.intakes_public_key().0), keys.first_packet_key)
+        Self::new(path, secrets, SecretKey(keys.credentials.intakes_public_key().0), keys.first_packet_key)
     }
 
-    fn new(path: Option<PathBuf>, secrets: String, public_key: Key, packet_key: Key) -> Self {
+    fn new(path: Option<PathBuf>, secrets: String, public_key: SecretKey, packet_key: SecretKey) -> Self {
         let stored = path
             .as_ref()
             .and_then(|path| serde_json::from_slice::<Remembered>(&files::read(path).ok()?).ok());
@@ -98,7 +98,7 @@ impl Memory {
         &self.contents.peers
     }
 
-    pub fn packet_key(&self) -> Key {
+    pub fn packet_key(&self) -> SecretKey {
         self.contents.packet_key
     }
 
@@ -106,7 +106,13 @@ impl Memory {
         self.contents.version
     }
 
-    pub async fn update(&mut self, node: &NodeStatus, peers: &[SocketAddr], packet_key: Key, version: u64) {
+    pub async fn update(
+        &mut self,
+        node: &NodeStatus,
+        peers: &[SocketAddr],
+        packet_key: SecretKey,
+        version: u64,
+    ) {
         let mut contents = self.contents.clone();
         let is_of_use = |signed: &&SignedRoster| {
             (signed.roster.version > 0 || node.network.is_named()) && node.network.0 >= contents.network_id
@@ -172,7 +178,7 @@ mod tests {
     #[test]
     fn a_write_that_hangs_holds_nobody_up_and_the_next_has_what_came_meanwhile() {
         let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
-        let (file, key) = (tempfile::NamedTempFile::new().unwrap(), Key::generate());
+        let (file, key) = (tempfile::NamedTempFile::new().unwrap(), SecretKey::generate());
         let open = || Memory::new(Some(file.path().into()), String::new(), key, key);
         let (mut memory, (thaw, thawed)) = (open(), std::sync::mpsc::channel::<()>());
         runtime.spawn_blocking(move || thawed.recv());
@@ -192,7 +198,12 @@ mod tests {
     async fn a_file_from_before_the_intake_key_was_replaced_still_says_where_the_intakes_are() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let open = |secrets: &str| {
-            Memory::new(Some(file.path().into()), secrets.into(), Key::generate(), Key::generate())
+            Memory::new(
+                Some(file.path().into()),
+                secrets.into(),
+                SecretKey::generate(),
+                SecretKey::generate(),
+            )
         };
         let address = ([192, 0, 2, 9], 7400).into();
         let roster = larkspur_protocol::Roster::founding([("oslo".into(), address)]);
@@ -205,9 +216,9 @@ mod tests {
 
     #[tokio::test]
     async fn an_edge_that_is_enrolled_again_with_a_later_packet_key_keeps_its_memory() {
-        let (file, public_key) = (tempfile::NamedTempFile::new().unwrap(), Key::generate());
+        let (file, public_key) = (tempfile::NamedTempFile::new().unwrap(), SecretKey::generate());
         let open = |secrets: &str| {
-            Memory::new(Some(file.path().into()), secrets.into(), public_key, Key::generate())
+            Memory::new(Some(file.path().into()), secrets.into(), public_key, SecretKey::generate())
         };
         let mut old = open("old");
         old.write(Remembered { network_id: 7, ..old.contents.clone() }).await;
@@ -217,7 +228,7 @@ mod tests {
     #[tokio::test]
     async fn a_failed_write_is_tried_again() {
         let folder = tempfile::tempdir().unwrap();
-        let (obstacle, key) = (folder.path().join("data"), Key::generate());
+        let (obstacle, key) = (folder.path().join("data"), SecretKey::generate());
         let path = obstacle.join("edge-memory.json");
         let mut memory = Memory::new(Some(path.clone()), String::new(), key, key);
         std::fs::write(&obstacle, "").unwrap();

@@ -10,7 +10,7 @@ use aws_lc_rs::hmac;
 use larkspur_path::Paths;
 use larkspur_protocol::{ChunkWorker, City, FormerTable, NetworkId, Roster, SignedRoster, TableEntry};
 use larkspur_runtime::{
-    BulkThread, Clock, Machine, Observer, Protocol, Report, Seams, Socket, WANTED_BUFFER_BYTES, Wiring,
+    BulkThread, Clock, CoreReport, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring,
     boot_time,
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -30,7 +30,7 @@ use crate::memory::Memory;
 use crate::rekeying::{self, Rekeyer};
 use crate::reload::Reloader;
 use crate::stopwatch::{ClockReader, Stopwatch};
-use crate::{Admin, Config, KeysInForce, LivePublishers, NodeKeys, Questions, RoleSettings, http};
+use crate::{Admin, KeysInForce, LivePublishers, NodeConfig, NodeKeys, Questions, RoleSettings, http};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const READINESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,10 +38,10 @@ const READINESS_INTERVAL: Duration = Duration::from_secs(1);
 const REKEYING_INBOX_DATAGRAMS: usize = 4096;
 
 /// A node whose files are read and whose UDP and admin ports are bound. A role takes what it needs
-/// from the public fields, builds its [`Machine`] and calls [`Node::run`].
-pub struct Node {
+/// from the public fields, builds its [`Machine`] and calls [`BoundNode::run`].
+pub struct BoundNode {
     pub clock: Clock,
-    /// As in [`Config::name`]. A header can carry it as it is.
+    /// As in [`NodeConfig::name`]. A header can carry it as it is.
     pub name: String,
     /// The role's [`Machine`] must pass briefs to it, and take its notes.
     pub bulk: Bulk,
@@ -79,9 +79,9 @@ struct Unstarted {
     intakes: watch::Sender<Vec<(u8, SocketAddr)>>,
 }
 
-impl Node {
+impl BoundNode {
     /// Call it inside a Tokio runtime.
-    pub fn start<S: RoleSettings>(config: &Config<S>, seams: Seams) -> Result<Self> {
+    pub fn start<S: RoleSettings>(config: &NodeConfig<S>, seams: Seams) -> Result<Self> {
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         let shutdown = on_signals()?;
@@ -166,7 +166,7 @@ impl Node {
         self.run_with(Protocol::new(), machine, admin)
     }
 
-    /// Like [`Node::run`], for a machine whose parts needed the handle first.
+    /// Like [`BoundNode::run`], for a machine whose parts needed the handle first.
     pub fn run_with<M: Machine>(
         &mut self,
         protocol: Protocol<M>,
@@ -206,7 +206,7 @@ impl Node {
 }
 
 /// Readers see it, so it tells the city and hides the address.
-fn default_name<S>(config: &Config<S>, secrets: &NodeKeys) -> String {
+fn default_name<S>(config: &NodeConfig<S>, secrets: &NodeKeys) -> String {
     let key = hmac::Key::new(hmac::HMAC_SHA256, &secrets.fingerprint_key.0);
     let hash = hmac::sign(&key, format!("larkspur node name {}", config.address).as_bytes());
     format!("{}-{}", city_in_name(&config.city), hex::encode(&hash.as_ref()[..3]))
@@ -218,7 +218,7 @@ pub fn city_in_name(city: &str) -> String {
     utf8_percent_encode(city, ESCAPED).to_string()
 }
 
-fn bind<S>(config: &Config<S>) -> Result<Socket> {
+fn bind<S>(config: &NodeConfig<S>) -> Result<Socket> {
     let address = config.bind.unwrap_or(config.address);
     let socket = Socket::bind(address).with_context(|| format!("cannot bind the UDP address {address}"))?;
     let granted = socket.receive_buffer_bytes();
@@ -239,7 +239,7 @@ fn this_machine() -> Result<u64> {
     Ok(FxBuildHasher.hash_one(boot_id))
 }
 
-fn protocol_config<S>(config: &Config<S>, keys: &NodeKeys, machine: u64) -> larkspur_protocol::Config {
+fn protocol_config<S>(config: &NodeConfig<S>, keys: &NodeKeys, machine: u64) -> larkspur_protocol::Config {
     let listed = config.intakes.iter().map(|intake| (intake.city.clone(), intake.address));
     let (roster, ways_in) = match config.index {
         None => (Roster::founding(listed), Vec::new()),
@@ -281,7 +281,7 @@ async fn follow_status<M: Machine>(protocol: Protocol<M>, intakes: watch::Sender
         let Some(report) = protocol.call(|machine, now| machine.report(now)).await else {
             continue;
         };
-        if let Report::Edge(edge) = &report {
+        if let CoreReport::Edge(edge) = &report {
             intakes.send_replace(
                 (0..).zip(edge.roster.addresses()).filter(|it| edge.roster.has(it.0)).collect(),
             );

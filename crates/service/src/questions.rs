@@ -90,7 +90,7 @@ mod tests {
 
     use super::*;
     use crate::Secrets;
-    use crate::secrets::{Key, NodeKeys};
+    use crate::secrets::{NodeKeys, SecretKey};
 
     const URL: &[u8] = b"https://shop.example/private";
     const PATIENCE: Duration = Duration::from_secs(9);
@@ -126,7 +126,7 @@ mod tests {
     }
 
     fn node(address: SocketAddr, credentials: Credentials) -> Questions {
-        let key = Key::generate();
+        let key = SecretKey::generate();
         let keys = NodeKeys { credentials, enrolled_as: None, fingerprint_key: key, first_packet_key: key };
         let (_, keys) = watch::channel(KeysInForce::new(keys, key));
         Questions {

@@ -10,12 +10,12 @@ use larkspur_publishers::{TokenHash, check_edge_name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, RoleSettings, files};
+use crate::{NodeConfig, RoleSettings, files};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Key(#[serde(with = "hex")] pub [u8; 32]);
+pub struct SecretKey(#[serde(with = "hex")] pub [u8; 32]);
 
-impl Key {
+impl SecretKey {
     pub fn generate() -> Self {
         Self(random_bytes())
     }
@@ -39,7 +39,7 @@ pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     bytes
 }
 
-impl fmt::Debug for Key {
+impl fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("<secret>")
     }
@@ -50,12 +50,12 @@ impl fmt::Debug for Key {
 #[serde(deny_unknown_fields)]
 pub struct Secrets {
     /// Makes fingerprints. Logs and caches depend on it, so it lasts as long as the network.
-    pub fingerprint_key: Key,
+    pub fingerprint_key: SecretKey,
     /// Every other key follows from it.
-    pub intake_key: Key,
+    pub intake_key: SecretKey,
     /// While the key is being replaced, one of these is accepted too.
-    pub next_intake_key: Option<Key>,
-    pub former_intake_key: Option<Key>,
+    pub next_intake_key: Option<SecretKey>,
+    pub former_intake_key: Option<SecretKey>,
 }
 
 /// The file that one edge holds.
@@ -64,11 +64,11 @@ pub struct Secrets {
 pub struct EdgeSecrets {
     /// What it is revoked by.
     pub name: String,
-    pub edge_key: Key,
-    pub intakes_public_key: Key,
-    pub fingerprint_key: Key,
+    pub edge_key: SecretKey,
+    pub intakes_public_key: SecretKey,
+    pub fingerprint_key: SecretKey,
     /// The network's when it was enrolled. Once another edge is revoked, this one asks the intakes for the next.
-    pub packet_key: Key,
+    pub packet_key: SecretKey,
     /// If it was enrolled while the intake key was being replaced.
     pub former: Option<FormerKeys>,
 }
@@ -77,16 +77,16 @@ pub struct EdgeSecrets {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FormerKeys {
-    edge_key: Key,
-    intakes_public_key: Key,
+    edge_key: SecretKey,
+    intakes_public_key: SecretKey,
 }
 
 impl Secrets {
     pub fn generate() -> Self {
-        Self::new(Key::generate(), Key::generate())
+        Self::new(SecretKey::generate(), SecretKey::generate())
     }
 
-    pub fn new(fingerprint_key: Key, intake_key: Key) -> Self {
+    pub fn new(fingerprint_key: SecretKey, intake_key: SecretKey) -> Self {
         Self { fingerprint_key, intake_key, next_intake_key: None, former_intake_key: None }
     }
 
@@ -95,7 +95,7 @@ impl Secrets {
     pub fn next_step(&self) -> Self {
         let with = |key| Self::new(self.fingerprint_key, key);
         match (self.former_intake_key, self.next_intake_key) {
-            (None, None) => Self { next_intake_key: Some(Key::generate()), ..with(self.intake_key) },
+            (None, None) => Self { next_intake_key: Some(SecretKey::generate()), ..with(self.intake_key) },
             (_, Some(next)) => Self { former_intake_key: Some(self.intake_key), ..with(next) },
             (Some(_), None) => with(self.intake_key),
         }
@@ -105,10 +105,10 @@ impl Secrets {
     pub fn replacing(old: &Path) -> Result<Self> {
         #[derive(Deserialize)]
         struct Lasting {
-            fingerprint_key: Key,
+            fingerprint_key: SecretKey,
         }
         let Lasting { fingerprint_key } = SecretsFile::read(old)?.parse("`fingerprint_key`")?;
-        Ok(Self::new(fingerprint_key, Key::generate()))
+        Ok(Self::new(fingerprint_key, SecretKey::generate()))
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -149,15 +149,15 @@ impl Secrets {
         let keys = IntakeKeys::new(&self.next_intake_key.unwrap_or(self.intake_key).0);
         let former = self.next_intake_key.map_or(self.former_intake_key, |_| Some(self.intake_key));
         let former = former.map(|key| IntakeKeys::new(&key.0)).map(|keys| FormerKeys {
-            edge_key: Key(keys.edge_secret(EdgeId::named(name))),
-            intakes_public_key: Key(keys.public_key().0),
+            edge_key: SecretKey(keys.edge_secret(EdgeId::named(name))),
+            intakes_public_key: SecretKey(keys.public_key().0),
         });
         Ok(EdgeSecrets {
             name: name.into(),
-            edge_key: Key(keys.edge_secret(EdgeId::named(name))),
-            intakes_public_key: Key(keys.public_key().0),
+            edge_key: SecretKey(keys.edge_secret(EdgeId::named(name))),
+            intakes_public_key: SecretKey(keys.public_key().0),
             fingerprint_key: self.fingerprint_key,
-            packet_key: Key(self.keys().packet_key(revoked)),
+            packet_key: SecretKey(self.keys().packet_key(revoked)),
             former,
         })
     }
@@ -198,12 +198,12 @@ pub struct NodeKeys {
     pub credentials: Credentials,
     /// An edge's.
     pub enrolled_as: Option<String>,
-    pub fingerprint_key: Key,
-    pub first_packet_key: Key,
+    pub fingerprint_key: SecretKey,
+    pub first_packet_key: SecretKey,
 }
 
 impl NodeKeys {
-    pub fn of<S: RoleSettings>(config: &Config<S>) -> Result<Self> {
+    pub fn of<S: RoleSettings>(config: &NodeConfig<S>) -> Result<Self> {
         Self::load(&config.secrets, S::SECTION == "intake")
     }
 
@@ -212,7 +212,7 @@ impl NodeKeys {
             let secrets = Secrets::load(path)?;
             let keys = secrets.keys();
             return Ok(Self {
-                first_packet_key: Key(keys.packet_key(&BTreeSet::new())),
+                first_packet_key: SecretKey(keys.packet_key(&BTreeSet::new())),
                 credentials: Credentials::Intake(keys),
                 enrolled_as: None,
                 fingerprint_key: secrets.fingerprint_key,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use larkspur_clock::boot_time;
 use larkspur_gate::{Quota, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
-use larkspur_shm::{Gate, GateWriter, HeaderLine, Layout, Request, Spelling};
+use larkspur_shm::{CacheRequest, Gate, GateWriter, HeaderLine, Layout, Spelling};
 use larkspur_types::{Fingerprint, Purge};
 use rustc_hash::FxHashMap;
 
@@ -34,10 +34,10 @@ fn open(gate: &Path, checkpoint: &Path) -> (GateWriter, Gate) {
 }
 
 /// The cache's config drops the query.
-fn asking<T>(object: u64, query: &str, ask: impl FnOnce(&Request<'_>) -> T) -> T {
+fn asking<T>(object: u64, query: &str, ask: impl FnOnce(&CacheRequest<'_>) -> T) -> T {
     let targets = [format!("/pages/{object}{query}"), format!("/pages/{object}")];
     let urls = targets.each_ref().map(|target| Spelling { host: HOST, target: target.as_bytes() });
-    ask(&Request { urls: &urls, ..Request::default() })
+    ask(&CacheRequest { urls: &urls, ..CacheRequest::default() })
 }
 
 fn fetch(cache: &Gate, object: u64) -> String {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
 use larkspur_keys::{Fingerprinter, Host};
-use larkspur_shm::{Gate, GateWriter, HeaderLine, Layout, Request, Spelling};
+use larkspur_shm::{CacheRequest, Gate, GateWriter, HeaderLine, Layout, Spelling};
 use larkspur_types::{Fingerprint, Purge};
 
 const HOST: &[u8] = b"news.example";
@@ -13,9 +13,9 @@ const HOST: &[u8] = b"news.example";
 const OBJECTS: usize = 333_333;
 const CATCH_UP: usize = 12_000_000;
 
-fn asking<T>(targets: [&str; 2], ask: impl FnOnce(&Request<'_>) -> T) -> T {
+fn asking<T>(targets: [&str; 2], ask: impl FnOnce(&CacheRequest<'_>) -> T) -> T {
     let urls = targets.map(|target| Spelling { host: HOST, target: target.as_bytes() });
-    ask(&Request { urls: &urls, ..Request::default() })
+    ask(&CacheRequest { urls: &urls, ..CacheRequest::default() })
 }
 
 fn main() {

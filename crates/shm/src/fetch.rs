@@ -14,15 +14,15 @@ use crate::child::ChildRequest;
 use crate::inbox::Errand;
 use crate::inherited::shortened;
 use crate::region::Region;
-use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
+use crate::request::{CacheRequest, HeaderLine, RequestKeys, Spelling};
 use crate::sightings::Lookout;
-use crate::stamp::{Digests, Stamp};
+use crate::stamp::{Digests, StoredStamp};
 
 /// Each costs the copy a key for every tag.
 const MAX_INHERITED_HOSTS: usize = 16;
 
 /// An origin request in flight. It holds nothing in shared memory, so a worker may die with it.
-pub struct Fetch {
+pub struct SharedFetch {
     /// `None` if there is no agent.
     pub(crate) region: Option<Arc<Region>>,
     epoch: Option<u64>,
@@ -32,7 +32,7 @@ pub struct Fetch {
     /// The tenure keys of other publishers' hosts, whose readers shared the copy that this one replaces.
     inherited: Vec<Fingerprint>,
     /// The stamp of that copy.
-    pub(crate) replaced: Option<Stamp>,
+    pub(crate) replaced: Option<StoredStamp>,
     /// Each variant that another copy can hide carries this, so that its own cache can purge it.
     pub(crate) variant_key: Option<Fingerprint>,
     is_variant: bool,
@@ -97,8 +97,8 @@ impl ValidatorLines {
     }
 }
 
-impl Fetch {
-    pub(crate) fn new(region: Option<Arc<Region>>, request: &Request<'_>) -> Self {
+impl SharedFetch {
+    pub(crate) fn new(region: Option<Arc<Region>>, request: &CacheRequest<'_>) -> Self {
         let epoch = region.as_ref().map(|region| region.lineage().epoch());
         let began = boot_time();
         // Only now, so that any change to a host that it reads overtakes it.
@@ -132,7 +132,8 @@ impl Fetch {
     /// Has the new copy answer to the tags of the old one's publishers too. Otherwise, where a cache gives one copy
     /// to the hosts of several, each one's readers would fetch it again after another's.
     pub fn replaces(&mut self, stamp: &[u8]) {
-        let (Some(region), Some(old)) = (&self.region, Stamp::parse(stamp, self.region.as_deref())) else {
+        let (Some(region), Some(old)) = (&self.region, StoredStamp::parse(stamp, self.region.as_deref()))
+        else {
             return;
         };
         let is_anothers = |&host: &Fingerprint| {
@@ -205,13 +206,13 @@ impl Fetch {
     }
 
     /// Dead, and as for a reply with a body.
-    fn first_stamp(&mut self) -> Stamp {
+    fn first_stamp(&mut self) -> StoredStamp {
         let began = self.region.as_ref().map_or(Time::ZERO, |region| region.lineage().time(self.began));
         let (trust, shields_copy) =
             (std::mem::take(&mut self.reply.validators).trust(), self.child.shields_copy.as_ref());
         // A shield has asked the origin of this reader's publisher, whose page no other's readers may have.
         let inherited = if self.child.is_answered { &[][..] } else { &self.inherited };
-        Stamp {
+        StoredStamp {
             epoch: None,
             // Readers that waited may have a dead copy, if it is merely too old for later ones.
             began: if self.may_store() { self.began } else { Time::ZERO },
@@ -235,11 +236,11 @@ impl Fetch {
     }
 
     /// The tags are those of the publishers of the copy, which after a 304 may be more than this reader's.
-    fn keys_of_tags(&self, region: &Region, stamp: &Stamp) -> Vec<Fingerprint> {
+    fn keys_of_tags(&self, region: &Region, stamp: &StoredStamp) -> Vec<Fingerprint> {
         stamp.owners(region).flat_map(|owner| self.reply.tags.iter().map(move |tag| owner.tag(tag))).collect()
     }
 
-    fn keys_of_new_copy(&self, region: &Region, stamp: &Stamp) -> Vec<Fingerprint> {
+    fn keys_of_new_copy(&self, region: &Region, stamp: &StoredStamp) -> Vec<Fingerprint> {
         if stamp.lacks_publisher {
             region.header().unowned_fetches.fetch_add(1, Relaxed);
         }
@@ -251,7 +252,11 @@ impl Fetch {
 
     /// Whether the reply answers for these keys of the `old` copy. The origin answers for every key, and a shield's copy
     /// for those that it carries or that were demanded.
-    pub(crate) fn is_vouched_for(&self, old: &Stamp, mut keys: impl Iterator<Item = Fingerprint>) -> bool {
+    pub(crate) fn is_vouched_for(
+        &self,
+        old: &StoredStamp,
+        mut keys: impl Iterator<Item = Fingerprint>,
+    ) -> bool {
         self.child.shields_copy.as_ref().is_none_or(|copy| {
             let known = copy.keys.iter().chain(&self.asked.keys).chain(&old.hosts).chain(&self.variant_key);
             let short = known.clone().filter(|_| old.has_short_keys).map(|&key| shortened(key));
@@ -261,11 +266,16 @@ impl Fetch {
     }
 
     /// Makes `stamp` that of the old body, and returns the keys that the 304 adds. `None` if the body is dead.
-    fn renew(&self, region: &Region, stamp: &mut Stamp, renewal: Renewal<'_>) -> Option<Vec<Fingerprint>> {
+    fn renew(
+        &self,
+        region: &Region,
+        stamp: &mut StoredStamp,
+        renewal: Renewal<'_>,
+    ) -> Option<Vec<Fingerprint>> {
         let (now, at_origin) = (boot_time(), stamp.at_origin);
         // If it is dead, only readers with this very request may still have it.
         (stamp.is_second_hand, stamp.at_origin) = (true, Time::ZERO);
-        let old = Stamp::parse(renewal.stamp, Some(region))
+        let old = StoredStamp::parse(renewal.stamp, Some(region))
             .filter(|old| old.purges(region, now) != Verdict::Refetch)?;
         // The origin answers for every key. A shield answers for those that it knows, and else only with its copy's age.
         let is_vouched_for = self.is_vouched_for(&old, old.keys.iter().copied());
@@ -275,7 +285,7 @@ impl Fetch {
             (false, _) => old.validated,
         };
         // It keeps all its keys, since a 304 may drop the very tag that a late purge names.
-        let renewed = Stamp {
+        let renewed = StoredStamp {
             began: stamp.began,
             validated,
             is_second_hand: true,
@@ -294,12 +304,12 @@ impl Fetch {
         if added.iter().any(|&key| !region.is_clean(key, renewed.at_origin)) {
             return None;
         }
-        *stamp = Stamp { epoch: None, stamped: Time::NEVER, ..renewed };
+        *stamp = StoredStamp { epoch: None, stamped: Time::NEVER, ..renewed };
         Some(added)
     }
 }
 
-fn add_keys(region: &Region, stamp: &mut Stamp, keys: Vec<Fingerprint>) {
+fn add_keys(region: &Region, stamp: &mut StoredStamp, keys: Vec<Fingerprint>) {
     stamp.stamped = region.now();
     let tables = &region.tables;
     for &key in &keys {

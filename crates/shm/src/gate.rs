@@ -15,15 +15,15 @@ use larkspur_gate::{Grace, Verdict, rule};
 use larkspur_keys::{Host, PublisherKeys, SenderKey};
 use larkspur_types::{Fingerprint, Purge, Time};
 
-use crate::fetch::Fetch;
+use crate::fetch::SharedFetch;
 use crate::file_id::FileId;
 use crate::inbox::Errand;
 use crate::per_core::PerCore;
 use crate::region::Region;
-use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
-use crate::seat::Seat;
-use crate::sightings::Sighting;
-use crate::stamp::Stamp;
+use crate::request::{CacheRequest, HeaderLine, RequestKeys, Spelling};
+use crate::seat::CacheSeat;
+use crate::sightings::ServedCopy;
+use crate::stamp::StoredStamp;
 
 /// How often an unconfirmed cache looks for a new agent's file.
 const REOPEN_INTERVAL: Duration = Duration::from_millis(20);
@@ -33,11 +33,11 @@ pub struct Gate {
     path: PathBuf,
     region: PerCore<Option<Arc<Region>>>,
     next_look: AtomicU64,
-    seat: Seat,
+    seat: CacheSeat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Finding {
+pub struct GateFinding {
     pub verdict: Verdict,
     /// Whether the cache is confirmed, under the bounds of the copy's publishers and the reader's.
     pub is_confirmed: bool,
@@ -56,7 +56,7 @@ pub struct Finding {
     pub began: Time,
 }
 
-impl Finding {
+impl GateFinding {
     /// Whatever the verdict, a reader may have a copy whose fetch began after it arrived: its own fetch would have
     /// been no newer. So readers that wait together are served by their second reply at the latest.
     pub fn is_newer_than(&self, arrived: Time) -> bool {
@@ -66,7 +66,7 @@ impl Finding {
 
 impl Gate {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, region: PerCore::default(), next_look: AtomicU64::new(0), seat: Seat::default() }
+        Self { path, region: PerCore::default(), next_look: AtomicU64::new(0), seat: CacheSeat::default() }
     }
 
     /// Why the file cannot be used, for the cache's log.
@@ -144,7 +144,8 @@ impl Gate {
     pub fn drop_copies(&self, stamp: &[u8], with_own: bool) {
         const STEP: Duration = Duration::from_millis(1);
         if let Some(region) = self.region(boot_time()).as_deref()
-            && let Some(Stamp { variant_key: Some(key), body_began, .. }) = Stamp::parse(stamp, Some(region))
+            && let Some(StoredStamp { variant_key: Some(key), body_began, .. }) =
+                StoredStamp::parse(stamp, Some(region))
         {
             let date = if with_own { body_began + STEP } else { body_began - STEP };
             region.inbox().post(Errand::Purge(Purge::new(key, false), date));
@@ -152,17 +153,17 @@ impl Gate {
     }
 
     /// Call it before the origin request is sent.
-    pub fn begin_fetch(&self, request: &Request<'_>) -> Fetch {
-        Fetch::new(self.region(boot_time()).clone(), request)
+    pub fn begin_fetch(&self, request: &CacheRequest<'_>) -> SharedFetch {
+        SharedFetch::new(self.region(boot_time()).clone(), request)
     }
 
     /// Judges a copy for one reader. Call it on every read, before any stale fallback too.
-    pub fn check(&self, request: &Request<'_>, stamp: &[u8]) -> Finding {
+    pub fn check(&self, request: &CacheRequest<'_>, stamp: &[u8]) -> GateFinding {
         let now = boot_time();
         let region = self.region(now);
-        let stamp = Stamp::parse(stamp, region.as_deref());
+        let stamp = StoredStamp::parse(stamp, region.as_deref());
         let (Some(region), Some(stamp)) = (region.as_deref(), &stamp) else {
-            return Finding {
+            return GateFinding {
                 verdict: Verdict::Refetch,
                 is_confirmed: region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero()),
                 validators: Usable::None,
@@ -186,7 +187,7 @@ impl Gate {
             stamp.is_current && has_same_hosts && fits_by_digests(region, stamp, request, is_clean)
                 || fits(region, stamp, &request.keys(region), is_clean);
         let verdict = if fits_reader { purges.given(is_confirmed) } else { Verdict::Refetch };
-        Finding {
+        GateFinding {
             verdict,
             is_confirmed,
             validators: stamp.trust.usable(verdict),
@@ -203,11 +204,11 @@ impl Gate {
     }
 
     /// As `larkspur_gate::Stamp::grace`, for this reader. Every publisher that the copy or the reader has must allow it.
-    pub fn grace(&self, request: &Request<'_>, text: &[u8]) -> Option<Grace> {
+    pub fn grace(&self, request: &CacheRequest<'_>, text: &[u8]) -> Option<Grace> {
         let grace = {
             let now = boot_time();
             let region = self.region(now);
-            let (stamp, region) = (Stamp::parse(text, region.as_deref())?, region.as_deref()?);
+            let (stamp, region) = (StoredStamp::parse(text, region.as_deref())?, region.as_deref()?);
             let caps = |tenure| region.hosts().find(tenure).map(|host| &host.grace);
             stamp.hosts.iter().find_map(|&tenure| caps(tenure)).filter(|cap| !cap.is_off())?;
             let asked = request.keys(region);
@@ -220,7 +221,7 @@ impl Gate {
     }
 
     /// Tells the agent which copy this reader gets, if it watches for the page.
-    pub fn show(&self, request: &Request<'_>, copy: &Sighting) {
+    pub fn show(&self, request: &CacheRequest<'_>, copy: &ServedCopy) {
         if let Some(region) = self.region(boot_time()).as_deref() {
             request.lookouts(region, &request.keys(region)).for_each(|it| it.record(copy, boot_time()));
         }
@@ -229,7 +230,8 @@ impl Gate {
     /// Whether this release would have stored a copy with these headers, and under no tag that its stamp lacks.
     pub fn reads_alike<'a>(&self, stamp: &[u8], mut stored: impl Iterator<Item = HeaderLine<'a>>) -> bool {
         let region = self.region(boot_time());
-        let (Some(region), Some(stamp)) = (region.as_deref(), Stamp::parse(stamp, region.as_deref())) else {
+        let (Some(region), Some(stamp)) = (region.as_deref(), StoredStamp::parse(stamp, region.as_deref()))
+        else {
             return false;
         };
         stored.all(|line| {
@@ -245,8 +247,8 @@ impl Gate {
     }
 }
 
-/// [`Finding::began`], for a reader whose keys the copy does not fit.
-fn began_for_another(region: &Region, stamp: &Stamp, request: &Request<'_>) -> Time {
+/// [`GateFinding::began`], for a reader whose keys the copy does not fit.
+fn began_for_another(region: &Region, stamp: &StoredStamp, request: &CacheRequest<'_>) -> Time {
     // A shield asks each publisher's own origin, even where this cache's config has one for all.
     if stamp.is_from_shield && !has_publishers(region, stamp, &request.keys(region)) {
         return Time::ZERO;
@@ -266,8 +268,8 @@ fn began_for_another(region: &Region, stamp: &Stamp, request: &Request<'_>) -> T
 /// The short way to [`fits`], for a request that differs from the copy's own in its queries at most.
 fn fits_by_digests(
     region: &Region,
-    stamp: &Stamp,
-    request: &Request<'_>,
+    stamp: &StoredStamp,
+    request: &CacheRequest<'_>,
     is_clean: impl Fn(Fingerprint) -> bool,
 ) -> bool {
     let Some(earlier) = stamp.request.filter(|earlier| earlier.stem == request.stem(region)) else {
@@ -281,14 +283,19 @@ fn fits_by_digests(
 }
 
 /// Whether a copy that was fetched for another request is clean of every purge that only this one's keys show.
-fn fits(region: &Region, stamp: &Stamp, asked: &RequestKeys, is_clean: impl Fn(Fingerprint) -> bool) -> bool {
+fn fits(
+    region: &Region,
+    stamp: &StoredStamp,
+    asked: &RequestKeys,
+    is_clean: impl Fn(Fingerprint) -> bool,
+) -> bool {
     let tenures = asked.hosts.iter().filter(|host| host.owner.is_some()).map(|host| host.tenure);
     let mut others = asked.keys.iter().copied().chain(tenures).filter(|&key| !stamp.carries(key));
     has_publishers(region, stamp, asked) && others.all(is_clean)
 }
 
 /// A cache key may leave the host out, and a copy has only the tags of the publishers that it was fetched for.
-fn has_publishers(region: &Region, stamp: &Stamp, asked: &RequestKeys) -> bool {
+fn has_publishers(region: &Region, stamp: &StoredStamp, asked: &RequestKeys) -> bool {
     let is_known =
         |owner: PublisherKeys| stamp.owners(region).any(|known| known.to_bits() == owner.to_bits());
     asked.page_owner.map_or_else(|| asked.owners().all(is_known), is_known)

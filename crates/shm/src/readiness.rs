@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use larkspur_clock::boot_time;
 
 use crate::gate::Gate;
-use crate::request::Request;
+use crate::request::CacheRequest;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readiness {
@@ -19,7 +19,7 @@ pub enum Readiness {
 
 impl Gate {
     /// `None` if the request is for a publisher's site, whose paths are all its own.
-    pub fn readiness(&self, request: &Request<'_>) -> Option<Readiness> {
+    pub fn readiness(&self, request: &CacheRequest<'_>) -> Option<Readiness> {
         let now = boot_time();
         let region = self.region(now);
         let Some(region) = region.as_deref() else { return Some(Readiness::Unconfirmed) };

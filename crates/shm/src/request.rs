@@ -39,7 +39,7 @@ pub struct HeaderLine<'a> {
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Request<'a> {
+pub struct CacheRequest<'a> {
     /// As it was sent, and as the config has rewritten it.
     pub urls: &'a [Spelling<'a>],
     /// Stands in for their hosts if none has a publisher. It may be a list, with commas.
@@ -63,7 +63,7 @@ impl HeaderLine<'_> {
     }
 }
 
-impl Request<'_> {
+impl CacheRequest<'_> {
     fn front_hosts(&self) -> impl Iterator<Item = &[u8]> {
         let hosts = self.front_host.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
         hosts.filter(|host| !host.is_empty()).take(MAX_FRONT_HOSTS)

@@ -16,9 +16,9 @@ struct Taken {
 
 /// A cache's handle on the file, while it holds the lock.
 #[derive(Default)]
-pub struct Seat(Mutex<Option<Taken>>);
+pub struct CacheSeat(Mutex<Option<Taken>>);
 
-impl Seat {
+impl CacheSeat {
     fn taken(&self) -> MutexGuard<'_, Option<Taken>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -8,11 +8,11 @@ use larkspur_tier::{CopyProvenance, CopyTerms, ShieldLabel, TierKeys};
 use larkspur_types::{Fingerprint, Time};
 
 use crate::child::Wishes;
-use crate::fetch::{Fetch, ReplyLines, distinct};
+use crate::fetch::{ReplyLines, SharedFetch, distinct};
 use crate::region::Region;
-use crate::stamp::Stamp;
+use crate::stamp::StoredStamp;
 
-impl Fetch {
+impl SharedFetch {
     /// Has a shield share its copy only among requests with the same texts, such as the cache key. Call it before the demand.
     pub fn keep_apart(&mut self, text: &[u8]) {
         let Some(region) = &self.region else { return };
@@ -52,7 +52,7 @@ impl Fetch {
         let keys = distinct(self.asked.keys.iter().copied());
         let clean_from = keys.iter().map(|&key| region.clean_from(key, Time::ZERO)).max().unwrap_or_default();
         // A copy that is in doubt only because this cache is unconfirmed is one that a shield can vouch for.
-        let is_outdated = |old: &&Stamp| {
+        let is_outdated = |old: &&StoredStamp| {
             let verdict = old.purges(region, boot_time()).given(is_confirmed);
             old.epochs_end(region).is_some() && verdict != Verdict::Revalidate(Doubt::Unconfirmed)
         };
@@ -121,7 +121,7 @@ impl Fetch {
     /// The reply may be a 304, and then it must answer for each key by which the old copy is in doubt.
     fn answers_doubts(&self, region: &Region) -> bool {
         let is_confirmed = self.is_confirmed(region);
-        let has_validators = |old: &&Stamp| old.purges(region, boot_time()) != Verdict::Refetch;
+        let has_validators = |old: &&StoredStamp| old.purges(region, boot_time()) != Verdict::Refetch;
         self.replaced.iter().filter(has_validators).all(|old| {
             let is_in_doubt =
                 |&key: &Fingerprint| old.purges_of(region, key).given(is_confirmed) != Verdict::Serve;

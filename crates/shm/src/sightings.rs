@@ -34,7 +34,7 @@ pub(crate) struct Lookout {
 
 /// A copy that a reader got.
 #[derive(Serialize, Deserialize)]
-pub struct Sighting {
+pub struct ServedCopy {
     pub stamp: Vec<u8>,
     pub status: u16,
     /// Names, in lower case, and values.
@@ -43,7 +43,7 @@ pub struct Sighting {
 
 /// What the gate says of that copy now.
 pub struct JudgedSighting {
-    pub copy: Sighting,
+    pub copy: ServedCopy,
     pub verdict: Verdict,
     pub since_fetch: Duration,
 }
@@ -67,7 +67,7 @@ impl Lookout {
         self.from.store(0, Relaxed);
     }
 
-    pub fn record(&self, copy: &Sighting, now: Time) {
+    pub fn record(&self, copy: &ServedCopy, now: Time) {
         self.from.store((now + INTERVAL).as_nanos(), Relaxed);
         let mut bytes = postcard::to_stdvec(copy).expect("it is plain data");
         bytes.resize(bytes.len().next_multiple_of(8), 0);
@@ -78,7 +78,7 @@ impl Lookout {
     }
 
     /// Begins or prolongs the watch, and returns what it has seen.
-    pub fn watch(&self, page: Fingerprint, target: &[u8], now: Time) -> Option<Sighting> {
+    pub fn watch(&self, page: Fingerprint, target: &[u8], now: Time) -> Option<ServedCopy> {
         let has_lapsed = self.until.swap((now + TERM).as_nanos(), Relaxed) < now.as_nanos();
         self.target.store(FxBuildHasher.hash_one(target), Relaxed);
         if self.page.swap(page.to_bits(), Relaxed) != page.to_bits() || has_lapsed {

@@ -5,8 +5,8 @@ use larkspur_gate::validators::Trust;
 use larkspur_gate::{Doubt, Verdict};
 
 use crate::gate::Gate;
-use crate::request::Request;
-use crate::stamp::Stamp;
+use crate::request::CacheRequest;
+use crate::stamp::StoredStamp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(C)]
@@ -31,14 +31,14 @@ pub enum Likeness {
 
 impl Gate {
     /// Takes the stamps of a download's first slice and of its next, which has none if it is not stored yet.
-    pub fn check_joint(&self, request: &Request<'_>, stamps: [&[u8]; 2], likeness: Likeness) -> Joint {
+    pub fn check_joint(&self, request: &CacheRequest<'_>, stamps: [&[u8]; 2], likeness: Likeness) -> Joint {
         match likeness {
             // The origin's reply will decide which is old.
             Likeness::CopyDiffers => return Joint::NextIsOlder,
             Likeness::ReplyDiffers => return Joint::FirstIsPurged,
             Likeness::Same | Likeness::Unknown => {}
         }
-        let Some(first) = Stamp::parse(stamps[0], self.region(boot_time()).as_deref()) else {
+        let Some(first) = StoredStamp::parse(stamps[0], self.region(boot_time()).as_deref()) else {
             return Joint::Sound;
         };
         if likeness == Likeness::Same && first.trust == Trust::Strong {
@@ -54,7 +54,8 @@ impl Gate {
         }
         let now = boot_time();
         let region = self.region(now);
-        let (Some(region), Some(next)) = (region.as_deref(), Stamp::parse(stamps[1], region.as_deref()))
+        let (Some(region), Some(next)) =
+            (region.as_deref(), StoredStamp::parse(stamps[1], region.as_deref()))
         else {
             return Joint::Sound;
         };

@@ -49,7 +49,7 @@ pub(crate) struct Digests {
     pub ends_bare: bool,
 }
 
-pub struct Stamp {
+pub struct StoredStamp {
     /// `None` if the copy was dead from the start.
     pub epoch: Option<u64>,
     /// On the machine's clock. Zero if that was another boot's, or the reply is for one reader only. The other times
@@ -86,7 +86,7 @@ pub struct Stamp {
     pub variant_key: Option<Fingerprint>,
 }
 
-impl Stamp {
+impl StoredStamp {
     pub fn to_text(&self) -> String {
         let times = [self.began, self.stamped, self.body_began, self.validated].map(Time::as_nanos);
         let at_origin = (self.at_origin != self.body_began).then_some(self.at_origin.as_nanos());

@@ -25,7 +25,7 @@ use crate::purger::Purger;
 use crate::region::{Layout, Region, no_room};
 use crate::restore::SavedGate;
 use crate::sightings::JudgedSighting;
-use crate::stamp::Stamp;
+use crate::stamp::StoredStamp;
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct GateWriter {
@@ -270,7 +270,7 @@ impl GateWriter {
         let (region, now) = (&self.region, boot_time());
         region.open_lookouts();
         let copy = region.lookout(target)?.watch(page, target, now)?;
-        let stamp = Stamp::parse(&copy.stamp, Some(region))?;
+        let stamp = StoredStamp::parse(&copy.stamp, Some(region))?;
         let is_confirmed = region.is_confirmed_for(now, stamp.hosts.iter().copied());
         let fits = stamp.carries(page) || region.is_clean(page, stamp.at_origin);
         let verdict = if fits { stamp.purges(region, now).given(is_confirmed) } else { Verdict::Refetch };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Quota;
-use larkspur_shm::{Gate, GateWriter, Layout, Request};
+use larkspur_shm::{CacheRequest, Gate, GateWriter, Layout};
 
 const LAYOUT: Layout =
     Layout { quota: Quota { index_bytes: 1 << 20, ledger_bytes: 1 << 20 }, network: 1, former_network: 1 };
@@ -31,7 +31,7 @@ fn a_cache_follows_its_agent_to_a_new_file_system_where_the_gate_has_the_same_in
         let mut agent = GateWriter::open(&run.join("gate"), LAYOUT, None).unwrap().0;
         agent.confirm(boot_time() + Duration::from_secs(3600));
         assert_eq!(cache.trouble(), None);
-        assert!(cache.check(&Request::default(), b"").is_confirmed);
+        assert!(cache.check(&CacheRequest::default(), b"").is_confirmed);
         agent.retire();
         fs::remove_file(&run).unwrap();
     }

@@ -11,8 +11,8 @@ use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
 use larkspur_emulator::{LabConfig, Map};
 use larkspur_protocol::Network;
-use larkspur_runtime::{Machine, Outbox, Protocol, Report, boot_time};
-use larkspur_service::{Admin, Config, IntakeEntry, Node, RoleSettings, Secrets};
+use larkspur_runtime::{CoreReport, Machine, Outbox, Protocol, boot_time};
+use larkspur_service::{Admin, BoundNode, IntakeEntry, NodeConfig, RoleSettings, Secrets};
 use larkspur_types::Time;
 use larkspur_world::World;
 use rustix::time::{ClockId, clock_gettime};
@@ -98,12 +98,12 @@ impl Machine for Meter {
         self.next
     }
 
-    fn report(&self, _: Time) -> Report {
+    fn report(&self, _: Time) -> CoreReport {
         let status = serde_json::json!({
             "role": "leaf", "catching_up": false, "parents": [], "subscribers": 0, "state_bytes": 0,
             "largest_digest_bytes": 0, "counters": larkspur_protocol::Counters::default(),
         });
-        Report::Edge(serde_json::from_value(status).expect("the fields of a status"))
+        CoreReport::Edge(serde_json::from_value(status).expect("the fields of a status"))
     }
 }
 
@@ -114,10 +114,13 @@ fn address(node: usize) -> SocketAddr {
 fn start(folder: &Path, node: usize, lab: Option<LabConfig>, meter: Meter) -> Result<Protocol<Meter>> {
     let intakes = vec![IntakeEntry { city: "unused".into(), address: address(9_999), name: None }];
     let lab = lab.map(|lab| lab.to_section()).transpose()?;
-    let config =
-        Config { admin: address(node), lab, ..Config::new(address(node), "any", intakes, Settings {}) };
-    let config = Config::<Settings>::parse(&config.to_toml()?, folder)?;
-    Node::start(&config, larkspur_emulator::seams(&config)?)?.run(meter, Admin::default())
+    let config = NodeConfig {
+        admin: address(node),
+        lab,
+        ..NodeConfig::new(address(node), "any", intakes, Settings {})
+    };
+    let config = NodeConfig::<Settings>::parse(&config.to_toml()?, folder)?;
+    BoundNode::start(&config, larkspur_emulator::seams(&config)?)?.run(meter, Admin::default())
 }
 
 #[tokio::main(flavor = "current_thread")]

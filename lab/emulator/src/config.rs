@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use larkspur_runtime::{Clock, Seams, boot_time};
-use larkspur_service::Config;
+use larkspur_service::NodeConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::bent_clock::BentClock;
@@ -32,7 +32,7 @@ pub struct LabConfig {
 
 impl LabConfig {
     /// The config's section, with each path joined to the config's folder.
-    pub fn of<S>(config: &Config<S>) -> Result<Option<Self>> {
+    pub fn of<S>(config: &NodeConfig<S>) -> Result<Option<Self>> {
         let Some(section) = config.lab.clone() else { return Ok(None) };
         let mut lab: Self = section.try_into().context("in [lab]")?;
         for path in [&mut lab.faults].into_iter().chain(&mut lab.map).chain(&mut lab.trace) {
@@ -41,14 +41,14 @@ impl LabConfig {
         Ok(Some(lab))
     }
 
-    /// The value for [`Config::lab`].
+    /// The value for [`NodeConfig::lab`].
     pub fn to_section(&self) -> Result<toml::Table> {
         Ok(toml::Table::try_from(self)?)
     }
 }
 
 /// Attaches what a node's config asks for, which is nothing if it has no `[lab]` section.
-pub fn seams<S>(config: &Config<S>) -> Result<Seams> {
+pub fn seams<S>(config: &NodeConfig<S>) -> Result<Seams> {
     let mut seams = Seams::default();
     let Some(lab) = LabConfig::of(config)? else { return Ok(seams) };
     seams.machine = lab.machine;

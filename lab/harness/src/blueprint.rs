@@ -12,7 +12,7 @@ use larkspur_publishers::{
     Operation, OperatorRole, OperatorToken, Publisher, Publishers, PublishersFile, Token,
 };
 use larkspur_service::{
-    Config, IntakeEntry, Key, RoleSettings, Secrets, city_in_name, files, publishers_file,
+    IntakeEntry, NodeConfig, RoleSettings, SecretKey, Secrets, city_in_name, files, publishers_file,
 };
 use larkspur_world::{Role, World};
 use url::Url;
@@ -235,9 +235,9 @@ impl Blueprint {
         Ok(())
     }
 
-    fn intake_settings(&self, listen: SocketAddr, data: &Path) -> larkspur_intake::Settings {
-        let settings = larkspur_intake::Settings::new(listen, data);
-        larkspur_intake::Settings {
+    fn intake_settings(&self, listen: SocketAddr, data: &Path) -> larkspur_intake::IntakeSettings {
+        let settings = larkspur_intake::IntakeSettings::new(listen, data);
+        larkspur_intake::IntakeSettings {
             retention_s: self.retention_s.unwrap_or(settings.retention_s),
             one_disk_trial: self.lineup.founders.len() == 1,
             ..settings
@@ -246,7 +246,7 @@ impl Blueprint {
 
     pub fn secrets(&self) -> Secrets {
         let [fingerprint_key, intake_key] =
-            ["fingerprints", "intakes"].map(|purpose| Key(self.key.derive(purpose)));
+            ["fingerprints", "intakes"].map(|purpose| SecretKey(self.key.derive(purpose)));
         Secrets::new(fingerprint_key, intake_key)
     }
 
@@ -281,7 +281,7 @@ impl Blueprint {
             absorb_transit: self.absorb_transit,
             machine: Some(self.machines[node] as u64),
         };
-        let config = Config {
+        let config = NodeConfig {
             name: (details.role == Role::Edge).then(|| city_in_name(&details.name)),
             location: Some((city.lat as f32, city.lon as f32)),
             admin: self.addresses[node].admin,
@@ -292,7 +292,7 @@ impl Blueprint {
             seeds: added.map(|(&intake, _)| self.addresses[intake].service).collect(),
             protocol: self.tuning.clone(),
             lab: Some(lab.to_section()?),
-            ..Config::new(udp, &city.id, intakes.collect(), role)
+            ..NodeConfig::new(udp, &city.id, intakes.collect(), role)
         };
         config.to_toml()
     }

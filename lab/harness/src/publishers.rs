@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_client::publishers::Intakes;
-use larkspur_intake::Settings;
+use larkspur_intake::IntakeSettings;
 use larkspur_publishers::{Fields, Operation, OperatorToken, Publisher, Publishers, PublishersFile};
-use larkspur_service::{Config, publishers_file};
+use larkspur_service::{NodeConfig, publishers_file};
 
 use crate::blueprint::Blueprint;
 use crate::fleet::Fleet;
@@ -30,7 +30,8 @@ pub fn client_of(blueprint: &Blueprint, intakes: impl IntoIterator<Item = usize>
 fn update(blueprint: &Blueprint) -> Result<()> {
     // An earlier run's table may lack the operator's token. With no intake on this machine there was no earlier run.
     let present = || blueprint.lineup.present().into_keys();
-    let configs = present().flat_map(|intake| Config::<Settings>::load(&blueprint.files(intake).config));
+    let configs =
+        present().flat_map(|intake| NodeConfig::<IntakeSettings>::load(&blueprint.files(intake).config));
     let local = Intakes::local(configs.map(|config| config.role))?;
     let intakes = if local.is_empty() { client_of(blueprint, present())? } else { local };
     let read = || intakes.read()?.context("the intakes have stopped");

@@ -15,7 +15,7 @@ use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use larkspur_publishers::TokenHash;
 use larkspur_runtime::boot_time;
-use larkspur_service::{Key, files};
+use larkspur_service::{SecretKey, files};
 use larkspur_types::Time;
 use larkspur_world::{Fault, FaultKind, NodeFault, World};
 use tokio::net::TcpListener;
@@ -135,7 +135,7 @@ pub fn claim_folder(dir: &Path) -> Result<(PathBuf, File)> {
 
 fn load_key(path: &Path) -> Result<RootKey> {
     if !path.exists() {
-        files::replace(path, hex::encode(Key::generate().0).as_bytes(), files::PRIVATE)?;
+        files::replace(path, hex::encode(SecretKey::generate().0).as_bytes(), files::PRIVATE)?;
     }
     Ok(RootKey::new(files::read_text(path)?.trim().as_bytes()))
 }

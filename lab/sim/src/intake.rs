@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_log::{Error, Log, Options, TableStore};
+use larkspur_log::{Error, Log, LogOptions, TableStore};
 use larkspur_protocol::{
     Batch, Config, Intake, IntakeConfig, IntakeHost, IntakeState, MAX_OFFER_BYTES, Network, Positions,
     PurgeId, Read, Refusal, RosterChange, Standing, TableBatch, TableContent, TableHost, TableRefusal,
@@ -72,7 +72,7 @@ impl Daemon {
 impl IntakeProcess {
     pub fn open(config: Config, now: Time, disk: &Disk, host: &mut Host) -> Result<Self, Error> {
         let index = host.nic.node as u8;
-        let mut options = Options::new(index, config.intakes.len(), config.incarnation);
+        let mut options = LogOptions::new(index, config.intakes.len(), config.incarnation);
         options.may_be_more = config.roster.is_unknown();
         if let Some(retention_us) = host.env.shared.plan.retention_us {
             options.retention = Duration::from_micros(retention_us as u64);

@@ -1,7 +1,7 @@
 //! The URLs by which one request's page can be purged.
 
 use larkspur_keys::Host;
-use larkspur_policy::{Gate, Request, Spelling};
+use larkspur_policy::{CacheRequest, Gate, Spelling};
 use smallvec::SmallVec;
 
 use crate::head::Head;
@@ -148,7 +148,7 @@ impl Names {
         self.url(self.ends.len() / 2 - 1)
     }
 
-    pub fn lend<T>(&self, to: impl FnOnce(&Request<'_>) -> T) -> T {
+    pub fn lend<T>(&self, to: impl FnOnce(&CacheRequest<'_>) -> T) -> T {
         let (hosts, mut urls) = (self.readers_hosts(), SmallVec::<[_; 4]>::new());
         // A remap rule gives the request its origin's host, and the publisher knows the new path under its own.
         let readers =
@@ -162,6 +162,6 @@ impl Names {
         if urls.last() != Some(&self.latest()) {
             urls.push(self.latest());
         }
-        to(&Request { urls: &urls, front_host: &self.text[..self.ends[0]], ..Request::default() })
+        to(&CacheRequest { urls: &urls, front_host: &self.text[..self.ends[0]], ..CacheRequest::default() })
     }
 }

@@ -1,6 +1,6 @@
 //! What a lookup tells its fetch, with which it shares nothing but headers. Only a guarded lookup does so.
 
-use larkspur_policy::{Request, Spelling};
+use larkspur_policy::{CacheRequest, Spelling};
 
 use crate::http::{ASKED, Http};
 
@@ -15,14 +15,14 @@ pub struct Handover {
 }
 
 impl Handover {
-    pub fn request(&self) -> Request<'_> {
+    pub fn request(&self) -> CacheRequest<'_> {
         let [sent, rewritten] = self.urls;
         // Most URLs are not rewritten, and then these are the very same bytes.
         let is_same = std::ptr::eq(sent.host, rewritten.host) && std::ptr::eq(sent.target, rewritten.target);
-        Request {
+        CacheRequest {
             urls: &self.urls[..if is_same { 1 } else { 2 }],
             front_host: self.front_host,
-            ..Request::default()
+            ..CacheRequest::default()
         }
     }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ffi::{c_char, c_void};
 use std::ptr::null_mut;
 
-use larkspur_policy::{OwnAnswer, Request, Visit, is_purge_method, own_answer};
+use larkspur_policy::{CacheRequest, OwnAnswer, Visit, is_purge_method, own_answer};
 
 use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
@@ -127,17 +127,17 @@ impl ClientTask {
     fn decide_answer(&mut self, vcl: Vcl) -> Option<OwnAnswer> {
         if self.req.esi_level == 0 && !std::mem::replace(&mut self.has_decided_answer, true) {
             let (sent, request) =
-                (Ptr(self.req.http0), Request { urls: &self.asked.urls[..1], ..self.asked.request() });
+                (Ptr(self.req.http0), CacheRequest { urls: &self.asked.urls[..1], ..self.asked.request() });
             self.answer = own_answer(&vcl.settings().gate, sent.method(), &request, sent.has(DEMAND));
         }
         self.answer
     }
 
     /// With what it asks for.
-    pub fn visit(&mut self) -> (&mut Visit, Request<'_>) {
+    pub fn visit(&mut self) -> (&mut Visit, CacheRequest<'_>) {
         (
             &mut self.visit,
-            Request { is_last_url_canonical: self.is_last_url_canonical, ..self.asked.request() },
+            CacheRequest { is_last_url_canonical: self.is_last_url_canonical, ..self.asked.request() },
         )
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use larkspur_protocol::Intake;
 use larkspur_runtime::Clock;
-use larkspur_service::http::Capacity;
+use larkspur_service::http::ConnectionBudget;
 use larkspur_service::pool::{self, FairPool};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -55,7 +55,7 @@ pub struct Flood {
 
 impl Flood {
     /// Pauses first, unless other publishers need the memory that a waiting request holds.
-    pub async fn refuse(self, capacity: &Capacity) -> ApiError {
+    pub async fn refuse(self, capacity: &ConnectionBudget) -> ApiError {
         if !capacity.is_short_of_memory() {
             sleep(if self.place.is_some() { REFUSAL_PAUSE } else { LONG_REFUSAL_PAUSE }).await;
         }

@@ -12,7 +12,7 @@ const HEAVY_LOSS_PERCENT: f32 = 25.0;
 /// Such a city falls silent for seconds at a time, which must look like neither an outage nor a recovery.
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(30);
 
-pub struct Health {
+pub struct HealthRecord {
     /// This intake's index.
     own: u8,
     /// When each city last reported heavy loss.
@@ -20,7 +20,7 @@ pub struct Health {
     failed_disks: Mutex<HashMap<usize, bool>>,
 }
 
-impl Health {
+impl HealthRecord {
     pub fn new(own: u8) -> Self {
         Self { own, lossy: Mutex::default(), failed_disks: Mutex::default() }
     }

@@ -7,12 +7,12 @@ use futures_util::future::join_all;
 use larkspur_protocol::{MAX_INTAKES, PeerStatus, SilentServers, Standing};
 use tokio::time::sleep;
 
-use super::record::Health;
-use crate::peers::{Peers, Question, SHORT_PATIENCE};
+use super::record::HealthRecord;
+use crate::peers::{OtherIntakes, PeerQuestion, SHORT_PATIENCE};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
-pub async fn watch(health: Arc<Health>, peers: Peers) {
+pub async fn watch(health: Arc<HealthRecord>, peers: OtherIntakes) {
     let watch_disks = async {
         loop {
             let intakes = peers.statuses().await.unwrap_or_default();
@@ -27,18 +27,18 @@ pub async fn watch(health: Arc<Health>, peers: Peers) {
     tokio::join!(watch_disks, recall_silent_servers(&peers));
 }
 
-async fn has_disk_failed(peers: &Peers, intake: &PeerStatus) -> Option<bool> {
+async fn has_disk_failed(peers: &OtherIntakes, intake: &PeerStatus) -> Option<bool> {
     if intake.standing == Standing::Removed {
         return Some(false);
     }
-    let answer = peers.ask(intake.address, &Question::HasDiskFailed, SHORT_PATIENCE).await;
+    let answer = peers.ask(intake.address, &PeerQuestion::HasDiskFailed, SHORT_PATIENCE).await;
     // Calls take no detour, as reports do.
     answer.or(intake.is_up().then_some(false))
 }
 
 /// Each intake is asked until it has answered at a time when this one hears all servers. Any that this one has not heard
 /// is silent there by then. An earlier answer is taken too, so that the list is soon of use.
-async fn recall_silent_servers(peers: &Peers) {
+async fn recall_silent_servers(peers: &OtherIntakes) {
     let mut answered = [None; MAX_INTAKES];
     loop {
         if let Some(status) = peers.protocol.call(|machine, now| machine.core().status(now)).await {
@@ -48,7 +48,7 @@ async fn recall_silent_servers(peers: &Peers) {
             for ((_, intake), at) in Vec::from_iter(due) {
                 let answer = peers.ask::<Option<SilentServers>>(
                     intake.address,
-                    &Question::SilentServers,
+                    &PeerQuestion::SilentServers,
                     SHORT_PATIENCE,
                 );
                 if let Some(servers) = answer.await.flatten() {

@@ -10,13 +10,13 @@ use futures_util::stream::FuturesUnordered;
 use larkspur_history::{FoundRecord, Incompleteness, MergedResults, Query, RecordedRequest, Recorder, Spot};
 use larkspur_protocol::{NetworkId, PeerStatus, PurgeId, Standing};
 use larkspur_service::pool::FairPool;
-use larkspur_service::{LivePublishers, Node};
+use larkspur_service::{BoundNode, LivePublishers};
 
 use super::keeping::{HistoryKeeper, keepers};
 use super::turns::Turns;
 use crate::failure::ApiError;
 use crate::id::IdKey;
-use crate::peers::{Peers, Question, SHORT_PATIENCE};
+use crate::peers::{OtherIntakes, PeerQuestion, SHORT_PATIENCE};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const MAX_FINDS: usize = 128;
@@ -25,7 +25,7 @@ pub struct History {
     pub recorder: Recorder,
     pub keeping: Arc<HistoryKeeper>,
     pub turns: Turns,
-    pub(super) peers: Peers,
+    pub(super) peers: OtherIntakes,
     pub(super) publishers: LivePublishers,
     pub(super) ids: IdKey,
     finds: FairPool<String>,
@@ -33,7 +33,7 @@ pub struct History {
 
 impl History {
     /// Begins to copy from the other intakes.
-    pub fn start(recorder: Recorder, node: &Node, peers: &Peers) -> Arc<Self> {
+    pub fn start(recorder: Recorder, node: &BoundNode, peers: &OtherIntakes) -> Arc<Self> {
         Arc::new(Self {
             keeping: HistoryKeeper::start(recorder.clone(), peers.clone()),
             recorder,
@@ -47,7 +47,7 @@ impl History {
 
     pub(super) async fn search(&self, query: &Query) -> Result<MergedResults, ApiError> {
         self.keeping.note_removals(&self.peers.roster().await?).await;
-        let (intakes, question) = (self.peers.statuses().await?, Question::Search(query.clone()));
+        let (intakes, question) = (self.peers.statuses().await?, PeerQuestion::Search(query.clone()));
         let is_removed = |index: u8| intakes[usize::from(index)].standing == Standing::Removed;
         // Once the ledger has its removal, the search has found what a removed intake's history lacks.
         let is_audited = Vec::from_iter(
@@ -80,7 +80,7 @@ impl History {
             let mut before = NetworkId::default();
             loop {
                 let question =
-                    Question::Find { publisher: publisher.into(), id: Spot::new(0, id).within(before) };
+                    PeerQuestion::Find { publisher: publisher.into(), id: Spot::new(0, id).within(before) };
                 let found: Option<FoundRecord> = self.peers.ask(address, &question, patience).await?;
                 match found.as_ref().map(|found| found.record.spot.network) {
                     Some(network) if is_issued(network) => return Some(found),
@@ -95,7 +95,7 @@ impl History {
     /// The request, with as many keys as a reply lists.
     pub async fn brief(&self, publisher: &str, id: PurgeId) -> Option<RecordedRequest> {
         let ask = |address, patience| async move {
-            let question = Question::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
+            let question = PeerQuestion::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
             self.peers.ask::<Option<RecordedRequest>>(address, &question, patience).await
         };
         let request = match self.recorder.recent(publisher, id) {

@@ -13,7 +13,7 @@ use larkspur_service::CancellationToken;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::peers::{Peers, Question};
+use crate::peers::{OtherIntakes, PeerQuestion};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Between surveys of an intake that is opening its file, which takes moments.
@@ -30,7 +30,7 @@ const LANES: [CopyLane; 2] = [CopyLane::Quiet, CopyLane::Bulk];
 
 pub struct HistoryKeeper {
     recorder: Recorder,
-    peers: Peers,
+    peers: OtherIntakes,
     started: Instant,
     view: Mutex<PeerHoldings>,
 }
@@ -188,7 +188,7 @@ impl PeerHoldings {
 }
 
 impl HistoryKeeper {
-    pub fn start(recorder: Recorder, peers: Peers) -> Arc<Self> {
+    pub fn start(recorder: Recorder, peers: OtherIntakes) -> Arc<Self> {
         let stopped = peers.protocol.stopped();
         let keeping = Arc::new(Self { recorder, peers, started: Instant::now(), view: Mutex::default() });
         tokio::spawn(stopped.run_until_cancelled_owned(Arc::clone(&keeping).run()));
@@ -289,7 +289,7 @@ impl HistoryKeeper {
     async fn survey(self: Arc<Self>, index: u8) {
         let step = async || {
             let address = self.peers.address(index).await.ok()?;
-            let question = postcard::to_stdvec(&Question::Holdings).ok()?;
+            let question = postcard::to_stdvec(&PeerQuestion::Holdings).ok()?;
             let answer = self.peers.questions.ask_intake(address, &question, PATIENCE).await?;
             let holdings: HistoryHoldings = postcard::from_bytes(&answer).ok()?;
             self.recorder.learn(&holdings);
@@ -322,7 +322,7 @@ impl HistoryKeeper {
     async fn copy(self: Arc<Self>, stream: u8, lane: CopyLane, holder: u8) {
         let step = async || {
             let wanted = self.recorder.wanted(stream, lane).await?;
-            let question = postcard::to_stdvec(&Question::Rows(wanted.clone()))?;
+            let question = postcard::to_stdvec(&PeerQuestion::Rows(wanted.clone()))?;
             let address = self.peers.address(holder).await?;
             match self.peers.questions.ask_intake(address, &question, PATIENCE).await {
                 Some(answer) => self.recorder.keep(&wanted, postcard::from_bytes(&answer)?).await,

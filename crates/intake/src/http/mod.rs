@@ -10,7 +10,7 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use larkspur_service::http::{self as server, AcceptedConnection, Capacity};
+use larkspur_service::http::{self as server, AcceptedConnection, ConnectionBudget};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
@@ -37,8 +37,8 @@ pub fn limits(limits: &IntakeLimits) -> server::Limits {
     }
 }
 
-pub fn capacity(limits: &IntakeLimits) -> Arc<Capacity> {
-    Capacity::new(
+pub fn capacity(limits: &IntakeLimits) -> Arc<ConnectionBudget> {
+    ConnectionBudget::new(
         limits.connections,
         limits.connections.saturating_mul(BYTES_PER_CONNECTION).max(LEAST_BYTES),
     )

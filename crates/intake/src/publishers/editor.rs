@@ -15,8 +15,8 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::Confirmation;
-use crate::machine::{Command, IntakeMachine};
+use super::TableFreshness;
+use crate::machine::{IntakeCommand, IntakeMachine};
 
 /// Several round trips to a majority, with loss.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ struct QueuedChange {
 
 pub struct TableEditor {
     publishers: LivePublishers,
-    pub confirmation: Arc<Confirmation>,
+    pub confirmation: Arc<TableFreshness>,
     pub clock: Clock,
     protocol: Protocol<IntakeMachine>,
     /// The protocol takes one proposal at a time.
@@ -60,7 +60,7 @@ pub struct TableEditor {
 impl TableEditor {
     pub fn start(
         publishers: LivePublishers,
-        confirmation: Arc<Confirmation>,
+        confirmation: Arc<TableFreshness>,
         clock: Clock,
         protocol: Protocol<IntakeMachine>,
     ) -> Arc<Self> {
@@ -145,7 +145,7 @@ impl TableEditor {
             Vec::from_iter(queued.iter().map(|it| &it.request).filter(|it| seen.insert(it.number)).cloned());
         let (offers, requests) =
             on(table, move |table| (table.offers(&requests, MAX_OFFER_BYTES), requests)).await?;
-        offers.into_iter().for_each(|edit| self.protocol.send(Command::Offer { edit }));
+        offers.into_iter().for_each(|edit| self.protocol.send(IntakeCommand::Offer { edit }));
         Ok(requests)
     }
 
@@ -190,7 +190,7 @@ impl TableEditor {
     /// Returns false if another change came first.
     async fn propose(&self, base: u64, change: Encoded) -> Result<bool, EditError> {
         let (outcome, settled) = oneshot::channel();
-        self.protocol.send(Command::Propose { base, change: table_content(change), outcome });
+        self.protocol.send(IntakeCommand::Propose { base, change: table_content(change), outcome });
         match settled.await.unwrap_or(Err(TableRefusal::Unknown)) {
             Ok(_) => Ok(true),
             Err(TableRefusal::Conflict) => Ok(false),

@@ -24,7 +24,7 @@ pub const APPROVAL_ADVICE: &str = "the table of publishers may lack changes that
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The time as of which a majority has shown that this intake's table lacks no change.
-pub(crate) struct Confirmation {
+pub(crate) struct TableFreshness {
     as_of: AtomicU64,
     /// The last sign of a freeze. A confirmation from before it may be much older than it looks.
     void_through: AtomicU64,
@@ -36,7 +36,7 @@ pub(crate) struct Confirmation {
     pub in_force: watch::Sender<[u64; 2]>,
 }
 
-impl Confirmation {
+impl TableFreshness {
     pub fn new(clock: Clock) -> Self {
         let freezes = FreezeWatch::new(clock.clone());
         Self {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use larkspur_history::wall_ms;
 use larkspur_publishers::{Author, Credential, Publishers, PublishersFile};
 use larkspur_service::files::Watch;
-use larkspur_service::{Config, publishers_file, random_u64};
+use larkspur_service::{NodeConfig, publishers_file, random_u64};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::editor::{EditError, TableEditor};
 use super::note::{FileStamp, LastFileNote};
 use super::{APPROVAL_ADVICE, wait_until};
-use crate::Settings;
+use crate::IntakeSettings;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Intakes may all get one edit at once. Each waits for the seats before it, so that one proposes it.
@@ -67,7 +67,12 @@ enum Task {
 }
 
 impl Watcher {
-    pub fn new(editor: Arc<TableEditor>, seat: u8, config: &Config<Settings>, note_folder: PathBuf) -> Self {
+    pub fn new(
+        editor: Arc<TableEditor>,
+        seat: u8,
+        config: &NodeConfig<IntakeSettings>,
+        note_folder: PathBuf,
+    ) -> Self {
         Self {
             editor,
             seat,

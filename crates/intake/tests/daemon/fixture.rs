@@ -3,13 +3,13 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use larkspur_client::publishers::Intakes;
-use larkspur_intake::{Daemon, IntakeLimits, Settings};
+use larkspur_intake::{Daemon, IntakeLimits, IntakeSettings};
 use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
-use larkspur_log::{Log, MemoryDisk, Options, VoteFile};
+use larkspur_log::{Log, LogOptions, MemoryDisk, VoteFile};
 use larkspur_protocol::{Position, Read, Span};
 use larkspur_publishers::{Publisher, Publishers, PublishersFile};
 use larkspur_runtime::Seams;
-use larkspur_service::{Config, IntakeEntry, Secrets, new_token, publishers_file};
+use larkspur_service::{IntakeEntry, NodeConfig, Secrets, new_token, publishers_file};
 use larkspur_types::{Fingerprint, Purge, Time};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -24,7 +24,7 @@ pub struct Fixture {
     table_disk: MemoryDisk,
     pub tokens: Vec<String>,
     pub publishers: Vec<Publisher>,
-    pub config: Config<Settings>,
+    pub config: NodeConfig<IntakeSettings>,
     fingerprinter: Fingerprinter,
     daemon: Option<Daemon>,
     pub runtime: Runtime,
@@ -37,27 +37,30 @@ impl Fixture {
     }
 
     pub fn with_limits(limits: IntakeLimits) -> Self {
-        let fixture = Self::launch(Settings { limits, ..Settings::default() }, 1, false);
+        let fixture = Self::launch(IntakeSettings { limits, ..IntakeSettings::default() }, 1, false);
         eventually("the intake is ready", || fixture.admin("/readyz").status == 200);
         fixture
     }
 
     /// Starts only the first of `intakes`.
-    pub fn launch(settings: Settings, intakes: u16, trust_disks: bool) -> Self {
+    pub fn launch(settings: IntakeSettings, intakes: u16, trust_disks: bool) -> Self {
         Self::launch_with(settings, intakes, trust_disks, Seams::default())
     }
 
-    pub fn launch_with(settings: Settings, intakes: u16, trust_disks: bool, seams: Seams) -> Self {
+    pub fn launch_with(settings: IntakeSettings, intakes: u16, trust_disks: bool, seams: Seams) -> Self {
         static NEXT: AtomicU8 = AtomicU8::new(1);
         // A loopback address of its own spares each test a race for ports.
         let [.., high, low] = std::process::id().to_be_bytes();
         let ip = Ipv4Addr::new(127, NEXT.fetch_add(1, Ordering::Relaxed), high, low);
         let entries = (0..intakes).map(|n| IntakeEntry::new(format!("city-{n}"), (ip, 6400 + n)));
         let folder = tempfile::tempdir().unwrap();
-        let settings =
-            Settings { listen: (Ipv4Addr::LOCALHOST, 0).into(), data: folder.path().into(), ..settings };
-        let settings = Settings { one_disk_trial: intakes == 1, ..settings };
-        let mut config = Config::new((ip, 6400).into(), "city-0", entries.collect(), settings);
+        let settings = IntakeSettings {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            data: folder.path().into(),
+            ..settings
+        };
+        let settings = IntakeSettings { one_disk_trial: intakes == 1, ..settings };
+        let mut config = NodeConfig::new((ip, 6400).into(), "city-0", entries.collect(), settings);
         (config.admin, config.threads) = ((ip, 6401).into(), Some(2));
         (config.secrets, config.publishers) =
             (folder.path().join("secrets"), folder.path().join("publishers"));
@@ -132,7 +135,7 @@ impl Fixture {
     }
 
     pub fn commands(&self) -> Intakes {
-        Intakes::local([Settings { listen: self.address, ..self.config.role.clone() }]).unwrap()
+        Intakes::local([IntakeSettings { listen: self.address, ..self.config.role.clone() }]).unwrap()
     }
 
     pub fn local_token(&self) -> String {
@@ -160,7 +163,7 @@ impl Fixture {
     pub fn saved(&self) -> Vec<Purge> {
         let disk = self.disk.snapshot();
         disk.lose_power(0);
-        let (log, _) = Log::open(disk, Options::new(0, self.config.intakes.len(), 1), Time::ZERO).unwrap();
+        let (log, _) = Log::open(disk, LogOptions::new(0, self.config.intakes.len(), 1), Time::ZERO).unwrap();
         let span = Span { after: Position(0), through: Position(u64::MAX) };
         let mut frames = log.reader().read(Read { stream: 0, span });
         frames.sort_by_key(|frame| frame.position);

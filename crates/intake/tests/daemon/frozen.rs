@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::{Duration, SystemTime};
 
-use larkspur_intake::Settings;
+use larkspur_intake::IntakeSettings;
 use larkspur_runtime::{Clock, ClockSource, Seams, boot_time};
 use larkspur_types::Time;
 
@@ -41,7 +41,7 @@ impl ClockSource for Clocks {
 fn no_token_is_taken_between_a_sign_of_a_freeze_and_the_next_confirmation() {
     let dials = Arc::new(Dials { stops_at_ns: u64::MAX.into(), wall_offset_ns: 0.into() });
     let seams = Seams { clock: Clock::new(Clocks(Arc::clone(&dials))), ..Seams::default() };
-    let intake = Fixture::launch_with(Settings::default(), 1, false, seams);
+    let intake = Fixture::launch_with(IntakeSettings::default(), 1, false, seams);
     // An intake that takes the token looks for the purge.
     let status = || intake.call("GET /v1/purges/none", &[&intake.bearer(0)], "").status;
     eventually("the token is taken", || status() == 404);

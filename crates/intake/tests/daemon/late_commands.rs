@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
-use larkspur_intake::Settings;
+use larkspur_intake::IntakeSettings;
 use larkspur_intake::publishers::messages::Operations;
 use larkspur_publishers::Operation;
 use larkspur_runtime::{Clock, ClockSource, Seams};
@@ -42,7 +42,7 @@ impl ClockSource for Ahead {
 fn a_command_that_has_waited_a_minute_is_dropped() {
     let ahead = Arc::<AtomicU64>::default();
     let seams = Seams { clock: Clock::new(Ahead(Arc::clone(&ahead))), ..Seams::default() };
-    let intake = Fixture::launch_with(Settings::default(), 1, false, seams);
+    let intake = Fixture::launch_with(IntakeSettings::default(), 1, false, seams);
     let await_ready = || eventually("it is ready", || intake.admin("/readyz").status == 200);
     await_ready();
     let path = &intake.config.publishers;

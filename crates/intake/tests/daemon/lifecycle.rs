@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 use clap::{Args, FromArgMatches};
 use larkspur_client::purge;
 use larkspur_intake::publishers::messages::ListPage;
-use larkspur_intake::{Daemon, IntakeLimits, Settings};
-use larkspur_log::{Log, MemoryDisk, Options};
+use larkspur_intake::{Daemon, IntakeLimits, IntakeSettings};
+use larkspur_log::{Log, LogOptions, MemoryDisk};
 use larkspur_protocol::PeerStatus;
-use larkspur_service::{Config, TlsFiles};
+use larkspur_service::{NodeConfig, TlsFiles};
 use larkspur_types::Time;
 use serde_json::json;
 
@@ -16,7 +16,7 @@ use crate::wire::{Wire, request};
 
 #[test]
 fn an_intake_without_its_peers_refuses_and_says_why() {
-    let intake = Fixture::launch(Settings::default(), 3, false);
+    let intake = Fixture::launch(IntakeSettings::default(), 3, false);
     let refusal = intake.purge(0, json!({"all": true})).expect(503, "recovering");
     assert_eq!(refusal.headers["retry-after"], "1");
     intake.admin("/readyz").expect(503, "too few intakes");
@@ -25,7 +25,7 @@ fn an_intake_without_its_peers_refuses_and_says_why() {
 
 #[test]
 fn a_starting_intake_does_not_hold_a_request_that_another_could_take() {
-    let intake = Fixture::launch(Settings::default(), 3, false);
+    let intake = Fixture::launch(IntakeSettings::default(), 3, false);
     // A held request takes 500 ms at least, so one quicker refusal is proof, however busy the machine is.
     eventually("a refusal comes at once", || {
         let sent = Instant::now();
@@ -40,7 +40,7 @@ fn a_streams_clock_runs_on_through_a_slow_start() {
     const DELAY: Duration = Duration::from_secs(3);
     let mut intake = Fixture::start();
     let clock = |intake: &Fixture| {
-        Log::open(intake.disk.snapshot(), Options::new(0, 1, 1), Time::ZERO).unwrap().1.marks.clocks[0]
+        Log::open(intake.disk.snapshot(), LogOptions::new(0, 1, 1), Time::ZERO).unwrap().1.marks.clocks[0]
     };
     eventually("the clock is on disk", || clock(&intake).epoch == 1);
     intake.stop();
@@ -62,7 +62,7 @@ fn a_streams_clock_runs_on_through_a_slow_start() {
 
 #[test]
 fn with_the_override_two_of_three_accept_but_one_alone_does_not() {
-    let first = Fixture::launch(Settings::default(), 3, true);
+    let first = Fixture::launch(IntakeSettings::default(), 3, true);
     first.purge(0, json!({"all": true})).expect(503, "recovering");
     let mut config = first.config.clone();
     (config.address, config.city) = (config.intakes[1].address, config.intakes[1].city.clone());
@@ -90,7 +90,7 @@ fn the_purge_command_speaks_tls_only_to_an_intake_that_it_trusts_and_a_plain_por
     std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
     let tls = Some(TlsFiles { certificate: certificate.clone(), key, hosts: Default::default() });
     let plain_listen = std::net::TcpListener::bind("127.0.0.2:0").unwrap().local_addr().ok();
-    let intake = Fixture::launch(Settings { tls, plain_listen, ..Settings::default() }, 1, false);
+    let intake = Fixture::launch(IntakeSettings { tls, plain_listen, ..IntakeSettings::default() }, 1, false);
     let token = intake.folder.path().join("token");
     std::fs::write(&token, &intake.tokens[0]).unwrap();
     let purge = |option: String| {
@@ -207,8 +207,9 @@ fn a_request_whose_token_is_revoked_while_its_body_arrives_purges_nothing() {
 #[test]
 fn a_broken_config_names_its_fault() {
     let common = "address = '127.0.0.1:1'\ncity = 'a'\nintakes = [{city = 'a', address = '127.0.0.1:1'}]\n";
-    let parse =
-        |section| Config::<Settings>::parse(&format!("{common}[intake]\n{section}"), Path::new("/etc"));
+    let parse = |section| {
+        NodeConfig::<IntakeSettings>::parse(&format!("{common}[intake]\n{section}"), Path::new("/etc"))
+    };
     assert_eq!(parse("").unwrap().role.data, Path::new("/etc/data"));
     for (section, words) in [
         ("listen = 'nowhere'", "socket address"),

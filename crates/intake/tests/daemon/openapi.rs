@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_intake::{IntakeLimits, Settings};
+use larkspur_intake::{IntakeLimits, IntakeSettings};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, tags};
@@ -101,7 +101,7 @@ fn every_reply_is_as_the_document_says() {
             &[&format!("Authorization: Bearer {}", intake.local_token().trim())],
             "",
         ),
-        Fixture::launch(Settings::default(), 3, false).purge(0, json!({"all": true})),
+        Fixture::launch(IntakeSettings::default(), 3, false).purge(0, json!({"all": true})),
     ] {
         check(&document, POST, &reply);
         statuses.insert(reply.status.to_string());

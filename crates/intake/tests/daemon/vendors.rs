@@ -1,4 +1,4 @@
-use larkspur_intake::Settings;
+use larkspur_intake::IntakeSettings;
 use larkspur_keys::{Host, Prefix};
 use larkspur_types::Purge;
 use serde_json::json;
@@ -178,8 +178,11 @@ fn purge_needs_a_token_or_the_publishers_leave() {
 
 #[test]
 fn a_path_sent_to_one_of_the_intakes_names_is_on_every_host() {
-    let intake =
-        Fixture::launch(Settings { names: vec!["Intake.example".into()], ..Settings::default() }, 1, false);
+    let intake = Fixture::launch(
+        IntakeSettings { names: vec!["Intake.example".into()], ..IntakeSettings::default() },
+        1,
+        false,
+    );
     eventually("it is ready", || intake.call("GET /readyz", &[], "").status == 200);
     for host in ["Host: intake.example:7402", "Host: [::1]", "Host: localhost"] {
         let request = request("PURGE /a", &[host, &intake.bearer(0)], "");
@@ -189,7 +192,7 @@ fn a_path_sent_to_one_of_the_intakes_names_is_on_every_host() {
 
 #[test]
 fn the_public_port_says_why_an_intake_is_not_ready() {
-    Fixture::launch(Settings::default(), 3, false)
+    Fixture::launch(IntakeSettings::default(), 3, false)
         .call("GET /readyz", &[], "")
         .expect(503, "too few intakes");
 }

@@ -39,7 +39,7 @@ enum AfterRun {
 
 impl DaemonCommand {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let log = larkspur_service::Log::start()?;
+        let log = larkspur_service::LogGuard::start()?;
         // Printed directly, it would wait for ever behind a line that nobody reads.
         match self.serve() {
             Err(error) => Ok(output::failure(&error, |line| log.print(line))),

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_protocol::Network;
-use larkspur_runtime::{Machine, Outbox, Protocol, Report};
-use larkspur_service::{Admin, CacheKeys, Calls, Config, EdgeSecrets, Node};
+use larkspur_runtime::{CoreReport, Machine, Outbox, Protocol};
+use larkspur_service::{Admin, BoundNode, CacheKeys, Calls, EdgeSecrets, NodeConfig};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
@@ -45,8 +45,8 @@ impl Machine for Mouthpiece {
         Time::NEVER
     }
 
-    fn report(&self, _: Time) -> Report {
-        Report::Edge(self.status.clone())
+    fn report(&self, _: Time) -> CoreReport {
+        CoreReport::Edge(self.status.clone())
     }
 }
 
@@ -55,7 +55,7 @@ impl Thief {
     pub fn with(machines: &Machines, file: &str) -> Self {
         let (site, name) = (&machines.site, NODES[EDGE]);
         let mut config =
-            Config::<larkspur_proxy::Settings>::load(&site.path().join(format!("{name}/{name}.toml")))
+            NodeConfig::<larkspur_proxy::Settings>::load(&site.path().join(format!("{name}/{name}.toml")))
                 .unwrap();
         config.secrets = site.path().join(file);
         config.address.set_ip(site.ip(5).parse().unwrap());
@@ -65,7 +65,7 @@ impl Thief {
         status["confirmation_age_ms"].take();
         let (runtime, heard) = (Runtime::new().unwrap(), std::sync::Arc::<Mutex<_>>::default());
         let (node, protocol) = runtime.block_on(async {
-            let mut node = Node::start(&config, Default::default()).unwrap();
+            let mut node = BoundNode::start(&config, Default::default()).unwrap();
             let status = serde_json::from_value(status).unwrap();
             let machine = Mouthpiece { heard: heard.clone(), status };
             let protocol = node.run(machine, Admin::default()).unwrap();

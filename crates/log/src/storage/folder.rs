@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use super::{File, Storage};
+use super::{Storage, StorageFile};
 use crate::Error;
 
 /// A real folder, locked against other processes until it is dropped.
@@ -49,11 +49,11 @@ impl Storage for Folder {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+    fn open(&self, name: &str) -> io::Result<Box<dyn StorageFile>> {
         Ok(Box::new(fs::File::open(self.path.join(name))?))
     }
 
-    fn open_to_write(&self, name: &str) -> io::Result<Box<dyn File>> {
+    fn open_to_write(&self, name: &str) -> io::Result<Box<dyn StorageFile>> {
         let path = self.path.join(name);
         Ok(Box::new(fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?))
     }
@@ -70,7 +70,7 @@ impl Storage for Folder {
     }
 }
 
-impl File for fs::File {
+impl StorageFile for fs::File {
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

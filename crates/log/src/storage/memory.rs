@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::memory_file::MemoryFile;
-use super::{File, Storage};
+use super::{Storage, StorageFile};
 
 /// A deterministic disk in memory, with faults. A clone is another handle on the same disk.
 ///
@@ -99,7 +99,7 @@ impl MemoryDisk {
         Ok(disk)
     }
 
-    fn handle(&self, name: &str) -> Box<dyn File> {
+    fn handle(&self, name: &str) -> Box<dyn StorageFile> {
         Box::new(MemoryFileHandle { disk: self.clone(), name: name.to_owned() })
     }
 }
@@ -127,12 +127,12 @@ impl Storage for MemoryDisk {
         Ok(self.0.lock().files.keys().cloned().collect())
     }
 
-    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+    fn open(&self, name: &str) -> io::Result<Box<dyn StorageFile>> {
         self.0.lock().file(name)?;
         Ok(self.handle(name))
     }
 
-    fn open_to_write(&self, name: &str) -> io::Result<Box<dyn File>> {
+    fn open_to_write(&self, name: &str) -> io::Result<Box<dyn StorageFile>> {
         let mut disk = self.step()?;
         if !disk.files.contains_key(name) {
             disk.files.insert(name.to_owned(), MemoryFile::default());
@@ -164,7 +164,7 @@ struct MemoryFileHandle {
     name: String,
 }
 
-impl File for MemoryFileHandle {
+impl StorageFile for MemoryFileHandle {
     fn size(&self) -> io::Result<u64> {
         Ok(self.disk.0.lock().file(&self.name)?.size() as u64)
     }

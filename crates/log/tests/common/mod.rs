@@ -2,26 +2,26 @@
 
 use std::time::Duration;
 
-use larkspur_log::{Log, MemoryDisk, Options, Storage};
+use larkspur_log::{Log, LogOptions, MemoryDisk, Storage};
 use larkspur_protocol::{Batch, Frame, Marks, Position, Read, Span, Stored};
 use larkspur_types::Time;
 
 pub const INTAKES: usize = 3;
 
-pub fn options() -> Options {
-    Options::new(1, INTAKES, 0x5eed)
+pub fn options() -> LogOptions {
+    LogOptions::new(1, INTAKES, 0x5eed)
 }
 
 /// Segments of 8 KiB or 10 s.
-pub fn small() -> Options {
-    Options { max_disk_bytes: 64 << 10, retention: Duration::from_secs(80), ..options() }
+pub fn small() -> LogOptions {
+    LogOptions { max_disk_bytes: 64 << 10, retention: Duration::from_secs(80), ..options() }
 }
 
 pub fn at(seconds: u64) -> Time {
     Time::ZERO + Duration::from_secs(seconds)
 }
 
-pub fn open(disk: &MemoryDisk, options: Options) -> (Log, Stored) {
+pub fn open(disk: &MemoryDisk, options: LogOptions) -> (Log, Stored) {
     Log::open(disk.clone(), options, at(0)).unwrap()
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_log::{Error, Log, MemoryDisk, Options, Storage};
+use larkspur_log::{Error, Log, LogOptions, MemoryDisk, Storage};
 use larkspur_protocol::{Batch, Read, Span};
 use larkspur_types::Time;
 
@@ -55,7 +55,7 @@ pub fn seed() -> Vec<u8> {
 
 /// Returns how many frames the log held.
 pub fn check(input: &[u8]) -> usize {
-    let (disk, options) = (write_files(input), Options::new(1, 3, 0));
+    let (disk, options) = (write_files(input), LogOptions::new(1, 3, 0));
     let (mut log, stored) = match Log::open(disk.clone(), options, Time::ZERO) {
         Err(Error::OtherIntake { .. } | Error::OtherNetworkSize { .. }) => return 0,
         opened => opened.unwrap(),

@@ -1,7 +1,7 @@
 //! All that passes between a node and its [`super::ChunkWorker`]. Each way, the host keeps the order.
 
 use larkspur_base::NetworkId;
-use larkspur_catch_up::{Account, ChunkName, NodeView};
+use larkspur_catch_up::{CatchUpReport, ChunkName, NodeView};
 use larkspur_credentials::MacKey;
 use larkspur_frame::Frame;
 use larkspur_streams::{AppliedRun, Dater};
@@ -61,7 +61,7 @@ pub(super) struct WorkerTally {
     pub gone: Option<Positions>,
     pub bytes_sent: u64,
     pub malformed_messages: u64,
-    pub account: Account,
+    pub account: CatchUpReport,
 }
 
 /// The node as of the start of a round.

@@ -16,13 +16,13 @@ const LENDING_POLL: Duration = Duration::from_millis(5);
 const LENDING_POLLS: u32 = 100;
 
 /// Each pool is shared out by publisher, so that one's slow downloads leave room for another's.
-pub struct Budget {
+pub struct MemoryBudget {
     max_object_bytes: usize,
     pub arriving: FairPool<Fingerprint>,
     pub lingering: FairPool<Fingerprint>,
 }
 
-impl Budget {
+impl MemoryBudget {
     pub fn new(shares: Shares) -> Self {
         Self {
             max_object_bytes: shares.largest_body,
@@ -167,7 +167,7 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    fn receive(budget: &Budget, publisher: &str, size: usize) -> Option<WholeBody> {
+    fn receive(budget: &MemoryBudget, publisher: &str, size: usize) -> Option<WholeBody> {
         let publisher = Fingerprinter::new([0; 32]).publisher(publisher).everything();
         let mut partial = budget.admit(publisher, Some(size as u64))?;
         partial.push(&vec![0; size]).then(|| partial.finish())
@@ -175,7 +175,7 @@ mod tests {
 
     #[test]
     fn evicted_bodies_that_readers_hold_keep_out_their_publishers_large_bodies_first_and_small_ones_never() {
-        let budget = Budget::new(Shares::of(64));
+        let budget = MemoryBudget::new(Shares::of(64));
         let admitted =
             |publisher| [4 * MIB, MIB, 1000].map(|size| receive(&budget, publisher, size).is_some());
         let mut stored: Vec<_> = (0..7).filter_map(|_| receive(&budget, "a", 3 * MIB)).collect();

@@ -197,12 +197,12 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
-    use crate::cache::Budget;
+    use crate::cache::MemoryBudget;
     use crate::shares::Shares;
 
     /// The bytes that a reader gets of 160 KiB, of which the first 64 are buffered.
     async fn download(pause: Duration) -> io::Result<usize> {
-        let partial = Budget::new(Shares::of(1)).admit(Fingerprint::from_hash(0), None).unwrap();
+        let partial = MemoryBudget::new(Shares::of(1)).admit(Fingerprint::from_hash(0), None).unwrap();
         let fill = Fill::new(partial, Arc::default());
         let mut reader = Arc::clone(&fill).chunks().unwrap().boxed();
         let mut source = stream::iter([0; 10].map(|_| Ok(Bytes::from(vec![0; 16 << 10])))).boxed();

@@ -7,9 +7,9 @@ mod object;
 mod resource;
 mod store;
 
-pub use budget::{Budget, PartialBody, WholeBody};
+pub use budget::{MemoryBudget, PartialBody, WholeBody};
 pub use fifo::CacheKey;
 pub use fill::{Fill, Filled};
 pub use object::Object;
 pub use resource::{Objects, Resource, Unshared};
-pub use store::Store;
+pub use store::MemoryCache;

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use super::fifo::{CacheKey, Fifo};
 use super::{Object, Objects, Resource, Unshared};
-use crate::disk::Disk;
+use crate::disk::DiskCache;
 use crate::read::Read;
 use crate::rules::freshness;
 use crate::rules::partition::Partition;
@@ -19,7 +19,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Resource {
     /// Keeps the disk in step with a change from `before`, which is `None` if what the disk has is not known.
-    fn write_through(&mut self, before: Option<&Self>, disk: &Disk, read: &Read) {
+    fn write_through(&mut self, before: Option<&Self>, disk: &DiskCache, read: &Read) {
         let (now, earlier) = (disk.clock.now(), before.map_or(&[][..], Self::objects));
         let added = || self.objects.iter().filter(|new| !earlier.iter().any(|old| Arc::ptr_eq(old, new)));
         let life_left = |object: &Object| object.freshness.seconds_of_use(object.elapsed(now));
@@ -55,14 +55,14 @@ impl Resource {
 ///
 /// With a disk, the invariant is that a key's entry has every copy that a live record of that key could serve. So a key
 /// that has an entry, even an empty one, needs no look at the disk, and a change to one that has none revokes its records.
-pub struct Store {
-    pub disk: Option<Arc<Disk>>,
+pub struct MemoryCache {
+    pub disk: Option<Arc<DiskCache>>,
     cache: Fifo<Resource>,
     max_resource_bytes: usize,
 }
 
-impl Store {
-    pub fn new(bytes: usize, max_resource_bytes: usize, disk: Option<Arc<Disk>>) -> Self {
+impl MemoryCache {
+    pub fn new(bytes: usize, max_resource_bytes: usize, disk: Option<Arc<DiskCache>>) -> Self {
         let cache = Fifo::new(bytes, |key| Partition::stem(key).is_some(), Resource::is_arriving);
         Self { disk, cache, max_resource_bytes }
     }

@@ -32,7 +32,7 @@ use self::journal::{PATIENCE, PurgeJournal, SYNC_INTERVAL};
 use self::record::DiskRecord;
 use self::ring::{DiskRing, MayBlock};
 use crate::Settings;
-use crate::cache::{Budget, CacheKey, Objects, Resource};
+use crate::cache::{CacheKey, MemoryBudget, Objects, Resource};
 use crate::rules::partition::Partition;
 
 /// How long the edge waits for it as it starts and stops.
@@ -43,7 +43,7 @@ const MAX_READS: usize = 1024;
 /// A longer record is read by another thread even if the kernel has it, so that it delays no hits.
 const MAX_INLINE_BYTES: u32 = 256 << 10;
 
-pub struct Disk {
+pub struct DiskCache {
     ring: Arc<DiskRing>,
     pub journal: PurgeJournal,
     gate: Gate,
@@ -96,7 +96,7 @@ fn unless_hung<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 
     outcome.recv_timeout(START_PATIENCE).unwrap_or(Err(ErrorKind::TimedOut.into()))
 }
 
-impl Disk {
+impl DiskCache {
     /// `None` if there is to be no disk, or it has failed. A wrong setting is an error.
     pub fn open(
         settings: &Settings,
@@ -254,7 +254,7 @@ impl Disk {
         &self,
         name: &[u8],
         is_wanted: impl Fn(&[u8]) -> bool,
-        budget: &Budget,
+        budget: &MemoryBudget,
         publisher: Fingerprint,
     ) -> Option<(Option<DiskRecord>, bool)> {
         let hash = self.key_of(name).to_bits();

@@ -64,7 +64,7 @@ impl OriginReply {
     }
 }
 
-pub struct Origins {
+pub struct OriginClient {
     connections: Connections,
     /// One for each request, until its upload and its reply's body have ended.
     slots: FairPool<Fingerprint>,
@@ -72,7 +72,7 @@ pub struct Origins {
     clock: Clock,
 }
 
-impl Origins {
+impl OriginClient {
     pub fn new(settings: &Settings, shares: Shares, clock: Clock) -> Result<Self> {
         let timeout = Duration::from_millis(settings.origin_timeout_ms);
         Ok(Self {

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::connection::Connections;
 use super::names::Resolver;
 use super::route::OriginRoute;
-use super::{OriginFailure, Origins};
+use super::{OriginClient, OriginFailure};
 use crate::Settings;
 use crate::body::Body;
 use crate::shares::Shares;
@@ -146,7 +146,7 @@ async fn a_name_that_hangs_takes_one_lookup_and_delays_no_other() {
 #[tokio::test]
 async fn an_upload_that_its_origin_never_reads_holds_its_place_until_its_connection_ends() {
     let settings = Settings { max_fetches: 2, origin_timeout_ms: 3000, ..Settings::default() };
-    let origins = Origins::new(&settings, Shares::of(64), Clock::default()).unwrap();
+    let origins = OriginClient::new(&settings, Shares::of(64), Clock::default()).unwrap();
     let (port, hung, sound) = listeners();
     serve(sound, 200);
     let publisher = Fingerprint::from_hash(1);
@@ -201,7 +201,7 @@ async fn thousands_of_header_names_that_collide_are_read_without_a_panic() {
         while !lines.next_line().await.unwrap().unwrap().is_empty() {}
         lines.get_mut().write_all(reply.as_bytes()).await.unwrap();
     });
-    let origins = Origins::new(&Settings::default(), Shares::of(64), Clock::default()).unwrap();
+    let origins = OriginClient::new(&Settings::default(), Shares::of(64), Clock::default()).unwrap();
     let uri = format!("http://127.0.0.1:{port}/").parse().unwrap();
     let reply =
         origins.send_to(Fingerprint::from_hash(1), &uri, Method::GET, HeaderMap::new(), Body::EMPTY).await;

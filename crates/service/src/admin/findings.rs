@@ -1,7 +1,7 @@
 //! What is wrong, each under its own name, for `/readyz` and `larkspur status`.
 
 use larkspur_protocol::{CityStatus, IntakeState, IntakeStatus, Symptom};
-use larkspur_runtime::Report;
+use larkspur_runtime::CoreReport;
 
 use super::status::Status;
 
@@ -9,10 +9,10 @@ impl Status {
     /// Lines of the form `name: what and where`. An intake gives those of the whole network.
     pub fn findings(&self) -> Vec<String> {
         match &self.report {
-            Report::Edge(node) => {
+            CoreReport::Edge(node) => {
                 node.symptoms.iter().map(|it| format!("{}: {}", it.name(), it.meaning())).collect()
             }
-            Report::Intake(intake) => of_network(intake),
+            CoreReport::Intake(intake) => of_network(intake),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt::{self, Write};
 
 use larkspur_protocol::{CityStatus, IntakeStatus, Standing, Symptom};
-use larkspur_runtime::Report;
+use larkspur_runtime::CoreReport;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelValue, LabelValueEncoder};
 use prometheus_client::metrics::MetricType;
@@ -55,8 +55,8 @@ impl Collector for Status {
         out.totals(&self.traffic)?;
         out.totals(&node.counters)?;
         match &self.report {
-            Report::Intake(intake) => out.network(intake),
-            Report::Edge(node) => Symptom::ALL.iter().try_for_each(|symptom| {
+            CoreReport::Intake(intake) => out.network(intake),
+            CoreReport::Edge(node) => Symptom::ALL.iter().try_for_each(|symptom| {
                 let help = format!("1 if {}", symptom.meaning());
                 out.gauge(symptom.name(), &help, flag(node.symptoms.contains(symptom)))
             }),

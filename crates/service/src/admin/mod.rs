@@ -67,7 +67,7 @@ pub(crate) struct Port<M: Machine> {
     pub shutdown: CancellationToken,
 }
 
-type Failure = (StatusCode, String);
+type AdminError = (StatusCode, String);
 
 impl<M: Machine> Port<M> {
     /// Serves until the protocol thread has stopped.
@@ -82,7 +82,7 @@ impl<M: Machine> Port<M> {
             .with_state(Arc::new(self))
             .merge(page::routes());
         let service = TowerToHyperService::new(routes);
-        let capacity = http::Capacity::new(256, 32 << 20);
+        let capacity = http::ConnectionBudget::new(256, 32 << 20);
         http::serve(listener, None, http::Limits::default(), capacity, stopped, move |request, _| {
             let reply = service.call(request);
             async { reply.await.into_response() }
@@ -90,25 +90,25 @@ impl<M: Machine> Port<M> {
         .await;
     }
 
-    async fn healthz(State(port): State<Arc<Self>>) -> Result<&'static str, Failure> {
+    async fn healthz(State(port): State<Arc<Self>>) -> Result<&'static str, AdminError> {
         port.status().await.map(|_| "ok\n")
     }
 
-    async fn readyz(State(port): State<Arc<Self>>) -> Result<String, Failure> {
+    async fn readyz(State(port): State<Arc<Self>>) -> Result<String, AdminError> {
         let status = port.status().await?;
         let verdict = status.trouble.clone().unwrap_or("ready".into());
         let text = [vec![verdict], status.findings()].concat().join("\n");
         if status.ready { Ok(text + "\n") } else { Err(unavailable(&text)) }
     }
 
-    async fn json(State(port): State<Arc<Self>>) -> Result<Json<Status>, Failure> {
+    async fn json(State(port): State<Arc<Self>>) -> Result<Json<Status>, AdminError> {
         port.status().await.map(Json)
     }
 
     async fn servers(
         State(port): State<Arc<Self>>,
         query: Query<ServerQuery>,
-    ) -> Result<Json<ServerPage>, Failure> {
+    ) -> Result<Json<ServerPage>, AdminError> {
         let size = page_size(query.limit).map_err(|text| (StatusCode::BAD_REQUEST, text))?;
         query
             .run(&port.protocol, size)
@@ -120,7 +120,7 @@ impl<M: Machine> Port<M> {
     async fn metrics(
         State(port): State<Arc<Self>>,
         request: HeaderMap,
-    ) -> Result<impl IntoResponse, Failure> {
+    ) -> Result<impl IntoResponse, AdminError> {
         let mut snapshot = Registry::with_prefix(METRIC_PREFIX);
         snapshot.register_collector(Box::new(port.status().await?));
         let mut text = String::new();
@@ -134,7 +134,7 @@ impl<M: Machine> Port<M> {
         })
     }
 
-    async fn status(&self) -> Result<Status, Failure> {
+    async fn status(&self) -> Result<Status, AdminError> {
         let asked = self.protocol.call_driver(|driver| {
             (
                 driver.machine.report(driver.clock.now()),
@@ -162,7 +162,7 @@ impl<M: Machine> Port<M> {
             .or(awaits_lease.then_some("waiting for its first origin lease"));
         let revoked = keys.is_revoked.then(|| REVOKED_ADVICE.to_owned());
         let secrets_error = self.secrets_error.borrow().clone().or(revoked);
-        let is_intake = matches!(report, larkspur_runtime::Report::Intake(_));
+        let is_intake = matches!(report, larkspur_runtime::CoreReport::Intake(_));
         let intake_cities = report.node().roster.members.iter().map(|member| member.city.clone()).collect();
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
@@ -195,6 +195,6 @@ impl<M: Machine> Port<M> {
     }
 }
 
-fn unavailable(reason: &str) -> Failure {
+fn unavailable(reason: &str) -> AdminError {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
 }

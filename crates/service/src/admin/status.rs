@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_runtime::{Report, Traffic};
+use larkspur_runtime::{CoreReport, Traffic};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Under the key `edge` or `intake`.
     #[serde(flatten)]
-    pub report: Report,
+    pub report: CoreReport,
     /// By index, with those that have been removed.
     pub intake_cities: Vec<String>,
     pub traffic: Traffic,

@@ -12,7 +12,7 @@ use hyper::Version;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::capacity::{Capacity, Priority};
+use super::capacity::{ConnectionBudget, Priority};
 use super::limits::Limits;
 
 /// One coarse timer for a connection is much cheaper than an exact one for each request.
@@ -43,7 +43,7 @@ pub(super) fn connection_bytes(version: Version, is_tls: bool) -> usize {
 
 pub(super) struct ConnectionActivity {
     pub limits: Limits,
-    pub capacity: Arc<Capacity>,
+    pub capacity: Arc<ConnectionBudget>,
     pub state: Mutex<ActivityState>,
     is_woken: AtomicBool,
     task: OnceLock<Waker>,
@@ -76,7 +76,7 @@ pub(super) struct ActivityState {
 }
 
 impl ConnectionActivity {
-    pub fn new(limits: Limits, capacity: Arc<Capacity>, is_tls: bool) -> Arc<Self> {
+    pub fn new(limits: Limits, capacity: Arc<ConnectionBudget>, is_tls: bool) -> Arc<Self> {
         let charged_bytes = connection_bytes(Version::HTTP_11, is_tls);
         capacity.open(charged_bytes);
         let state = Mutex::new(ActivityState { charged_bytes, ..ActivityState::default() });

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use tokio::time::Instant;
 
 /// When it runs short, idle and slow connections give way. New ones wait in the kernel's backlog meanwhile.
-pub struct Capacity {
+pub struct ConnectionBudget {
     pub(super) created: Instant,
     max_connections: usize,
     max_bytes: AtomicUsize,
@@ -24,7 +24,7 @@ pub(super) enum Priority {
     Required = 7,
 }
 
-impl Capacity {
+impl ConnectionBudget {
     pub fn new(max_connections: usize, max_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             created: Instant::now(),

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::acknowledge::acknowledge_after;
 use self::activity::ConnectionActivity;
-pub use self::capacity::Capacity;
+pub use self::capacity::ConnectionBudget;
 pub use self::exchange::{held_bytes, unread_bytes};
 pub use self::limits::Limits;
 pub use self::session::{Session, http1_builder};
@@ -68,7 +68,7 @@ pub async fn serve<H, F, B>(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     limits: Limits,
-    capacity: Arc<Capacity>,
+    capacity: Arc<ConnectionBudget>,
     shutdown: CancellationToken,
     handler: H,
 ) where
@@ -99,7 +99,7 @@ pub async fn accept<R, F>(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     limits: Limits,
-    capacity: Arc<Capacity>,
+    capacity: Arc<ConnectionBudget>,
     shutdown: CancellationToken,
     run: R,
 ) where

@@ -22,7 +22,7 @@ use self::contacts::{Contacts, in_turn};
 use self::messages::{KeyGrant, KeyRequest, RekeyMessage};
 use self::schedule::{KeySchedule, Notice};
 use crate::memory::Memory;
-use crate::{Key, LivePublishers, NodeKeys, random_u64};
+use crate::{LivePublishers, NodeKeys, SecretKey, random_u64};
 
 /// How often a node looks whether it is confirmed.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,7 +44,7 @@ pub struct KeysInForce {
 }
 
 impl KeysInForce {
-    pub(crate) fn new(node: NodeKeys, packet_key: Key) -> Self {
+    pub(crate) fn new(node: NodeKeys, packet_key: SecretKey) -> Self {
         Self { packet_keys: vec![packet_key.0], node, is_revoked: false }
     }
 
@@ -231,7 +231,7 @@ impl<M: Machine> Rekeyer<M> {
             self.roster = Some((status.network, signed.clone()));
         }
         let peers = if self.is_starved { Vec::new() } else { self.contacts.worth_remembering() };
-        let newest = Key(self.schedule.newest());
+        let newest = SecretKey(self.schedule.newest());
         self.parts.memory.update(status, &peers, newest, self.version).await;
     }
 
@@ -428,7 +428,7 @@ mod tests {
             KeysInForce::new(keys.clone(), keys.first_packet_key).keyring()
         };
         let secrets = Secrets::generate();
-        let other = Secrets { fingerprint_key: Key::generate(), ..secrets.clone() };
+        let other = Secrets { fingerprint_key: SecretKey::generate(), ..secrets.clone() };
         let is_heard = |speaker: Keyring| {
             let mut datagram = Vec::new();
             speaker.seal(b"hello", &mut datagram);

@@ -1,4 +1,4 @@
-use larkspur_runtime::Report;
+use larkspur_runtime::CoreReport;
 use larkspur_service::servers::ServerPage;
 use serde_json::json;
 
@@ -37,7 +37,10 @@ async fn pages_give_each_of_twenty_thousand_servers_once() {
 async fn an_edge_is_ready_only_while_it_is_confirmed_and_not_shutting_down() {
     let node = Running::start(&Files::new().config());
     for (age_ms, code) in [(None, 503), (Some(9_990), 503), (Some(60_000), 503), (Some(200), 200)] {
-        node.protocol.call(move |relay, _| relay.report = Report::Edge(node_status(age_ms))).await.unwrap();
+        node.protocol
+            .call(move |relay, _| relay.report = CoreReport::Edge(node_status(age_ms)))
+            .await
+            .unwrap();
         assert_eq!(node.get("/readyz").await.0, code, "{age_ms:?}");
         assert_eq!(node.get("/healthz").await.0, 200);
     }
@@ -50,7 +53,7 @@ async fn a_new_edge_is_not_ready_before_its_origin_lease_unless_none_comes() {
     let began = std::time::Instant::now();
     let node = Running::start(&Files::new().config());
     let status = larkspur_protocol::NodeStatus { awaits_origin_lease: true, ..node_status(Some(200)) };
-    node.protocol.call(move |relay, _| relay.report = Report::Edge(status)).await.unwrap();
+    node.protocol.call(move |relay, _| relay.report = CoreReport::Edge(status)).await.unwrap();
     while node.get("/readyz").await.0 != 200 {
         assert!(began.elapsed() < 6 * larkspur_service::ORIGIN_LEASE_PATIENCE, "it stays out of service");
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
@@ -69,7 +72,7 @@ async fn a_citys_name_stays_one_label_value() {
         "node": node_status(None), "state": "accepting", "epoch": 1, "unsaved_purges": 0, "intakes": [],
         "cities": [city],
     });
-    let report = Report::Intake(serde_json::from_value(status).unwrap());
+    let report = CoreReport::Intake(serde_json::from_value(status).unwrap());
     node.protocol.call(move |relay, _| relay.report = report).await.unwrap();
     let metrics = node.get("/metrics").await.1;
     assert!(metrics.contains(r#"larkspur_city_servers{city="a\"} 1\nforged\\"} 3"#), "{metrics}");

@@ -1,6 +1,6 @@
 use std::path::Path;
 
-use larkspur_service::Config;
+use larkspur_service::NodeConfig;
 
 use crate::fixture::Settings;
 
@@ -19,8 +19,8 @@ address = "192.0.2.2:7400"
 [edge]
 "#;
 
-fn parse(text: &str) -> Result<Config<Settings>, String> {
-    Config::parse(text, Path::new("/etc/larkspur")).map_err(|error| format!("{error:#}"))
+fn parse(text: &str) -> Result<NodeConfig<Settings>, String> {
+    NodeConfig::parse(text, Path::new("/etc/larkspur")).map_err(|error| format!("{error:#}"))
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use larkspur_protocol::{Network, ServerStatus};
-use larkspur_runtime::{Machine, Outbox, Protocol, Report, Seams};
-use larkspur_service::{Admin, Config, IntakeEntry, Node, RoleSettings, Secrets, Status};
+use larkspur_runtime::{CoreReport, Machine, Outbox, Protocol, Seams};
+use larkspur_service::{Admin, BoundNode, IntakeEntry, NodeConfig, RoleSettings, Secrets, Status};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -44,17 +44,19 @@ impl Files {
         files
     }
 
-    pub fn config(&self) -> Config<Settings> {
+    pub fn config(&self) -> NodeConfig<Settings> {
         let intakes = vec![IntakeEntry::new("oslo", free_address())];
-        let config =
-            Config { admin: free_address(), ..Config::new(free_address(), "lima", intakes, Settings {}) };
-        Config::parse(&config.to_toml().unwrap(), self.0.path()).unwrap()
+        let config = NodeConfig {
+            admin: free_address(),
+            ..NodeConfig::new(free_address(), "lima", intakes, Settings {})
+        };
+        NodeConfig::parse(&config.to_toml().unwrap(), self.0.path()).unwrap()
     }
 }
 
 pub struct Relay {
     heard: mpsc::UnboundedSender<(Time, Vec<u8>)>,
-    pub report: Report,
+    pub report: CoreReport,
     /// City by city.
     pub servers: Vec<Vec<ServerStatus>>,
     pub alarm: Time,
@@ -80,7 +82,7 @@ impl Machine for Relay {
         self.alarm
     }
 
-    fn report(&self, _: Time) -> Report {
+    fn report(&self, _: Time) -> CoreReport {
         self.report.clone()
     }
 
@@ -103,7 +105,7 @@ pub fn node_status(confirmation_age_ms: Option<u64>) -> larkspur_protocol::NodeS
 }
 
 pub struct Running {
-    pub node: Node,
+    pub node: BoundNode,
     pub protocol: Protocol<Relay>,
     pub address: SocketAddr,
     admin: SocketAddr,
@@ -111,23 +113,27 @@ pub struct Running {
 }
 
 impl Running {
-    pub fn start(config: &Config<impl RoleSettings>) -> Self {
+    pub fn start(config: &NodeConfig<impl RoleSettings>) -> Self {
         Self::launch(config, Seams::default(), None)
     }
 
     /// It does not ask for the packet key, and so sends nothing by itself.
-    pub fn start_confirmed(config: &Config<impl RoleSettings>) -> Self {
+    pub fn start_confirmed(config: &NodeConfig<impl RoleSettings>) -> Self {
         Self::start_confirmed_with(config, Seams::default())
     }
 
-    pub fn start_confirmed_with(config: &Config<impl RoleSettings>, seams: Seams) -> Self {
+    pub fn start_confirmed_with(config: &NodeConfig<impl RoleSettings>, seams: Seams) -> Self {
         Self::launch(config, seams, Some(0))
     }
 
-    fn launch(config: &Config<impl RoleSettings>, seams: Seams, confirmation_age_ms: Option<u64>) -> Self {
-        let mut node = Node::start(config, seams).unwrap();
+    fn launch(
+        config: &NodeConfig<impl RoleSettings>,
+        seams: Seams,
+        confirmation_age_ms: Option<u64>,
+    ) -> Self {
+        let mut node = BoundNode::start(config, seams).unwrap();
         let (sender, heard) = mpsc::unbounded_channel();
-        let report = Report::Edge(node_status(confirmation_age_ms));
+        let report = CoreReport::Edge(node_status(confirmation_age_ms));
         let relay =
             Relay { heard: sender, report, servers: Vec::new(), alarm: Time::NEVER, farewell: Vec::new() };
         let protocol = node.run(relay, Admin::default()).unwrap();

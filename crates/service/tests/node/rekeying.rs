@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use larkspur_protocol::NodeStatus;
 use larkspur_publishers::{Operation, Publishers};
-use larkspur_runtime::Report;
-use larkspur_service::{Config, IntakeEntry, RoleSettings, Secrets};
+use larkspur_runtime::CoreReport;
+use larkspur_service::{IntakeEntry, NodeConfig, RoleSettings, Secrets};
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::{Files, Running, free_address};
@@ -22,12 +22,12 @@ impl RoleSettings for IntakeSettings {
     }
 }
 
-fn intake_config(files: &Files) -> Config<IntakeSettings> {
+fn intake_config(files: &Files) -> NodeConfig<IntakeSettings> {
     let address = free_address();
-    Config {
+    NodeConfig {
         admin: free_address(),
         secrets: files.0.path().join("intake.secrets.toml"),
-        ..Config::new(address, "oslo", vec![IntakeEntry::new("oslo", address)], IntakeSettings {})
+        ..NodeConfig::new(address, "oslo", vec![IntakeEntry::new("oslo", address)], IntakeSettings {})
     }
 }
 
@@ -48,7 +48,7 @@ async fn intake(files: &Files) -> Running {
 
 async fn set(node: &Running, change: impl FnOnce(&mut NodeStatus) + Send + 'static) {
     let set = node.protocol.call_driver(|driver| {
-        if let Report::Edge(status) = &mut driver.machine.report {
+        if let CoreReport::Edge(status) = &mut driver.machine.report {
             change(status);
         }
     });
@@ -71,7 +71,7 @@ async fn an_intake_that_has_missed_a_revocation_gets_the_key_through_an_edge() {
         keys.wait_for(|keys| !keys.packet_keys.contains(&first_key)).await.unwrap().packet_keys_id();
     edge.status_when(|status| status.packet_keys == keys_id).await;
 
-    let late = Running::start(&Config { seeds: vec![edge.address], ..intake_config(&files) });
+    let late = Running::start(&NodeConfig { seeds: vec![edge.address], ..intake_config(&files) });
     late.node.publishers.replace(first);
     late.status_when(|status| status.packet_keys == keys_id).await;
 }
@@ -105,7 +105,7 @@ async fn an_intake_that_has_missed_a_revocation_does_not_tell_the_edge_that_it_i
     keys.wait_for(|keys| !keys.packet_keys.contains(&first_key)).await.unwrap();
 
     let intakes = vec![IntakeEntry::new("oslo", current.address), IntakeEntry::new("lima", late.address)];
-    let edge = Running::start(&Config { intakes, ..files.config() });
+    let edge = Running::start(&NodeConfig { intakes, ..files.config() });
     let mut keys = edge.node.keys.clone();
     keys.wait_for(|keys| keys.is_revoked).await.unwrap();
     let freed = tokio::time::timeout(Duration::from_secs(5), keys.wait_for(|keys| !keys.is_revoked)).await;

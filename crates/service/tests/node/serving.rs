@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::Response;
-use larkspur_service::http::{self, Capacity, Limits};
+use larkspur_service::http::{self, ConnectionBudget, Limits};
 use larkspur_service::{CancellationToken, TlsFiles, tls};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -25,10 +25,10 @@ struct Server {
 }
 
 fn serve(tls: Option<tls::TlsAcceptor>, limits: Limits) -> Server {
-    serve_within(tls, limits, Capacity::new(1000, 1 << 30))
+    serve_within(tls, limits, ConnectionBudget::new(1000, 1 << 30))
 }
 
-fn serve_within(tls: Option<tls::TlsAcceptor>, limits: Limits, capacity: Arc<Capacity>) -> Server {
+fn serve_within(tls: Option<tls::TlsAcceptor>, limits: Limits, capacity: Arc<ConnectionBudget>) -> Server {
     let (address, shutdown, (hold, held)) =
         (free_address(), CancellationToken::new(), mpsc::unbounded_channel());
     let listener = http::listen(address).unwrap();
@@ -97,7 +97,8 @@ async fn nothing_is_served_once_the_drain_is_over() {
 #[tokio::test]
 async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
     let head_timeout = Duration::from_secs(1);
-    let server = serve_within(None, Limits { head_timeout, ..Limits::default() }, Capacity::new(1, 1 << 30));
+    let server =
+        serve_within(None, Limits { head_timeout, ..Limits::default() }, ConnectionBudget::new(1, 1 << 30));
     let began = std::time::Instant::now();
     let (slow, waiting) = (ask(&server, "GET / HT").await, ask(&server, GET).await);
     assert!(waiting.await.unwrap().ends_with("hello") && began.elapsed() >= head_timeout);
@@ -108,7 +109,7 @@ async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
 async fn a_connection_keeps_the_memory_of_a_long_reply_head_only_while_there_is_plenty() {
     for (memory, words) in [(4 << 20, "200 OK"), (512 << 10, "connection: close"), (128 << 10, "503 Service")]
     {
-        let server = serve_within(None, Limits::default(), Capacity::new(1000, memory));
+        let server = serve_within(None, Limits::default(), ConnectionBudget::new(1000, memory));
         let replies =
             ask(&server, "GET /long-head HTTP/1.1\r\n\r\nGET / HTTP/1.0\r\n\r\n").await.await.unwrap();
         assert!(replies.contains(words), "with {memory} bytes");

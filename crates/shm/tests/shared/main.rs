@@ -14,12 +14,14 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Quota, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
-use larkspur_shm::{Fetch, Gate, GateWriter, HeaderLine, Inheritance, Layout, Renewal, Request, Spelling};
+use larkspur_shm::{
+    CacheRequest, Gate, GateWriter, HeaderLine, Inheritance, Layout, Renewal, SharedFetch, Spelling,
+};
 use larkspur_types::{Purge, Time};
 use tempfile::TempDir;
 
 const HOST: &[u8] = b"news.example";
-const HOME: Request<'_> = Request {
+const HOME: CacheRequest<'_> = CacheRequest {
     urls: &[Spelling { host: HOST, target: b"/" }],
     front_host: b"",
     is_last_url_canonical: false,
@@ -95,7 +97,7 @@ impl Site {
 }
 
 impl Cache {
-    fn begin(&self) -> Fetch {
+    fn begin(&self) -> SharedFetch {
         self.0.begin_fetch(&HOME)
     }
 
@@ -108,7 +110,7 @@ impl Cache {
     }
 }
 
-fn finish(mut fetch: Fetch, tags: &str) -> String {
+fn finish(mut fetch: SharedFetch, tags: &str) -> String {
     fetch.add_header(HeaderLine { name: b"Surrogate-Key", value: tags.as_bytes() });
     fetch.add_header(HeaderLine { name: b"ETag", value: b"\"1\"" });
     fetch.stamp(None)

@@ -82,7 +82,7 @@ struct Run {
     commit: Option<CheckpointCommit>,
     issued: Vec<(usize, bool, Time)>,
     applied: usize,
-    fetches: Vec<(Fetch, usize)>,
+    fetches: Vec<(SharedFetch, usize)>,
     copies: Vec<Modelled>,
 }
 

@@ -12,8 +12,8 @@ pub fn url<'a>(host: &'a str, target: &'a str) -> Spelling<'a> {
     Spelling { host: host.as_bytes(), target: target.as_bytes() }
 }
 
-pub fn asking<'a>(urls: &'a [Spelling<'a>]) -> Request<'a> {
-    Request { urls, ..Request::default() }
+pub fn asking<'a>(urls: &'a [Spelling<'a>]) -> CacheRequest<'a> {
+    CacheRequest { urls, ..CacheRequest::default() }
 }
 
 pub fn url_purge(url: &str) -> Purge {
@@ -40,16 +40,16 @@ impl Site {
 }
 
 impl Cache {
-    fn fill_as(&self, request: &Request<'_>) -> String {
+    fn fill_as(&self, request: &CacheRequest<'_>) -> String {
         finish(self.0.begin_fetch(request), "a")
     }
 
-    pub fn verdict_for(&self, request: &Request<'_>, stamp: &str) -> Verdict {
+    pub fn verdict_for(&self, request: &CacheRequest<'_>, stamp: &str) -> Verdict {
         self.0.check(request, stamp.as_bytes()).verdict
     }
 }
 
-fn reply(mut fetch: Fetch, headers: &[(&str, &str)], renewed: Option<&str>) -> String {
+fn reply(mut fetch: SharedFetch, headers: &[(&str, &str)], renewed: Option<&str>) -> String {
     for (name, value) in headers {
         fetch.add_header(HeaderLine { name: name.as_bytes(), value: value.as_bytes() });
     }
@@ -101,7 +101,7 @@ fn readers_who_differ_only_in_their_queries_each_see_their_own_purges() {
             let mut site = Site::with_www(ROOMY);
             let spellings = targets.map(form);
             let requests =
-                spellings.each_ref().map(|urls| Request { front_host: WWW.as_bytes(), ..asking(urls) });
+                spellings.each_ref().map(|urls| CacheRequest { front_host: WWW.as_bytes(), ..asking(urls) });
             let copies = requests.each_ref().map(|request| site.cache.fill_as(request));
             site.agent.apply([purge], boot_time());
             let is_purged = targets.map(|target| purged.split(' ').any(|it| it == target));
@@ -127,14 +127,17 @@ fn a_copy_that_was_filled_for_no_publisher_is_not_given_to_a_publishers_reader()
     assert!(site.cache.0.check(&monitor, orphan.as_bytes()).lacks_publisher);
     assert_eq!(site.agent.usage().unowned_fetches, 1);
     assert_eq!(site.cache.verdict_for(&reader, &orphan), Verdict::Refetch);
-    assert_eq!(site.cache.verdict_for(&Request { front_host: HOST, ..monitor }, &orphan), Verdict::Refetch);
+    assert_eq!(
+        site.cache.verdict_for(&CacheRequest { front_host: HOST, ..monitor }, &orphan),
+        Verdict::Refetch
+    );
     assert_eq!(site.cache.verdict_for(&monitor, &site.cache.fill_as(&reader)), Verdict::Serve);
 }
 
 #[test]
 fn the_front_host_and_a_whole_url_as_the_target_name_the_page() {
     let (internal, whole) = ([url("app.internal", "/a")], [url("app.internal", "https://news.example/a")]);
-    for request in [Request { front_host: HOST, ..asking(&internal) }, asking(&whole)] {
+    for request in [CacheRequest { front_host: HOST, ..asking(&internal) }, asking(&whole)] {
         let mut site = Site::new(ROOMY);
         let copy = site.cache.fill_as(&request);
         assert_eq!(site.cache.verdict_for(&request, &copy), Verdict::Serve);
@@ -147,7 +150,7 @@ fn the_front_host_and_a_whole_url_as_the_target_name_the_page() {
 fn the_tags_of_a_reply_that_led_to_the_lookup_purge_it() {
     let mut site = Site::with_www(ROOMY);
     let (copy, headers) = (site.cache.fill("a"), [HeaderLine { name: b"Cache-Tag", value: b"caf%C3%A9" }]);
-    let redirected = Request { headers: &headers, ..HOME };
+    let redirected = CacheRequest { headers: &headers, ..HOME };
     assert_eq!(site.cache.verdict_for(&redirected, &copy), Verdict::Serve);
     site.purge("café", false);
     assert_eq!(site.cache.verdict_for(&redirected, &copy), Verdict::Refetch);
@@ -157,7 +160,7 @@ fn the_tags_of_a_reply_that_led_to_the_lookup_purge_it() {
 fn a_304_adds_a_tag_that_the_reply_which_led_to_it_has_too() {
     let mut site = Site::with_www(ROOMY);
     let (copy, headers) = (site.cache.fill("a"), [HeaderLine { name: b"Cache-Tag", value: b"new" }]);
-    let fetch = site.cache.0.begin_fetch(&Request { headers: &headers, ..HOME });
+    let fetch = site.cache.0.begin_fetch(&CacheRequest { headers: &headers, ..HOME });
     let renewed = reply(fetch, &[("Cache-Tag", "a, new")], Some(&copy));
     assert_eq!(site.cache.verdict(&renewed), Verdict::Serve);
     site.purge("new", false);
@@ -279,7 +282,7 @@ fn a_copy_that_publishers_share_is_held_to_the_bound_of_each_reader() {
     let stamp = site.cache.fill("a");
     let verdict = |host| {
         let urls = [url(host, "/"), url("news.example", "/")];
-        site.cache.verdict_for(&Request { is_last_url_canonical: true, ..asking(&urls) }, &stamp)
+        site.cache.verdict_for(&CacheRequest { is_last_url_canonical: true, ..asking(&urls) }, &stamp)
     };
     assert_eq!(["news.example", "tickets.example"].map(verdict), [Verdict::Serve, UNCONFIRMED]);
 }

@@ -18,7 +18,7 @@ fn child() -> Site {
     site
 }
 
-fn demand_of(fetch: &mut Fetch) -> Demand {
+fn demand_of(fetch: &mut SharedFetch) -> Demand {
     KEYS.admit(fetch.demand().as_bytes(), boot_time()).unwrap()
 }
 
@@ -27,7 +27,7 @@ fn tag_key(tag: &str) -> Fingerprint {
 }
 
 /// The shield answers from a copy with these tags, whose body it has had since `at_origin`.
-fn share(fetch: &mut Fetch, tags: &[&str], at_origin: Time) {
+fn share(fetch: &mut SharedFetch, tags: &[&str], at_origin: Time) {
     let demand = demand_of(fetch);
     let keys = demand.terms().keys.iter().copied().chain(tags.iter().map(|tag| tag_key(tag))).collect();
     let copy = CopyProvenance {
@@ -40,16 +40,16 @@ fn share(fetch: &mut Fetch, tags: &[&str], at_origin: Time) {
     assert!(fetch.accept_label(ShieldLabel::Shared(copy).to_text(&demand).as_bytes()));
 }
 
-fn tagged(mut fetch: Fetch, tags: &str) -> Fetch {
+fn tagged(mut fetch: SharedFetch, tags: &str) -> SharedFetch {
     fetch.add_header(HeaderLine { name: b"Cache-Tag", value: tags.as_bytes() });
     fetch
 }
 
-fn renew(mut fetch: Fetch, old: &str) -> String {
+fn renew(mut fetch: SharedFetch, old: &str) -> String {
     fetch.stamp(Some(Renewal { stamp: old.as_bytes(), by_etag: true }))
 }
 
-fn replacing(site: &Site, old: &str) -> Fetch {
+fn replacing(site: &Site, old: &str) -> SharedFetch {
     let mut fetch = site.cache.begin();
     fetch.replaces(old.as_bytes());
     fetch

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkspur_protocol::Role;
-use larkspur_runtime::Report;
+use larkspur_runtime::CoreReport;
 use larkspur_scenario::{Micros, NodeCost, SECOND, Traffic};
 use larkspur_service::Status;
 use serde::{Deserialize, Serialize};
@@ -120,7 +120,7 @@ impl Watcher {
     }
 
     fn note(&mut self, at_us: Micros, status: Status) {
-        let (node, is_edge) = (status.report.node(), matches!(status.report, Report::Edge(_)));
+        let (node, is_edge) = (status.report.node(), matches!(status.report, CoreReport::Edge(_)));
         self.cost.largest_digest_bytes = self.cost.largest_digest_bytes.max(node.largest_digest_bytes);
         self.cost.peak_state_bytes = self.cost.peak_state_bytes.max(node.state_bytes);
         self.cost.lapsed |= is_edge && !status.ready && node.confirmation_age_ms.is_some();

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use http::StatusCode;
 use larkspur_client::publishers::Intakes;
-use larkspur_runtime::Report;
+use larkspur_runtime::CoreReport;
 use larkspur_scenario::{
     ChangeRecord, MILLISECOND, Micros, OPERATOR_GAP_US, Record, Save, Sighting, Table, TokenTry,
 };
@@ -136,7 +136,7 @@ impl Operators {
         let mut showings: Vec<Showing> = Vec::new();
         while self.stage.now_us() < self.stage.plan.end_us {
             let get = client::get(self.fleet.blueprint.addresses[intake].admin, "/status");
-            if let Ok(Status { report: Report::Intake(status), .. }) =
+            if let Ok(Status { report: CoreReport::Intake(status), .. }) =
                 self.client.json(get, STATUS_PATIENCE).await
                 && let (version, done) = (status.node.table_version, status.table_done)
                 && showings.last().is_none_or(|last| (last.version, last.done) != (version, done))

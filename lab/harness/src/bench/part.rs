@@ -5,7 +5,7 @@ use std::thread::available_parallelism;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_scenario::Plan;
-use larkspur_service::Key;
+use larkspur_service::SecretKey;
 
 use super::clocks::Clocks;
 use super::team::Team;
@@ -76,7 +76,7 @@ impl Part {
             number: 0,
             cores,
             clocks: Clocks::alone(),
-            key: RootKey::new(&Key::generate().0),
+            key: RootKey::new(&SecretKey::generate().0),
             addresses: ports.for_nodes(),
             machines: planned_machines(plan),
             nodes: (0..plan.world.nodes().len()).collect(),

@@ -11,7 +11,7 @@ use larkspur_publishers::{
     AuditAction, Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers,
     TokenHash,
 };
-use larkspur_runtime::{Machine, Report};
+use larkspur_runtime::{CoreReport, Machine};
 use larkspur_service::servers::page_size;
 use larkspur_service::{random_u64, redact};
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
@@ -236,7 +236,7 @@ impl<'a> OperatorRequest<'a> {
             }
             if now >= saved_at + patience {
                 let awaited = match protocol.call(|machine, now| machine.report(now)).await {
-                    Some(Report::Intake(status)) => lagging(&status, version, rerouted_at > routes_done),
+                    Some(CoreReport::Intake(status)) => lagging(&status, version, rerouted_at > routes_done),
                     _ => String::new(),
                 };
                 let error = format!(

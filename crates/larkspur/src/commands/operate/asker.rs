@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use larkspur_client::Access;
 use larkspur_client::publishers::Intakes;
-use larkspur_intake::Settings;
-use larkspur_service::{Config, files};
+use larkspur_intake::IntakeSettings;
+use larkspur_service::{NodeConfig, files};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -62,7 +62,7 @@ impl Operator {
     }
 
     /// The configs that name the publishers file.
-    pub fn watchers(&self) -> impl Iterator<Item = Config<Settings>> {
+    pub fn watchers(&self) -> impl Iterator<Item = NodeConfig<IntakeSettings>> {
         configs_near(&self.file()).filter(|config| real_path(&config.publishers) == real_path(&self.file()))
     }
 
@@ -91,12 +91,12 @@ pub fn admin_url(address: &str) -> String {
     format!("http://{}", address.trim_start_matches("http://").trim_end_matches('/'))
 }
 
-fn configs_near(file: &Path) -> impl Iterator<Item = Config<Settings>> + use<> {
+fn configs_near(file: &Path) -> impl Iterator<Item = NodeConfig<IntakeSettings>> + use<> {
     let entries = |folder: &Path| folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     entries(files::folder_of(file))
         .flat_map(move |path| entries(&path).chain([path]))
         .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
-        .filter_map(|path| Config::<Settings>::load(&path).ok())
+        .filter_map(|path| NodeConfig::<IntakeSettings>::load(&path).ok())
 }
 
 /// The file itself need not exist.

@@ -4,14 +4,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use larkspur_protocol::EdgeId;
-use larkspur_service::{Config, NodeKeys, RoleSettings, Secrets, TlsFiles, files, publishers_file};
+use larkspur_service::{NodeConfig, NodeKeys, RoleSettings, Secrets, TlsFiles, files, publishers_file};
 
 pub fn check(path: &Path) -> Result<()> {
     let table: toml::Table =
         files::read_text(path)?.parse().with_context(|| format!("in {}", path.display()))?;
-    if table.contains_key(larkspur_intake::Settings::SECTION) {
+    if table.contains_key(larkspur_intake::IntakeSettings::SECTION) {
         larkspur_intake::check_company(&crate::config::load(path)?)?;
-        check_role(path, |settings: &larkspur_intake::Settings| settings.tls.as_ref())
+        check_role(path, |settings: &larkspur_intake::IntakeSettings| settings.tls.as_ref())
     } else if table.contains_key(larkspur_agent::AgentSettings::SECTION) {
         check_role(path, |_: &larkspur_agent::AgentSettings| None)
     } else if table.contains_key(larkspur_proxy::Settings::SECTION) {
@@ -30,7 +30,7 @@ fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) ->
     file.iter().try_for_each(|file| file.publishers.check_limits())?;
     let publishers = file.map_or("from the network".into(), |file| file.publishers.len().to_string());
     config.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    let Config { city, address, intakes, .. } = &config;
+    let NodeConfig { city, address, intakes, .. } = &config;
     println!(
         "ok: {} in {city} at {address}; intakes {}, publishers {publishers}{enrolled}",
         S::SECTION,

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_service::{
-    Config, EDGE_UDP_PORT, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, is_dns_name, publishers_file,
+    EDGE_UDP_PORT, IntakeEntry, NodeConfig, RoleSettings, Secrets, TlsFiles, files, is_dns_name,
+    publishers_file,
 };
 use url::Url;
 
@@ -133,7 +134,7 @@ impl InitArgs {
         let mut configs = Vec::new();
         for place in &self.intakes {
             let name = format!("intake-{}", place.city);
-            let mut role = larkspur_intake::Settings { tls: tls.clone(), ..Default::default() };
+            let mut role = larkspur_intake::IntakeSettings { tls: tls.clone(), ..Default::default() };
             role.one_disk_trial = self.one_disk_trial;
             role.names.extend(place.name.clone());
             role.listen =
@@ -200,7 +201,7 @@ impl InitArgs {
 
     /// Where an edge can reach the intake's API. Over TLS that takes a name, for the certificate.
     fn api_url(&self, intake: &PlannedNode) -> Option<Url> {
-        let port = larkspur_intake::Settings::default().listen.port();
+        let port = larkspur_intake::IntakeSettings::default().listen.port();
         let url = match (self.tls, &intake.name) {
             (true, Some(name)) => format!("https://{name}:{port}"),
             (false, _) if intake.ip.is_loopback() => format!("http://{}", SocketAddr::new(intake.ip, port)),
@@ -209,14 +210,18 @@ impl InitArgs {
         url.parse().ok()
     }
 
-    fn config<S: RoleSettings>(&self, place: &PlannedNode, port: u16, role: S) -> Result<Config<S>> {
+    fn config<S: RoleSettings>(&self, place: &PlannedNode, port: u16, role: S) -> Result<NodeConfig<S>> {
         let entry = |intake: &PlannedNode| IntakeEntry {
             city: intake.city.clone(),
             address: (intake.ip, INTAKE_UDP_PORT).into(),
             name: intake.name.as_ref().map(|name| format!("{name}:{INTAKE_UDP_PORT}")),
         };
-        let mut config =
-            Config::new((place.ip, port).into(), &place.city, self.intakes.iter().map(entry).collect(), role);
+        let mut config = NodeConfig::new(
+            (place.ip, port).into(),
+            &place.city,
+            self.intakes.iter().map(entry).collect(),
+            role,
+        );
         config.admin = place.private(config.admin);
         config.location = larkspur_cities::location(&place.city).map(|(lat, lon)| (lat as f32, lon as f32));
         config.check()?;

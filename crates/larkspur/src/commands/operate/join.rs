@@ -7,7 +7,9 @@ use anyhow::{Context, Result};
 use larkspur_client::Access;
 use larkspur_client::publishers::Method;
 use larkspur_intake::publishers::messages::{JoinedServer, NewServer};
-use larkspur_service::{Config, EDGE_UDP_PORT, EdgeSecrets, RoleSettings, check_city, city_in_name, files};
+use larkspur_service::{
+    EDGE_UDP_PORT, EdgeSecrets, NodeConfig, RoleSettings, check_city, city_in_name, files,
+};
 
 use super::init::STATE_FOLDER;
 
@@ -68,7 +70,8 @@ impl JoinArgs {
         if !config_file.exists() {
             let is_v4 = intakes.iter().all(|intake| intake.address.is_ipv4());
             let any = if is_v4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-            let mut config = Config::new((Ipv4Addr::UNSPECIFIED, 0).into(), &self.city, intakes, role(any));
+            let mut config =
+                NodeConfig::new((Ipv4Addr::UNSPECIFIED, 0).into(), &self.city, intakes, role(any));
             if self.nat {
                 (config.address, config.bind) =
                     ((seen_at, EDGE_UDP_PORT).into(), Some((any, EDGE_UDP_PORT).into()));

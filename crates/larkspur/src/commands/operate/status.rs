@@ -4,12 +4,12 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use larkspur_intake::Settings;
+use larkspur_intake::IntakeSettings;
 use larkspur_intake::history::messages::ROWS_TO_REFILL;
 use larkspur_intake::publishers::APPROVAL_ADVICE;
 use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
-use larkspur_runtime::Report;
-use larkspur_service::{Config, Status};
+use larkspur_runtime::CoreReport;
+use larkspur_service::{NodeConfig, Status};
 
 use super::asker::{Operator, admin_url};
 use super::servers::{self, ServerFilter};
@@ -58,7 +58,7 @@ fn default_admins(config_folders: &[&Path]) -> Vec<String> {
         config_folders.iter().flat_map(std::fs::read_dir).flatten().flatten().map(|entry| entry.path());
     let files = files.filter(|path| path.extension().is_some_and(|extension| extension == "toml"));
     let has_intake = files
-        .flat_map(|path| Config::<Settings>::load(&path))
+        .flat_map(|path| NodeConfig::<IntakeSettings>::load(&path))
         .any(|config| UdpSocket::bind((config.bind.unwrap_or(config.address).ip(), 0)).is_ok());
     [INTAKE_ADMIN].into_iter().chain((!has_intake).then_some(EDGE_ADMIN)).map(String::from).collect()
 }
@@ -78,7 +78,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
         print_node(&status);
-        if let Report::Intake(intake) = &status.report {
+        if let CoreReport::Intake(intake) = &status.report {
             println!("live map at {admin}/\n");
             print_intakes(intake.present())?;
             print_cities(&intake.cities)?;
@@ -96,7 +96,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
 
 /// Such an intake takes purges, but some history or origin leases have too few copies, so the next must not be replaced yet.
 fn refilling(status: &Status) -> Option<String> {
-    if matches!(&status.report, Report::Intake(intake) if intake.is_copying_origin_leases) {
+    if matches!(&status.report, CoreReport::Intake(intake) if intake.is_copying_origin_leases) {
         return Some("leases_refilling: it has yet to copy the origin leases; replace no other intake until it has them".into());
     }
     let left = match status.details.get(ROWS_TO_REFILL)?.as_u64() {
@@ -130,7 +130,7 @@ fn print_node(status: &Status) {
     let Status { city, address, version, uptime_s, publishers, packet_keys, traffic, .. } = status;
     let node = status.report.node();
     let role = format!("{:?}", node.role).to_lowercase();
-    let role = if matches!(status.report, Report::Edge(_)) { format!("edge ({role})") } else { role };
+    let role = if matches!(status.report, CoreReport::Edge(_)) { format!("edge ({role})") } else { role };
     let health = status.trouble.as_ref().map_or("ready".into(), |trouble| format!("NOT READY, {trouble}"));
     println!("{role} in {} at {address}: {health}", city.escape_debug());
     println!("version {version}, up {uptime_s} s, packet keys {packet_keys}");
@@ -138,8 +138,8 @@ fn print_node(status: &Status) {
         println!("enrolled as {name}");
     }
     let everywhere = match &status.report {
-        Report::Intake(intake) => format!("; version {} is in force everywhere", intake.table_done),
-        Report::Edge(_) => String::new(),
+        CoreReport::Intake(intake) => format!("; version {} is in force everywhere", intake.table_done),
+        CoreReport::Edge(_) => String::new(),
     };
     println!("publishers {publishers}, at version {}{everywhere}", node.table_version);
     if let Some(age_ms) = node.confirmation_age_ms {
