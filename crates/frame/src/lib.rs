@@ -1,4 +1,7 @@
-//! The frame: what intakes write and save, the push carries, and edges apply.
+//! The frame: a batch of purges that an intake seals and saves, the push carries, and servers apply.
+//!
+//! Each intake writes its own stream of frames, at consecutive positions. A frame ends in a trailer that links it to
+//! the frame before, so that no relay can pass off a false one.
 
 pub mod trailer;
 
@@ -18,9 +21,10 @@ pub const MAX_STORED_FRAME_PURGES: usize = 160;
 /// Begins a frame of memos. Fingerprints are keyed, so a purge is no likelier to be this than to be any other.
 pub const MEMOS_MARK: [u8; Purge::BYTES] = *b"\xffmemos\xff\xff";
 
-/// A forger gets one guess for each datagram.
+/// The length of a frame's MAC. It can be short, since a forger gets only one guess for each datagram.
 pub const FRAME_TAG_BYTES: usize = 8;
-/// A forger would need a second preimage of one given frame. Collisions do not help, since an intake made that one.
+/// The length of a link. A forger would need a second preimage of a frame that an intake made, so collisions do not
+/// help.
 pub const LINK_BYTES: usize = 12;
 pub const TRAILER_BYTES: usize = FRAME_TAG_BYTES + LINK_BYTES;
 const _: () = assert!(!TRAILER_BYTES.is_multiple_of(Purge::BYTES));
@@ -90,17 +94,17 @@ impl<P: AsRef<[u8]>> Frame<P> {
         words.iter().map(|bytes| Purge::from_bytes(*bytes))
     }
 
-    /// What it tells the intakes, if it has that in place of purges. Edges only pass it on.
+    /// The frame's messages to other intakes, if it has those in place of purges. Servers only pass them on.
     pub fn memos(&self) -> Option<&[u8]> {
         self.words().strip_prefix(&[MEMOS_MARK]).map(<[_]>::as_flattened)
     }
 
-    /// Its purges or its memos.
+    /// The payload without its trailer: either purges or memos.
     pub fn words(&self) -> &[[u8; Purge::BYTES]] {
         split_payload(self.payload.as_ref()).0.as_chunks().0
     }
 
-    /// Whether it opens an epoch that may lack acknowledged purges, and so has every copy checked.
+    /// Whether the frame opens an epoch that may lack acknowledged purges, and so has every copy revalidated.
     pub fn is_sweep(&self) -> bool {
         self.position.sequence() == 0 && self.purges().eq([Purge::CHECK_ALL])
     }

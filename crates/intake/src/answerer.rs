@@ -10,7 +10,7 @@ use tokio::sync::Mutex;
 use crate::disk::DiskFailure;
 use crate::peers::{OtherIntakes, PeerQuestion};
 
-/// Searches take one core at most, and single purges another, so that purging keeps the rest.
+/// Searches take turns, and so do look-ups of single purges. Questions thus take at most two cores from purging.
 struct Answerer {
     recorder: Recorder,
     disk_failure: DiskFailure,

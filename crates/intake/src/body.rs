@@ -15,14 +15,14 @@ use crate::settings::MAX_BODY_BYTES;
 pub const SMALL_BYTES: usize = 8 << 10;
 const SKIP_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// A request's body, which is read only once the request has earned it.
+/// A request's body, which is left unread until the request has been authenticated and admitted.
 pub struct RequestBody {
     unread: Option<Incoming>,
     finished: bool,
     timeout: Duration,
     most_bytes: usize,
     encoding: Option<HeaderValue>,
-    /// That takes work even if the body is then refused.
+    /// How much gzip has inflated. That work is charged even if the body is then refused.
     pub inflated_bytes: usize,
 }
 

@@ -11,24 +11,25 @@ use crate::failure::{ApiError, quote};
 /// The publisher that a request acts for, and what showed that it may.
 pub struct Caller {
     pub publisher: Arc<Publisher>,
-    /// A sender in `purge_from` has none.
+    /// `None` for a sender that is trusted by its address, through `purge_from`.
     pub token: Option<Token>,
     pub address: IpAddr,
     pub authority: Authority,
-    /// Tells it from other publishers that have had its ID.
+    /// When this publisher got its ID, which tells it from earlier publishers with the same ID.
     pub tenure: u64,
-    /// The version and digest of the table that showed it.
+    /// The version and digest of the table that authenticated the request.
     table: (u64, u64),
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Authority {
     Own,
-    /// A main token that looks after the others. None of them may hold up its own revocation.
+    /// A main token that is managing the publisher's other tokens, which must not be able to delay their own
+    /// revocation.
     Main,
     /// Only an edge has seen the address, and the edge may be stolen.
     Edge,
-    /// An intake's local token is in no table.
+    /// An operator acting for the publisher. An intake's local token is not in the table.
     Operator {
         is_in_table: bool,
     },
@@ -51,7 +52,8 @@ impl Caller {
         }
     }
 
-    /// What its requests are charged to. No authority may use up the rate that another needs.
+    /// The account that the caller's requests are charged to. Each authority has its own, so none uses up another's
+    /// rate.
     pub fn account(&self) -> Cow<'_, str> {
         match self.authority {
             Authority::Own => self.id.as_str().into(),
@@ -68,24 +70,24 @@ impl Caller {
         RecordedRequest { publisher: self.id.clone(), token, from: self.address, api, soft, keys }
     }
 
-    /// `None` if it may purge anything of its publisher's.
+    /// The token's scope, or `None` if the caller may purge anything of its publisher's.
     pub fn purview(&self) -> Option<Purview> {
         let token = self.token.as_ref().filter(|token| !token.scope.allows_everything())?;
         Some(Purview { scope: token.scope.clone(), www_alias: self.www_alias })
     }
 
-    /// What it may see of a purge.
+    /// The keys of a purge that the caller may see.
     pub fn shown(&self, keys: KeyList) -> Result<KeyList, ApiError> {
         let Some(purview) = self.purview() else { return Ok(keys) };
         purview.part_of(&keys).ok_or_else(|| ApiError::OutOfScope("that purge".into()))
     }
 
-    /// It may ask only about a page or a tag that it could purge. `text` is how it named that.
+    /// Refuses a question about a page or a tag that the caller could not purge. `text` is for the error message.
     pub fn require_reach(&self, subject: &SearchSubject, text: &str) -> Result<(), ApiError> {
         self.shown(subject.keys().clone()).map(drop).map_err(|_| ApiError::OutOfScope(quote(text)))
     }
 
-    /// Whether `table` would still let it in.
+    /// Whether `table` would still authenticate the caller.
     pub fn keeps_its_rights(&self, table: &Publishers) -> bool {
         let is_let_in = |now: &Publisher| match (&self.token, self.authority) {
             (Some(token), Authority::Operator { is_in_table }) => {

@@ -53,7 +53,7 @@ const SUCCESSION_FILE: &str = "succession.json";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IntakeExit {
     Stopped,
-    /// Its disk was empty, and peers have shown it its index. A new process joins them under that.
+    /// The disk was empty, and peers have told this intake its index. It must start again to join under that index.
     IndexShown(u8),
 }
 
@@ -265,8 +265,8 @@ impl Daemon {
         Ok(Self { address, shutdown, serving, delivering, protocol, recorder })
     }
 
-    /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers,
-    /// and heads have turned to other intakes.
+    /// Ends after a shutdown. The protocol runs on until the requests in progress have been answered, and the servers
+    /// that this intake feeds have turned to others.
     pub async fn stopped(self) -> Result<IntakeExit> {
         try_join_all(self.serving).await?;
         while self.protocol.call(IntakeMachine::hand_over).await == Some(false) {
@@ -277,7 +277,7 @@ impl Daemon {
         let shown_index = index::shown(&self.protocol).await;
         self.protocol.stop().await;
         try_join_all(self.delivering).await?;
-        // It has logged any failure.
+        // The recorder logs its own failures.
         _ = self.recorder.end().await;
         anyhow::ensure!(!is_alone, roster::ALONE);
         tracing::info!("stopped");

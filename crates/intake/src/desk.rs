@@ -40,7 +40,7 @@ pub struct OperatorDesk {
     local_token: TokenHash,
     own_address: IpAddr,
     waiting: Arc<Semaphore>,
-    /// With the time at which the hour began.
+    /// When the current hour began, and what each publisher has used in it.
     own: Mutex<(Time, FxHashMap<String, OwnUse>)>,
 }
 
@@ -57,7 +57,8 @@ impl OperatorDesk {
     ) -> Arc<Self> {
         let (token, local_token) = new_token();
         let path = config.role.data.join(LOCAL_TOKEN_FILE);
-        // An earlier one may have another mode. An intake whose disk is full must still start.
+        // A token file from an earlier run may have looser permissions. A failure is not fatal, as the disk may be
+        // full.
         _ = std::fs::remove_file(&path);
         let file = File::options().write(true).create_new(true).mode(files::PRIVATE).open(path);
         if let Err(error) = file.and_then(|mut file| file.write_all(token.as_bytes())) {
@@ -81,8 +82,8 @@ impl OperatorDesk {
         *token == self.local_token && (peer.to_canonical().is_loopback() || peer == self.own_address)
     }
 
-    /// Room in the queue for so many operations, of which so many make tokens. `publisher` is its account, and absent
-    /// for an operator.
+    /// Reserves room in the queue for `operations`, of which `tokens` make tokens. `publisher` is the account to
+    /// charge, or `None` for an operator.
     pub fn admit(
         &self,
         publisher: Option<&str>,

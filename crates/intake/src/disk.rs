@@ -1,4 +1,8 @@
-//! The disk's threads. Reads and the table of publishers have their own, so that neither delays an acknowledgement.
+//! The threads that write and read the log and the table of publishers. Reads and the table have their own, so that
+//! neither delays an acknowledgement.
+//!
+//! The protocol hears `Synced` only after the sync has succeeded. A full disk is tried again until there is room, and
+//! any other error stops that writer for good.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
@@ -13,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::machine::{DiskQueues, IntakeCommand, IntakeMachine};
 
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// By then every request that waited for the commit has been refused.
+/// A commit that is open for this long counts as hung. By then every request that waited for it has been refused.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 const HUNG: &str = "the disk does not answer: a write to the log has been open for over 3 s";
 
@@ -122,7 +126,8 @@ impl DiskWriter {
         }
     }
 
-    /// No further batch is sent meanwhile, so waiting on the queue shows only whether the intake has stopped.
+    /// Repeats `write` while the disk is full. No batch is sent meanwhile, so `queue` only shows if the intake has
+    /// stopped.
     fn until_there_is_room<T, B>(
         &self,
         queue: &Receiver<B>,
@@ -154,7 +159,7 @@ impl DiskWriter {
 /// A hung disk gives no error, so it is treated as a full one until the commit returns.
 fn watch(failure: &Weak<DiskStatus>, protocol: &Protocol<IntakeMachine>) {
     while let Some(failure) = failure.upgrade() {
-        // The lock is held while it sends, so that the commit's `Synced` comes later.
+        // The lock is held while `DiskFull` is sent, so that the commit's `Synced` cannot overtake it.
         let mut commit = failure.commit.lock();
         if matches!(*commit, CommitState::Open(since) if since.elapsed() >= HUNG_AFTER) {
             *commit = CommitState::Hung;

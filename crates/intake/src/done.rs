@@ -1,5 +1,7 @@
-//! Asks the protocol what is done for a publisher, under the terms and the origins that the table gives it. Receipts and
-//! the history both ask here.
+//! Works out how far a publisher's purges are *done*, which means that no server can serve the old page.
+//!
+//! The protocol knows the leases. The table adds the publisher's own staleness bound, its grace for stale copies, and
+//! any change of its origin. Receipts and the history both ask here.
 
 use larkspur_history::Exceptions;
 use larkspur_protocol::{Intake, IntakeStatus, Positions, PurgeId, Receipt, Terms};
@@ -9,7 +11,7 @@ use larkspur_types::Time;
 
 pub struct DoneTracker {
     publishers: LivePublishers,
-    /// With the version of the table that it was worked out for, how far changes of origin were done, and the second.
+    /// The cached result of [`Self::exceptions`], keyed by the table's version, `routes_done` and the current second.
     exceptions: ([u64; 3], Exceptions),
 }
 
@@ -58,7 +60,8 @@ impl DoneTracker {
         }
     }
 
-    /// Every publisher for whose pages an edge may still ask a former origin, or serve a stale copy.
+    /// The publishers whose purges are done later than others', since a server may still ask a former origin for their
+    /// pages or serve a stale copy.
     pub fn exceptions(&mut self, intake: &Intake, now: Time) -> &Exceptions {
         let (table, done) = (self.publishers.current(), intake.routes_done());
         // Former graces end with time.
@@ -82,7 +85,7 @@ impl DoneTracker {
     }
 }
 
-/// How far each of the publisher's former graces is over, of those that a cache may still go by.
+/// For each former grace that a cache may still apply, the positions whose purges have outlasted it.
 fn former_graces(
     table: &Publishers,
     intake: &Intake,

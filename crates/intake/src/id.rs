@@ -1,13 +1,15 @@
-//! The text form of a purge's ID: 32 hex digits, of which the last ten bind it to its publisher and its network.
-//! A restored network uses the same places again, and so its IDs differ only there. Once an intake has skipped
-//! epochs, four of those ten name its branch.
+//! The text form of a purge's ID, which is 32 hex digits.
+//!
+//! The first 22 give the purge's place in its stream. The last ten are a MAC that binds the ID to its publisher and its
+//! network, since a restored network uses the same places again. Once an intake has skipped epochs, four of those ten
+//! name its branch instead.
 
 use aws_lc_rs::{constant_time, hmac};
 use larkspur_protocol::{NetworkId, Position, PurgeId};
 
 const PLACE_BYTES: usize = 11;
 const ID_BYTES: usize = 16;
-/// In the stream's byte.
+/// This bit of the first byte says that the ID names a branch.
 const HAS_BRANCH: u8 = 0x80;
 
 /// Signs IDs, so that any intake can tell one that was issued from one that was made up.

@@ -1,5 +1,5 @@
-//! Finds an intake's index where its config has none. Once an intake has been removed, a place in a list of the
-//! present ones need not be that.
+//! Finds an intake's index when its config gives none. The intake's place in the config's list will not do, since a
+//! removed intake leaves a gap in the indexes.
 
 use std::path::Path;
 use std::time::Duration;
@@ -35,7 +35,7 @@ pub async fn stop_when_shown(protocol: Protocol<IntakeMachine>, shutdown: Cancel
     shutdown.cancel();
 }
 
-/// For the next start. The log holds nothing but the wrong index.
+/// Saves the index for the next start, and erases the log, which holds nothing but the wrong index.
 pub fn record(index: u8, log: &Folder, data: &Path) -> Result<()> {
     tracing::info!(index, "the other intakes have shown this one its index, so it starts again with that");
     larkspur_log::erase(log).with_context(|| format!("cannot delete the blank log in {}", data.display()))?;

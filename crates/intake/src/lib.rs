@@ -1,8 +1,13 @@
-//! The intake daemon: it takes purges over HTTP, saves them on a majority and gives receipts.
+//! The intake daemon: it takes purges over HTTP, saves them on a majority of intakes, and gives receipts.
 //!
-//! A request passes through `http` (connections), `api` (one translation for each API), `service` (the one
-//! path that they share, with `admission`, `order` and `meaning`) and `machine` (the protocol thread, which
-//! drives `disk`). `outcomes` brings the answer back, and `history` keeps the request's text.
+//! A purge passes through these modules in turn.
+//!
+//! 1. `http` accepts the connection, and `api` translates the request from our API or a vendor's into an `order`.
+//! 2. `service` checks the token, and `admission` checks the rate.
+//! 3. `meaning` lists the *readings* of each key, which are all that its sender may mean. `order` fingerprints them.
+//! 4. `machine` runs the protocol on its own thread. That pushes the purges to servers and has `disk` sync them.
+//! 5. Once a majority has synced them, `outcomes` records the request for `history`, and the reply is sent.
+//! 6. A request that wants a receipt waits in `waiters` until `done` says that no old copy can be served.
 
 mod admission;
 mod answerer;

@@ -1,4 +1,7 @@
-//! The protocol's intake, as the node's protocol thread drives it.
+//! Runs the protocol's [`Intake`] on the protocol thread, and does its I/O.
+//!
+//! HTTP threads and disk threads send commands here. The protocol's effects go out through queues and the socket. Every
+//! submission is either refused at once, or stays in `unsettled` until the protocol settles it.
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
@@ -35,7 +38,8 @@ use crate::waiters::Waiters;
 const START_GRACE: Duration = Duration::from_secs(3);
 const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
-/// Once a load balancer has turned away, no purge comes to show that the disks are well again.
+/// How long a save that timed out keeps the intake unready. It must end by itself, because a load balancer sends an
+/// unready intake no purge that could succeed.
 const TIMEOUT_SHOWN_FOR: Duration = Duration::from_secs(5);
 /// As often as the protocol ticks.
 const OWN_BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
@@ -57,7 +61,7 @@ pub enum IntakeCommand {
         read: Read,
         frames: Vec<Frame>,
     },
-    /// The sender waits for its outcome before it sends another.
+    /// Proposes a change to version `base` of the table. The sender waits for the outcome before it sends another.
     Propose {
         base: u64,
         change: TableContent,
@@ -81,7 +85,7 @@ pub struct DiskQueues {
     pub table_writes: mpsc::Sender<TableBatch>,
     /// How far the log may delete each stream to make room.
     pub spare: Arc<Mutex<Positions>>,
-    /// It is in memory, so the protocol's thread writes it.
+    /// This file is in `/dev/shm`, so the protocol thread can write it without waiting for a disk.
     pub votes: Option<VoteFile>,
 }
 
@@ -127,16 +131,16 @@ pub struct IntakeMachine {
     one_disk_trial: bool,
     announced_done: Positions,
     done: DoneTracker,
-    /// What the history has been told.
+    /// The positions that the history has been told are done.
     marked_done: Positions,
     next_own_bounds_check: Time,
-    /// The state, and whether it waited for servers.
+    /// What was last logged, and when: the state, and whether the table was frozen or awaited approval.
     logged_state: Option<((IntakeState, bool), Time)>,
     started: Time,
     next_state_check: Time,
 }
 
-/// Slow disks give no error and keep their majority. Only the purges that they fail show them.
+/// How the latest save ended. Slow disks give no error and keep their majority, so only timeouts reveal them.
 #[derive(Clone, Copy, PartialEq)]
 enum LastSave {
     Fine,
@@ -219,7 +223,7 @@ impl IntakeMachine {
         self.intake.status(now).cities
     }
 
-    /// Each city, with the servers that it hears, and how many more have fallen silent.
+    /// For each city: its name, the servers that this intake hears, and how many others have fallen silent.
     pub fn edges(&self, now: Time) -> Vec<(String, Vec<SocketAddr>, u32)> {
         let with_heard = |city: CityStatus| {
             let heard = self.intake.edges_in(now, &city.name);
@@ -246,14 +250,15 @@ impl IntakeMachine {
         !self.one_disk_trial && self.intake.roster().voters().count() == 1
     }
 
-    /// Whether it is the network's only voter, unasked. Until it has recovered, it may yet hear of others.
+    /// Whether this is the network's only voter, without `one_disk_trial`. It is false until the intake has recovered,
+    /// since it may yet hear of other voters.
     pub fn must_stop_alone(&self, now: Time) -> bool {
         self.lacks_second_disk()
             && self.intake.standing() == Standing::Voting
             && self.intake.status(now).state == IntakeState::Accepting
     }
 
-    /// Returns whether heads have turned to other intakes.
+    /// Prepares to stop, and returns whether the servers that this intake feeds have turned to other intakes.
     pub fn hand_over(&mut self, now: Time) -> bool {
         self.intake.hand_over(now)
     }
@@ -375,7 +380,7 @@ impl Machine for IntakeMachine {
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
         self.last_save = match self.last_save {
-            // That has a name of its own, and must not linger after a split.
+            // Any other state explains the refusals by itself, and a timeout must not still be shown after a split.
             _ if self.intake.state() != IntakeState::Accepting => LastSave::Fine,
             LastSave::JustRefused => LastSave::TimedOut(now),
             last => last,

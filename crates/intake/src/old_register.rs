@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use larkspur_protocol::{EdgeId, NetworkId, StoredOriginLeases};
 
-/// Of the table.
+/// A version of the table, and the network that it belongs to.
 type Version = (NetworkId, u64);
-/// Its first number is even while it may be running.
+/// A server's process. It may still be running if the first field is an even number.
 type Process = (u32, u32, bool);
 /// Its processes by incarnation, its moves, its city, a count of that, and the last change of origin that it has had.
 type RegisteredServer = (BTreeMap<u64, Process>, u32, String, u32, Version);

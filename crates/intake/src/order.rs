@@ -1,4 +1,5 @@
-//! What a request asks to have purged, whichever API it came through.
+//! An *order* is what a request asks to have purged, whichever API it came through. This module expands its keys into
+//! their readings, prices them for the rate limit, and turns them into fingerprints.
 
 use std::borrow::Cow;
 
@@ -14,7 +15,7 @@ use crate::meaning::{self, LiteralKey, LiteralKind, MAX_READINGS, MAX_READINGS_B
 
 /// Some tens of microseconds of work, after which a large batch lets other requests run.
 const KEYS_PER_TURN: usize = 256;
-/// Reading keys does not let others run, so a request may take only so many steps.
+/// Finding readings never yields to other requests, so a request may take only this many steps of it.
 const MAX_STEPS: usize = 8 * MAX_READINGS;
 const STEPS_PER_PURGE: usize = 4;
 
@@ -26,7 +27,7 @@ pub struct Manner {
     pub reason: Option<String>,
 }
 
-/// An order as it is saved, and as the history keeps it.
+/// An order's fingerprints, which are saved and pushed, and its text, which the history keeps.
 pub struct Purges {
     pub fingerprints: Vec<Purge>,
     pub text: KeyList,
@@ -41,14 +42,15 @@ pub struct PurgeOrder<'a> {
     /// See [`meaning::readings_and_steps`].
     steps: usize,
     manner: Manner,
-    /// It is kept until [`Self::checked`], so that the work up to it is charged for.
+    /// The first error. It is held back until [`Self::checked`], so that the work before it is still charged.
     refusal: Option<ApiError>,
 }
 
 struct Interpretation<'a> {
     kind: LiteralKind,
     text: Cow<'a, [u8]>,
-    /// Any reading of a key but its first. If it cannot be purged it was not meant, and it refuses nothing.
+    /// True for every reading of a key but the first. A guess that cannot be parsed, or is on another's host, is
+    /// skipped.
     is_guess: bool,
 }
 
@@ -131,7 +133,7 @@ impl<'a> PurgeOrder<'a> {
         self.readings.len()
     }
 
-    /// `limit` is the API's own, on the keys as written.
+    /// Refuses the order if the sender wrote more than `limit` keys. Each API has its own limit.
     pub fn up_to(mut self, limit: usize) -> Self {
         let too_many = (self.written > limit).then_some(ApiError::TooManyKeys { limit });
         self.refusal =
@@ -139,7 +141,7 @@ impl<'a> PurgeOrder<'a> {
         self
     }
 
-    /// The same, with at least one key.
+    /// Like [`Self::up_to`], but also refuses an order with no key.
     pub fn within(mut self, limit: usize) -> Self {
         if self.size() == 0 {
             self.refusal
@@ -152,7 +154,7 @@ impl<'a> PurgeOrder<'a> {
         self.refusal.take().map_or(Ok(self), Err)
     }
 
-    /// The most purges that it becomes for this publisher, or the work of reading it if that is more.
+    /// What to charge, in purges: the most that the order can become, or the work of reading it if that is more.
     pub fn cost(&self, publisher: &Publisher) -> usize {
         let on_a_host = self
             .readings
@@ -163,12 +165,13 @@ impl<'a> PurgeOrder<'a> {
         (self.steps / STEPS_PER_PURGE).max(if self.refusal.is_some() { 1 } else { purges.max(1) })
     }
 
-    /// A pattern of hosts can make it far more than the request had.
+    /// The size of all readings. A pattern of hosts can make that far larger than the request.
     pub fn text_bytes(&self) -> usize {
         if self.refusal.is_some() { 0 } else { self.text_bytes }
     }
 
-    /// Fails as a whole if any key could never match a copy of this publisher's, or any reading is outside the token's scope.
+    /// Fingerprints every reading. The whole order fails if a key could never match a copy of this publisher's, or if a
+    /// reading is outside the token's scope.
     pub async fn purges(
         &self,
         publisher: &Caller,
@@ -177,7 +180,7 @@ impl<'a> PurgeOrder<'a> {
     ) -> Result<Purges, ApiError> {
         let mut text = KeyList::with_capacity(self.text_bytes() + 2 * self.size());
         let mut purges = Vec::with_capacity(self.size());
-        // A batch nearly always has one host.
+        // The last host found to be the publisher's. A batch nearly always has only one.
         let mut owned = None;
         let purview = publisher.purview();
         for (index, Interpretation { kind, text: key, is_guess }) in self.readings.iter().enumerate() {

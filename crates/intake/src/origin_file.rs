@@ -1,4 +1,4 @@
-//! The file in which the protocol keeps the origin leases that it has noted: postcard, and then its SHA-256.
+//! The file that keeps the origin leases which this intake has noted. It is in postcard, followed by its SHA-256.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,8 @@ use larkspur_types::Time;
 use crate::old_register;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// What releases without origin leases kept beside it. They are deleted once it exists, or its loss would pass for an upgrade.
+/// The files of releases without origin leases. They are deleted once the new file exists, or else its loss would look
+/// like an upgrade.
 const EARLIER_FILES: [&str; 3] = [CENSUS_FILE, REGISTER_FILE, "holds"];
 const CENSUS_FILE: &str = "census.json";
 const REGISTER_FILE: &str = "servers";
@@ -57,7 +58,7 @@ impl OriginFile {
         Ok((Self(sender), stored))
     }
 
-    /// It never waits for the disk.
+    /// Passes any write that the protocol wants to the file's thread, without waiting.
     pub fn follow(&self, now: Time, intake: &mut Intake) {
         if let Some(stored) = intake.take_origin_write(now) {
             _ = self.0.send(stored);

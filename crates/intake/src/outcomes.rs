@@ -17,20 +17,20 @@ struct SaveWaiter {
     reply: oneshot::Sender<(SaveOutcome, Option<RecordedRequest>)>,
 }
 
-/// Each HTTP thread has one. Admission bounds how many wait.
+/// One HTTP thread's queue of outcomes. Admission bounds its length.
 pub struct SaveOutcomes(mpsc::UnboundedSender<Settled>);
 
-/// Goes to the protocol thread with a submission.
+/// Goes to the protocol thread with a submission, and carries the outcome back.
 pub struct SaveTicket(mpsc::UnboundedSender<Settled>, Box<SaveWaiter>);
 
 impl SaveOutcomes {
-    /// The future must run on the HTTP thread. It ends once this and every ticket have gone.
+    /// The returned future must run on the HTTP thread. It ends once the queue and every ticket have been dropped.
     pub fn new(recorder: Recorder) -> (Self, impl Future<Output = ()>) {
         let (sender, mut receiver) = mpsc::unbounded_channel::<Settled>();
         let deliver = async move {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, BATCH).await > 0 {
-                // Here, and not in the request's handler, which is dropped if its sender hangs up.
+                // The history is written here, because a request's handler is dropped if its client hangs up.
                 recorder.record(
                     batch.iter().filter_map(|(outcome, waiter)| outcome.ok().zip(waiter.request.as_ref())),
                 );

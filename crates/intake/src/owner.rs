@@ -34,7 +34,7 @@ pub fn check(data: &Path, fingerprint_key: &[u8; 32]) -> Result<()> {
     Ok(())
 }
 
-/// Only its peers can show that an intake has been given the right secrets.
+/// Marks the folder as this network's once the intake accepts purges, which shows that its secrets are the right ones.
 pub async fn claim_once_recovered(
     protocol: Protocol<IntakeMachine>,
     data: PathBuf,

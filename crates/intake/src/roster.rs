@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 use crate::IntakeSettings;
 use crate::machine::IntakeMachine;
 
-/// Long enough for the command that removed an intake to hear of that from it, and for one that has started on an old
-/// roster to hear that it has been added again.
+/// How long a removed intake waits before it stops. The command that removed it gets its answer meanwhile, and an
+/// intake that started on an old roster can hear that it has been added again.
 const NOTICE: Duration = Duration::from_secs(1);
 
 pub const ALONE: &str = "this is the network's only intake, so a purge would be saved on one disk in one city. \
@@ -29,7 +29,7 @@ pub fn check_company(config: &NodeConfig<IntakeSettings>) -> anyhow::Result<()> 
 /// What this intake's config has to say on a change of the intakes.
 #[derive(Clone)]
 pub struct RosterRules {
-    /// Its path, if it founds a network alone.
+    /// The config's path, if that config would found a network of one intake.
     lone_config: Option<PathBuf>,
     is_trial: bool,
 }
@@ -42,8 +42,8 @@ impl RosterRules {
         }
     }
 
-    /// On an empty or old disk only the config can say that the network has grown. It counts from the next start, so
-    /// the file is read afresh and nothing need restart.
+    /// Refuses to add an intake while this one's config would found a new network after a loss of its disk. The file is
+    /// read afresh, since it matters only at the next start.
     pub fn check_growth(&self) -> anyhow::Result<()> {
         let Some(path) = &self.lone_config else { return Ok(()) };
         anyhow::ensure!(
@@ -55,7 +55,7 @@ impl RosterRules {
         Ok(())
     }
 
-    /// `None` if another intake should be asked. One that is out of touch would refuse what the others can do.
+    /// Starts the change. `None` if another intake should be asked, since this one is not accepting.
     pub fn ask_for(
         &self,
         machine: &mut IntakeMachine,
@@ -82,7 +82,8 @@ pub fn list(machine: &mut IntakeMachine, now: Time) -> Option<anyhow::Result<Vec
     (status.state != IntakeState::Unlisted).then_some(Ok(status.intakes))
 }
 
-/// A word that could not be used at once would lie in wait for a later outage, so it is refused.
+/// Gives up the missing intakes, and returns whether this one is fully working again. It is refused without a majority,
+/// or it would stay pending and take effect in some later outage.
 pub fn give_up(machine: &mut IntakeMachine, now: Time) -> anyhow::Result<bool> {
     let status = machine.core().status(now);
     let heard = (0..).zip(&status.intakes).filter(|(_, peer)| peer.is_heard()).map(|(index, _)| index);
@@ -113,7 +114,7 @@ fn check(change: &RosterChange, is_ipv4: bool) -> anyhow::Result<()> {
     check_city(city)
 }
 
-/// A new intake is not listed either, until it has heard that it was added.
+/// Shuts down once this intake is removed or left alone. A new intake is unlisted at first, which is no removal.
 pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: CancellationToken) {
     let (mut was_listed, mut was_out) = (false, false);
     loop {

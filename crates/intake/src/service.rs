@@ -1,4 +1,7 @@
-//! The one path that every purge takes: authenticate, admit, fingerprint, save.
+//! The one path that every purge takes, whichever API it came through. [`Service::purge`] shows the steps.
+//!
+//! A purge's ID is issued only after a majority has saved it. Tokens are accepted only while the table of publishers is
+//! known to be current, and are checked again just before the save.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -35,9 +38,10 @@ use crate::outcomes::SaveOutcomes;
 use crate::publishers::{TableFreshness, wait_until};
 use crate::waiters::Waiters;
 
-/// A body, or the keys made from it, take work and memory even if they are few. So many bytes count as a purge.
+/// Large bodies and keys take work and memory even if they are few, so this many bytes are charged as one purge.
 const BODY_BYTES_PER_PURGE: usize = 512;
-/// How long a request waits at an intake that has lost its majority, or has only just become ready.
+/// How long a request waits for the table to be confirmed, at an intake that has lost its majority or just become
+/// ready.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
 /// Anyone may ask whether the intake is ready, so answers are reused: each takes a turn on the protocol thread.
 const TROUBLE_REUSE: Duration = Duration::from_millis(200);
@@ -52,7 +56,7 @@ type Trouble = Option<(Time, Option<&'static str>)>;
 
 #[derive(Clone, Copy)]
 pub struct ReceiptWait {
-    /// Otherwise it waits only for the servers that are in touch.
+    /// Whether to wait for every server, or only for those that are in touch.
     pub for_all: bool,
     pub timeout: Duration,
 }
@@ -70,7 +74,7 @@ pub struct Acknowledged {
     pub understood: Understood,
 }
 
-/// Each HTTP thread has one. All but `outcomes` is shared with the other threads.
+/// What a request's handler needs. Each HTTP thread has its own `outcomes`, and shares the rest with the other threads.
 pub struct Service {
     pub limits: IntakeLimits,
     pub capacity: Arc<ConnectionBudget>,
@@ -106,8 +110,8 @@ impl Service {
         last.insert((self.clock.now(), answer.unwrap_or(Some("overloaded")))).1
     }
 
-    /// Gives [`Service::publishers`] a moment to succeed, if it would not now. An intake that is still starting
-    /// does not, since another can take the request sooner.
+    /// Waits a moment for the table to be confirmed, if it is not. An intake that is still starting does not wait,
+    /// since another intake can take the request sooner.
     pub async fn await_publishers(&self) {
         if self.publishers().is_err_and(|failure| !matches!(failure, ApiError::AwaitingApproval))
             && (self.confirmation.as_of().is_some() || Box::pin(self.trouble()).await.is_none())
@@ -120,7 +124,7 @@ impl Service {
     pub fn publishers(&self) -> Result<impl Deref<Target = Arc<Publishers>>, ApiError> {
         let (is_confirmed, table) = (self.confirmation.holds(self.clock.now()), self.publishers.current());
         match (is_confirmed, table.version()) {
-            // Without its disk it gets no confirmations, though it may hear every other intake.
+            // An intake whose disk has failed gets no confirmations, though it may hear every other intake.
             (false, _) if self.disk_failure.get().is_some() => Err(Refusal::DiskFailed.into()),
             (false, _) if self.confirmation.lacks_table.load(Ordering::Relaxed) => Err(ApiError::LacksTable),
             (_, 0) => Err(Refusal::Recovering.into()),
@@ -130,7 +134,7 @@ impl Service {
         }
     }
 
-    /// `header` tells a client that sent no token where one goes.
+    /// Finds the token's publisher. `header` is for the error message, which says where a missing token belongs.
     pub fn authenticate(
         &self,
         head: &RequestHead,
@@ -146,7 +150,7 @@ impl Service {
         Ok(Caller::new(&table, publisher, Some(token.clone()), head.peer))
     }
 
-    /// Saves what `translate` finds in the body on a majority.
+    /// Reads the body, has `translate` turn it into an order, and returns once a majority has saved the purges.
     pub async fn purge(
         &self,
         publisher: &Caller,
@@ -176,7 +180,7 @@ impl Service {
         match self.admission.screen(publisher) {
             Ok(place) => Ok(place),
             Err(flood) => {
-                // Unread, it would keep the window that all of an HTTP/2 connection's requests share.
+                // An unread body would use up the flow-control window that an HTTP/2 connection's requests share.
                 body.skip().await;
                 Err(flood.refuse(&self.capacity).await)
             }
@@ -196,7 +200,7 @@ impl Service {
         self.admission.charge(publisher, purges.max(bytes / BODY_BYTES_PER_PURGE))
     }
 
-    /// `room` is for the repeat, if they are to have one.
+    /// Saves admitted purges, and issues their ID. `room` is the memory reserved for their repeat, if any.
     pub async fn commit(
         &self,
         publisher: &Caller,
@@ -247,7 +251,8 @@ impl Service {
             .try_send(IntakeCommand::Submit { purges, again_after_s, ticket })
             .map_err(|_| Refusal::Overloaded)?;
         if let Some(_pass) = pass {
-            // The lap runs behind the purge, and ends before it can have been saved.
+            // The turnstile's pass is kept until the protocol thread has reached this purge, which is sooner than a
+            // save.
             self.protocol.call(|_, _| ()).await;
         }
         let (outcome, request) = settled.await.map_err(|_| ApiError::ShuttingDown)?;
@@ -271,7 +276,8 @@ impl Service {
         Ok((order.purges(publisher, &table, keys).await?, verdict))
     }
 
-    /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
+    /// Checks that the ID was issued to this publisher. It is charged as one purge, since a receipt too takes a turn on
+    /// the protocol thread.
     pub async fn look_up(&self, publisher: &Caller, text: &str) -> Result<PurgeId, ApiError> {
         let network = self.history.recorder.network();
         let id = self.ids.verify(network, &publisher.id, text).ok_or(ApiError::NO_SUCH_PURGE)?;
@@ -295,14 +301,16 @@ impl Service {
         self.history.turns.take(&publisher.id).await
     }
 
-    /// `None` if the history cannot tell promptly.
+    /// The keys that a purge was understood to name, or `None` if the history cannot tell promptly.
     pub async fn understood(&self, publisher: &Caller, id: PurgeId) -> Result<Option<Understood>, ApiError> {
         let Some(request) = self.history.brief(&publisher.id, id).await else { return Ok(None) };
         Ok(Some(publisher.shown(request.keys)?.understood(request.soft, BRIEF_KEY_BYTES)))
     }
 
-    /// What is known once `wait` is met or over. With no room to wait for all servers it waits for those in touch, and
-    /// with none for that it gives what is known now. `None` if the protocol thread is too busy to be asked.
+    /// The purge's receipt, once `wait` is met or has timed out. `None` if the protocol thread is too busy to be asked.
+    ///
+    /// A publisher may have only so many requests waiting. With no room to wait for all servers, the request waits for
+    /// those in touch. With no room for that either, it gets what is known now.
     pub async fn receipt(
         &self,
         publisher: &Caller,

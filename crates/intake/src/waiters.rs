@@ -17,8 +17,8 @@ pub struct Waiters {
     pub common: Arc<WaiterQueue>,
     /// For those who wait only for the servers that are in touch.
     pub connected: Arc<WaiterQueue>,
-    /// The purges of a publisher with a bound or a grace of its own are done at other times than the rest, and so are
-    /// its soft ones.
+    /// Queues by publisher and by whether the purge is soft. A publisher with its own bound or grace needs them, since
+    /// its purges are done at other times than the rest.
     own: Mutex<FxHashMap<(String, bool), Arc<WaiterQueue>>>,
 }
 
@@ -72,7 +72,7 @@ impl WaiterQueue {
         }
     }
 
-    /// Ends when the purge is done. Dropping it gives up its place.
+    /// Waits until the purge is done. Dropping the future takes it out of the queue.
     pub async fn done(&self, id: PurgeId) {
         let (sender, receiver) = oneshot::channel();
         let _entry = {

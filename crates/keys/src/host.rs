@@ -77,7 +77,7 @@ impl Host {
     }
 }
 
-/// Nearly every host is, and one pass with no early exit shows it.
+/// Whether the name is normalised already, as nearly all are. With no early exit, many bytes are checked at once.
 fn is_in_its_spelling(name: &[u8]) -> bool {
     let is_kept =
         |byte: u8| byte.is_ascii_lowercase() | byte.is_ascii_digit() | (byte == b'-') | (byte == b'.');

@@ -1,4 +1,8 @@
-//! The one spelling of each URL, prefix, host and tag, and how it becomes a fingerprint.
+//! Brings each URL, prefix, host and tag to one spelling, and hashes that to a fingerprint.
+//!
+//! Intakes fingerprint what a purge names, and servers fingerprint what a copy carries. A purge matches a copy when the
+//! two share a fingerprint, so both sides must use this crate. Prefixes need no search: a copy carries a fingerprint
+//! for every prefix of its path.
 
 mod escapes;
 mod fingerprinter;

@@ -10,7 +10,8 @@ use crate::PublisherKeys;
 /// Holds the sender's address, the edge's ID, and that edge's proof.
 pub const SENDER_HEADER: &str = "larkspur-sender";
 
-/// One edge's. It follows from the edge's own key and does not reveal it, so a cache in another process may have it.
+/// One server's key for vouching. It is derived from the server's own key and does not reveal that, so a cache in
+/// another process may have it.
 #[derive(Clone, Copy)]
 pub struct SenderKey {
     pub edge: u64,

@@ -18,7 +18,7 @@ impl Tag {
         Self::is_header_in_any_case(name.as_bytes())
     }
 
-    /// Every hit of a guarded cache asks this of each header, and nearly all fail by their ends.
+    /// Caches ask this of every header on every hit, so the last two letters rule out most names first.
     #[inline]
     pub fn is_header_in_any_case(name: &[u8]) -> bool {
         let end = name.last_chunk().map_or([0; 2], |end: &[u8; 2]| end.map(|letter| letter | 0x20));

@@ -46,7 +46,7 @@ impl Position {
     }
 }
 
-/// A position in every stream. One that was made before an intake was added reads as zero in that stream.
+/// A position in every stream. A stream that was added after this value was made reads as zero.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Positions(PerIntake<Position>);
 

@@ -16,7 +16,7 @@ impl TokenBucket {
         Self { per_s, burst, paid_at: Time::ZERO }
     }
 
-    /// One whose tokens are bytes.
+    /// A bucket whose tokens are bytes.
     pub fn with_mbit_s(mbit_s: u32, burst: Duration) -> Self {
         Self::new(u64::from(mbit_s) * 125_000, burst)
     }

@@ -21,11 +21,11 @@ use crate::caller::Caller;
 use crate::failure::ApiError;
 use crate::order::Purges;
 
-/// A client that retries the moment it is refused would otherwise spin, on our processor.
+/// A refusal is delayed by this much, or a client that retries at once would spin on our processor.
 pub const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
-/// For a publisher with so many connections that even the short pause would leave it spinning.
+/// The delay for a publisher with so many connections that the short one would still leave it spinning.
 const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
-/// What a repeat takes beside its keys.
+/// The memory that a repeat takes besides its keys.
 const REPEAT_BYTES: usize = 256;
 
 /// A share of a pool, by [`Caller::account`].
@@ -47,7 +47,7 @@ impl Allowance {
     }
 }
 
-/// A request that is to be refused.
+/// A request that is to be refused, because its publisher is over its rate.
 pub struct Flood {
     verdict: RateDecision,
     place: Option<CallerShare>,
@@ -68,9 +68,10 @@ pub struct Admission {
     clock: Clock,
     default_purges_per_s: u32,
     rates: Mutex<RateLimiter>,
-    /// Connections that are only being held: slowed, or waiting for the servers in touch.
+    /// Places for connections that are idle because they are slowed, or wait for the servers in touch.
     parked: FairPool<String>,
-    /// Those that wait for `done`. One dead server holds them all for 9 s, so they must not crowd out the others.
+    /// Places for connections that wait for `done`. One dead server holds them all for 9 s, so they have their own
+    /// pool.
     long_waits: FairPool<String>,
     body_bytes: FairPool<String>,
     repeat_bytes: FairPool<String>,
@@ -120,7 +121,7 @@ impl Admission {
         self.body_bytes.lease(publisher.account().into(), bytes).ok_or(ApiError::TooManyUploads)
     }
 
-    /// For what every intake keeps of these purges until they have been sent again, if they are to be.
+    /// Reserves the memory that every intake spends on these purges until their repeat. `None` if they have no repeat.
     pub fn reserve_repeat(
         &self,
         publisher: &Caller,

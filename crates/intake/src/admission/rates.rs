@@ -13,15 +13,15 @@ use crate::IntakeLimits;
 const MAX_BURST_PURGES: u32 = 20_000;
 /// How often the fair share follows demand.
 const WINDOW: Duration = Duration::from_millis(100);
-/// A window can be far shorter than the pause between one publisher's large requests. So what it has sent counts as
-/// demand for longer, and fades over this time,
+/// What a publisher has sent goes on counting as demand, and fades over this time. One window would not do, since it
+/// can be far shorter than the pause between large requests.
 const DEMAND_FADES_IN: Duration = Duration::from_secs(1);
-/// until it is too little to remember.
+/// Demand that has faded below this is forgotten.
 const LEAST_DEMAND_PER_S: f64 = 100.0;
 /// The intake as a whole may run ahead of its allowance by this much. It becomes a queue in the push.
 const TOTAL_BURST: Duration = Duration::from_millis(50);
-/// Up to this rate it may run as far ahead as one publisher may. That is little for the push, and a sender that
-/// keeps to the promised rate can still stall and catch up.
+/// Up to this total rate, the intake may burst as far as one publisher may. The push carries that easily, and a sender
+/// that keeps to the promised rate can still stall and catch up.
 const MODEST_PER_S: u32 = 50_000;
 const MODEST_BURST: Duration = Duration::from_millis(1000 * MAX_BURST_PURGES as u64 / MODEST_PER_S as u64);
 
@@ -41,7 +41,7 @@ pub struct RateDecision {
 #[derive(Default)]
 struct RateAccount {
     bucket: TokenBucket,
-    /// What it has sent since its rate last paid for everything.
+    /// The purges that the publisher has sent since its bucket was last full.
     purges_unpaused: u64,
     purges_in_window: u64,
     lasting_demand_per_s: f64,
@@ -118,8 +118,8 @@ impl RateLimiter {
         if account.bucket.is_unused(now) {
             account.purges_unpaused = 0;
         }
-        // Only these are refused while the whole allowance is overdrawn. One that sends less than its rate in one
-        // bunch each second is paid up before the next, and so never is.
+        // Only heavy publishers are refused while the intake's allowance is overdrawn. A publisher that sends less than
+        // its rate in one bunch each second has a full bucket before the next, and so is never heavy.
         let is_heavy = account.purges_unpaused >= purges_per_s.into();
         let is_modest = self.modest.is_ready(now);
         let must_give_way = !is_modest && !self.total.is_ready(now) && is_heavy;
@@ -151,7 +151,7 @@ impl RateLimiter {
             // What a slowed publisher sent shows only what it was allowed, not what it wants.
             let held_back = account.slowed_in_window || !account.delay(now).is_zero();
             let sent = account.purges_in_window as f64;
-            // What it sent in a long window is as old as the window, since only a request ends one.
+            // Only a request ends a window, so what was sent in a long window is old, and fades too.
             account.lasting_demand_per_s = (account.lasting_demand_per_s + sent / fade_s) * kept;
             let sent_per_s = (sent / elapsed_s).max(account.lasting_demand_per_s) as u32;
             demands.push(if held_back { account.limit_per_s } else { sent_per_s.min(account.limit_per_s) });

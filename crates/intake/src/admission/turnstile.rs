@@ -1,9 +1,9 @@
-//! Shares the processor when it, and not a rate limit, is what runs out.
+//! Shares the processor among publishers when it runs out before any rate limit does.
 //!
-//! The runtime serves tasks in order, so a publisher with thousands of busy connections would put thousands
-//! of them ahead of everyone else. A busy publisher's request must instead take one of a few passes, and keep
-//! it for one lap of the queues. Its surplus then waits here, in a line of its own. While laps are short
-//! nothing waits, so an intake with time to spare slows nobody.
+//! The runtime serves tasks in order, so a publisher with thousands of busy connections would put thousands of them
+//! ahead of everyone else. A busy publisher's request must instead take one of a few passes, and keep it for one *lap*:
+//! a round trip through the protocol thread's queue. The publisher's other requests wait here meanwhile. While laps are
+//! short nothing waits, so an intake with time to spare slows nobody.
 
 use std::sync::Arc;
 

@@ -109,7 +109,7 @@ pub async fn answer(
         let publisher = caller(service, head, query, OperatorRole::ReadOnly)?;
         let (text, wait) = (String::from_utf8_lossy(text), parse_wait(query)?);
         let id = Box::pin(service.look_up(&publisher, &text)).await?;
-        // It matters only with a grace. A purge whose record is out of reach takes the longer wait.
+        // Softness matters only under a grace. A purge whose record is out of reach counts as soft, which waits longer.
         let is_soft = publisher.serve_stale_s.is_some()
             && Box::pin(service.understood(&publisher, id)).await?.is_none_or(|it| it.soft);
         let both = join(service.understood(&publisher, id), service.receipt(&publisher, id, is_soft, wait));

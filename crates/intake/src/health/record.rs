@@ -1,4 +1,4 @@
-//! Remembers them, and adds them to a status.
+//! Remembers heavy loss and failed disks, and adds them to a status.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 /// Well clear of the 10% at which purges are promised to be fast, since the measure is rough.
 const HEAVY_LOSS_PERCENT: f32 = 25.0;
-/// Such a city falls silent for seconds at a time, which must look like neither an outage nor a recovery.
+/// A lossy city falls silent for seconds at a time, which must look like neither an outage nor a recovery.
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(30);
 
 pub struct HealthRecord {
@@ -42,7 +42,7 @@ impl HealthRecord {
             intake.disk_failed = failed_disks.get(&index) == Some(&true);
         }
         status.intakes[usize::from(self.own)].disk_failed = status.state == IntakeState::DiskFailed;
-        // One whose disk hangs goes on reporting, but cannot vote.
+        // An intake whose disk hangs goes on reporting, but cannot vote.
         status.intakes.iter_mut().for_each(|intake| intake.recovered &= !intake.disk_failed);
     }
 

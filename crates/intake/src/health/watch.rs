@@ -1,4 +1,4 @@
-//! Asks each intake for its troubles. One without a disk stops voting, but still answers calls.
+//! Asks each intake about its disk and its silent servers. An intake whose disk has failed still answers such calls.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,7 +32,7 @@ async fn has_disk_failed(peers: &OtherIntakes, intake: &PeerStatus) -> Option<bo
         return Some(false);
     }
     let answer = peers.ask(intake.address, &PeerQuestion::HasDiskFailed, SHORT_PATIENCE).await;
-    // Calls take no detour, as reports do.
+    // Reports take a detour round a cut link and calls do not, so an intake may be up and yet not answer.
     answer.or(intake.is_up().then_some(false))
 }
 

@@ -68,7 +68,8 @@ impl History {
         Ok(outcome)
     }
 
-    /// Each network uses the same positions. `is_issued` tells the one that the purge was saved in.
+    /// Finds a purge's record. A restored network uses the same positions again, so `is_issued` picks the right
+    /// network.
     pub(super) async fn find(
         &self,
         publisher: &str,
@@ -105,7 +106,8 @@ impl History {
         request.filter(|it| it.keys.tenure() >= self.publishers.current().tenure_began_ms(publisher))
     }
 
-    /// From whichever intake answers first, of the likeliest that has it. `None` only if all that were asked lack it.
+    /// Asks the likeliest intakes first, and returns the first record that any gives. `None` only if all answer that
+    /// they lack it.
     async fn seek<T, Answer: Future<Output = Option<Option<T>>>>(
         &self,
         publisher: &str,

@@ -125,7 +125,8 @@ fn newest(history: &PurgeListing, is_wanted: impl Fn(&Match) -> bool) -> Option<
     history.purges.iter().find_map(|purge| Some((purge, purge.matches.iter().find(|one| is_wanted(one))?)))
 }
 
-/// One from before the copy was last purged or fetched explains nothing. A purge of another tag is only a hint, so it counts last.
+/// The newest purge after `after` that nearly matched the page. A purge of another tag is only a hint, so it counts
+/// last.
 fn near_miss(history: &PurgeListing, after: Option<Timestamp>) -> Option<(&ListedPurge, &Match)> {
     let is_later = |(purge, _): &(&ListedPurge, _)| Some(purge.at) > after;
     let by_url = newest(history, |one| !matches!(one.relation, Relation::Covers | Relation::OtherTag));

@@ -1,5 +1,5 @@
-//! Keeps each stream's history on two intakes. Every second they compare what they hold, so that a keeper copies from
-//! whoever has more, and another stands in for a keeper that is out of reach.
+//! Keeps each stream's history on two intakes, its *keepers*. Every second the intakes compare what they hold, and a
+//! keeper copies from whoever has more. Another intake stands in for a keeper that is out of reach.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -52,11 +52,11 @@ struct Other {
     worked: Instant,
     /// This intake's run of the history and the roster's version. A change of either begins a backlog.
     duty: [u64; 2],
-    /// What it held, and when, until the copy has caught up.
+    /// What the other intake held, and when. It is kept until this intake has copied that much.
     backlog: Option<(HistoryHoldings, Instant)>,
-    /// The backlog is copied, but it has not been heard since, as when the copying fills the link.
+    /// The backlog is copied, but the other intake has not been heard since, as when the copying fills the link.
     is_overdue: bool,
-    /// The streams that this intake kept when it last heard it.
+    /// The streams that this intake kept when it last heard the other.
     kept: Vec<u8>,
 }
 
@@ -161,7 +161,8 @@ impl PeerHoldings {
         jobs
     }
 
-    /// Counts the rows that are left of the backlogs. What came while a long one was copied is the next.
+    /// Counts the rows that remain to be copied. Rows that came while a long backlog was copied become the next
+    /// backlog.
     fn refill(&mut self, now: Instant, own: u8, held: &HistoryHoldings) -> u64 {
         let kept = kept_by(&self.roster, own).into_iter();
         let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));

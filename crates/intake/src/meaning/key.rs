@@ -8,7 +8,7 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 
 use crate::settings::MAX_BODY_BYTES;
 
-/// A request's limits are on the keys as they were written. These leave a full one four readings of each.
+/// A request's limits count keys as they were written. These limits allow a full request four readings of each key.
 pub const MAX_READINGS: usize = 4 * MAX_REQUEST_PURGES;
 pub const MAX_READINGS_BYTES: usize = 4 * MAX_BODY_BYTES;
 const BYTES_PER_STEP: usize = 256;

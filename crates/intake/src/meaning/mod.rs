@@ -1,7 +1,7 @@
 //! What a sender means by a key. A key that is taken too literally gets a 200 and purges nothing.
 //!
-//! If a key can be read in several ways, every reading is purged: a needless one costs only a fetch. The one
-//! exception is a pattern that nothing less than a whole site would cover. That is refused.
+//! Each thing that a key may mean is a *reading*. Every reading is purged, since a needless purge costs only a fetch.
+//! The exception is a pattern that nothing less than a whole site would cover, which is refused.
 
 mod key;
 pub mod pattern;

@@ -17,7 +17,7 @@ const STEPS_PER_BYTE: usize = 64;
 /// Stand for the parts of a pattern that are not text. No key can hold a control character.
 const ANCHOR: char = '\x01';
 const ANYTHING: char = '\x02';
-/// Names read these as a dot, an anchor and a comma. A path is stricter.
+/// In tags and hosts, these are read as a dot, an anchor and a comma. Paths are stricter.
 const ANY_LETTER: char = '\x03';
 const WORD_BOUNDARY: char = '\x04';
 const SEPARATOR: char = '\x05';
@@ -46,7 +46,7 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
     } else {
         return spelled_paths(pattern);
     };
-    // Others mean every sign in it.
+    // Other clients mean the whole text as a pattern, so it is read that way too.
     let pattern = [literal, ending].concat();
     if parse(&pattern).is_some() {
         paths.extend(spelled_paths(&pattern)?);

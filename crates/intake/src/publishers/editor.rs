@@ -1,4 +1,4 @@
-//! Has changes saved. The requests that wait go into one change together, and a file into one of its own.
+//! Proposes changes to the table. Requests that wait are saved together as one version, and a file gets its own.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -27,13 +27,13 @@ const OFFER_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum EditError {
-    /// It was not made, and would not be on another try.
+    /// The change was not made, and would be refused again.
     #[error("{0:#}")]
     Refused(Arc<anyhow::Error>),
-    /// It was not made, and none can be for now.
+    /// The change was not made, and no change can be for now.
     #[error("{}", TableRefusal::Frozen)]
     Frozen,
-    /// It may yet take effect. Trying again with the same request number is safe.
+    /// The change may yet take effect. Trying again with the same request number is safe.
     #[error("this intake cannot reach a majority of intakes")]
     Unavailable,
 }
@@ -134,7 +134,7 @@ impl TableEditor {
         }
     }
 
-    /// Returns those whose numbers had not been seen.
+    /// Offers the requests that are not yet in `seen` to every intake, and returns them.
     async fn offer(
         &self,
         table: &Arc<Publishers>,

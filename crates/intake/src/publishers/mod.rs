@@ -23,14 +23,15 @@ pub const APPROVAL_ADVICE: &str = "the table of publishers may lack changes that
     loss of disks. Repeat them, revocations first, and then run `larkspur publisher approve`";
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The time as of which a majority has shown that this intake's table lacks no change.
+/// Until when the table is known to be current. A *confirmation* is a majority's proof that it lacked no change at a
+/// time.
 pub(crate) struct TableFreshness {
     as_of: AtomicU64,
-    /// The last sign of a freeze. A confirmation from before it may be much older than it looks.
+    /// When the machine was last found to have been frozen. An earlier confirmation may be much older than it looks.
     void_through: AtomicU64,
     freezes: FreezeWatch,
     clock: Clock,
-    /// None comes until the intake has a later table that it has been shown. It only words a refusal.
+    /// Whether the intake has been shown a newer table than it holds. It only chooses the wording of a refusal.
     pub lacks_table: AtomicBool,
     /// The version that is in force everywhere, and the one through which changes of origin are done.
     pub in_force: watch::Sender<[u64; 2]>,
@@ -50,7 +51,7 @@ impl TableFreshness {
     }
 
     pub fn raise(&self, as_of: Time) {
-        // Otherwise the next request would find an old sign, and wait needlessly.
+        // A past freeze is noticed now. If the next request noticed it, that would void this confirmation needlessly.
         self.watch_for_freeze();
         self.as_of.fetch_max(as_of.as_nanos(), Ordering::Release);
     }
@@ -64,7 +65,8 @@ impl TableFreshness {
         Some(Time::from_nanos(self.as_of.load(Ordering::Acquire))).filter(|&as_of| as_of > Time::ZERO)
     }
 
-    /// Whether tokens may be taken. Past this, a revocation may count as confirmed without this intake.
+    /// Whether tokens may be accepted. Once the confirmation is a lease old, a revocation can be done without this
+    /// intake.
     pub fn holds(&self, now: Time) -> bool {
         self.watch_for_freeze();
         let void_through = Time::from_nanos(self.void_through.load(Ordering::Acquire));

@@ -1,5 +1,5 @@
-//! Which publishers file this intake last found to ask for nothing. By that it tells a file that was left alone while the
-//! table moved on from one that somebody has written since. The note decides only what is reported, and never what is taken.
+//! Remembers the last publishers file that asked for no change. That tells a file which was left alone while the table
+//! moved on from one that has been written since. The note decides only what is reported, and never what is taken.
 
 use std::path::Path;
 

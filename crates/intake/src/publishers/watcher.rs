@@ -1,4 +1,4 @@
-//! Follows the intake's publishers file. Each new writing of it is taken whole, or else reported until it is settled.
+//! Watches the intake's publishers file. Each edit is saved whole as the table, or else reported as an error.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -20,7 +20,7 @@ use super::{APPROVAL_ADVICE, wait_until};
 use crate::IntakeSettings;
 
 const INTERVAL: Duration = Duration::from_millis(200);
-/// Intakes may all get one edit at once. Each waits for the seats before it, so that one proposes it.
+/// All intakes may get the same edit at once. Each waits this long for every lower index, so that only one proposes it.
 const WAIT_PER_SEAT: Duration = Duration::from_millis(40);
 /// A change to many publishers takes longer to save, and costs more to propose in vain.
 const WAIT_PER_SEAT_AND_UPDATE: Duration = Duration::from_micros(25);
@@ -62,7 +62,7 @@ enum Task {
     Read,
     Missing,
     Take(Arc<FoundFile>),
-    /// At that version. A later one may be what the file asks for.
+    /// The file was refused at this version of the table, and is tried again at the next.
     Refused(Arc<FoundFile>, u64),
 }
 
@@ -216,7 +216,7 @@ impl Watcher {
         Ok(())
     }
 
-    /// The version that had all of the file, if it asks for no change, however it differs from the table by now.
+    /// The version of the table that already had all of the file, if any. The file then asks for no change.
     fn version_having(
         &self,
         FoundFile { file, stamp }: &FoundFile,

@@ -29,7 +29,7 @@ pub async fn list(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     Ok(json_reply(StatusCode::OK, &json!({"intakes": ask(visit, roster::list).await?})))
 }
 
-/// It is in force once the intake is listed, or votes no longer.
+/// Adds or removes an intake, and waits until it is listed or no longer votes.
 pub async fn change(
     visit: &OperatorRequest<'_>,
     body: &mut RequestBody,

@@ -29,7 +29,8 @@ async fn find(visit: &OperatorRequest<'_>, query: &ServerQuery, size: usize) -> 
     query.run(&visit.service.protocol, size).await.ok_or(ApiError::BUSY)
 }
 
-/// An edge's keys follow from its name. The caller does not choose how that ends, so it gets no other edge's keys.
+/// Enrols a server. Its keys follow from its name, which ends in random digits, so the caller gets no other server's
+/// keys.
 pub async fn join(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result<ApiReply, ApiError> {
     if visit.role != Some(OperatorRole::Join) {
         visit.require(OperatorRole::Administrator)?;
@@ -68,7 +69,7 @@ pub async fn list_drains(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiErr
     Ok(json_reply(StatusCode::OK, &visit.table().await?.drains))
 }
 
-/// It takes only a name that is listed or draining, since a misspelt one would leave the server in service.
+/// Begins or ends a drain. An unknown name is refused, since a misspelling would leave the server in service.
 pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Administrator)?;
     let (table, wanted) = (visit.table().await?, name.to_lowercase());

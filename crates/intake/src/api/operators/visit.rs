@@ -47,7 +47,7 @@ pub struct OperatorRequest<'a> {
     query: &'a [u8],
     pub came: Time,
     pub token: TokenHash,
-    /// It has one of these two.
+    /// An operator's request has a `role`, and any other has a `publisher`.
     pub role: Option<OperatorRole>,
     pub publisher: Option<Caller>,
 }
@@ -101,7 +101,7 @@ impl<'a> OperatorRequest<'a> {
         patience(self.query::<WaitQuery>()?.timeout_s)
     }
 
-    /// No body is as good as `{}`.
+    /// Reads the body as JSON. An empty body counts as `{}`.
     pub async fn json<T: DeserializeOwned>(&self, body: &mut RequestBody) -> Result<T, ApiError> {
         let reserve = |bytes| {
             self.publisher.as_ref().map(|it| self.service.admission.reserve_body(it, bytes)).transpose()
