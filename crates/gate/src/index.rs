@@ -108,7 +108,7 @@ fn ways(mut matches: u64) -> impl Iterator<Item = usize> {
 /// A group's segment, the groups in that, and its place among them.
 #[inline]
 fn segment_of(group: usize) -> (usize, usize, usize) {
-    let segment = (usize::BITS - group.leading_zeros()) as usize;
+    let segment = (group << 1 | 1).ilog2() as usize;
     let first = 1_usize << segment >> 1;
     (segment, first.max(1), group - first)
 }
@@ -220,6 +220,12 @@ impl<'a> Index<'a> {
         }
     }
 
+    /// It begins with the bytes of the segment's buckets, by group.
+    #[inline]
+    fn tags_in(self, segment: usize) -> &'a [[AtomicU64; BUCKETS]] {
+        self.parts.part(FIRST_SEGMENT + segment).as_chunks().0
+    }
+
     #[inline]
     fn home(self, key: Fingerprint, groups: usize) -> Option<BucketGroup<'a>> {
         (groups > 0).then(|| self.group(Address::of(key).group(groups)))
@@ -275,20 +281,36 @@ impl<'a> Index<'a> {
     /// At most [`BATCH`] purges, each as it is at the first date, and as a soft one at the second.
     pub fn record(self, purges: &[Purge], drop_by: Time, heard_by: Time) {
         let groups @ 1.. = self.groups() else { return };
+        let mut segments = [&[][..]; SEGMENTS];
+        // The last few have nearly all groups. Finding them now saves the loop as many wrong guesses.
+        for segment in (0..=segment_of(groups - 1).0).rev().take(purges.len().min(6)) {
+            segments[segment] = self.tags_in(segment);
+        }
         // Loops that do little else have the most reads under way at once.
-        let bucket_of = |purge: &Purge| {
-            let address = Address::of(purge.fingerprint());
-            let tags = self.group(address.group(groups)).tags;
-            prefetch(&tags[address.bucket()]);
-            (tags, address)
-        };
         let mut buckets = ArrayVec::<_, BATCH>::new();
-        buckets.extend(purges.iter().map(bucket_of));
+        for purge in purges {
+            let address = Address::of(purge.fingerprint());
+            let (segment, _, place) = segment_of(address.group(groups));
+            if place >= segments[segment].len() {
+                segments[segment] = self.tags_in(segment);
+            }
+            let tags = &segments[segment][place];
+            prefetch(&tags[address.bucket()]);
+            buckets.push((tags, address));
+        }
         let (mut suspects, mut count) = ([0_u8; BATCH], 0);
         for (place, &(tags, address)) in buckets.iter().enumerate() {
             let tags = tags[address.bucket()].load(Relaxed);
             suspects[count] = place as u8;
             count += usize::from(matches(tags, address.tag()) | (tags / SPILL) != 0);
+        }
+        // Most are suspect only for a spill, and the next bucket clears them.
+        for suspect in 0..std::mem::take(&mut count) {
+            let (tags, address) = buckets[usize::from(suspects[suspect])];
+            let [own, next] = [0, 1].map(|step| tags[(address.bucket() + step) % BUCKETS].load(Relaxed));
+            suspects[count] = suspects[suspect];
+            count +=
+                usize::from(matches(own, address.tag()) | matches(next, address.tag()) | (next / SPILL) != 0);
         }
         for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
             let address = Address::of(purge.fingerprint());
