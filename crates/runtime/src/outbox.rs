@@ -62,7 +62,8 @@ pub struct Outbox {
 
 impl Network for Outbox {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
-        self.paths.send(boot_time(), to, message, &mut |to, datagram| self.wire.send(to, datagram));
+        let real = boot_time();
+        self.paths.send(real, to, message, &mut |to, datagram| self.wire.send(real, to, datagram));
     }
 }
 
@@ -70,7 +71,7 @@ impl Outbox {
     /// For a short message that begins with [`crate::REKEYING_MARK`].
     pub fn send_unsealed(&mut self, to: SocketAddr, message: &[u8]) {
         self.wire.sealed = message.to_vec();
-        self.wire.send_sealed(&[to]);
+        self.wire.send_sealed(boot_time(), &[to]);
     }
 
     /// Sends what has gathered, without waiting for the end of the turn.
@@ -127,7 +128,7 @@ impl Outbox {
         };
         wire.traffic.datagrams_received += 1;
         wire.traffic.bytes_received += datagram.len() as u64;
-        paths.receive(real, opened, &mut |to, echo| wire.send(to, echo))
+        paths.receive(real, opened, &mut |to, echo| wire.send(boot_time(), to, echo))
     }
 }
 
@@ -161,20 +162,20 @@ impl Wire {
         self.traffic.send_failures += self.socket.send(&mut self.batch);
     }
 
-    pub(crate) fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+    pub(crate) fn send(&mut self, real: Time, to: &[SocketAddr], message: &[u8]) {
         if to.is_empty() {
             return;
         }
         self.sealed.clear();
         self.keyring.seal(message, &mut self.sealed);
-        self.send_sealed(to);
+        self.send_sealed(real, to);
     }
 
-    fn send_sealed(&mut self, to: &[SocketAddr]) {
+    fn send_sealed(&mut self, real: Time, to: &[SocketAddr]) {
         self.traffic.datagrams_sent += to.len() as u64;
         self.traffic.bytes_sent += (to.len() * self.sealed.len()) as u64;
         if let Some(transport) = &mut self.transport {
-            transport.send(boot_time(), to, &self.sealed, &mut self.batch);
+            transport.send(real, to, &self.sealed, &mut self.batch);
         } else {
             let start = self.batch.bytes.len();
             self.batch.bytes.extend_from_slice(&self.sealed);

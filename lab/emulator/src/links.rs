@@ -74,6 +74,8 @@ pub(crate) struct EmulatedLinks {
     zero: Time,
     faults_file: Watch,
     next_follow: Time,
+    /// From the clock, no earlier than this turn began.
+    last_read: Time,
     random: fastrand::Rng,
     /// When it is free. Both threads send on it.
     own_link: Arc<AtomicU64>,
@@ -110,6 +112,7 @@ impl EmulatedLinks {
             zero: Time::ZERO,
             faults_file,
             next_follow: Time::ZERO,
+            last_read: Time::ZERO,
             random: fastrand::Rng::new(),
             own_link: Arc::default(),
             is_for_bulk: false,
@@ -219,6 +222,7 @@ impl Transport for EmulatedLinks {
 
     /// Takes up changes to the schedule.
     fn poll(&mut self, real: Time) {
+        self.last_read = real;
         if real < self.next_follow {
             return;
         }
@@ -293,7 +297,11 @@ impl Transport for EmulatedLinks {
             self.gauges.count(Count::BytesReceived, datagram.len());
             due = arrived + self.delay_after_transit(arrived, header);
         }
-        let real = boot_time();
+        // Only the gauges need to know how late it is.
+        if !self.is_for_bulk {
+            self.last_read = boot_time();
+        }
+        let real = self.last_read;
         if !header.crosses_cities && due <= real {
             self.note_taken(datagram, real - due);
             return Some((due, datagram));
