@@ -162,8 +162,9 @@ impl ChunkWorker {
             for frame in chunk.frames().filter(|frame| !held.contains(frame.span())) {
                 match dater.as_ref().and_then(|dater| dater.date(now, frame)) {
                     Some(dates) => {
-                        apply(frame, dates);
+                        // Hashing comes first, since it is slow enough to hide the wait for the frame's bytes.
                         AppliedRun::append(&mut runs, frame);
+                        apply(frame, dates);
                     }
                     None => has_rest = true,
                 }
