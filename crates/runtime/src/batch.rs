@@ -11,9 +11,8 @@ use socket2::SockAddr;
 use crate::trains::Trains;
 
 pub const RECEIVE_BATCH: usize = 32;
-/// Room for a whole train, which the kernel hands over in one piece (UDP receive offload). With a power of two,
-/// single datagrams would all compete for the same lines of the processor's cache.
-const SLOT_BYTES: usize = (1 << 16) + 1344;
+/// Room for a whole train, which the kernel hands over in one piece (UDP receive offload).
+const SLOT_BYTES: usize = 1 << 16;
 
 pub(crate) fn header_for(pieces: &mut [libc::iovec]) -> libc::mmsghdr {
     // SAFETY: all zeroes is a valid, empty header.

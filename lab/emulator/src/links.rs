@@ -48,7 +48,7 @@ const RUN_WAIT: Duration = Duration::from_micros(500);
 /// A network card gathers a stream of datagrams for about so long before it interrupts.
 const BULK_WAIT: Duration = Duration::from_micros(500);
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone)]
 enum Stage {
     BeforeCityQueue,
     /// It entered the city's queue so much after it was due to.
