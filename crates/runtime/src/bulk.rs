@@ -18,9 +18,9 @@ use crate::rest::LONGEST_SLEEP;
 use crate::seal::Keyring;
 use crate::socket::Lane;
 
-/// Beside a thread that never sleeps it gets a third of a core, since catch-up is promised on a full machine too.
+/// Beside a thread that never sleeps it gets a quarter of a core, since catch-up is promised on a full machine too.
 /// With more, a few such threads on one core make fresh purges late.
-const NICENESS: i32 = 3;
+const NICENESS: i32 = 5;
 
 /// A turn empties the socket, since what stayed there would be taken for lost. Only a flood has more batches.
 const BATCHES_IN_A_TURN: usize = 128;
