@@ -6,8 +6,8 @@
 //!
 //! ```no_run
 //! # use larkspur_agent::Agent;
-//! # use larkspur_service::{Admin, Config, RoleSettings};
-//! # async fn example(config: Config<impl RoleSettings>) -> anyhow::Result<()> {
+//! # use larkspur_service::{Admin, NodeConfig, RoleSettings};
+//! # async fn example(config: NodeConfig<impl RoleSettings>) -> anyhow::Result<()> {
 //! let agent = Agent::open(&config, Default::default())?;
 //! let (guard, shutdown) = (agent.guard(), agent.shutdown());
 //! let running = agent.run(Admin::default()).await?;

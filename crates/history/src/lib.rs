@@ -2,7 +2,7 @@
 //!
 //! A [`Recorder`] packs each acknowledged request into rows of an SQLite file. Rows never change, so another intake
 //! keeps a copy by asking for those that it lacks. A [`Query`] goes to every intake, and their [`Findings`] are
-//! merged into an [`MergedResults`]. This crate has no network: the intake carries those messages.
+//! merged into a [`MergedResults`]. This crate has no network: the intake carries those messages.
 
 mod audit;
 mod clock;

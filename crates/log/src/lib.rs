@@ -4,11 +4,11 @@
 //! code runs on a real [`Folder`] and on the simulator's [`MemoryDisk`].
 //!
 //! ```
-//! use larkspur_log::{Log, MemoryDisk, Options};
+//! use larkspur_log::{Log, MemoryDisk, LogOptions};
 //! use larkspur_protocol::{Batch, Frame, Position, Read};
 //! use larkspur_types::Time;
 //!
-//! let (mut log, _stored) = Log::open(MemoryDisk::default(), Options::new(0, 3, 42), Time::ZERO)?;
+//! let (mut log, _stored) = Log::open(MemoryDisk::default(), LogOptions::new(0, 3, 42), Time::ZERO)?;
 //! let frame = Frame { stream: 2, position: Position(1), skipped: 0, stamp_us: 0, payload: [7; 8].into() };
 //! log.append(Time::ZERO, &Batch { frames: vec![frame.clone()], marks: None })?;
 //! let _discarded = log.sync()?;

@@ -10,10 +10,10 @@
 //! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`], [`Visit::show`] |
 //!
 //! ```
-//! use larkspur_policy::{Gate, HeaderLine, Refill, Request, Spelling, Visit};
+//! use larkspur_policy::{Gate, HeaderLine, Refill, CacheRequest, Spelling, Visit};
 //!
 //! let gate = Gate::new("/nowhere/gate".into());
-//! let request = Request { urls: &[Spelling { host: b"news.example", target: b"/a" }], ..Request::default() };
+//! let request = CacheRequest { urls: &[Spelling { host: b"news.example", target: b"/a" }], ..CacheRequest::default() };
 //!
 //! let mut refill = Refill::begin(&gate, &request);
 //! refill.hear([HeaderLine { name: b"Cache-Tag", value: b"sport" }]);

@@ -9,19 +9,19 @@
 //! ```
 //! use larkspur_gate::Verdict;
 //! use larkspur_keys::{Fingerprinter, Host};
-//! use larkspur_shm::{Gate, Layout, Request, Spelling, Writer};
+//! use larkspur_shm::{Gate, Layout, CacheRequest, Spelling, GateWriter};
 //! # use larkspur_clock::boot_time;
 //! # let folder = tempfile::tempdir()?;
 //! # let path = folder.path().join("gate");
 //!
 //! let (host, keys) = (Host::parse("news.example")?, Fingerprinter::new([7; 32]).publisher("news"));
 //! let layout = Layout { quota: Default::default(), network: 1, former_network: 1 };
-//! let (mut agent, _) = Writer::open(&path, layout, None)?;
+//! let (mut agent, _) = GateWriter::open(&path, layout, None)?;
 //! assert!(agent.set_owner(&host, keys, 1));
 //! agent.confirm(boot_time());
 //!
 //! let cache = Gate::new(path);
-//! let request = Request { urls: &[Spelling { host: b"news.example", target: b"/a" }], ..Request::default() };
+//! let request = CacheRequest { urls: &[Spelling { host: b"news.example", target: b"/a" }], ..CacheRequest::default() };
 //! let stamp = cache.begin_fetch(&request).stamp(None);
 //! assert_eq!(cache.check(&request, stamp.as_bytes()).verdict, Verdict::Serve);
 //!

@@ -2,20 +2,20 @@
 //! no clock or IO.
 //!
 //! ```
-//! use larkspur_tier::{Holdings, Label, Source, Terms, TierKeys};
+//! use larkspur_tier::{Holdings, ShieldLabel, HeldStream, CopyTerms, TierKeys};
 //! use larkspur_types::Time;
 //!
 //! let (keys, at_child, at_shield) = (TierKeys::new([7]), Holdings::default(), Holdings::default());
-//! at_child.hold_through(Source::Stream(0), 5);
+//! at_child.hold_through(HeldStream::Stream(0), 5);
 //! at_child.settle();
 //!
-//! let sent = keys.demand(&at_child, Time::ZERO, Terms::default);
+//! let sent = keys.demand(&at_child, Time::ZERO, CopyTerms::default);
 //! let received = keys.admit(sent.to_text().as_bytes(), Time::ZERO).unwrap();
 //! assert!(!received.is_met_by(&at_shield));
-//! at_shield.hold_through(Source::Stream(0), 5);
+//! at_shield.hold_through(HeldStream::Stream(0), 5);
 //! assert!(received.is_met_by(&at_shield));
 //!
-//! assert_eq!(Label::parse(Label::Own.to_text(&received).as_bytes(), &sent), Some(Label::Own));
+//! assert_eq!(ShieldLabel::parse(ShieldLabel::Own.to_text(&received).as_bytes(), &sent), Some(ShieldLabel::Own));
 //! ```
 
 mod demand;
