@@ -49,6 +49,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
 - [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
 - [A request that an intake had never read passed for a finished one](a-missing-request-passed-for-a-finished-one.md)
+- [A step of the wall clock gave readers 503](a-step-of-the-clock-gave-503.md)
 - [A third intake's slow clock dated purges late](a-third-clock-dated-purges-late.md)
 - [An intake of 0.4.0 denies the IDs of an upgraded one](an-old-intake-denies-new-ids.md)
 - [Forged frames outlived their liar](forged-frames-outlived-their-liar.md)

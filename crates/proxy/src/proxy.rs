@@ -66,8 +66,11 @@ impl Proxy {
             self.gate.withdraw_confirmation();
             self.origin_lease.give_up();
         });
-        let (mut request, body) = request.into_parts();
         // The slow paths are boxed, so that a hit does not move their large futures about.
+        while self.origin_lease.was_just_given_up() && !self.gate.is_confirmed(self.clock.now()) {
+            Box::pin(tokio::time::sleep(Duration::from_millis(10))).await;
+        }
+        let (mut request, body) = request.into_parts();
         let child = match request.headers.remove(&DEMAND) {
             None => None,
             Some(demand) => match Box::pin(admission::admit(&self, &demand, &mut request, &body)).await {

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 /// No read that starts this long after an acknowledgement gets the old version.
 pub const STALENESS_BOUND: Duration = Duration::from_secs(10);
+
+/// When a built-in edge gives up its origin lease, as on a step of its wall clock, readers wait up to this long for the
+/// next confirmation before they get 503.
+pub const RECONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// The lowest bound that a publisher may choose instead.
 pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 

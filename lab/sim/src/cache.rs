@@ -22,6 +22,7 @@ pub struct Cache {
     gate: Gate,
     /// The end of its origin lease. `None` for an agent's cache, which needs none.
     pub origins_until: Option<Time>,
+    readers_wait_until: Time,
     audit: CacheAudit,
     copies: FxHashMap<Key, Copy>,
     /// In the order in which they began.
@@ -132,11 +133,20 @@ impl Cache {
         }
     }
 
+    pub fn lease_origins(&mut self, now: Time, until: Time) {
+        if self.origins_until.replace(until) > Some(Time::ZERO) && until == Time::ZERO {
+            self.readers_wait_until = now + larkspur_types::RECONFIRMATION_WAIT;
+        }
+    }
+
     /// A site that the plan leaves out of the table is taken to be there, unchanged.
     pub fn read(&mut self, now: Time, read: u32, table: &Publishers, host: &mut Host) {
         let plan = host.env.shared.plan;
         let has_run_out = |until| until <= now && !host.has_bug(Bug::OutstayOriginLease);
         let lacks_lease = self.origins_until.is_some_and(has_run_out) && !self.gate.is_confirmed(now);
+        if lacks_lease && now < self.readers_wait_until {
+            return host.complete(10_000_000, Input::Read(read));
+        }
         if lacks_lease || table.version() == 0 && !plan.table.is_empty() {
             return host.env.end_read(read, None);
         }

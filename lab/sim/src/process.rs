@@ -285,7 +285,7 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
     }
 
     fn lease_origins(&mut self, until: Time) {
-        self.server.cache.iter_mut().for_each(|cache| cache.origins_until = Some(until));
+        self.server.cache.iter_mut().for_each(|cache| cache.lease_origins(self.host.now(), until));
     }
 
     fn withdraw_confirmation(&mut self) {

@@ -22,6 +22,16 @@ async fn a_new_edge_is_not_ready_before_its_origin_lease() {
 }
 
 #[tokio::test]
+async fn once_it_has_given_up_its_origin_lease_a_reader_waits_for_a_confirmation_before_it_is_refused() {
+    let rig = Rig::unconfirmed(Settings::default()).await;
+    rig.miss("/", FRESH, "page").await;
+    let began = std::time::Instant::now();
+    rig.origin_lease.give_up();
+    assert_eq!(rig.get("/").await.unwrap().status, 503);
+    assert!(began.elapsed() >= larkspur_types::RECONFIRMATION_WAIT);
+}
+
+#[tokio::test]
 async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() {
     let rig = Rig::unconfirmed(Settings::default()).await;
     rig.miss("/", FRESH, "page").await;

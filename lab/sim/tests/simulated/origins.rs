@@ -25,6 +25,12 @@ fn done_s(run: &Run, publisher: u32, sent_s: Range<f64>) -> (f64, f64) {
 }
 
 #[test]
+fn a_step_of_the_wall_clock_fails_no_read() {
+    let run = small(8).fault("clock_step", 3.0..8.0, "where = 'all', role = 'edge', ms = 3000").run();
+    run.is_safe().passes(&["not-hiding"]);
+}
+
+#[test]
 fn with_no_fault_but_loss_a_change_of_origin_holds_receipts_for_a_moment() {
     let run = small(12).lossy(0.0..12.0).change("set_origin", 3.0, "publisher = 0").run();
     assert!(done_s(run.recovers(), 0, 3.0..5.0).1 < 6.0, "{}", run.report);
