@@ -43,7 +43,15 @@ Two readers can find a copy before either has its lock. The loser asks the origi
 | 0.2 s, as it now does | 1.0 s | 0.25 s | |
 | 1 s, and is then judged again, as it now is under that setting | 1.1 s | 0.9 s | 0.5% |
 
-Over 1% of readers use up any wait. Why they never get the lock was not traced.
+Three later runs of the last row had 0.1 to 0.4% of errors. In one, each read's lookups were logged: 716 reads used up the wait, and all 13 errors were among those.
+By the source, readers who waited for one revalidation all find the copy at once, and then each needs a turn at the lock. None can use another's turn, since
+`TSHttpTxnRedoCacheLookup` works only after a miss. So this is still a known issue. These cures were rejected unbuilt.
+
+| Cure | Why not |
+|---|---|
+| Wait for the lock without end | A busy page's queue would grow without end |
+| Force a miss, with `open_write_fail_action` 5, which looks up again | A reader who then does get the lock has no copy to fall back on |
+| Serve the old copy once the wait is over | The origin may not have failed |
 
 ## Wrong guesses
 
@@ -97,6 +105,8 @@ Varnish and nginx were expected to show the way, but do not. They too store noth
 Safety does not rest on the mark. A reply says whether a guarded cache had a part in it. If one had, and was not asked for the reader's URL, the reader gets 502. That covers
 Varnish and nginx, which ignore the mark, and a script that turns the cache on again.
 
+A rule with shields sends no mark. It names the origin itself, which must get no header of the tiers.
+
 The first version took `Host` for the host that was asked for. A parent that is a proxy goes by the URL's, so an existing test showed an old page.
 
 ### A copy carries the paths that only its fetch has seen
@@ -124,6 +134,18 @@ A `ts.fetch` inside the transform itself aborted Traffic Server in two starts of
 A forced miss stores its reply in front of a live copy, which comes back once a purge has removed the new one. Purging the URLs that the old copy might have had needed a guess, and
 a fallback when that failed. Now each copy carries a key made of its cache key, as only variants did. That costs it one index entry, and also serves the rule above.
 
+## What random configs then found
+
+`tests/caches/generate.py --caches trafficserver` draws Lua rewrites and keys, ESI, followed redirects, a parent and a shield. Four of its first 100 seeds failed, from two older bugs.
+Each now has a test that fails without its fix.
+
+| With | What happened | Cause |
+|---|---|---|
+| A soft purge of a page behind a followed redirect | Its readers hung, and it was never stored again | The plugin's wait for the write lock left retries, with which Traffic Server locked the target too and lost its first lock |
+| A followed redirect in a rule with a shield | A purge of the redirect's tag left the page old | Each request that passed over the shield forgot the earlier replies' tags |
+
+Three of the next 150 had a needless fetch, and passed alone. All had folded the host, so cases beside one agent had equal cache keys, and dropped each other's older copies.
+
 ## What a hit costs
 
 The guess was that the gate's check would be most of the cost. It is 5,000 instructions of 56,000. Debian's build runs `mime_hdr_sanity_check` over a whole head twice
@@ -148,3 +170,6 @@ All but the first row have 40,000 purges a second, and include the agent, which 
 
 So no plugin with these hooks reaches 95% here. The single line was rejected: other plugins and the log could not see `Cache-Status`, and it works only while Traffic Server
 lets a value hold a line break. By `perf`, the plugin's own code, with the gate, is 5% of the process's time. The header checks are off by default in Traffic Server's own build, which was not measured.
+
+The four rules cost a hit nothing. Over 2,000 hits of a page with three tags, callgrind counted 132,900 instructions a hit alone, and 169,800 both before and after them, in development builds.
+Of the 36,900 added, 15,800 are in the plugin's handlers, with 5,000 for the gate. The header checks grow by 13,600. No cheap gain was left in that profile.

@@ -158,6 +158,8 @@ class Config:
         if shield:
             rule += f" @plugin={traffic_server.PLUGIN} @pparam=http://127.0.0.1:{shield}"
         records = {name: TRAFFIC_SERVER_SETTINGS[name] for name in self.settings}
+        # Cases share an agent, through which a cache drops the older copies under one of its keys.
+        records["http.cache.generation"] = place.origin_port
         following = traffic_server.FOLLOWING if self.redirects else {}
         return start(traffic_server.Config(rule, {**records, **following}, files={"folds.lua": self.lua()}))
 
