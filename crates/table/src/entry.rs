@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::proof::EntryProof;
 use crate::rules::RevisionId;
 
-/// The most that a change can hold, in both parts together. A host keeps its snapshots below half as much again.
+/// The most that a change can hold, in both parts together. A host keeps its snapshots below twice that.
 pub const MAX_TABLE_BYTES: usize = 280 << 20;
 const HEADER_BYTES: usize = 41;
 /// In the header's first byte. A roster in postcard then follows the header.

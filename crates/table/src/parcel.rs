@@ -14,7 +14,7 @@ pub(super) const LIMITS: TransferLimits = TransferLimits {
     // Room for a header, for a second one when the message is forwarded, and for its secrecy and proof.
     piece_bytes: MAX_WHOLE_BYTES - 160 - Cipher::OVERHEAD_BYTES - size_of::<Mac>(),
     // A snapshot, changes that weigh as much, and the change that tipped the balance.
-    blob_bytes: 4 * MAX_TABLE_BYTES + (1 << 20),
+    blob_bytes: 5 * MAX_TABLE_BYTES + (1 << 20),
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
