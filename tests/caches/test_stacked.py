@@ -5,7 +5,7 @@ import unittest
 from typing import ClassVar
 
 import sites
-from rig import PAGES, Cluster, Page
+from rig import PAGES, Cluster, Page, eventually
 from sites import Site
 
 NO_STATUS = "add_header Other 1;"
@@ -16,6 +16,9 @@ NGINX = f"""proxy_set_header Host $host;
 VCL = """sub vcl_recv { if (req.url !~ "^/cached") { return (pass); } }
     sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "^/assembled"; }
     sub vcl_deliver { if (req.url ~ "^/cached") { unset resp.http.Cache-Status; } }"""
+FRONT_NGINX = """rewrite ^/renamed(.*) /cached$1;
+    location / { proxy_pass http://origin; proxy_set_header Host $host; }"""
+FRONT_VCL = 'sub vcl_recv { set req.url = regsub(req.url, "^/renamed", "/cached"); }'
 INCLUDES = {
     "nginx": '<!--# include virtual="/cached/part" -->',
     "varnish": '<esi:include src="/cached/part"/>',
@@ -23,18 +26,19 @@ INCLUDES = {
 
 
 class Stacked(unittest.TestCase):
+    cluster: ClassVar[Cluster]
     pairs: ClassVar[dict[tuple[str, str], Site]]
 
     @classmethod
     def setUpClass(cls) -> None:
         stack = cls.enterClassContext(contextlib.ExitStack())
-        place = sites.beside(Cluster(stack, "nginx"))
+        cls.cluster = Cluster(stack, "nginx")
+        place = sites.beside(cls.cluster)
         cls.pairs = {}
         for name, inner in ("nginx", sites.nginx(place, NGINX)), ("varnish", sites.varnish(place, VCL)):
             front = sites.Place(place.folder, place.gate, stack.enter_context(inner).port)
-            plain = "location / { proxy_pass http://origin; proxy_set_header Host $host; }"
-            cls.pairs["nginx", name] = stack.enter_context(sites.nginx(front, plain))
-            cls.pairs["varnish", name] = stack.enter_context(sites.varnish(front, ""))
+            cls.pairs["nginx", name] = stack.enter_context(sites.nginx(front, FRONT_NGINX))
+            cls.pairs["varnish", name] = stack.enter_context(sites.varnish(front, FRONT_VCL))
 
     def kept(self, start: str, **headers: str) -> set[tuple[str, str]]:
         found = set()
@@ -58,3 +62,24 @@ class Stacked(unittest.TestCase):
     def test_unless_it_has_lost_its_tags(self) -> None:
         behind_nginx = {pair for pair in self.pairs if pair[1] == "nginx"}
         self.assertEqual(self.kept("/uncached/tagged", xkey="red"), behind_nginx)
+
+    def test_a_page_that_is_renamed_in_front_is_purged_only_by_its_inner_url_or_its_tags(self) -> None:
+        """The guarantees assume no such renaming, since the cache behind never sees the reader's URL."""
+        for (outer, inner), site in self.pairs.items():
+            asked, stored = (f"/{start}/{outer}/{inner}/page" for start in ("renamed", "cached"))
+            page = PAGES[stored] = Page(headers={"Surrogate-Key": "page"})
+            versions = [site.get(asked).body]
+            for keys in {"urls": [f"p0.example{stored}"]}, {"tags": ["page"]}:
+                page.version += 1
+                self.cluster.purge(**keys)
+                versions.append(site.get(asked).body)
+            self.assertEqual(versions, [b"1", b"2", b"3"], (outer, inner))
+
+            def is_cached(site: Site = site, asked: str = asked, page: Page = page) -> bool:
+                page.requests.clear()
+                return site.get(asked).status == 200 and not page.requests
+
+            eventually("the cache behind has it", is_cached)
+            page.version += 1
+            self.cluster.purge(urls=[f"p0.example{asked}"])
+            self.assertEqual(site.get(asked).body, b"3", (outer, inner))
