@@ -125,6 +125,8 @@ impl Granter {
         self.holders.enrol(asker, arrival.came, arrival.sent);
         // An edge that asks two intakes is dropped and enrolled here again and again, and must not lag for that.
         self.holders.hear(&asker, process.newest().came, progress, Time::ZERO);
+        debug_assert!(arrival.came < as_of, "a lease is dated after its confirmation began");
+        debug_assert!(self.holders.holds(&asker), "receipts would not wait for a leaseholder");
         Some(arrival.sent)
     }
 

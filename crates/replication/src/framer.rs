@@ -138,6 +138,10 @@ impl Framer {
 
     /// Settles the ticket once the stream is saved that far.
     pub fn hold(&mut self, now: Time, ticket: u64, id: PurgeId, purges: usize) {
+        debug_assert!(
+            self.unsaved.back().is_none_or(|last| last.id.position <= id.position),
+            "requests are out of order"
+        );
         self.unsaved.push_back(Unsaved { ticket, id, purges, deadline: now + SAVE_TIMEOUT });
         self.unsaved_purges += purges;
     }
@@ -177,6 +181,11 @@ impl Framer {
         self.links.push_back(frame.borrowed().tip().link);
         self.sealed.push(frame);
         (self.next, self.last_sealed) = (self.next.next(), now);
+        debug_assert_eq!(
+            self.links.len() as u64,
+            self.next.0 - self.saved.0,
+            "positions are not consecutive"
+        );
     }
 
     pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {

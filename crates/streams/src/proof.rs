@@ -470,6 +470,7 @@ impl Proof {
     }
 
     fn extend_claim(&mut self) {
+        debug_assert!(self.claim.is_none_or(|it| it.position > self.proven.prefix()), "a claim is proven");
         self.edition += 1;
         loop {
             let last = self.claim.map_or(self.proven.prefix(), |claim| claim.position);

@@ -130,6 +130,7 @@ impl Courier {
 
     fn end_gathering(&mut self, now: Time) {
         if !self.gathered.is_empty() {
+            debug_assert!(self.next_repeat != Time::NEVER, "answers were gathered outside a round");
             self.unanswered.append(&mut self.gathered);
             self.next_batch = now;
         }

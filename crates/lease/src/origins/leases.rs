@@ -349,6 +349,7 @@ impl OriginLeases {
     /// which has every version that is done.
     fn release(&mut self, table_done: u64) -> bool {
         let before = self.own_release();
+        debug_assert!(before == 0 || self.knows_all(), "a version was released while leases were unknown");
         let least =
             |least: u64, holder: OriginHolder| Some(least.min(holder.table)).filter(|&it| it > before);
         let may_rise = self.knows_all() && table_done > before;

@@ -1,4 +1,10 @@
 //! An edge: a [`Node`] that has a place in its city, holds a lease, and applies frames to a cache.
+//!
+//! Invariants:
+//!
+//! 1. Every frame that the streams have taken is applied before the host is told of a lease.
+//! 2. The host is told of a lease only while the edge's positions are known to mean what the intakes mean by them.
+//! 3. Whenever the edge skips frames, it empties the cache.
 
 mod asks;
 mod leases;
@@ -245,6 +251,7 @@ impl Edge {
         self.node.read_digest(now, digest, source.filter(|_| may_pull));
     }
 
+    /// Lets the cache serve on the newest lease whose demand is met.
     fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
         if !self.node.streams.is_of_one_history() {
             // A later vouch can bear out only itself, and not the demands of another history.
@@ -252,6 +259,7 @@ impl Edge {
         } else if let Some(as_of) = self.node.adopt_confirmation() {
             (self.start, self.past.latest) = (Start::Settled, self.network());
             self.landmark.confirm(now, as_of, &self.node.streams);
+            debug_assert_eq!(self.node.new_frames().len(), 0, "a lease covers frames that are not applied");
             host.confirm(as_of);
         }
     }
