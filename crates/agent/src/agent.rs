@@ -46,7 +46,8 @@ pub struct Guard {
     pub clock: Clock,
     /// Says whose a host is.
     pub publishers: LivePublishers,
-    /// Unless the gate is confirmed, ask no origin without it, since no change of origin would wait for that.
+    /// While the gate is unconfirmed, ask an origin only under this lease. A change of origin waits for no other
+    /// server.
     pub origin_lease: OriginLease,
     /// Turns a publisher's URLs and tags into the gate's keys.
     pub fingerprinter: Fingerprinter,
@@ -64,7 +65,7 @@ pub struct Guard {
 pub struct Agent {
     node: BoundNode,
     gate: Gate,
-    /// With its checkpoint's path.
+    /// The gate as it is saved across restarts, with its checkpoint's path.
     kept: Option<(Arc<KeptGate>, PathBuf)>,
     holdings: Arc<Holdings>,
     keys: Arc<RwLock<CacheKeys>>,
@@ -276,8 +277,8 @@ pub struct Running {
 }
 
 impl Running {
-    /// Has other servers take over as head and relay, which takes two seconds at most. The cache may
-    /// serve on meanwhile.
+    /// Has other servers take over feeding and relaying, which takes two seconds at most. The cache may serve
+    /// meanwhile.
     pub async fn hand_over(&self) {
         let is_done = |machine: &mut EdgeMachine, now| {
             machine.core.hand_over(now);

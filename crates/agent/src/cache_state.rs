@@ -6,9 +6,9 @@ pub const NEVER_SEEN: &str = "no cache with the module has been seen here yet";
 pub enum CacheState {
     Guarded,
     Down,
-    /// With the reason.
+    /// The cache runs without consulting the gate, for this reason.
     Unguarded(String),
-    /// It counts as down.
+    /// No cache has attended yet, which counts as down.
     #[default]
     NeverSeen,
 }

@@ -1,10 +1,10 @@
-//! Tells a cache that is dead from one that runs without the module. Neither attends the gate, but only the dead one
-//! serves nobody, and so may be left out of receipts.
+//! Tells a dead cache from one that runs without the module. Neither *attends* the gate, as a cache with the module
+//! does. But only the dead one serves nobody, and so only it may be left out of receipts.
 //!
-//! A cache that attends names its listening sockets, and the agent remembers where they are. Once nobody attends, the
-//! cache counts as dead if nothing listens there, and otherwise as unguarded. So does a socket that nobody has named, at
-//! such a place, while another cache attends. A cache that has never attended, or listens elsewhere, is left to the load
-//! balancer's health check.
+//! A cache that attends names its listening sockets, and the agent remembers their addresses. Once nobody attends, the
+//! cache counts as dead if nothing listens there, and otherwise as unguarded. An unnamed socket at such an address
+//! counts as unguarded even while another cache attends. A cache that has never attended, or listens elsewhere, is left
+//! to the load balancer's health check.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -26,7 +26,7 @@ const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct CacheWatch {
     gate: Arc<SharedGateOwner>,
-    /// Has `places`, since after a reboot the agent starts before the cache.
+    /// Keeps `places` on disk, since after a reboot the agent starts before the cache.
     file: ListFile,
     places: BTreeSet<ListenAddress>,
     /// The inodes that `places` was made from.
@@ -61,7 +61,7 @@ impl CacheWatch {
             Attendance::Unguarded(reason) => Ok(CacheState::Unguarded(reason.clone())),
             Attendance::Absent => self.look_for_impostor(),
         };
-        // Otherwise the cache came or went while its sockets were being read.
+        // If the cache came or went while its sockets were being read, the finding is void.
         if self.attendance() == attendance {
             *self.gate.cache.lock() = state.unwrap_or_else(|error| {
                 CacheState::Unguarded(format!("the agent cannot read /proc: {error}"))

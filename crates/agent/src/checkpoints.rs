@@ -10,7 +10,7 @@ use larkspur_shm::{CheckpointCommit, Checkpoints};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
-/// After a power cut, the purges of this long are read again.
+/// The least time between checkpoints. After a power cut, the purges since the last one are read again.
 const INTERVAL: Duration = Duration::from_secs(5);
 const BYTES_PER_S: f64 = (1 << 20) as f64;
 /// Unused writes are saved up for this long, so that filling a cache or rewriting the file delays no checkpoint.
@@ -32,7 +32,7 @@ pub struct CheckpointThread {
 }
 
 impl CheckpointThread {
-    /// The first is saved at once, since copies of a new epoch outlive a power cut only once a checkpoint names it.
+    /// The first checkpoint is saved at once, since copies of a new epoch outlive a power cut only once one names it.
     pub fn start(
         mut checkpoints: Checkpoints,
         begin: impl Fn() -> CheckpointCommit + Send + 'static,
@@ -65,7 +65,7 @@ impl CheckpointThread {
         Ok(Self { stop, thread: thread::Builder::new().name("checkpoints".into()).spawn(run)? })
     }
 
-    /// Saves once more.
+    /// Saves a last checkpoint, and ends the thread.
     pub fn finish(self) {
         drop(self.stop);
         _ = self.thread.join();

@@ -164,7 +164,8 @@ fn start_upkeep(purger: Purger) -> std::io::Result<()> {
     std::thread::Builder::new().name("gate-upkeep".into()).spawn(run).map(drop)
 }
 
-/// Without its folder no new gate could be made, so the agent serves the caches that have the old one until that is back.
+/// Ends when the gate's file has been deleted and its folder exists. Without the folder no new gate could be made, so
+/// until then the agent goes on serving the caches that have the old one.
 async fn deletion(gate: &Path) {
     while gate.try_exists().unwrap_or(true) || !larkspur_service::files::folder_of(gate).exists() {
         tokio::time::sleep(DELETION_CHECK_INTERVAL).await;

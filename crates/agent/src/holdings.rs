@@ -1,4 +1,5 @@
-//! Keeps the cache told of which purges it has applied, which is what an edge and its shield compare.
+//! Keeps the cache's *holdings* current. They say which purges it has applied, so that it can demand as much of a
+//! shield.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ const _: () = assert!(MAX_INTAKES <= MAX_STREAMS && MAX_LINKED_RUNS <= MAX_RUNS)
 
 fn runs(holding: Holding<'_>) -> impl Iterator<Item = FrameChain> + Clone {
     holding.runs().into_iter().map(move |LinkedRun { after, through, link }| {
-        // One that is too long to say stands for everything before it.
+        // A run whose length does not fit gets a length of zero, which stands for everything before it.
         let length = after.and_then(|after| u32::try_from(through.0 - after.0).ok());
         let run =
             FrameChain { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) };
@@ -33,7 +34,7 @@ fn no_earlier_than(Dates { drop_by, heard_by }: Dates, floor: Time) -> Dates {
 /// The edition of each stream that the holdings show.
 pub type Editions = [Option<(u64, Position, u32)>; MAX_INTAKES];
 
-/// Has the holdings, in this process or in shared memory.
+/// Gives access to the holdings, in this process or in shared memory.
 pub trait Holder: Send + Sync {
     fn update(&self, change: &mut dyn FnMut(&Holdings));
 

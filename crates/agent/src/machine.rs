@@ -1,4 +1,7 @@
-//! The protocol's edge, as the protocol thread drives it. All that it decides is written to the gate.
+//! Runs the protocol's [`Edge`] on the protocol thread, and writes what it decides to the gate.
+//!
+//! This is where a purge reaches a cache. The edge calls `apply` for each new frame, and `confirm` once it has applied
+//! all that a lease demands. The machine is checked for a freeze before every call that could confirm the cache.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

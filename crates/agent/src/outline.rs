@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::agent::Guard;
 
-/// For a read of the page, so that a popular one needs no second question.
+/// How long to wait for a read of the page, so that a popular page needs no second question.
 const PATIENCE: Duration = Duration::from_millis(200);
 
 pub fn look(

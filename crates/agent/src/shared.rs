@@ -1,4 +1,4 @@
-//! Writes to the gate in shared memory.
+//! The agent's side of the gate in shared memory: purges, leases, and which publisher owns each host.
 
 use std::sync::Arc;
 
@@ -119,7 +119,8 @@ impl Sink for SharedGateOwner {
     }
 
     fn confirm(&self, as_of: Time) {
-        // The network's table is older than the last agent's, as when every intake was restored from a backup.
+        // A table is still deferred if it is older than the last agent's, as when every intake was restored from a
+        // backup.
         let mut deferred = self.deferred.lock();
         deferred.take().inspect(|table| self.follow_first(table, boot_time()));
         self.writer.lock().confirm(as_of);

@@ -8,7 +8,8 @@ use larkspur_types::{STALENESS_BOUND, Time};
 
 /// The writing side of a gate, in this process or in shared memory.
 pub trait Sink: Send + Sync {
-    /// Two threads call it, and neither must wait long for the other.
+    /// Records a frame's purges. The protocol thread and the bulk thread both call it, and must not wait long for each
+    /// other.
     fn apply(&self, frame: &FrameRef<'_>, dates: Dates);
 
     fn invalidate_all(&self);

@@ -16,7 +16,7 @@ use crate::sink::Sink;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A bound is missed in spells between confirmations, which must not look like recoveries.
 const MISS_SHOWN_FOR: Duration = Duration::from_secs(15);
-/// Old copies are read seldom.
+/// A shortfall is shown for long, since the old copies that reveal it are seldom read.
 const SHORTFALL_SHOWN_FOR: Duration = Duration::from_secs(300);
 
 /// The publishers' own bounds. The installer's thread keeps them current.
@@ -69,7 +69,7 @@ impl Vitals {
             gate.set_draining(is_draining);
         }
         let tightest = self.bounds.lock().tightest;
-        // Past the common lease the edge is unconfirmed, which has a name of its own.
+        // Once the default lease has ended too, the edge is reported as unconfirmed instead.
         if let Some(bound) = tightest
             && let Some(age) = edge.status(now).confirmation_age_ms.map(Duration::from_millis)
             && (lease_term(bound)..lease_term(STALENESS_BOUND)).contains(&age)

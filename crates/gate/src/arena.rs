@@ -10,9 +10,9 @@ pub const PARTS: usize = 64;
 const LINE_BYTES: usize = 64;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// The heap, or a file that processes share.
+/// Where the tables lie: the heap, or a file that processes share.
 pub trait Arena: Send + Sync {
-    /// Empty until it has been opened. It begins a cache line.
+    /// The part with this number, which is aligned to a cache line. It is empty until it has been opened.
     fn part(&self, number: usize) -> &[AtomicU64];
 
     /// Makes a part of zeros, unless it is open already. Returns false if there is no room.
@@ -37,7 +37,7 @@ impl Arena for Heap {
     }
 
     fn open(&self, number: usize, words: usize) -> bool {
-        // An allocator that is asked for alignment too writes every page, where the kernel would zero each on first use.
+        // Alignment is done by hand. An allocator that aligns would write every page, while the kernel zeroes lazily.
         self.0[number].get_or_init(|| {
             let is_large = words * 8 > HUGE_PAGE_BYTES;
             let unit = if is_large { HUGE_PAGE_BYTES } else { LINE_BYTES };
@@ -54,7 +54,7 @@ impl Arena for Heap {
     }
 }
 
-/// An arena, with the addresses of its parts at hand.
+/// An arena with its parts' addresses cached, so that a lookup makes no virtual call.
 pub(crate) struct Directory {
     known: [OnceLock<NonNull<[AtomicU64]>>; PARTS],
     arena: std::sync::Arc<dyn Arena>,

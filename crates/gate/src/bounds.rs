@@ -40,7 +40,7 @@ impl PublisherBounds {
         }
     }
 
-    /// For a copy with these keys.
+    /// How much sooner a confirmation lapses for a copy with these keys.
     pub fn shortening(&self, keys: &[Fingerprint]) -> Duration {
         keys.iter().filter_map(|key| self.shortenings.get(key)).max().copied().unwrap_or_default()
     }

@@ -24,7 +24,7 @@ impl Gate {
     pub fn begin_fetch(&self, now: Time, keys: impl IntoIterator<Item = Fingerprint>) -> Fetch {
         let (epoch, began) = (self.tables().lineage().epoch(), self.tables().lineage().time(now));
         let fetch_number = self.enter_fetch(began);
-        // It was read before the fetch was entered, and a purge may have come in between.
+        // `now` was read before the fetch was entered, so a purge that came in between may not be remembered.
         let remembered_from = began.max(self.latest_purge());
         let keys = self.acquire(keys.into_iter().collect(), remembered_from);
         let fetched = Fetched::at(began);
@@ -51,8 +51,10 @@ impl Fetch {
         self.began() + GATHER - now
     }
 
-    /// Call it once, when the reply's headers have come, with all the tags that the copy will carry.
-    /// For a 304, `renewed` is the copy that it refers to. Purges that come later show in the stamp.
+    /// Makes the reply's stamp, which shows any purge that overtook the fetch or comes later.
+    ///
+    /// Call it once, when the reply's headers have come, with all the tags that the copy will carry. For a 304,
+    /// `renewed` is the copy that it refers to.
     pub fn finish(&self, tags: impl IntoIterator<Item = Fingerprint>, renewed: Option<&Stamp>) -> Stamp {
         let Stamp { ref gate, epoch, fetch_number, fetched: Fetched { body_began: began, .. }, .. } =
             self.stamp;

@@ -16,20 +16,20 @@ use crate::tables::{Quota, Tables, in_batches};
 /// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
 const KEYS_PER_LOCK: usize = 64;
 
-/// One cache's gate. Clones share it. It starts unconfirmed.
+/// One cache's record of purges. Clones share it. It starts unconfirmed.
 ///
-/// Hits take no lock. Applying a frame waits for the start and end of a fetch and the drop of a copy, but hardly
-/// for another frame, which a thread of low priority may be applying.
+/// Hits take no lock. Applying a frame can wait while a fetch begins or ends, or a copy is dropped. It hardly ever
+/// waits for another frame, which matters because a thread of low priority may be applying that.
 #[derive(Clone)]
 pub struct Gate(Arc<GateInner>);
 
 struct GateInner {
     standing: HitState,
     next_fetch: AtomicU64,
-    /// No fetch in flight began before this. It changes only under the state's lock. Older purges need not take that,
-    /// so a thread of low priority that applies them is not stopped while it holds it.
+    /// No fetch in flight began before this time. It changes only under the lock of `state`. Purges dated earlier skip
+    /// that lock, so the low-priority thread that applies them is never descheduled while holding it.
     fetches_since: AtomicU64,
-    /// No purge so far is of this time or later.
+    /// Every purge so far is dated before this time.
     purged_before: AtomicU64,
     bounds: RwLock<PublisherBounds>,
     state: Mutex<LockedState>,
@@ -115,7 +115,8 @@ impl Gate {
                 .fetch_max(drop_by.max(heard_by).as_nanos().saturating_add(1), Ordering::SeqCst);
         }
         in_batches(purges, |batch| {
-            // A fetch that ends indexes its keys and then looks at these. This does the reverse, so one sees the other.
+            // `Fetch::finish` indexes its keys and then reads the recent purges. This writes the recent purges and then
+            // the index. So however the two interleave, at least one sees the other.
             if self.0.fetches_since.load(Ordering::SeqCst) <= drop_by.max(heard_by).as_nanos() {
                 let mut state = self.lock();
                 state.remember(batch, drop_by, heard_by);
@@ -132,7 +133,8 @@ impl Gate {
         self.tables().lineage().begin_epoch();
     }
 
-    /// Says that every purge acknowledged before `as_of` has been applied.
+    /// Starts a lease: every purge acknowledged before `as_of` has been applied, so copies may be served for a term
+    /// from then.
     pub fn confirm(&self, as_of: Time) {
         let until = crate::rule::confirmed_until(as_of);
         self.tables().lapses().confirm(self.confirmed_until(), as_of);
@@ -140,7 +142,7 @@ impl Gate {
         self.0.bounds.write().confirm(as_of, self.tables().lineage().reading(self.latest_purge()));
     }
 
-    /// For when another process takes over the feeding of this gate.
+    /// Ends the lease at once, so that every read is revalidated until the next confirmation.
     pub fn withdraw_confirmation(&self) {
         self.0.standing.confirmed_until.store(0, Ordering::SeqCst);
     }
@@ -166,12 +168,12 @@ impl Gate {
         keys.iter().find_map(|key| bounds.caps.get(key)).is_some_and(|cap| cap.covers(since, now))
     }
 
-    /// Under everyone's bound.
+    /// Whether the lease holds under the default staleness bound. A publisher's own bound may end it sooner.
     pub fn is_confirmed(&self, now: Time) -> bool {
         !self.confirmed_for(now).is_zero()
     }
 
-    /// What is left of the latest confirmation, under everyone's bound.
+    /// What is left of the lease, under the default staleness bound.
     #[inline]
     pub(crate) fn confirmed_for(&self, now: Time) -> Duration {
         self.confirmed_until() - now
@@ -225,7 +227,7 @@ impl Gate {
         Time::from_nanos(self.0.purged_before.load(Ordering::SeqCst))
     }
 
-    /// Indexes the keys, and returns them in order. The recent purges include all from `remembered_from` on.
+    /// Indexes the keys, and returns them sorted. The recent purges must include all those from `remembered_from` on.
     pub(crate) fn acquire(&self, mut keys: Vec<Fingerprint>, remembered_from: Time) -> Box<[Fingerprint]> {
         keys.sort_unstable();
         keys.dedup();

@@ -1,10 +1,11 @@
-//! When a copy that is in doubt may still be served, for a publisher that has chosen an old page over an error.
+//! When a copy may be served stale, for a publisher that prefers an old page to an error. A copy is *in doubt* from
+//! when it is soft purged or the cache's lease ends, and the *grace* counts from then.
 //!
 //! Receipts count on two invariants:
 //!
 //! 1. A doubt is dated no later than this cache applied the purge, nor than the end of its last lease before that.
-//! 2. A setting covers only the doubts that begin after a confirmation which was asked for under it. An earlier purge may
-//!    have been called done under a lower one.
+//! 2. A setting covers only the doubts that begin after a confirmation which was asked for under it. An earlier purge
+//!    may have been called done under a lower setting.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,8 +15,8 @@ use larkspur_types::{LEAST_STALENESS_BOUND, Time, grace_term};
 
 use crate::rule::shortening;
 
-/// The gate's leave to serve a copy that is in doubt. The copy's age must also be under its lifetime plus the window
-/// that is passed here.
+/// The gate's permission to serve a copy that is in doubt. The caller must also check that the copy's age is under its
+/// lifetime plus the `window` that it passes to [`Self::allows`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grace {
     pub soft_purged_for: Option<Duration>,
@@ -47,7 +48,8 @@ const SECONDS: u64 = (1 << SECONDS_BITS) - 1;
 const AWAITS_CONFIRMATION: u64 = !SECONDS;
 
 impl GraceCap {
-    /// Doubts that have begun keep the lower of the two values, if this one `follows` the last with none between.
+    /// Changes the setting. If it `follows` the last with none missed, doubts that have begun keep the lower of the
+    /// two. Otherwise they get no grace.
     pub fn set(&self, seconds: u32, follows: bool) {
         let ([present, earlier], seconds) = (&self.0, u64::from(seconds).min(SECONDS));
         let kept = if follows { seconds } else { 0 };
@@ -94,7 +96,8 @@ impl SharedTime {
     }
 }
 
-/// What dates a cache's doubts, on the machine's clock. A lease's end is the one under everyone's bound.
+/// The times at which the cache's lease has lapsed, from which doubts are dated. All are on the machine's clock, and a
+/// lease's end is that under the default staleness bound.
 #[repr(C)]
 pub struct Lapses {
     /// The last lease that may have run out before some purges came, and the date of the last of those.
@@ -116,7 +119,7 @@ impl Lapses {
         lease_end - shortening(LEAST_STALENESS_BOUND) < date
     }
 
-    /// One thread at a time calls it, before it records the purges.
+    /// Notes that purges of this date came after the lease ended. One thread at a time calls it, before recording them.
     pub(crate) fn note(&self, lease_end: Time, date: Time) {
         if self.lease_end.get() != lease_end {
             self.earlier_purge.set(self.last_purge.get());
@@ -132,21 +135,21 @@ impl Lapses {
         }
     }
 
-    /// Intakes know of this cache by its origin lease. So an unconfirmed one falls back only until that `ends`, and counts
-    /// from when its renewal was `overdue` at the latest.
+    /// Intakes know of this cache only through its origin lease. So an unconfirmed cache serves stale copies only until
+    /// that lease `ends`, and its doubt counts from when the renewal was `overdue` at the latest.
     pub fn set_origin_lease(&self, overdue: Time, ends: Time) {
         self.overdue.set(overdue);
         self.origin_lease_end.set(ends);
     }
 
-    /// From when a doubt counts that began with a purge of this date. Read the date first. Zero if that is not known.
+    /// When the doubt began that a purge of this date caused, or zero if unknown. The caller must load `date` first.
     pub(crate) fn date_purge(&self, date: Time, shortening: Duration) -> Time {
         let is_lapse = date <= self.last_purge.get();
         let since = if is_lapse { date.min(self.lease_end.get() - shortening) } else { date };
         if date <= self.earlier_purge.get() { Time::ZERO } else { since }
     }
 
-    /// The same for one that began with the end of the lease.
+    /// When the doubt began that the end of the lease caused, or zero once the origin lease has run out.
     pub(crate) fn date_silence(&self, now: Time, lease_end: Time) -> Time {
         if now < self.origin_lease_end.get() { lease_end.min(self.overdue.get()) } else { Time::ZERO }
     }

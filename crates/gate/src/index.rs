@@ -19,11 +19,11 @@ use crate::arena::{Directory, prefetch};
 use crate::rule::{Purged, scatter};
 use crate::slot::{SLOT_WORDS, Slot, SlotWords, Tenancy};
 
-/// So many purges are looked up together.
+/// How many purges are looked up together.
 pub const BATCH: usize = 160;
-/// And so many of a copy's keys.
+/// How many of a copy's keys are looked up together.
 pub(crate) const KEYS_AT_ONCE: usize = 16;
-/// Each but the first has as many groups as all before it.
+/// Each segment but the first has as many groups as all the segments before it.
 pub(crate) const SEGMENTS: usize = 23;
 /// The header is the first part.
 const FIRST_SEGMENT: usize = 1;
@@ -32,7 +32,7 @@ const WAYS: usize = 7;
 const BUCKETS: usize = 16;
 const GROUP_SLOTS: usize = BUCKETS * WAYS;
 const GROUP_WORDS: usize = BUCKETS + GROUP_SLOTS * (SLOT_WORDS + 1);
-/// It grows when three fifths are taken. One group in a million is full by then.
+/// The index grows when three fifths of its slots are taken. One group in a million is full by then.
 const GROUP_KEYS: usize = GROUP_SLOTS * 3 / 5;
 const SPILL: u64 = 1 << (8 * WAYS);
 const EACH_WAY: u64 = 0x0001_0101_0101_0101;
@@ -105,7 +105,7 @@ fn ways(mut matches: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// A group's segment, the groups in that, and its place among them.
+/// Returns a group's segment, the number of groups in that segment, and the group's place among them.
 #[inline]
 fn segment_of(group: usize) -> (usize, usize, usize) {
     let segment = (group << 1 | 1).ilog2() as usize;
@@ -116,7 +116,7 @@ fn segment_of(group: usize) -> (usize, usize, usize) {
 /// A bucket of a group, and a way in it.
 type Seat = (usize, usize);
 
-/// A segment has the bytes of all its buckets first, so that purges read little memory.
+/// A group of buckets. A segment stores all its groups' `tags` together, so that purges read little memory.
 #[derive(Clone, Copy)]
 struct BucketGroup<'a> {
     tags: &'a [AtomicU64; BUCKETS],
@@ -160,7 +160,8 @@ impl<'a> BucketGroup<'a> {
         (tag != 0).then(|| self.slot(seat).read())?.filter(|&(key, _)| Address::of(key).tag() == tag)
     }
 
-    /// The ledger would round a purge up past the copies that followed it, so such a key counts as read an hour later.
+    /// How much a key is worth keeping. One with an exact purge date counts as read an hour later, since the ledger
+    /// would round that date up past copies that were fetched after the purge.
     fn worth(self, seat: Seat) -> u64 {
         const HOUR_IN_STEPS: u64 = 52;
         let is_exact =
@@ -271,14 +272,15 @@ impl<'a> Index<'a> {
             let groups = self.groups();
             let group = self.home(key, groups)?;
             let found = group.find(key).map(|(seat, purged)| (group.slot(seat), purged));
-            // Otherwise it may have moved to a new group meanwhile.
+            // If the index has grown meanwhile, a missing key may have moved to the new group.
             if found.is_some() || self.groups() == groups {
                 return found;
             }
         }
     }
 
-    /// At most [`BATCH`] purges, each as it is at the first date, and as a soft one at the second.
+    /// Dates the indexed keys among at most [`BATCH`] purges. Each applies as it is at `drop_by`, and as soft at
+    /// `heard_by`.
     pub fn record(self, purges: &[Purge], drop_by: Time, heard_by: Time) {
         let groups @ 1.. = self.groups() else { return };
         let mut segments = [&[][..]; SEGMENTS];
@@ -325,13 +327,13 @@ impl<'a> Index<'a> {
         }
     }
 
-    /// Whether it has more keys than it would choose to, because it cannot grow.
+    /// Whether the index is full enough to grow, but may not.
     pub fn is_crowded(self) -> bool {
         let groups = self.groups();
         self.keys() >= groups * GROUP_KEYS && !self.may_open(groups)
     }
 
-    /// Whether it may have the segment of this group.
+    /// Whether the quota and the arena allow the segment that this group lies in.
     fn may_open(self, group: usize) -> bool {
         let (segment, _, place) = segment_of(group);
         let bytes = (GROUP_WORDS as u64 * 8) << segment;
@@ -355,7 +357,8 @@ impl<'a> Index<'a> {
         }
     }
 
-    /// Call it before each new key. A doubling ends before there are 2% more.
+    /// Splits one group if the index is growing. Call it before each new key, so that a doubling ends within 2% more
+    /// keys.
     pub fn grow(self) {
         let groups = self.groups();
         let is_doubling = segment_of(groups).2 > 0;
@@ -364,7 +367,7 @@ impl<'a> Index<'a> {
         }
     }
 
-    /// Grows for keys that had so many slots elsewhere. It passes its quota if it must, to have as many.
+    /// Grows for a checkpoint with this many keys and slots. It exceeds the quota if it must, to have as many slots.
     pub fn reserve(self, keys: usize, slots: usize) {
         loop {
             let groups = self.groups();
@@ -380,7 +383,7 @@ impl<'a> Index<'a> {
     fn split(self) {
         let number = self.groups();
         let (new, old) = (self.group(number), self.group(segment_of(number).2));
-        // A writer that was killed may have begun it.
+        // A writer that was killed may have left the new group half filled.
         (0..BUCKETS).for_each(|bucket| new.change_tags(bucket, |_| 0));
         let mut moved = ArrayVec::<_, GROUP_SLOTS>::new();
         for from in seats() {
@@ -404,8 +407,8 @@ impl<'a> Index<'a> {
         !self.is_crowded() && self.home(key, self.groups()).is_some_and(is_free)
     }
 
-    /// Adds a key that it lacks. If it is crowded, the key that is least used goes. Those whose dates are `is_precious`
-    /// go last.
+    /// Adds a key that the index lacks. If the index is crowded, the least used key in the bucket is evicted, though
+    /// keys whose dates are `is_precious` go last.
     pub fn insert(
         self,
         key: Fingerprint,

@@ -20,15 +20,16 @@ use crate::rule::{Purged, scatter};
 
 const FIRST_VOLUME: usize = 1 + SEGMENTS;
 pub const MAX_VOLUMES: usize = PARTS - FIRST_VOLUME;
-/// The largest volume is this fraction of the quota. With more, old copies need more looks; with fewer, more is
-/// forgotten at once.
+/// The largest volume is this fraction of the quota. More volumes would mean more lookups for old copies, and fewer
+/// would mean that more is forgotten at once.
 const SHARES: usize = 14;
 const FIRST_BYTES: usize = 2 << 20;
 const LEAST_BYTES: usize = 4 << 10;
 
 const PERIODS: usize = 128;
 const BUCKET_WORDS: usize = 8;
-/// Of a bucket's sixteen. A look then reads about two buckets, and meets another key's entry once in a million.
+/// A volume is full when its buckets average this many of their sixteen entries. A lookup then reads about two buckets,
+/// and mistakes another key's entry once in a million.
 const BUCKET_ENTRIES: usize = 13;
 const KEY_MASK: u64 = (1 << 24) - 1;
 const SOFT: u64 = 1 << 24;
@@ -42,9 +43,9 @@ pub(crate) struct LedgerHeader {
     volumes: AtomicU64,
     /// One more than the number of the volume that is being filled. Zero until the ledger is opened.
     current: AtomicU64,
-    /// The same for an empty one that is to follow.
+    /// One more than the number of the empty volume that is to follow, or zero if none is ready.
     spare: AtomicU64,
-    /// Not zero if it last forgot for lack of room.
+    /// Nonzero if the last volume to be forgotten was still needed, but there was no room to grow.
     is_cramped: AtomicU64,
     pub max_bytes: AtomicU64,
     /// Each volume's latest date.
@@ -59,12 +60,12 @@ pub struct Ledger<'a> {
     pub(crate) parts: &'a Directory,
 }
 
-/// For a checkpoint.
+/// One volume, as a checkpoint saves it.
 #[derive(Clone, Copy)]
 pub struct Volume<'a> {
-    /// Drawn afresh when it is cleared, and when it is sealed.
+    /// A random number that changes when the volume is cleared, and when it is sealed.
     pub edition: u64,
-    /// It takes no more purges.
+    /// A sealed volume takes no more purges.
     pub is_sealed: bool,
     pub date: Time,
     /// Read them in order. The periods' dates are last, and so are no earlier than any entry that was read.
@@ -112,7 +113,7 @@ impl<'a> Pages<'a> {
         (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
     }
 
-    /// A key is in the first of these that had room.
+    /// The buckets that a key may be in. It is in the first that had room.
     #[inline]
     fn path(self, hash: u64) -> impl Iterator<Item = &'a Bucket> {
         let (before, after) = self.buckets.split_at(self.home(hash));
@@ -126,7 +127,7 @@ impl<'a> Pages<'a> {
         let kind = key_bits(hash) | (u64::from(purge.is_soft()) * SOFT);
         let entry = kind | (period as u64) << PERIOD_SHIFT;
         for bucket in self.path(hash) {
-            // Two threads may be at it.
+            // Another thread may change the bucket meanwhile, so this retries.
             loop {
                 let words = read(bucket);
                 let same = || entries(&words).position(|old| old & (SOFT | KEY_MASK) == kind);
@@ -166,7 +167,7 @@ fn time(word: &AtomicU64) -> Time {
     Time::from_nanos(word.load(Acquire))
 }
 
-/// It writes only if it must, since many cores read the word.
+/// Raises a shared time. It writes only if it must, since many cores read the word.
 #[inline]
 pub(crate) fn raise(word: &AtomicU64, to: Time) {
     if time(word) < to {
@@ -202,7 +203,7 @@ impl<'a> Ledger<'a> {
         self.numbers().map(|number| size_of_val(self.parts.part(FIRST_VOLUME + number))).sum()
     }
 
-    /// It knows every purge that could have overtaken a fetch from this time on.
+    /// The ledger has every purge that could have overtaken a fetch begun at this time or later.
     pub fn floor(self) -> Time {
         time(&self.header.floor)
     }
@@ -212,7 +213,7 @@ impl<'a> Ledger<'a> {
         raise(&self.header.floor, to);
     }
 
-    /// No purge so far has overtaken a fetch that began then.
+    /// A time after every purge so far.
     pub(crate) fn latest(self) -> Time {
         self.numbers().map(|number| time(&self.header.dates[number])).fold(self.floor(), Time::max)
     }
@@ -233,7 +234,8 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Dates that are no earlier than the key's last purges. Up to `since` they may be much later.
+    /// Dates that are no earlier than the key's last purges. Volumes no newer than `since` are not searched, so a date
+    /// up to `since` may be much too late.
     pub(crate) fn look_up(self, key: Fingerprint, since: Time) -> Purged {
         let mut purged = Purged::default();
         for number in self.numbers() {
@@ -245,7 +247,7 @@ impl<'a> Ledger<'a> {
         Purged { hard_before: purged.hard_before.max(self.floor()), ..purged }
     }
 
-    /// Under the tables' shared lock. Returns whether the volume is full.
+    /// Returns whether the volume is now full. The caller holds the tables' shared lock.
     pub(crate) fn record(self, purges: &[Purge], before: Time) -> bool {
         let Some(number) = number_in(&self.header.current) else {
             self.raise_floor(before);
@@ -279,8 +281,8 @@ impl<'a> Ledger<'a> {
         })
     }
 
-    /// Has an empty volume ready. It forgets no purge that is younger than `reach` if it can grow instead. That can take
-    /// long, and needs no lock but one against itself.
+    /// Gets an empty volume ready. It forgets no purge younger than `reach` if the ledger can grow instead. This can
+    /// take long. It needs no lock on the tables, but two calls must not overlap.
     pub(crate) fn prepare(self, reach: Duration) {
         let LedgerHeader { spare, dates, is_cramped, .. } = self.header;
         if number_in(spare).is_some() {
@@ -298,7 +300,7 @@ impl<'a> Ledger<'a> {
         spare.store(added.or(oldest).map_or(0, |number| number as u64 + 1), Release);
     }
 
-    /// It doubles until its volumes are of the largest size.
+    /// The size of the next volume, if the quota allows one. The ledger doubles until volumes reach their largest size.
     fn next_bytes(self) -> Option<usize> {
         let (bytes, most) = (self.bytes(), self.header.max_bytes.load(Relaxed) as usize);
         let wanted = bytes.max(FIRST_BYTES).min(most / SHARES).max(LEAST_BYTES);
@@ -330,7 +332,7 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Those that have purges. Under the tables' shared lock.
+    /// The volumes that have purges. The caller holds the tables' shared lock.
     pub(crate) fn volumes(self) -> Vec<Volume<'a>> {
         let volumes = self.numbers().map(|number| Volume {
             edition: self.header.editions[number].load(Acquire),
@@ -341,15 +343,15 @@ impl<'a> Ledger<'a> {
         volumes.filter(|volume| volume.date != Time::ZERO).collect()
     }
 
-    /// For a gate that nobody uses yet: the memory of its volume of this number, if there is room. Several threads may
-    /// each fill one, and then [`Self::shelve`] is called for each in order.
+    /// Opens a volume's memory, for restoring a gate that nobody uses yet. Several threads may each fill one volume,
+    /// and then [`Self::shelve`] is called for each in order.
     pub fn blank_volume(self, number: usize, words: usize) -> Option<&'a [AtomicU64]> {
         let is_open =
             number < MAX_VOLUMES && words >= LEAST_BYTES / 8 && self.parts.open(FIRST_VOLUME + number, words);
         is_open.then(|| self.parts.part(FIRST_VOLUME + number))
     }
 
-    /// Takes the next such volume into use. It has an edition if it was sealed.
+    /// Puts the next restored volume into use. `edition` is given if the volume was sealed.
     pub fn shelve(self, edition: Option<u64>) {
         let number = self.add_volume(0).expect("the volume has been opened");
         let pages = self.pages(number);
@@ -358,7 +360,7 @@ impl<'a> Ledger<'a> {
             return self.header.editions[number].store(edition, Release);
         }
         let taken = pages.buckets.iter().map(|it| entries(&read(it)).filter(|&entry| entry != 0).count());
-        // New purges go to a new period. In the last, they would round its dates past the copies since the checkpoint.
+        // New purges go to a new period. Otherwise they would raise the last period's date past copies fetched since.
         let used = pages.periods.iter().rposition(|date| time(date) != Time::ZERO).map_or(0, |last| last + 1);
         let count = taken.sum::<usize>().max((used * pages.capacity()).div_ceil(PERIODS));
         self.header.entries[number].store(count as u64, Release);

@@ -18,17 +18,17 @@ const ANCESTORS: usize = 64;
 
 #[repr(C)]
 pub struct Lineage {
-    /// At least half of it is random, so that gates which grew from one checkpoint never go by each other's times.
+    /// The present epoch. At least half its bits are random, so gates rebuilt from one checkpoint never share an epoch.
     epoch: AtomicU64,
     /// The gate's time less the machine's, modulo 2^64.
     offset: AtomicU64,
-    /// The epoch that the ancestors led to. They die with it.
+    /// The epoch that inherited `ancestors`. Once another epoch begins, their copies are dead too.
     heir: AtomicU64,
     /// Newest first: an epoch, and when its checkpoint began.
     ancestors: [[AtomicU64; 2]; ANCESTORS],
 }
 
-/// Never zero. The standard library seeds this hasher from the kernel.
+/// A random number that is never zero. The standard library seeds this hasher from the kernel.
 pub fn random() -> u64 {
     RandomState::new().hash_one(0).max(1)
 }
@@ -63,7 +63,8 @@ impl Lineage {
         self.time(reading).max(Time::from_nanos(self.ancestors[0][1].load(Relaxed)))
     }
 
-    /// The inverse of [`Self::time`]. The gate's clock stood still between its epochs, so it is zero for an earlier one's.
+    /// The inverse of [`Self::time`]. A time from an earlier epoch gives zero, since the gate's clock stood still in
+    /// between.
     pub fn reading(&self, time: Time) -> Time {
         let reading = time.as_nanos().saturating_sub_signed(self.offset.load(Relaxed) as i64);
         Time::from_nanos(if time.as_nanos() <= self.ancestors[0][1].load(Relaxed) { 0 } else { reading })

@@ -7,16 +7,19 @@ use crate::{Fetch, Gate, Stamp};
 /// After this many waits that gave it nothing, a reader fetches alone.
 const MAX_WAITS: u8 = 4;
 
-/// A read that waits for an origin. One that joins only what [`WaitingReader::may_join`] allows is served
-/// by its second reply at the latest, however often the page is purged.
+/// A read that waits for an origin, and the rules for which fetches it may share.
+///
+/// A reader gets a reply only if no purge overtook it, or if its fetch began after the reader arrived. A reader that
+/// arrived while the cache was unconfirmed always needs such a later fetch. If it joins only what [`Self::may_join`]
+/// allows, it is served by its second reply at the latest, however often the page is purged.
 #[derive(Clone, Copy, Debug)]
 pub struct WaitingReader {
     /// Fetches with this number or a higher one began after the reader arrived. Numbers, unlike times, never tie.
     first_later_fetch: u64,
-    /// What was left of the confirmation when it arrived.
+    /// What was left of the lease when the reader arrived.
     confirmed_for: Duration,
     has_retried: bool,
-    /// When it arrived, or its last fetch began. A finished fetch is of use only if it began later.
+    /// When the reader arrived, or its last fetch began. A finished fetch is of use only if it began later.
     since: Time,
     waits_left: u8,
     has_gathered: bool,
@@ -64,8 +67,8 @@ impl Gate {
 }
 
 impl WaitingReader {
-    /// `newest` is the page's newest shared fetch. A cache keeps one that has ended for [`Fetch::gather_for`], if
-    /// its leader was unconfirmed.
+    /// Decides what the reader does next. `newest` is the page's newest shared fetch. If that fetch's leader was
+    /// unconfirmed, the cache goes on offering it after it has ended, for [`Fetch::gather_for`].
     pub fn next_step(&mut self, now: Time, newest: Option<(&Fetch, FetchState)>) -> ReaderStep {
         if self.waits_left == 0 {
             return ReaderStep::FetchAlone;
@@ -85,7 +88,7 @@ impl WaitingReader {
         ReaderStep::Lead
     }
 
-    /// For when the page's replies turn out to be of no use to other readers.
+    /// Has the reader fetch alone from now on, as when the page's replies turn out not to be shareable.
     pub fn stop_joining(&mut self) {
         self.waits_left = 0;
     }

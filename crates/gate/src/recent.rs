@@ -25,7 +25,7 @@ struct RecentFrame {
 impl RecentFrame {
     const STARTS: u64 = PAGE_PURGES as u64;
 
-    /// One that is over 200 days late counts as less late, which is safe.
+    /// A frame that is over 200 days late counts as less late, which is safe.
     fn new((drop_by, heard_by): DateRange, start: usize) -> Self {
         let lateness = (heard_by.as_nanos() - drop_by.as_nanos()).min(u64::MAX / Self::STARTS);
         Self { heard_by, lateness_and_start: lateness * Self::STARTS + start as u64 }
@@ -61,7 +61,7 @@ impl RecentPage {
     }
 }
 
-/// The purges of these keys, which are in order, that could have overtaken a fetch begun at `began`.
+/// The purges of these sorted keys that could have overtaken a fetch begun at `began`.
 pub(crate) fn overtaking(
     pages: &[Arc<RecentPage>],
     began: Time,

@@ -1,4 +1,7 @@
-//! The rules themselves, apart from where their state is kept.
+//! The rule by which purges and leases decide a copy's fate. This module holds no state.
+//!
+//! A copy is purged if one of its keys has a purge dated at or after the start of its fetch. Dates only rise, so purges
+//! may come twice or out of order.
 
 use std::time::Duration;
 
@@ -23,7 +26,8 @@ pub enum Doubt {
 }
 
 impl Verdict {
-    /// Adds the confirmation to what the purges say. Read it before them: it vouches only for earlier writes.
+    /// Combines the purges' verdict with the lease. Read the lease before the purges, since it vouches only for those
+    /// that were recorded before it.
     #[inline]
     pub fn given(self, is_confirmed: bool) -> Self {
         match self {
@@ -32,7 +36,7 @@ impl Verdict {
         }
     }
 
-    /// Of two keys of one copy.
+    /// The stricter of the verdicts on two keys of one copy.
     #[inline]
     pub(crate) fn or_worse(self, other: Self) -> Self {
         if self == Self::Serve || other == Self::Refetch { other } else { self }
@@ -62,7 +66,7 @@ impl Purged {
         }
     }
 
-    /// With the purges of both.
+    /// The later of each pair of dates.
     pub fn and(self, other: Self) -> Self {
         Self {
             hard_before: self.hard_before.max(other.hard_before),
@@ -71,14 +75,14 @@ impl Purged {
         }
     }
 
-    /// Hard or soft.
+    /// The date of the last purge, hard or soft.
     #[inline]
     pub fn last(self) -> Time {
         self.hard_before.max(self.soft_before)
     }
 
-    /// Makes rounded dates exact for a fetch that began then. `later` gives the key's purges of that time or later, if
-    /// they are all known.
+    /// Sharpens the ledger's rounded dates for a fetch begun at `began`. `later` gives the key's exact purges from that
+    /// time on, if all are known.
     #[inline]
     pub fn refined(self, began: Time, later: impl FnOnce() -> Option<Self>) -> Self {
         let Some(later) = (began < self.last()).then(later).flatten() else { return self };
@@ -138,12 +142,12 @@ impl Fetched {
     }
 }
 
-/// When a confirmation lapses, under everyone's bound.
+/// When a confirmation lapses, under the default staleness bound.
 pub fn confirmed_until(as_of: Time) -> Time {
     as_of + lease_term(STALENESS_BOUND)
 }
 
-/// How much sooner a confirmation lapses under `bound` than under everyone's.
+/// How much sooner a confirmation lapses under `bound` than under the default bound.
 pub fn shortening(bound: Duration) -> Duration {
     lease_term(STALENESS_BOUND) - lease_term(bound.clamp(LEAST_STALENESS_BOUND, STALENESS_BOUND))
 }
@@ -151,6 +155,6 @@ pub fn shortening(bound: Duration) -> Duration {
 /// Whether a confirmation with `left` to run covers a copy whose bounds have these shortenings.
 #[inline]
 pub fn covers(left: Duration, shortenings: impl IntoIterator<Item = Duration>) -> bool {
-    // Nearly always it is new enough for any bound.
+    // Nearly always the confirmation is new enough for any bound.
     left > shortening(LEAST_STALENESS_BOUND) || !left.is_zero() && shortenings.into_iter().all(|by| left > by)
 }

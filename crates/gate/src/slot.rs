@@ -12,14 +12,16 @@ use crate::rule::Purged;
 pub(crate) const SLOT_WORDS: usize = 4;
 pub(crate) type SlotWords = [AtomicU64; SLOT_WORDS];
 
-// The state has the last read, the count of holders, and a version that is odd from when a key leaves until the next is in.
+// A slot's state word has the time of the last read, the count of stamps that hold the key, and a version. The version
+// is odd while the slot is free or changes keys, as in a seqlock.
 const FIELD: u64 = (1 << 24) - 1;
 const HOLDER: u64 = 1 << 24;
 const VERSION: u64 = 1 << 48;
 
-/// What a slot knows of the soft purges before its last. Each is no later than `before`, or belongs to the run that ends in
-/// the last, and is at most `span` earlier. A run goes on until a copy is stamped, so that copies from before it can count
-/// from its first purge.
+/// What a slot knows of a key's earlier soft purges, so that a grace can count from the first that reached a copy.
+///
+/// A *run* is a series of soft purges with no copy stamped in between. The latest run began at most `span` before the
+/// last purge, and every purge outside it is no later than `before`.
 #[derive(Clone, Copy)]
 struct SoftRun {
     before: Time,
@@ -85,7 +87,7 @@ fn hard_word(before: Time, is_dated: bool) -> u64 {
 }
 
 impl Purged {
-    /// As a slot and a checkpoint have it.
+    /// The dates as slots and checkpoints store them.
     pub fn to_words(self) -> [u64; 2] {
         [hard_word(self.hard_before, self.is_dated), self.soft_before.as_nanos()]
     }
@@ -107,7 +109,7 @@ impl Slot<'_> {
         self.words[3].store(self.words[3].load(Relaxed) | VERSION, Release);
     }
 
-    /// Gives it to a key. `use_of` is that key's [`Self::use_of`].
+    /// Gives the slot to a key. `use_of` is that key's [`Self::use_of`].
     pub fn assign(self, key: Fingerprint, purged: Purged, earlier_soft: Time, use_of: u64) {
         let state = &self.words[3];
         let changing = (state.load(Relaxed) | VERSION) / VERSION * VERSION;
@@ -123,7 +125,7 @@ impl Slot<'_> {
     pub fn record(self, purge: Purge, drop_by: Time, heard_by: Time) {
         let Purged { hard_before, soft_before, .. } = Purged::by(purge, drop_by, heard_by);
         if purge.is_soft() {
-            // Its run, and so any grace, begins at its own date.
+            // A soft purge's run, and so any grace, begins at the purge's own date and not at its arrival.
             self.record_soft(Purged::by(purge, drop_by, drop_by).soft_before);
         } else {
             self.words[1].fetch_or(1, Release);
@@ -178,7 +180,7 @@ impl Slot<'_> {
     #[inline]
     pub fn enter(self, tenancy: Tenancy) {
         _ = self.words[3].fetch_update(Relaxed, Relaxed, |state| match tenancy {
-            // A count that has reached its most stays there.
+            // The count saturates, and then never falls.
             Tenancy::Held => ((state / HOLDER) & FIELD < FIELD).then(|| state + HOLDER),
             // In steps of 69 s, so that hits almost never write.
             Tenancy::Read(now) => {

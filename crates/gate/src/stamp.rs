@@ -12,16 +12,16 @@ use crate::{Gate, Grace};
 /// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
 pub struct Stamp {
     pub(crate) gate: Gate,
-    /// Zero if the reply was lost for a reason that its keys do not show.
+    /// The gate's epoch at the fetch. Zero marks a reply that is dead for a reason that its keys do not show.
     pub(crate) epoch: u64,
-    /// On the caller's clock. Zero if that was another process's.
+    /// When the fetch began, on the caller's clock. Zero if the stamp is from an earlier epoch.
     pub(crate) began: Time,
     /// In the gate's time. Hard purges go by the body's request, so that a validator which missed a change cannot save a
     /// copy from one that arrives late.
     pub(crate) fetched: Fetched,
-    /// Zero if it was made from bytes.
+    /// Zero if the stamp was read from bytes.
     pub(crate) fetch_number: u64,
-    /// In order.
+    /// Sorted, with no repeats.
     pub(crate) keys: Box<[Fingerprint]>,
     /// Where each key was last found in the index, or null. A hit goes straight there.
     pub(crate) slots: Box<[AtomicPtr<SlotWords>]>,
@@ -54,10 +54,10 @@ impl Gate {
 }
 
 impl Stamp {
-    /// Call it on every read, with a time taken after the request arrived. It takes no lock.
+    /// Decides whether the copy may be served. Call it on every read, with a time taken after the request arrived.
     #[inline]
     pub fn check(&self, now: Time) -> Verdict {
-        // Read first: a confirmation vouches only for the marks written before it.
+        // The lease is read first, since it vouches only for the purges recorded before it.
         let confirmed = self.is_confirmed_by(self.gate.confirmed_for(now));
         self.purges().given(confirmed)
     }
@@ -107,7 +107,7 @@ impl Stamp {
 
     /// The memory that its keys take in the gate, if no other copy shares them.
     pub fn bytes(&self) -> usize {
-        // Its two words here, and a slot in an index that is about half empty.
+        // A key takes two words in the stamp, and a slot in an index that is about half empty.
         const KEY_BYTES: usize = 16 + 80;
         self.keys.len() * KEY_BYTES
     }
@@ -117,7 +117,7 @@ impl Stamp {
     pub fn to_bytes(&self) -> Vec<u8> {
         let Fetched { at_origin, body_began, validated } = self.fetched;
         self.keys().for_each(|key| _ = self.gate.tables().indexed(key, Some(Tenancy::Read(validated))));
-        // The index may lose its keys.
+        // The index may evict these keys, so the ledger must be able to answer for them.
         self.gate.tables().open_ledger();
         let times = [self.began, at_origin, body_began, validated].map(Time::as_nanos);
         let words = [self.epoch, self.keys.len() as u64].into_iter().chain(times);
@@ -142,7 +142,7 @@ impl Stamp {
         self.judge(self.fetched)
     }
 
-    /// What the purges would say if it had these times.
+    /// What the purges would say of the copy if it had been fetched at these times.
     pub(crate) fn judge(&self, fetched: Fetched) -> Verdict {
         let tables = self.gate.tables();
         if tables.lineage().end_of(self.epoch).is_none() {

@@ -91,7 +91,8 @@ pub fn in_batches(purges: impl IntoIterator<Item = Purge>, mut take: impl FnMut(
 }
 
 impl Tables {
-    /// An arena that has no parts yet gives empty ones, and `None` if it has no room.
+    /// Opens the tables in an arena, or makes empty ones in a new arena. `None` if it has no room, or holds something
+    /// else.
     pub fn new(arena: Arc<dyn Arena>) -> Option<Self> {
         let words = size_of::<TablesHeader>() / 8;
         let is_sound = arena.open(0, words)
@@ -139,15 +140,15 @@ impl Tables {
         }
     }
 
-    /// What they have already stays. Shortfalls are counted afresh.
+    /// Limits further growth, but shrinks nothing. Shortfalls are counted afresh.
     pub fn set_quota(&self, quota: Quota) {
         self.header().shortfalls.store(0, Relaxed);
         self.header().index.max_bytes.store(quota.index_bytes as u64, Relaxed);
         self.header().ledger.max_bytes.store(quota.ledger_bytes as u64, Relaxed);
     }
 
-    /// Until then it keeps no purges, which will do while the index has the keys of every copy. Returns false if there
-    /// is no room.
+    /// Starts the ledger, and returns false if there is no room. Until then the ledger keeps no purges, which is safe
+    /// while the index has the keys of every copy.
     pub fn open_ledger(&self) -> bool {
         if !self.ledger().is_open() {
             self.edit().open_ledger();
@@ -164,7 +165,7 @@ impl Tables {
         if purges.iter().fold(false, |found, &purge| found | (purge == Purge::CHECK_ALL)) {
             raise(&self.header().checked_before, before);
         }
-        // It goes ahead of a waiting editor, which may be waiting for a thread of low priority.
+        // A recursive read goes ahead of a waiting editor, which may itself be waiting for a thread of low priority.
         let layout = self.layout.read_recursive();
         let is_full = self.ledger().record(purges, before);
         self.index().record(purges, drop_by, heard_by);
@@ -178,7 +179,7 @@ impl Tables {
         }
     }
 
-    /// The same, for keys that count as purged once the index lacks them.
+    /// Like [`Self::record`], but only in the index. It is for keys that count as purged once the index lacks them.
     pub fn record_if_indexed(&self, purges: &[Purge], drop_by: Time, heard_by: Time) {
         let _layout = self.layout.read_recursive();
         self.index().record(purges, drop_by, heard_by);
@@ -192,7 +193,7 @@ impl Tables {
         }
     }
 
-    /// Call it with an editor.
+    /// The caller holds the exclusive lock.
     fn turn_volume(&self) {
         let _preparing = self.preparing.lock();
         self.ledger().turn();
@@ -217,7 +218,7 @@ impl Tables {
         Some(Editor { tables: self, _layout: self.layout.try_write()? })
     }
 
-    /// The key's dates, if the index has it. It stays there for this reason too.
+    /// The key's dates, if the index has it. Any `tenancy` is added to the reasons for keeping the key.
     #[inline]
     pub fn indexed(&self, key: Fingerprint, tenancy: Option<Tenancy>) -> Option<Purged> {
         let (slot, purged) = self.index().get(key)?;
@@ -287,11 +288,11 @@ impl Tables {
         purged.judge(copy, || Time::from_nanos(self.header().late_until.load(Acquire)))
     }
 
-    /// Since when a copy has been in doubt, on the machine's clock, and why. `None` if it is not, or the time is unknown.
-    /// The lease ends at `lease_end` under everyone's bound, and `shortening` sooner under the copy's.
+    /// Since when a copy has been in doubt, on the machine's clock, and why. `None` if it is not, or the time is
+    /// unknown. The lease ends at `lease_end` under the default bound, and `shortening` sooner under the copy's.
     ///
-    /// Where the first purge that it has not answered has no known date, the doubt counts from the copy's last validation.
-    /// But if the key has had a hard purge, the unknown one may be the late arrival of that, which leaves no grace.
+    /// If the copy's first unanswered purge has no known date, the doubt counts from the copy's last validation. But if
+    /// the key has had a hard purge, the unknown purge may be the late arrival of that, which allows no grace.
     pub fn doubt(
         &self,
         now: Time,
@@ -375,7 +376,7 @@ impl Editor<'_> {
         }
     }
 
-    /// Has the index keep a key. If it is new, `refine` may improve on the ledger's dates.
+    /// Puts a key in the index, or keeps it there. For a new key, `refine` may improve on the ledger's dates.
     pub fn admit(&self, key: Fingerprint, tenancy: Tenancy, refine: impl FnOnce(Purged) -> Purged) {
         let (index, ledger) = (self.tables.index(), self.tables.ledger());
         if self.tables.indexed(key, Some(tenancy)).is_some() {
@@ -388,7 +389,8 @@ impl Editor<'_> {
         if !index.has_room(key) {
             self.open_ledger();
         }
-        // The ledger cannot stand in for such a key. Once that is cramped too, old copies must give way.
+        // A key whose date is below the ledger's floor is evicted last, since its old copies would die with it. Once
+        // the ledger is out of room too, those copies must give way.
         index
             .insert(key, purged, tenancy, |dates| dates.hard_before < ledger.floor() && !ledger.is_cramped());
     }

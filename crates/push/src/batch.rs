@@ -22,10 +22,12 @@ const NAMED: u8 = 0xe0;
 const STREAM_BITS: u8 = 0x0f;
 const _: () = assert!(MAX_FRAME_PURGES < NAMED as usize && MAX_INTAKES <= STREAM_BITS as usize);
 
-/// A frame this large begins a run whole. That costs it little, and it need not wait if the one before is lost.
+/// A frame this large is sent whole if it begins a run. That costs little, and it can be read if the one before is
+/// lost.
 pub(crate) const LARGE_BYTES: usize = 256;
 
-/// 12 bits of a frame's position and 20 of its link. The link's are for a receiver that is thousands of frames out.
+/// A frame's short name: 12 bits of its position and 20 of its link. The link's bits prevent a false match at a
+/// receiver that is thousands of frames out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FrameName(u32);
 
@@ -133,12 +135,12 @@ impl Batches {
         Self { most_bytes, all: Vec::new() }
     }
 
-    /// Returns how many bytes that took.
+    /// Adds a frame unabridged, and returns how many bytes it took.
     pub fn add_whole(&mut self, frame: FrameRef) -> usize {
         self.place(None, |bytes, _| write_whole(frame, bytes))
     }
 
-    /// Takes a frame with its own link.
+    /// Adds a frame, abridged if possible. `link` is the frame's own hash.
     pub(crate) fn add(&mut self, frame: FrameRef, link: Link, last_whole: &mut LastWhole) {
         let Frame { stream, position, stamp_us, payload, .. } = frame;
         let follows = frame.follows().filter(|_| last_whole.allows_abridging(frame));

@@ -18,7 +18,7 @@ fn factor(sum: u32, batch: u32) -> u8 {
 }
 
 pub(crate) struct SumEncoder {
-    /// Of the next packet.
+    /// The number of the next packet.
     number: u32,
     /// Recent batches with their packets' numbers, oldest first.
     window: VecDeque<(u32, Vec<u8>)>,
@@ -32,7 +32,8 @@ impl SumEncoder {
         Self { number, window: VecDeque::new(), longest: 0, is_covered: true }
     }
 
-    /// A sum is as long as its longest batch. So it leaves out older ones that would make it much longer.
+    /// The batches that the next sum covers. A sum is as long as its longest batch, so much longer old ones are left
+    /// out.
     fn covered(&self) -> impl Iterator<Item = &(u32, Vec<u8>)> {
         let reach = if self.longest < SHORT_SUM_BYTES { SHORT_WINDOW } else { LONG_WINDOW };
         self.window.iter().filter(move |(number, batch)| {
@@ -74,9 +75,9 @@ impl SumEncoder {
 }
 
 struct Equation {
-    /// Of the unknown batches, by their slots.
+    /// The factors of the unknown batches, by slot.
     factors: [u8; SLOTS],
-    /// The slot of the oldest of them. Its factor is one.
+    /// The slot of the oldest unknown batch, whose factor is one.
     pivot: usize,
     bytes: Vec<u8>,
 }
@@ -97,7 +98,10 @@ impl Equation {
     }
 }
 
-/// No equation has a factor for a known batch, or for another's pivot. So there are fewer equations than slots.
+/// Rebuilds lost batches from sums.
+///
+/// The equations stay in reduced form: none has a factor for a known batch, or for another equation's pivot. So there
+/// are no more equations than slots.
 #[derive(Default)]
 pub(crate) struct Decoder {
     /// The slots stand for this packet and those just before.
@@ -112,8 +116,8 @@ fn slot(number: u32) -> usize {
 }
 
 impl Decoder {
-    /// Hands each batch that the packet lets it rebuild to `rebuilt`. Returns how many packets further the link is now,
-    /// unless this one is a copy or far from the last.
+    /// Takes a packet, and hands each batch that can now be rebuilt to `rebuilt`. Returns how far the link's packet
+    /// number has advanced, or `None` for a duplicate or a packet far from the last.
     pub fn take(&mut self, packet: &PushPacket, mut rebuilt: impl FnMut(&[u8])) -> Option<u32> {
         let step = packet.number.wrapping_sub(self.newest) as i32;
         let is_near = step.unsigned_abs() < SLOTS as u32;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkspur_frame::Frame;
 use larkspur_types::{Time, TokenBucket};
 
-/// Frames are few while they come at under this rate. One with many purges counts as several.
+/// Frames count as few while they come more slowly than this. A frame with many purges counts as several.
 const FRAMES_PER_S: u32 = 100;
 const BYTES_OF_A_FRAME: usize = 48;
 /// A rush of frames may run this far ahead of that rate. So may the datagrams, ahead of theirs.
@@ -34,7 +34,7 @@ impl Default for Direct {
 }
 
 impl Direct {
-    /// Whether a link can spare what it may take at either end, which is about 2 Mbit/s.
+    /// Whether a link can spare what the direct push may take at either end, which is about 2 Mbit/s.
     pub fn fits(link_bytes_per_s: Option<u32>) -> bool {
         link_bytes_per_s.is_none_or(|link| link >= LEAST_LINK_BYTES_PER_S)
     }

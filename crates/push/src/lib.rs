@@ -2,10 +2,14 @@
 //!
 //! No promise of safety rests on it. It may lose a frame or make a false one, as any relay may.
 //!
-//! A [`PushSender`] gathers frames into *batches*, one to a datagram, and numbers the datagrams of each link. Among them
-//! it sends *sums* of the last few batches, which are a sliding-window erasure code: a [`Receiver`] rebuilds as many
-//! lost batches as it gets sums. How many are sent follows the loss that the receiver measures, and the room on the links.
-//! The [`Puller`] asks for whatever is still missing.
+//! A [`PushSender`] gathers frames into *batches*, one to a datagram, and numbers the datagrams of each link. Among
+//! them it sends *sums* of the last few batches, which are a sliding-window erasure code: a [`Receiver`] rebuilds as
+//! many lost batches as it gets sums. How many are sent follows the loss that the receiver measures, and the room on
+//! the links. The [`Puller`] asks for whatever is still missing.
+//!
+//! A node's *parents* are those that it subscribes to. It gets each stream by a first *way*, and by a second from
+//! another parent if there is room. A link is *far* if it joins two cities, and *thin* if its capacity is known to be
+//! low.
 
 pub mod batch;
 mod code;

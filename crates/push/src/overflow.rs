@@ -23,7 +23,7 @@ struct Period {
     began: Time,
     /// How many packets each sender has sent, and how many of them have come.
     senders: FxHashMap<SocketAddr, [u32; 2]>,
-    /// Those that came, and about how many were sent.
+    /// The bytes that arrived, and an estimate of those that were sent.
     bytes: usize,
     sent_bytes: usize,
     /// The least by which a frame was late.
@@ -47,7 +47,8 @@ impl Overflow {
         let transit_us = (now.as_nanos() / 1000).wrapping_sub(stamp_us) as i64;
         let least_us = self.least_transits_us[usize::from(stream)].get_or_insert(transit_us);
         let late_us = transit_us.saturating_sub(*least_us);
-        // It creeps up, so that a longer route or a drifting clock is forgiven within a thousand frames or so.
+        // The least transit time creeps up, so a longer route or a drifting clock is forgiven within about 1,000
+        // frames.
         *least_us = transit_us.min(least_us.saturating_add(late_us / 1024));
         let late = Duration::from_micros(late_us.max(0) as u64);
         self.period.queue = Some(self.period.queue.map_or(late, |least| least.min(late)));

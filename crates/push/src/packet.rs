@@ -9,19 +9,19 @@ pub(crate) const PACKET_HEADER_BYTES: usize = 11;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PushPacket<'a> {
-    /// Each link counts from a random start, so the packets of two are never taken for one's.
+    /// Each link counts from a random start, so that two links' packets are not mixed up.
     pub number: u32,
     /// Another packet follows within this time, unless it is zero.
     pub next_ms: u8,
     pub sum: Option<Sum<'a>>,
-    /// It may be empty.
+    /// The new frames, if any.
     pub batch: &'a [u8],
 }
 
 /// A sum of multiples of earlier packets' batches, each padded with zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sum<'a> {
-    /// A bit for each of them. The lowest is the packet just before.
+    /// A bit for each packet whose batch is in the sum. The lowest bit is for the packet just before.
     pub covers: u32,
     pub bytes: &'a [u8],
 }

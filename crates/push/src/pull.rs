@@ -22,7 +22,7 @@ use crate::timing::{
 pub const LONG_GAP_FRAMES: u64 = 1024;
 const MAX_WANTS: usize = 512;
 const MAX_SPANS_IN_A_PULL: usize = 48;
-/// After that, only a digest that offers the frame starts another try.
+/// After this many tries, only a digest that offers the frame starts another.
 const MAX_TRIES: u8 = 8;
 /// The most bytes on order. Each step of backoff halves it, and doubles every wait.
 const WINDOW_BYTES: usize = 192 << 10;
@@ -42,7 +42,7 @@ pub trait FrameStock {
 
     fn held(&self, stream: u8) -> &SpanSet;
 
-    /// In a datagram.
+    /// The mean size of the stream's frames in a datagram.
     fn mean_frame_bytes(&self, stream: u8) -> usize;
 }
 
@@ -71,7 +71,7 @@ struct SilenceWatch {
     /// When that parent's next packet is overdue, and how many probes have been sent since its last.
     due: Time,
     probes: u8,
-    /// To whoever was probed last.
+    /// The round trip to the node that was probed last.
     round_trip: Duration,
     /// Who has brought new frames meanwhile.
     stand_in: Option<SocketAddr>,
@@ -95,7 +95,7 @@ struct WantedSpan {
     span: Span,
     /// Who offered it, and so is asked first.
     holder: Option<Source>,
-    /// It is the newest part of a gap that catch-up reads too.
+    /// Whether this is the newest part of a long gap, whose rest is left to catch-up.
     is_backlog: bool,
     tries: u8,
     due: Time,
@@ -122,13 +122,13 @@ pub struct Puller {
     pub leaves_backlog: bool,
     /// For each stream, the newest frame of a backlog that was pulled too late to be fresh.
     newest_stale: [Position; MAX_INTAKES],
-    /// Of the link to other cities, if this node pulls across it and it is thin.
+    /// The capacity of the link to other cities, if this node pulls across it and it is thin.
     link_bytes_per_s: Option<u32>,
     /// What the push leaves of such a link. A backlog gets only what the losses of the moment do not use.
     budget: TokenBucket,
     /// How long answers wait on the way in. A pull that is repeated sooner only lengthens that.
     queue: Duration,
-    /// Since the last review.
+    /// These three counts are since the last review.
     pushed_frames: usize,
     ordered_frames: usize,
     repaired_frames: usize,
@@ -196,7 +196,8 @@ impl Puller {
         }
     }
 
-    /// Follows the frames of each packet. Another is to come within `next_ms`, unless that is zero. Returns when it is overdue.
+    /// Call it after the frames of each packet. The parent promises another packet within `next_ms`, unless that is
+    /// zero. Returns when that packet will be overdue.
     pub fn hear_packet(&mut self, now: Time, from: SocketAddr, next_ms: u8, stock: &impl FrameStock) -> Time {
         let overdue = now + Duration::from_millis(next_ms.into()) + self.loss_delay();
         let due = match (next_ms, self.is_in_overlay) {
@@ -267,7 +268,7 @@ impl Puller {
         self.notice(now, stream, Span { through, ..span }, Some(holder), stock);
     }
 
-    /// These frames exist.
+    /// Notes that the frames in `span` exist, and schedules pulls for those that the node lacks.
     fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, stock: &impl FrameStock) {
         let held = stock.held(index);
         if span.is_empty() || held.contains(span) {
@@ -358,7 +359,7 @@ impl Puller {
         let mut remainders = Vec::new();
         let spacing = wants.iter().map(|want| self.spacing(want.stream)).min().unwrap_or_default();
         self.rests_until = now + (spacing / 2).min(self.loss_delay());
-        // The newest can still be on time.
+        // The most urgent go first, since the newest frames can still be on time.
         for want in wants.iter_mut().rev().filter(|want| want.tries < MAX_TRIES) {
             // A request is going anyway, so a gap need not wait for the other way.
             let sooner_by = if want.tries == 0 { self.spacing(want.stream) } else { Duration::ZERO };
@@ -439,7 +440,7 @@ impl Puller {
         Some(address)
     }
 
-    /// Each answer repeats those that are still on their way, so no more than three are, and on a thin link only one.
+    /// The pause between probes. Their answers overlap, so at most three may be on their way, and one on a thin link.
     fn between_probes(&self, round_trip: Duration) -> Duration {
         BEAT.max(if self.link_bytes_per_s.is_some() { round_trip } else { round_trip / 3 })
     }

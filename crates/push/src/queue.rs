@@ -1,6 +1,7 @@
-//! When the frames for one link leave, and which packets have sums.
+//! Decides when the frames for one link leave, and which packets carry sums.
 //!
-//! Datagrams and wake-ups are what costs, so frames wait for company, and a sum rides with a later batch if it can.
+//! The main costs are datagrams and wake-ups. So frames wait briefly to share a datagram, and a sum goes with a later
+//! batch if it can.
 
 use std::time::Duration;
 
@@ -15,36 +16,36 @@ use crate::room::{Loss, Room};
 use crate::subscription::Spacing;
 use crate::timing::{BEAT, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
-/// Frames that fill this much wait for no more company. A longer train saves little, and queues behind the others.
+/// Frames that fill this much leave without waiting for more. A longer train saves little, and queues behind others.
 const TRAIN_BYTES: usize = 4800;
 /// How many sums follow the last batch before a lull. No later packet would reveal its loss.
 const SUMS_IN_A_LULL: f32 = 3.0;
-/// Short ones go on for this long, which outlasts most spells of loss.
+/// Short sums go on for this long, which outlasts most spells of loss.
 const SHORT_SUMS_FOR: Duration = Duration::from_millis(64);
 
 /// What a link is like at the moment.
 pub(crate) struct Conditions {
     pub packet_bytes: usize,
-    /// It leads to another city, where bytes are dear.
+    /// The link leads to another city, where bandwidth is scarce.
     pub is_far: bool,
     pub loss: Loss,
     pub room: Room,
 }
 
 pub(crate) struct SendQueue {
-    /// Each with its own link.
+    /// The frames to send, each with its own hash.
     waiting: Vec<(Frame, Link)>,
     waiting_bytes: usize,
     last_whole: LastWhole,
     encoder: SumEncoder,
     /// How many sums are owed.
     owed: f32,
-    /// When frames last left, and how many sums have since. Those do not make a link busy.
+    /// When frames last left, and how many sums have left alone since. Lone sums do not make a link busy.
     last_sent: Time,
     lone_sums: u8,
-    /// Between the last few times that frames left.
+    /// The mean time between the last few departures of frames.
     mean_gap: Duration,
-    /// The least among the newest frames, which leave or have left together.
+    /// The least spacing among the newest frames, which leave or have left together.
     spacing: Spacing,
     due: Time,
 }
@@ -70,7 +71,8 @@ impl SendQueue {
         (self.waiting.clone(), self.due)
     }
 
-    /// Has each stream's next frame go whole, for a new subscriber. That may bring frames that waited for it on another link.
+    /// Prepares for a new subscriber: each stream's next frame goes whole. `unsent` has any frames that were waiting
+    /// for that subscriber in another queue.
     pub fn begin_afresh(&mut self, (unsent, due): (Vec<(Frame, Link)>, Time)) {
         for (frame, link) in unsent {
             if self.waiting.iter().all(|&(_, known)| known != link) {

@@ -84,12 +84,12 @@ pub struct Receiver {
     /// Oldest first.
     unlinked: VecDeque<Unlinked>,
     payload: Vec<u8>,
-    /// Of the last packet: how many its link had sent since the one before, and its bytes.
+    /// For the last packet: how many packets its parent had sent since the previous arrival, and its size in bytes.
     pub last_packet: (u32, usize),
 }
 
 impl Receiver {
-    /// Returns whether all of it was well formed.
+    /// Reads a packet, and any batches that its sum rebuilds, into `holder`. Returns whether all were well formed.
     pub fn take(
         &mut self,
         now: Time,

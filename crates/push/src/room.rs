@@ -10,7 +10,7 @@ use larkspur_types::{Time, water_level};
 use crate::subscription::Spacing;
 use crate::timing::{BEAT, RATE_AVERAGED_OVER, RATE_KEPT_FOR};
 
-/// A link that has shown no loss may begin to at any moment.
+/// The least loss that is planned for, since a clean link may begin to lose at any moment.
 const LEAST_LOSS: f32 = 0.02;
 /// What a frame's bytes are multiplied by on the wire, if it fills a datagram.
 const WITH_HEADERS: f32 = 1.06;
@@ -40,7 +40,7 @@ impl StreamRates {
     pub fn count(&mut self, now: Time, frame: FrameRef) {
         let (rate, over_s) = (&mut self.0[usize::from(frame.stream)], RATE_AVERAGED_OVER.as_secs_f32());
         let elapsed_s = frame.stamp_us.wrapping_sub(rate.stamp_us) as i64 as f32 / 1e6;
-        // A late frame moves no time. One that is very late shows that the last stamp was false.
+        // A late frame does not move the stream's clock, unless it is so late that the last stamp must have been false.
         if !(-RATE_KEPT_FOR.as_secs_f32() * 8.0..=0.0).contains(&elapsed_s) {
             rate.bytes_per_s /= 1.0 + elapsed_s.abs() / over_s;
             rate.stamp_us = frame.stamp_us;
@@ -51,7 +51,7 @@ impl StreamRates {
         rate.heard = now;
     }
 
-    /// For each stream.
+    /// The present rate of each stream.
     pub fn bytes_per_s(&self, now: Time) -> [f32; MAX_INTAKES] {
         self.0.map(|rate| if now - rate.heard < RATE_KEPT_FOR { rate.bytes_per_s } else { 0.0 })
     }
@@ -76,7 +76,8 @@ impl Inflow {
             as f32
     }
 
-    /// With the repairs that it then needs. One that came and went would leave holes in every chunk.
+    /// Whether the link has room for the stream and its repairs. The test has hysteresis, since a stream that came and
+    /// went would leave holes in every chunk.
     pub fn carries(&self, stream: usize, was_carried: bool) -> bool {
         self.rates[stream] <= self.level(if was_carried { ONE_WAY_SHARE } else { TWO_WAYS_SHARE }, 1.0) + 1.0
     }
@@ -101,7 +102,7 @@ impl Inflow {
         TWO_WAYS_SHARE * self.bytes_per_s / self.both_ways() - 1.0
     }
 
-    /// For a stream of this `rate`.
+    /// How many sums each batch has room for, in a stream of this `rate` that has no second way.
     pub fn sums_on_one_way(&self, rate: f32, loss: Loss) -> f32 {
         // Full frames come so close together that fewer sums mend a loss in time.
         let most = if rate > FULL_FRAMES_BYTES_PER_S { 0.36 } else { 1.0 };
@@ -119,7 +120,7 @@ pub(crate) fn on_the_wire(rate: f32, spacing: Spacing) -> f32 {
 #[derive(Clone, Copy)]
 pub(crate) struct Outflow {
     bytes_per_s: f32,
-    /// Before any sums.
+    /// The bytes a second that feeds have taken, without their sums.
     taken: f32,
 }
 
@@ -145,7 +146,7 @@ impl Outflow {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Room {
     pub has_second_ways: bool,
-    /// For each batch.
+    /// The most sums for each batch.
     pub most_sums: f32,
 }
 
@@ -172,7 +173,7 @@ impl Loss {
         (5.0 * self.0).min(1.0)
     }
 
-    /// What these leave has to be pulled.
+    /// With no second way, whatever the sums fail to rebuild must be pulled.
     pub fn sums_on_the_only_way(self) -> f32 {
         (6.0 * self.0).min(1.0)
     }

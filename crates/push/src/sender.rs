@@ -23,9 +23,9 @@ const BYTES_BETWEEN_DATAGRAMS: f32 = 6000.0;
 
 pub struct Subscriber {
     pub address: SocketAddr,
-    /// Unless it renews its subscription.
+    /// When the subscription ends, unless it is renewed.
     pub until: Time,
-    /// It is a feeder or an intake, which hears so much that it reads what can wait only on its beat.
+    /// Whether it is a feeder or an intake. Those hear so much that they read unhurried packets only once a beat.
     pub has_beat: bool,
     /// It is in another city.
     pub is_far: bool,
@@ -34,14 +34,14 @@ pub struct Subscriber {
 /// A packet to send.
 pub struct Outgoing<'a> {
     pub to: &'a [SocketAddr],
-    /// It need not wake its receivers.
+    /// Whether the packet can wait until something else wakes its receivers.
     pub is_patient: bool,
     pub packet: &'a [u8],
 }
 
 /// Subscribers who get the very same packets.
 struct SubscriberGroup {
-    /// With no loss, since that is each member's own.
+    /// What the members subscribe to. Its `loss_percent` is zero, since each member has its own.
     wants: Subscription,
     has_beat: bool,
     is_far: bool,
@@ -60,7 +60,8 @@ impl SubscriberGroup {
         self.members.swap_remove(index);
     }
 
-    /// A member that leaves its second way unread no longer has the sooner of two. Where time is short, its first makes up for that.
+    /// The spacing that a feed really gets. It is wider on a thin link, to save headers. It is narrower on a first way
+    /// when time is short, since a member that leaves its second way unread no longer gets the sooner of two copies.
     fn spacing(&self, Feed { spacing, is_second }: Feed) -> Spacing {
         if let Some(link) = self.wants.link_bytes_per_s.filter(|_| self.is_far && !self.room.has_second_ways)
         {
@@ -92,7 +93,7 @@ pub struct PushSender {
     /// Those who subscribed earlier are first.
     groups: Vec<SubscriberGroup>,
     rates: StreamRates,
-    /// The one that starts here.
+    /// The stream that this node writes, if it is an intake.
     pub own_stream: Option<u8>,
     /// This node's share of its site's link to other cities, unless that is ample.
     pub site_bytes_per_s: Option<u32>,
@@ -193,7 +194,7 @@ impl PushSender {
         });
     }
 
-    /// Takes a new frame with its own link, and whom it came `from`.
+    /// Queues a new frame for every subscriber to its stream. `link` is the frame's own hash.
     pub fn enqueue(&mut self, now: Time, frame: &Frame, link: Link, from: Option<SocketAddr>) {
         self.rates.count(now, frame.borrowed());
         if self.next_review <= now {
@@ -209,9 +210,11 @@ impl PushSender {
         }
     }
 
+    /// Decides which feeds the links have room for, and how many sums.
+    ///
     /// A packet crosses this server's link, and on its way to another city both sites' links as well. First ways get
-    /// their room before second ways, this city before others, light streams before heavy ones, and earlier subscribers
-    /// before later ones. So a crowd that turns to one parent at once takes nothing from those whom it feeds.
+    /// room before second ways, this city before others, light streams before heavy ones, and earlier subscribers
+    /// before later ones. So a crowd that turns to one parent at once takes nothing from those whom it already feeds.
     fn review_room(&mut self, now: Time) {
         self.next_review = now + BEAT;
         let rates = self.rates.bytes_per_s(now);

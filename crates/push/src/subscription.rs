@@ -37,7 +37,8 @@ pub struct Subscription {
     pub link_bytes_per_s: Option<u32>,
     /// The capacity of its link, if that is thin beyond doubt. A stream that does not fit is left to catch-up.
     pub limit_bytes_per_s: Option<u32>,
-    /// Of this parent's datagrams, by [`Receiver::loss_percent`](crate::Receiver::loss_percent).
+    /// The share of this parent's datagrams that are lost, by
+    /// [`Receiver::loss_percent`](crate::Receiver::loss_percent).
     pub loss_percent: u8,
 }
 

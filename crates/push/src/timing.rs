@@ -1,4 +1,4 @@
-//! What the push keeps time by.
+//! The push's intervals and timeouts.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -7,20 +7,20 @@ use larkspur_types::Time;
 
 /// A busy node does all that can wait together, at whole multiples of this on its clock, and sleeps in between.
 pub const BEAT: Duration = Duration::from_millis(4);
-/// Between datagrams inside the farthest cities, and inside any in a flood.
+/// The least spacing of datagrams inside a city. The farthest cities use it, and so does any city in a flood.
 pub const LEAST_SPACING: Duration = Duration::from_millis(1);
 /// Inside a city, frames with less spacing than these wake a member on both ways, and those with more have time to spare.
 pub(crate) const QUICKENED_SPACINGS: RangeInclusive<Duration> =
     Duration::from_millis(3)..=Duration::from_millis(8);
 /// The least lull after which a sum is sent alone. Further ones come at doubling intervals.
 pub(crate) const LULL: Duration = Duration::from_millis(8);
-/// No parent can make a member leave its other messages for longer.
+/// The longest that a member waits for a parent's announced packet while it leaves other messages unread.
 pub(crate) const LONGEST_REST: Duration = Duration::from_millis(28);
 /// A stream's rate is an average over about this long. A burst is then noticed before it has filled a link's queue.
 pub(crate) const RATE_AVERAGED_OVER: Duration = Duration::from_millis(25);
 /// A stream that has brought nothing for this long has no rate.
 pub(crate) const RATE_KEPT_FOR: Duration = Duration::from_millis(250);
-/// A link overflows if it has in two such periods in a row. A stall's backlog is read far sooner.
+/// A link overflows if it is full in two such periods in a row. A stall's backlog is read far sooner.
 pub(crate) const OVERFLOW_PERIOD: Duration = Duration::from_millis(16);
 /// Frames wait so long for the one that they follow. That is time for a pull across the world.
 pub(crate) const UNLINKED_KEPT_FOR: Duration = Duration::from_millis(500);
