@@ -20,7 +20,7 @@ use prometheus_client::registry::Registry;
 
 use crate::cache_keys::{cache_keys, follow_keys};
 use crate::checkpoints::CheckpointThread;
-use crate::holdings::Holder;
+use crate::holdings::HoldingsOwner;
 use crate::inquiries::{self, Look};
 use crate::kept_gate::KeptGate;
 use crate::late::LateEffects;
@@ -179,7 +179,7 @@ impl Agent {
     pub(crate) fn join(
         &mut self,
         gate: Arc<dyn Sink>,
-        holder: Arc<dyn Holder>,
+        holder: Arc<dyn HoldingsOwner>,
         origin_lease: Option<OriginLease>,
         admin: Admin,
     ) -> Result<Running> {
@@ -233,7 +233,7 @@ impl Agent {
     fn start_installer(
         &self,
         gate: Arc<dyn Sink>,
-        holder: Arc<dyn Holder>,
+        holder: Arc<dyn HoldingsOwner>,
         bounds: Arc<Mutex<OwnBounds>>,
         protocol: Protocol<EdgeMachine>,
     ) -> std::io::Result<Installer> {

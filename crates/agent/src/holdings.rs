@@ -35,7 +35,7 @@ fn no_earlier_than(Dates { drop_by, heard_by }: Dates, floor: Time) -> Dates {
 pub type Editions = [Option<(u64, Position, u32)>; MAX_INTAKES];
 
 /// Gives access to the holdings, in this process or in shared memory.
-pub trait Holder: Send + Sync {
+pub trait HoldingsOwner: Send + Sync {
     fn update(&self, change: &mut dyn FnMut(&Holdings));
 
     /// This version of the table is in force in this process.
@@ -89,7 +89,7 @@ pub trait Holder: Send + Sync {
     }
 }
 
-impl Holder for Holdings {
+impl HoldingsOwner for Holdings {
     fn update(&self, change: &mut dyn FnMut(&Holdings)) {
         change(self);
     }

@@ -6,13 +6,13 @@ use larkspur_protocol::{Dates, FrameRef, SpoolJob};
 use larkspur_runtime::{Clock, Observer};
 use larkspur_service::{ChunkHost, Stopwatch};
 
-use crate::holdings::Holder;
+use crate::holdings::HoldingsOwner;
 use crate::sink::Sink;
 use crate::spool::Spool;
 
 pub struct LateEffects {
     pub gate: Arc<dyn Sink>,
-    pub holder: Arc<dyn Holder>,
+    pub holder: Arc<dyn HoldingsOwner>,
     pub spool: Spool,
     pub stopwatch: Arc<Stopwatch>,
     pub clock: Clock,

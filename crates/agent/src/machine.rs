@@ -10,12 +10,12 @@ use larkspur_protocol::{
     Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, NetworkId, Skip, TableContent,
     TableHost, TableUpdate,
 };
-use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, Observer, Outbox};
+use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, Observer, SocketOutbox};
 use larkspur_service::{Bulk, Installer, Stopwatch};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
-use crate::holdings::{Editions, Holder};
+use crate::holdings::{Editions, HoldingsOwner};
 use crate::origin_lease::OriginLease;
 use crate::sink::Sink;
 use crate::vitals::Vitals;
@@ -31,14 +31,14 @@ pub struct EdgeMachine {
 
 impl EdgeMachine {
     /// Call it before anything that may confirm the cache.
-    fn watch_for_freeze(&mut self, now: Time, outbox: &mut Outbox) {
+    fn watch_for_freeze(&mut self, now: Time, outbox: &mut SocketOutbox) {
         self.freezes.check(|| self.core.handle_lost_time(now, &mut AgentIo(&self.effects, outbox)));
     }
 }
 
 pub struct Effects {
     pub gate: Arc<dyn Sink>,
-    pub holder: Arc<dyn Holder>,
+    pub holder: Arc<dyn HoldingsOwner>,
     pub installer: Installer,
     pub stopwatch: Arc<Stopwatch>,
     pub clock: Clock,
@@ -70,12 +70,12 @@ impl Effects {
 impl Machine for EdgeMachine {
     type Command = FinishedWork;
 
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
+    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox) {
         self.watch_for_freeze(now, outbox);
         self.core.handle_message(now, message, &mut AgentIo(&self.effects, outbox));
     }
 
-    fn handle_command(&mut self, now: Time, done: FinishedWork, outbox: &mut Outbox) {
+    fn handle_command(&mut self, now: Time, done: FinishedWork, outbox: &mut SocketOutbox) {
         self.watch_for_freeze(now, outbox);
         match done {
             FinishedWork::TableInstalled(snapshot) => {
@@ -84,7 +84,7 @@ impl Machine for EdgeMachine {
         }
     }
 
-    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+    fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time {
         self.watch_for_freeze(now, outbox);
         self.vitals.check(now, &mut self.core, &*self.effects.gate);
         for note in self.bulk.take_notes() {
@@ -113,12 +113,12 @@ impl Machine for EdgeMachine {
         self.core.set_keys(keys);
     }
 
-    fn stop(self, _: Time, outbox: &mut Outbox) {
+    fn stop(self, _: Time, outbox: &mut SocketOutbox) {
         self.core.leave(outbox);
     }
 }
 
-struct AgentIo<'a>(&'a Effects, &'a mut Outbox);
+struct AgentIo<'a>(&'a Effects, &'a mut SocketOutbox);
 
 impl Network for AgentIo<'_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {

@@ -14,7 +14,7 @@ use larkspur_types::Time;
 use parking_lot::Mutex;
 
 use crate::cache_state::CacheState;
-use crate::holdings::Holder;
+use crate::holdings::HoldingsOwner;
 use crate::sink::Sink;
 
 pub struct SharedGateOwner {
@@ -100,7 +100,7 @@ impl SharedGateOwner {
     }
 }
 
-impl Holder for SharedGateOwner {
+impl HoldingsOwner for SharedGateOwner {
     fn update(&self, change: &mut dyn FnMut(&Holdings)) {
         change(self.purger.holdings());
     }

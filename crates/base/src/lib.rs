@@ -11,7 +11,7 @@ mod network_id;
 mod roster;
 pub mod timing;
 
-pub use larkspur_push::Source;
+pub use larkspur_push::PullSource;
 
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use counters::Counters;

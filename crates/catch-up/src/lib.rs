@@ -23,10 +23,10 @@ mod view;
 mod wants;
 
 pub use chunk::{CHUNK_FRAMES, Chunk, ChunkName};
-pub use messages::{LogSource, Message, Neighbours, Offer, OfferRequest};
+pub use messages::{LogSource, Neighbours, Offer, OfferRequest, SwarmMessage};
 pub use shelf::SpoolJob;
 pub use spans::PackedSpans;
-pub use swarm::{Outlet, Settings, Swarm};
+pub use swarm::{Outlet, Swarm, SwarmSettings};
 pub use timing::{CHUNKS_KEPT_FOR, VIEW_INTERVAL};
 pub use view::{NodeView, StreamView, Surroundings};
 pub use wants::CatchUpReport;

@@ -15,7 +15,7 @@ pub(crate) const SPANS_IN_A_MESSAGE: usize = 480;
 pub(crate) const MOST_COPIES: u8 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {
+pub enum SwarmMessage {
     Ask(Box<OfferRequest>),
     Offer(Box<Offer>),
     Neighbours(Box<Neighbours>),

@@ -13,7 +13,7 @@ use larkspur_types::position::{MAX_INTAKES, Positions};
 use larkspur_types::span::{Span, SpanSet};
 
 use crate::chunk::{CHUNK_FRAMES, Chunk, ChunkName};
-use crate::messages::{MOST_COPIES, Message, Neighbours, Offer, OfferRequest, SPANS_IN_A_MESSAGE};
+use crate::messages::{MOST_COPIES, Neighbours, Offer, OfferRequest, SPANS_IN_A_MESSAGE, SwarmMessage};
 use crate::peers::{Mask, SwarmPeers, Tier, slots};
 use crate::rank::hash;
 use crate::relays::Relays;
@@ -31,7 +31,7 @@ use crate::wants::{CatchUpReport, MOST_WANTS, Outlook, WantedChunks};
 const AMPLE_BYTES_PER_S: u64 = 15_000_000;
 
 #[derive(Clone, Copy)]
-pub struct Settings {
+pub struct SwarmSettings {
     pub address: SocketAddr,
     /// An intake has a log, and an edge a spool.
     pub is_intake: bool,
@@ -44,18 +44,18 @@ pub struct Settings {
 
 pub trait Outlet {
     /// The bytes follow the message in its datagram.
-    fn send(&mut self, to: SocketAddr, message: Message, bytes: &[u8]);
+    fn send(&mut self, to: SocketAddr, message: SwarmMessage, bytes: &[u8]);
 }
 
 fn fetch_through(outlet: &mut impl Outlet) -> impl FnMut(SocketAddr, &PieceRequest<ChunkName>) {
-    |to, fetch| outlet.send(to, Message::Fetch(Box::new(fetch.clone())), &[])
+    |to, fetch| outlet.send(to, SwarmMessage::Fetch(Box::new(fetch.clone())), &[])
 }
 
 /// After any input, call [`Self::poll`], and then take its reads and the spool's jobs.
 ///
 /// Invariant: every download of the transport's belongs to a want, and the other way round.
 pub struct Swarm {
-    settings: Settings,
+    settings: SwarmSettings,
     view: NodeView,
     /// The chunks that the node has been given since the last view, which the next may not show.
     delivered: Vec<(u8, Span)>,
@@ -96,8 +96,8 @@ struct SwarmDownload {
 }
 
 impl Swarm {
-    pub fn new(settings: Settings) -> Self {
-        let Settings { address, is_intake, limits, .. } = settings;
+    pub fn new(settings: SwarmSettings) -> Self {
+        let SwarmSettings { address, is_intake, limits, .. } = settings;
         Self {
             settings,
             view: NodeView::default(),
@@ -264,14 +264,14 @@ impl Swarm {
     /// Returns the chunk that a piece completes. `check` makes that of a blob, if it is sound and holds the name.
     pub fn handle_message(
         &mut self,
-        Received { came, from, header, bytes }: Received<Message>,
+        Received { came, from, header, bytes }: Received<SwarmMessage>,
         check: impl FnOnce(ChunkName, Blob) -> Option<Chunk>,
         outlet: &mut impl Outlet,
     ) -> Option<Chunk> {
         match header {
-            Message::Ask(ask) => self.handle_ask(came, from, &ask, outlet),
-            Message::Offer(offer) => self.handle_offer(came, from, &offer),
-            Message::Neighbours(neighbours) => {
+            SwarmMessage::Ask(ask) => self.handle_ask(came, from, &ask, outlet),
+            SwarmMessage::Offer(offer) => self.handle_offer(came, from, &offer),
+            SwarmMessage::Neighbours(neighbours) => {
                 if let Some(reading) =
                     self.reading.as_mut().filter(|_| self.view.around.feeders.contains(&from))
                 {
@@ -279,11 +279,11 @@ impl Swarm {
                     self.choose_peers();
                 }
             }
-            Message::Fetch(fetch) => {
+            SwarmMessage::Fetch(fetch) => {
                 self.last_used = Some(came);
                 self.uploads.handle_fetch(came, from, *fetch);
             }
-            Message::Piece(header) => {
+            SwarmMessage::Piece(header) => {
                 return self.handle_piece(Received { came, from, header, bytes }, check);
             }
         }
@@ -298,7 +298,7 @@ impl Swarm {
             if !neighbours.seeders.is_empty() && self.downloads.link_bytes_per_s() > Some(AMPLE_BYTES_PER_S) {
                 neighbours.region = self.peers.region_for(from, self.wants.useful);
             }
-            outlet.send(from, Message::Neighbours(Box::new(neighbours)), &[]);
+            outlet.send(from, SwarmMessage::Neighbours(Box::new(neighbours)), &[]);
         }
         if let Some(relays) = ask.relays {
             // The ask for everything else has its own answer.
@@ -307,7 +307,7 @@ impl Swarm {
         if let Some(slot) = self.peers.find(from).filter(|&slot| self.peers.get(slot).tier != Tier::Log) {
             self.wants.hear_wanted(slot, &ask.wanted);
         }
-        let offer = Message::Offer(Box::new(self.offer(ask)));
+        let offer = SwarmMessage::Offer(Box::new(self.offer(ask)));
         for offer in std::iter::repeat_n(offer, ask.copies.clamp(1, MOST_COPIES).into()) {
             outlet.send(from, offer, &[]);
         }
@@ -388,7 +388,7 @@ impl Swarm {
             let step = self.uploads.answer_next(
                 flush(outlet),
                 |&name| self.shelf.find(name, &self.view),
-                |to, _, piece, bytes| outlet.send(to, Message::Piece(piece), bytes),
+                |to, _, piece, bytes| outlet.send(to, SwarmMessage::Piece(piece), bytes),
             );
             if let Break(sending_due) = step {
                 // Reads of the disk can begin while their requests wait their turns.
@@ -473,7 +473,7 @@ impl Swarm {
                 (self.peers.note_ask(now, slot), wants_list && feeders & 1 << slot != 0);
             let ask =
                 OfferRequest { wanted: wanted.clone(), sent: now, copies, wants_neighbours, relays: None };
-            for ask in std::iter::repeat_n(Message::Ask(Box::new(ask)), copies.into()) {
+            for ask in std::iter::repeat_n(SwarmMessage::Ask(Box::new(ask)), copies.into()) {
                 outlet.send(self.peers.get(slot).address, ask, &[]);
             }
         }
@@ -509,7 +509,7 @@ impl Swarm {
                     wants_neighbours: false,
                     relays: Some(relays),
                 };
-                outlet.send(ways[reading.relays_tried % ways.len()], Message::Ask(Box::new(ask)), &[]);
+                outlet.send(ways[reading.relays_tried % ways.len()], SwarmMessage::Ask(Box::new(ask)), &[]);
             }
         }
     }

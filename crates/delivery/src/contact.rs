@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_base::timing::{BEAT, Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
-use larkspur_push::Source;
+use larkspur_push::PullSource;
 use larkspur_types::Time;
 use larkspur_wire::Pulse;
 
@@ -62,8 +62,8 @@ impl Contact {
             && self.samples[self.samples.len() - 1].1 <= self.round_trip * 5 / 4
     }
 
-    pub fn source(&self) -> Source {
-        Source { address: self.address, round_trip: self.allowance() }
+    pub fn source(&self) -> PullSource {
+        PullSource { address: self.address, round_trip: self.allowance() }
     }
 
     pub fn has_answered(&self) -> bool {

@@ -17,7 +17,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 
 use crate::arena::{Directory, prefetch};
 use crate::rule::{Purged, scatter};
-use crate::slot::{SLOT_WORDS, Slot, SlotWords, Tenancy};
+use crate::slot::{KeySlot, SLOT_WORDS, SlotWords, Tenancy};
 
 /// How many purges are looked up together.
 pub const BATCH: usize = 160;
@@ -49,7 +49,7 @@ pub(crate) struct IndexHeader {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Index<'a> {
+pub(crate) struct KeyIndex<'a> {
     pub header: &'a IndexHeader,
     pub parts: &'a Directory,
 }
@@ -114,7 +114,7 @@ fn segment_of(group: usize) -> (usize, usize, usize) {
 }
 
 /// A bucket of a group, and a way in it.
-type Seat = (usize, usize);
+type SlotAddress = (usize, usize);
 
 /// A group of buckets. A segment stores all its groups' `tags` together, so that purges read little memory.
 #[derive(Clone, Copy)]
@@ -131,15 +131,15 @@ impl<'a> BucketGroup<'a> {
     }
 
     #[inline]
-    fn slot(self, (bucket, way): Seat) -> Slot<'a> {
-        Slot {
+    fn slot(self, (bucket, way): SlotAddress) -> KeySlot<'a> {
+        KeySlot {
             words: &self.slots[bucket * WAYS + way],
             earlier_soft: &self.earlier_softs[bucket * WAYS + way],
         }
     }
 
     #[inline]
-    fn find(self, key: Fingerprint) -> Option<(Seat, Purged)> {
+    fn find(self, key: Fingerprint) -> Option<(SlotAddress, Purged)> {
         let address = Address::of(key);
         for bucket in address.buckets() {
             let tags = self.tags(bucket).load(Acquire);
@@ -155,21 +155,21 @@ impl<'a> BucketGroup<'a> {
         None
     }
 
-    fn tenant(self, seat @ (bucket, way): Seat) -> Option<(Fingerprint, Purged)> {
+    fn tenant(self, seat @ (bucket, way): SlotAddress) -> Option<(Fingerprint, Purged)> {
         let tag = self.tags(bucket).load(Acquire) >> (8 * way) & 0xff;
         (tag != 0).then(|| self.slot(seat).read())?.filter(|&(key, _)| Address::of(key).tag() == tag)
     }
 
     /// How much a key is worth keeping. One with an exact purge date counts as read an hour later, since the ledger
     /// would round that date up past copies that were fetched after the purge.
-    fn worth(self, seat: Seat) -> u64 {
+    fn worth(self, seat: SlotAddress) -> u64 {
         const HOUR_IN_STEPS: u64 = 52;
         let is_exact =
             self.tenant(seat).is_some_and(|(_, purged)| purged.is_dated || purged.soft_before > Time::ZERO);
         self.slot(seat).use_of() + u64::from(is_exact) * HOUR_IN_STEPS
     }
 
-    fn free_seat(self, bucket: usize) -> Option<Seat> {
+    fn free_seat(self, bucket: usize) -> Option<SlotAddress> {
         ways(matches(self.tags(bucket).load(Relaxed), 0)).next().map(|way| (bucket, way))
     }
 
@@ -178,14 +178,14 @@ impl<'a> BucketGroup<'a> {
     }
 
     /// Lets a slot that has been assigned be found.
-    fn link(self, address: Address, (bucket, way): Seat) {
+    fn link(self, address: Address, (bucket, way): SlotAddress) {
         for passed in address.buckets().take_while(|&passed| passed != bucket) {
             self.change_tags(passed, |tags| tags.checked_add(SPILL).unwrap_or(tags));
         }
         self.change_tags(bucket, |tags| tags & !(0xff << (8 * way)) | address.tag() << (8 * way));
     }
 
-    fn unlink(self, address: Address, (bucket, way): Seat) {
+    fn unlink(self, address: Address, (bucket, way): SlotAddress) {
         self.change_tags(bucket, |tags| tags & !(0xff << (8 * way)));
         self.slot((bucket, way)).vacate();
         for passed in address.buckets().take_while(|&passed| passed != bucket) {
@@ -194,11 +194,11 @@ impl<'a> BucketGroup<'a> {
     }
 }
 
-fn seats() -> impl Iterator<Item = Seat> {
+fn seats() -> impl Iterator<Item = SlotAddress> {
     (0..GROUP_SLOTS).map(|number| (number / WAYS, number % WAYS))
 }
 
-impl<'a> Index<'a> {
+impl<'a> KeyIndex<'a> {
     #[inline]
     fn groups(self) -> usize {
         self.header.groups.load(Acquire) as usize
@@ -245,7 +245,7 @@ impl<'a> Index<'a> {
     pub fn get_each(
         self,
         keys: &[Fingerprint],
-        mut take: impl FnMut(Fingerprint, Option<(Slot<'a>, Purged)>),
+        mut take: impl FnMut(Fingerprint, Option<(KeySlot<'a>, Purged)>),
     ) {
         let groups @ 1.. = self.groups() else { return keys.iter().for_each(|&key| take(key, None)) };
         let mut likely = [None; KEYS_AT_ONCE];
@@ -267,7 +267,7 @@ impl<'a> Index<'a> {
     }
 
     #[inline(never)]
-    pub fn get(self, key: Fingerprint) -> Option<(Slot<'a>, Purged)> {
+    pub fn get(self, key: Fingerprint) -> Option<(KeySlot<'a>, Purged)> {
         loop {
             let groups = self.groups();
             let group = self.home(key, groups)?;
@@ -419,7 +419,8 @@ impl<'a> Index<'a> {
         let Some(group) = self.home(key, self.groups()) else { return };
         let (address, is_crowded) = (Address::of(key), self.is_crowded());
         let victim = |bucket, spares: bool| {
-            let may_go = |&seat: &Seat| !spares || !group.tenant(seat).is_some_and(|it| is_precious(it.1));
+            let may_go =
+                |&seat: &SlotAddress| !spares || !group.tenant(seat).is_some_and(|it| is_precious(it.1));
             (0..WAYS).map(|way| (bucket, way)).filter(may_go).min_by_key(|&seat| group.worth(seat))
         };
         let seat = (address.buckets())
@@ -440,7 +441,13 @@ impl<'a> Index<'a> {
         }
     }
 
-    fn seat(self, group: BucketGroup<'a>, seat: Seat, key: Fingerprint, purged: Purged) -> Slot<'a> {
+    fn seat(
+        self,
+        group: BucketGroup<'a>,
+        seat: SlotAddress,
+        key: Fingerprint,
+        purged: Purged,
+    ) -> KeySlot<'a> {
         match group.tenant(seat) {
             Some((old, _)) => group.unlink(Address::of(old), seat),
             None => self.header.keys.store(self.keys() as u64 + 1, Relaxed),

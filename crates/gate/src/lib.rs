@@ -55,5 +55,5 @@ pub mod raw {
     pub use crate::ledger::{Ledger, Volume};
     pub use crate::lineage::{Lineage, random};
     pub use crate::slot::Tenancy;
-    pub use crate::tables::{Editor, Tables, in_batches};
+    pub use crate::tables::{KeyEditor, Tables, in_batches};
 }

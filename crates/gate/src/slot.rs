@@ -66,7 +66,7 @@ pub enum Tenancy {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Slot<'a> {
+pub(crate) struct KeySlot<'a> {
     /// The key, the hard date, the soft date and the state.
     pub words: &'a SlotWords,
     /// A [`SoftRun`]. It lies apart, since no hit reads it.
@@ -99,7 +99,7 @@ impl Purged {
     }
 }
 
-impl Slot<'_> {
+impl KeySlot<'_> {
     #[inline(always)]
     pub fn read(self) -> Option<(Fingerprint, Purged)> {
         read_slot(self.words)

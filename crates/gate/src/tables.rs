@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::arena::{Arena, Directory};
 use crate::grace::{Grace, Lapses};
-use crate::index::{BATCH, Index, IndexHeader, KEYS_AT_ONCE};
+use crate::index::{BATCH, IndexHeader, KEYS_AT_ONCE, KeyIndex};
 use crate::ledger::{Ledger, LedgerHeader, Volume, raise};
 use crate::lineage::Lineage;
 use crate::rule::{Fetched, Purged, Verdict};
@@ -71,7 +71,7 @@ pub struct Tables {
 }
 
 /// The right to add and remove keys. Purges wait meanwhile.
-pub struct Editor<'a> {
+pub struct KeyEditor<'a> {
     tables: &'a Tables,
     _layout: RwLockWriteGuard<'a, ()>,
 }
@@ -113,8 +113,8 @@ impl Tables {
     }
 
     #[inline]
-    pub(crate) fn index(&self) -> Index<'_> {
-        Index { header: &self.header().index, parts: &self.parts }
+    pub(crate) fn index(&self) -> KeyIndex<'_> {
+        KeyIndex { header: &self.header().index, parts: &self.parts }
     }
 
     #[inline]
@@ -210,12 +210,12 @@ impl Tables {
         self.index().is_crowded()
     }
 
-    pub fn edit(&self) -> Editor<'_> {
-        Editor { tables: self, _layout: self.layout.write() }
+    pub fn edit(&self) -> KeyEditor<'_> {
+        KeyEditor { tables: self, _layout: self.layout.write() }
     }
 
-    pub fn try_edit(&self) -> Option<Editor<'_>> {
-        Some(Editor { tables: self, _layout: self.layout.try_write()? })
+    pub fn try_edit(&self) -> Option<KeyEditor<'_>> {
+        Some(KeyEditor { tables: self, _layout: self.layout.try_write()? })
     }
 
     /// The key's dates, if the index has it. Any `tenancy` is added to the reasons for keeping the key.
@@ -368,7 +368,7 @@ impl Tables {
     }
 }
 
-impl Editor<'_> {
+impl KeyEditor<'_> {
     fn open_ledger(&self) {
         if !self.tables.ledger().is_open() {
             self.tables.prepare_volume();

@@ -17,7 +17,7 @@ use larkspur_protocol::{
     SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
     VoteRecord,
 };
-use larkspur_runtime::{CoreReport, Machine, Outbox};
+use larkspur_runtime::{CoreReport, Machine, SocketOutbox};
 use larkspur_service::{Bulk, Installer, LivePublishers, Stopwatch, table_content};
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
@@ -150,7 +150,7 @@ enum LastSave {
 
 struct IntakeIo<'a> {
     last_save: &'a mut LastSave,
-    outbox: &'a mut Outbox,
+    outbox: &'a mut SocketOutbox,
     disk: &'a DiskQueues,
     table: &'a TableLinks,
     unsettled: &'a mut FxHashMap<u64, (SaveTicket, Time)>,
@@ -210,7 +210,7 @@ impl IntakeMachine {
         }
     }
 
-    fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, IntakeIo<'a>) {
+    fn with_host<'a>(&'a mut self, outbox: &'a mut SocketOutbox) -> (&'a mut Intake, IntakeIo<'a>) {
         let Self { intake, disk, table, unsettled, proposals, last_save, receipt_times, .. } = self;
         (intake, IntakeIo { last_save, outbox, disk, table, unsettled, receipt_times, proposals })
     }
@@ -325,12 +325,12 @@ impl IntakeMachine {
 impl Machine for IntakeMachine {
     type Command = IntakeCommand;
 
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
+    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox) {
         let (intake, mut host) = self.with_host(outbox);
         intake.handle_message(now, message, &mut host);
     }
 
-    fn handle_command(&mut self, now: Time, command: IntakeCommand, outbox: &mut Outbox) {
+    fn handle_command(&mut self, now: Time, command: IntakeCommand, outbox: &mut SocketOutbox) {
         match command {
             IntakeCommand::Submit { ticket, .. } if self.lacks_second_disk() => {
                 ticket.settle(Err(Refusal::NoMajority))
@@ -372,7 +372,7 @@ impl Machine for IntakeMachine {
         }
     }
 
-    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+    fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time {
         self.recorder.set_network(self.intake.network());
         for note in self.bulk.take_notes() {
             self.intake.handle_note(now, note);
@@ -432,11 +432,17 @@ impl Machine for IntakeMachine {
         self.intake.servers_after(now, city)
     }
 
-    fn hear_of_roster(&mut self, now: Time, network: NetworkId, signed: SignedRoster, outbox: &mut Outbox) {
+    fn hear_of_roster(
+        &mut self,
+        now: Time,
+        network: NetworkId,
+        signed: SignedRoster,
+        outbox: &mut SocketOutbox,
+    ) {
         self.intake.hear_of_roster(now, network, signed, outbox);
     }
 
-    fn stop(self, now: Time, outbox: &mut Outbox) {
+    fn stop(self, now: Time, outbox: &mut SocketOutbox) {
         if let Some(succession) = self.intake.leave(now, outbox) {
             self.succession.write(&succession);
         }

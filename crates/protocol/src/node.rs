@@ -13,7 +13,7 @@ use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
 use larkspur_base::{Config, Counters, Event, Network, NetworkId, RosterProof, TAG_BYTES};
 use larkspur_delivery::{Meter, Multicast, Overlay, Role};
 use larkspur_lease::{Lease, PeerClocks};
-use larkspur_push::{PullReason, Source};
+use larkspur_push::{PullReason, PullSource};
 use larkspur_replication::Stored;
 use larkspur_streams::{Arrival, Streams, Via};
 use larkspur_table::{Replica, TableContent};
@@ -278,7 +278,7 @@ impl Node {
     }
 
     /// Pulls what a digest offers, if there is a `source` to pull from.
-    pub fn read_digest(&mut self, now: Time, digest: &Digest, source: Option<Source>) {
+    pub fn read_digest(&mut self, now: Time, digest: &Digest, source: Option<PullSource>) {
         if let Some(source) = source {
             self.multicast.notice_digest(now, source, digest, &self.streams);
         }
@@ -306,7 +306,7 @@ impl Node {
     pub fn poll(
         &mut self,
         now: Time,
-        repair_source: impl Fn(PullReason, u8) -> Option<Source>,
+        repair_source: impl Fn(PullReason, u8) -> Option<PullSource>,
         network: &mut impl Network,
     ) -> Time {
         self.multicast.leave_backlog(self.catch_up.is_reading());

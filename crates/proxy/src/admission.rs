@@ -7,8 +7,8 @@ use larkspur_tier::{DemandStatus, POLL_INTERVAL};
 use tokio::time::sleep;
 
 use crate::Proxy;
-use crate::children::Child;
-use crate::reply::Refusal;
+use crate::children::AdmittedChild;
+use crate::reply::ErrorReply;
 
 /// Waits until the demand is met. No refusal has a label, so the child
 /// then asks the origin.
@@ -17,11 +17,11 @@ pub async fn admit(
     demand: &HeaderValue,
     request: &mut Parts,
     body: &Incoming,
-) -> Result<Child, Refusal> {
-    let unsigned = Refusal(StatusCode::FORBIDDEN, "Larkspur-Demand is not from an edge of this network");
+) -> Result<AdmittedChild, ErrorReply> {
+    let unsigned = ErrorReply(StatusCode::FORBIDDEN, "Larkspur-Demand is not from an edge of this network");
     let demand = proxy.keys.read().tier.admit(demand.as_bytes(), proxy.clock.now()).ok_or(unsigned)?;
     if request.method != Method::GET || !body.is_end_stream() {
-        return Err(Refusal(StatusCode::BAD_REQUEST, "a shield takes only a GET with no body"));
+        return Err(ErrorReply(StatusCode::BAD_REQUEST, "a shield takes only a GET with no body"));
     }
     loop {
         let now = proxy.clock.now();
@@ -30,9 +30,9 @@ pub async fn admit(
             DemandStatus::Waiting => sleep(POLL_INTERVAL).await,
             DemandStatus::Behind => {
                 let message = "this shield has yet to apply all that the edge has";
-                return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, message));
+                return Err(ErrorReply(StatusCode::SERVICE_UNAVAILABLE, message));
             }
         }
     }
-    Ok(Child::new(demand, proxy.holdings.written_off(), request, &proxy.fingerprinter))
+    Ok(AdmittedChild::new(demand, proxy.holdings.written_off(), request, &proxy.fingerprinter))
 }

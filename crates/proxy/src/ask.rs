@@ -11,11 +11,11 @@ use larkspur_gate::{Doubt, Verdict};
 use larkspur_tier::CopyTerms;
 
 use crate::Proxy;
-use crate::body::Body;
+use crate::body::ProxyBody;
 use crate::cache::Object;
 use crate::flight::Flight;
 use crate::origin::{OriginFailure, OriginReply};
-use crate::read::Read;
+use crate::read::ReaderRequest;
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, fields, freshness, tags};
 use crate::shields::PassedOver;
@@ -24,7 +24,7 @@ use crate::shields::PassedOver;
 #[derive(Clone, Copy)]
 pub struct OriginRequester<'a> {
     pub proxy: &'a Arc<Proxy>,
-    pub read: &'a Read,
+    pub read: &'a ReaderRequest,
     pub flight: &'a Flight,
 }
 
@@ -33,7 +33,7 @@ pub struct WholeReply {
     pub reply: OriginReply,
     pub origin_status: StatusCode,
     /// With its body, which may still be arriving.
-    pub renewed: Option<(Arc<Object>, Body)>,
+    pub renewed: Option<(Arc<Object>, ProxyBody)>,
     /// The headers of the 304, if it answers a child's own question.
     pub not_modified: Option<HeaderMap>,
 }
@@ -151,7 +151,7 @@ impl OriginRequester<'_> {
         let Self { proxy, read, flight } = self;
         let request = async {
             proxy.metrics.fetches.inc();
-            proxy.origins.send(read, Method::GET, headers, Body::EMPTY).await
+            proxy.origins.send(read, Method::GET, headers, ProxyBody::EMPTY).await
         };
         proxy.throttles.send(read, flight, || proxy.begin_fetch(read, proxy.clock.now()), pin!(request)).await
     }

@@ -15,14 +15,14 @@ use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
 /// The body of a request or a reply. An error breaks the connection, so that a part never passes for the whole.
-pub enum Body {
+pub enum ProxyBody {
     Whole(Bytes),
     Stream(Chunks),
     /// A shield's reply. If the flag is set when it ends, a trailer tells the child that the origin's had tags or caching headers.
     Trailed(Chunks, Arc<AtomicBool>),
 }
 
-impl Body {
+impl ProxyBody {
     pub const EMPTY: Self = Self::Whole(Bytes::new());
 
     pub fn stream(chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static) -> Self {
@@ -50,7 +50,7 @@ impl Body {
     }
 }
 
-impl hyper::body::Body for Body {
+impl hyper::body::Body for ProxyBody {
     type Data = Bytes;
     type Error = io::Error;
 

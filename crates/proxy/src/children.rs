@@ -13,14 +13,14 @@ use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_tier::{CopyProvenance, Demand, LABEL_HEADER, ShieldLabel};
 use larkspur_types::Time;
 
-use crate::body::Body;
+use crate::body::ProxyBody;
 use crate::cache::Object;
-use crate::reply::{self, Refusal, Response};
+use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields;
 use crate::rules::partition::Partition;
 
 /// A child's request whose demand is met.
-pub struct Child {
+pub struct AdmittedChild {
     pub demand: Demand,
     pub partition: Partition,
     /// The one in which the child would ask the origin.
@@ -41,7 +41,7 @@ pub fn sparing_origin(mut refusal: Response) -> Response {
     refusal
 }
 
-impl Child {
+impl AdmittedChild {
     /// It leaves the request's headers as the origin is to get them.
     pub fn new(
         demand: Demand,
@@ -59,10 +59,10 @@ impl Child {
     }
 
     /// Otherwise the child could not use the reply, and its own request to the origin would be the second.
-    pub fn check_publisher(&self, publisher: PublisherKeys) -> Result<(), Refusal> {
+    pub fn check_publisher(&self, publisher: PublisherKeys) -> Result<(), ErrorReply> {
         let is_same = self.demand.terms().owners.iter().all(|&owner| owner == publisher.everything());
         let message = "the Host is not that of the publisher whose page the edge has asked for";
-        is_same.then_some(()).ok_or(Refusal(StatusCode::MISDIRECTED_REQUEST, message))
+        is_same.then_some(()).ok_or(ErrorReply(StatusCode::MISDIRECTED_REQUEST, message))
     }
 
     /// Whether the body can serve this child, if need be after a 304.
@@ -110,7 +110,7 @@ impl Child {
         }
         response.headers_mut().insert(TRAILER, HeaderValue::from_static(HIDDEN_TAGS_HEADER));
         response.map(|body| match body {
-            Body::Stream(chunks) => Body::Trailed(chunks, has_late_headers),
+            ProxyBody::Stream(chunks) => ProxyBody::Trailed(chunks, has_late_headers),
             whole => whole,
         })
     }

@@ -11,14 +11,14 @@ use tokio::runtime::Handle;
 
 use crate::disk::DiskCache;
 use crate::shares::Shares;
-use crate::{Proxy, Settings};
+use crate::{EdgeSettings, Proxy};
 
 /// Runs an edge until SIGINT or SIGTERM.
-pub fn run(config: &NodeConfig<Settings>, seams: Seams) -> Result<()> {
+pub fn run(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
     workers::runtime()?.block_on(serve(config, seams))
 }
 
-async fn serve(config: &NodeConfig<Settings>, seams: Seams) -> Result<()> {
+async fn serve(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
     let settings = &config.role;
     let mut agent = Agent::open(config, seams)?;
     if let Some(data) = &settings.data {

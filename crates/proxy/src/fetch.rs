@@ -15,13 +15,13 @@ use tokio::time::sleep;
 
 use crate::Proxy;
 use crate::ask::{OriginRequester, WholeReply};
-use crate::body::{Body, Chunks};
+use crate::body::{Chunks, ProxyBody};
 use crate::cache::{Fill, Filled, Object, PartialBody, Unshared};
 use crate::children::Own;
 use crate::flight::{Flight, FlightKey, FlightOutcome};
 use crate::metrics::Unstored;
 use crate::origin::OriginFailure;
-use crate::read::Read;
+use crate::read::ReaderRequest;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
 use crate::rules::vary::Variant;
@@ -35,7 +35,7 @@ const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
 
 pub struct FetchJob {
     pub proxy: Arc<Proxy>,
-    pub read: Arc<Read>,
+    pub read: Arc<ReaderRequest>,
     pub flight: Arc<Flight>,
     /// Where other readers can find the flight.
     pub listed: Option<FlightKey>,
@@ -91,7 +91,7 @@ impl FetchJob {
         };
         if let Some((not_modified, mark)) = for_child {
             own = not_modified
-                .map(|headers| reply::assemble(StatusCode::NOT_MODIFIED, headers, Body::EMPTY))
+                .map(|headers| reply::assemble(StatusCode::NOT_MODIFIED, headers, ProxyBody::EMPTY))
                 .or(own);
             own.iter_mut().for_each(|response| _ = response.extensions_mut().insert(mark.clone()));
         }
@@ -269,7 +269,7 @@ impl FetchJob {
         if read.child.is_none() {
             fields::take_hidden(&mut reply.headers);
         }
-        let body = renewed.map_or(Body::Stream(reply.body), |(_, body)| body);
+        let body = renewed.map_or(ProxyBody::Stream(reply.body), |(_, body)| body);
         let outcome = if freshness::is_failure(origin_status) {
             FlightOutcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
         } else {
@@ -288,7 +288,7 @@ impl FetchJob {
         }
     }
 
-    fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: Body) -> Response {
+    fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: ProxyBody) -> Response {
         let response = reply::assemble(status, headers, body);
         if self.read.child.is_some() {
             response
@@ -298,7 +298,7 @@ impl FetchJob {
     }
 }
 
-async fn receive(proxy: &Proxy, read: &Read, arriving: Arriving) {
+async fn receive(proxy: &Proxy, read: &ReaderRequest, arriving: Arriving) {
     let Arriving { object, fill, mut source, stored } = arriving;
     // Once the body is whole, it is served as a hit.
     proxy.outlast_crash(read).await;

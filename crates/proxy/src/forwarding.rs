@@ -42,7 +42,7 @@ const METHOD_OVERRIDES: [&str; 3] = ["http-method", "http-method-override", "met
 
 /// The other end of the connection: a reader, or a proxy in front of the edge.
 #[derive(Clone, Copy)]
-pub struct Peer<'a> {
+pub struct Downstream<'a> {
     address: IpAddr,
     trusted_proxies: &'a [IpNet],
     pub is_tls: bool,
@@ -50,7 +50,7 @@ pub struct Peer<'a> {
     pub is_https: bool,
 }
 
-impl<'a> Peer<'a> {
+impl<'a> Downstream<'a> {
     pub fn new(address: IpAddr, is_tls: bool, trusted_proxies: &'a [IpNet], request: &HeaderMap) -> Self {
         let mut peer = Self { address, trusted_proxies, is_tls, is_https: is_tls };
         if peer.trusts(address)
@@ -90,7 +90,7 @@ fn parse_address(text: &[u8]) -> Option<IpAddr> {
     Some(address.ok()?.to_canonical())
 }
 
-pub fn headers(request: &Parts, authority: HeaderValue, peer: Peer<'_>) -> HeaderMap {
+pub fn headers(request: &Parts, authority: HeaderValue, peer: Downstream<'_>) -> HeaderMap {
     let mut sent = request.headers.clone();
     fields::remove_hop_by_hop(&mut sent, |_| false);
     let is_passed = |name: &&HeaderName| {

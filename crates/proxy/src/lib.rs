@@ -33,5 +33,5 @@ mod throttles;
 mod waiting;
 
 pub use daemon::run;
-pub use settings::{Listen, Settings};
+pub use settings::{EdgeSettings, Listen};
 pub use state::Proxy;

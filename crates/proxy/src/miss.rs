@@ -18,8 +18,8 @@ use crate::children::sparing_origin;
 use crate::fetch::FetchJob;
 use crate::flight::{Flight, FlightKey, FlightOutcome};
 use crate::origin::OriginFailure;
-use crate::read::Read;
-use crate::reply::{self, Refusal, Response};
+use crate::read::ReaderRequest;
+use crate::reply::{self, ErrorReply, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
 use crate::waiting::WaitingPlace;
@@ -36,7 +36,7 @@ enum MissStep {
 
 struct Miss {
     proxy: Arc<Proxy>,
-    read: Arc<Read>,
+    read: Arc<ReaderRequest>,
     reader: WaitingReader,
     came: Time,
     /// Set when the reader first has to wait.
@@ -49,7 +49,7 @@ struct Miss {
     saw_failure: bool,
 }
 
-pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
+pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>) -> Response {
     let came = proxy.clock.now();
     let reader = proxy.gate.reader(came);
     let mut miss =
@@ -141,7 +141,7 @@ impl Miss {
         }
         if read.child.is_none() && fields::has_member(&read.headers, &CACHE_CONTROL, "only-if-cached") {
             return MissStep::Answer(
-                Refusal(StatusCode::GATEWAY_TIMEOUT, "no copy can be served unchecked").response(),
+                ErrorReply(StatusCode::GATEWAY_TIMEOUT, "no copy can be served unchecked").response(),
             );
         }
         if self.reason.is_none() {
@@ -235,7 +235,7 @@ impl Miss {
         now: Time,
         cache_status: Option<HeaderValue>,
     ) -> Option<Response> {
-        let Read { method, headers, child, .. } = &*self.read;
+        let ReaderRequest { method, headers, child, .. } = &*self.read;
         let response = match child {
             None => reply::from_object(object, method, headers, now, cache_status)?,
             Some(child) => child.share(object, headers, now)?,
@@ -300,7 +300,8 @@ impl Miss {
                 if fallback.is_some() || !std::mem::replace(&mut self.saw_failure, true) {
                     return fallback;
                 }
-                let mut response = Refusal(origin_status, "the origin is failing or overloaded").response();
+                let mut response =
+                    ErrorReply(origin_status, "the origin is failing or overloaded").response();
                 if let Some(value) = retry_after {
                     response.headers_mut().insert(RETRY_AFTER, value.clone());
                 }
@@ -330,7 +331,7 @@ impl Miss {
 
     fn fail(&mut self, failure: OriginFailure) -> Response {
         let forward = self.forward(None);
-        let refusal = Refusal::of(failure, forward.reason).response();
+        let refusal = ErrorReply::of(failure, forward.reason).response();
         self.fallback().unwrap_or_else(|| match failure {
             OriginFailure::Overloaded | OriginFailure::HeldBack | OriginFailure::Silent => {
                 self.describe(forward, sparing_origin(refusal))

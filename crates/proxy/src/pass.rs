@@ -14,13 +14,13 @@ use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Purge;
 
 use crate::Proxy;
-use crate::body::Body;
+use crate::body::ProxyBody;
 use crate::origin::OriginFailure;
-use crate::read::Read;
-use crate::reply::{self, Refusal, Response};
+use crate::read::ReaderRequest;
+use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields;
 
-pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Response {
+pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming) -> Response {
     proxy.metrics.forwarded(Reason::Bypass).inc();
     let Some(place) = proxy.waiting.admit(&read).map(Arc::new) else {
         return fail(OriginFailure::Overloaded);
@@ -36,11 +36,11 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
         }
     }
     let body = if body.is_end_stream() {
-        Body::EMPTY
+        ProxyBody::EMPTY
     } else {
         // An origin may answer first, and leave the upload unread.
         let place = Arc::clone(&place);
-        Body::stream(body.into_data_stream().map_err(io::Error::other).inspect_ok(move |_| _ = &place))
+        ProxyBody::stream(body.into_data_stream().map_err(io::Error::other).inspect_ok(move |_| _ = &place))
     };
     proxy.metrics.fetches.inc();
     match proxy.origins.send(&read, read.method.clone(), headers, body).await {
@@ -52,7 +52,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
             if fields::take_hidden(&mut reply.headers).keys().any(|name| Tag::is_header(name.as_str())) {
                 reply.headers.insert(HIDDEN_TAGS_HEADER, HeaderValue::from_static("hidden"));
             }
-            let response = reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
+            let response = reply::assemble(reply.status, reply.headers, ProxyBody::Stream(reply.body));
             reply::label(response, Forward::new(Reason::Bypass, Some(reply.status.into())))
         }
         Err(failure) => {
@@ -63,12 +63,12 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
 }
 
 fn fail(failure: OriginFailure) -> Response {
-    reply::label(Refusal::of(failure, Reason::Bypass).response(), Forward::new(Reason::Bypass, None))
+    reply::label(ErrorReply::of(failure, Reason::Bypass).response(), Forward::new(Reason::Bypass, None))
 }
 
 /// RFC 9111, section 4.4, and RFC 9875. It reaches this edge alone, since a reader must not be able to purge the world.
 /// This edge's next fetch takes no earlier copy from a shield either.
-async fn invalidate(proxy: &Proxy, read: &Read, status: StatusCode, reply: &HeaderMap) {
+async fn invalidate(proxy: &Proxy, read: &ReaderRequest, status: StatusCode, reply: &HeaderMap) {
     let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
     let base = url::Url::parse(&format!("http://{}{target}", read.url.host())).ok();
     let named = [LOCATION, CONTENT_LOCATION].into_iter().filter_map(|name| {

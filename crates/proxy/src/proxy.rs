@@ -15,11 +15,11 @@ use larkspur_service::{CancellationToken, ORIGIN_LEASE_PATIENCE};
 use larkspur_tier::LABEL_HEADER;
 use tokio::net::TcpListener;
 
-use crate::body::Body;
-use crate::children::Child;
-use crate::forwarding::Peer;
-use crate::read::{Aim, Read};
-use crate::reply::{self, Refusal, Response};
+use crate::body::ProxyBody;
+use crate::children::AdmittedChild;
+use crate::forwarding::Downstream;
+use crate::read::{Aim, ReaderRequest};
+use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields::{self, DEMAND};
 use crate::{Proxy, admission, miss, pass, relay};
 
@@ -30,11 +30,11 @@ const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(500);
 static EDGE: HeaderName = HeaderName::from_static("larkspur-edge");
 static LABEL: HeaderName = HeaderName::from_static(LABEL_HEADER);
 
-enum Route {
+enum Dispatch {
     Answered(Response),
-    Miss(Arc<Read>),
-    Pass(Arc<Read>),
-    Relay(Box<Read>),
+    Miss(Arc<ReaderRequest>),
+    Pass(Arc<ReaderRequest>),
+    Relay(Box<ReaderRequest>),
 }
 
 impl Proxy {
@@ -56,7 +56,7 @@ impl Proxy {
                 response
             })
         };
-        let limits = larkspur_service::http::Limits { uploads_may_stall: true, ..Default::default() };
+        let limits = larkspur_service::http::HttpLimits { uploads_may_stall: true, ..Default::default() };
         larkspur_service::http::serve(listener, tls, limits, readers, shutdown, handler).await;
     }
 
@@ -78,15 +78,15 @@ impl Proxy {
                 Err(refusal) => return self.refuse(refusal),
             },
         };
-        let peer = Peer::new(address, is_tls, &self.trusted_proxies, &request.headers);
+        let peer = Downstream::new(address, is_tls, &self.trusted_proxies, &request.headers);
         let response = match self.route(&request, &body, peer, child.as_ref()) {
-            Ok(Route::Answered(response)) => response,
-            Ok(Route::Miss(read)) if child.is_some() => {
+            Ok(Dispatch::Answered(response)) => response,
+            Ok(Dispatch::Miss(read)) if child.is_some() => {
                 Box::pin(acknowledge_after(ACKNOWLEDGE_DELAY, miss::answer(Arc::clone(&self), read))).await
             }
-            Ok(Route::Miss(read)) => Box::pin(miss::answer(Arc::clone(&self), read)).await,
-            Ok(Route::Pass(read)) => Box::pin(pass::answer(Arc::clone(&self), read, body)).await,
-            Ok(Route::Relay(read)) => Box::pin(relay::answer(Arc::clone(&self), *read, body)).await,
+            Ok(Dispatch::Miss(read)) => Box::pin(miss::answer(Arc::clone(&self), read)).await,
+            Ok(Dispatch::Pass(read)) => Box::pin(pass::answer(Arc::clone(&self), read, body)).await,
+            Ok(Dispatch::Relay(read)) => Box::pin(relay::answer(Arc::clone(&self), *read, body)).await,
             Err(refusal) if is_probe(&request, refusal) => return self.readiness(),
             Err(refusal) => return self.refuse(refusal),
         };
@@ -96,7 +96,7 @@ impl Proxy {
         }
     }
 
-    fn refuse(&self, refusal: Refusal) -> Response {
+    fn refuse(&self, refusal: ErrorReply) -> Response {
         self.metrics.refused.inc();
         refusal.response()
     }
@@ -105,37 +105,40 @@ impl Proxy {
         &self,
         request: &Parts,
         body: &Incoming,
-        peer: Peer<'_>,
-        child: Option<&Arc<Child>>,
-    ) -> Result<Route, Refusal> {
+        peer: Downstream<'_>,
+        child: Option<&Arc<AdmittedChild>>,
+    ) -> Result<Dispatch, ErrorReply> {
         let (Parts { method, headers, .. }, is_empty) = (request, body.is_end_stream());
         let is_read = method == Method::GET || method == Method::HEAD;
         let is_purge = !is_read && larkspur_keys::is_purge_method(method.as_str().as_bytes());
         if is_purge && self.purge_intakes.is_empty() {
             let message = "nothing was purged: send purges to an intake, or give this edge `purge_intakes`";
-            return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, message));
+            return Err(ErrorReply(StatusCode::METHOD_NOT_ALLOWED, message));
         }
         if method == Method::CONNECT {
-            return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, "an edge opens no tunnels"));
+            return Err(ErrorReply(StatusCode::METHOD_NOT_ALLOWED, "an edge opens no tunnels"));
         }
         if !is_empty && fields::has_transfer_coding(headers) {
-            return Err(Refusal(StatusCode::NOT_IMPLEMENTED, "the only transfer coding allowed is chunked"));
+            return Err(ErrorReply(
+                StatusCode::NOT_IMPLEMENTED,
+                "the only transfer coding allowed is chunked",
+            ));
         }
         // An edge that takes this one for its origin sees no tags, and could refill from a copy not yet purged.
         if child.is_none() && fields::has_looped(headers) {
-            return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
+            return Err(ErrorReply(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
         // Before the table is read, which is then no older than the lease or the confirmation.
         let now = self.clock.now();
         if !self.origin_lease.is_valid(now) && !self.gate.is_confirmed(now) {
             let message = "this edge cannot confirm that its origins are current";
-            return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, message));
+            return Err(ErrorReply(StatusCode::SERVICE_UNAVAILABLE, message));
         }
         let publishers = self.publishers.current();
         let site = publishers.by_host(aim.host.as_str()).ok_or_else(|| match publishers.version() {
-            0 => Refusal(StatusCode::SERVICE_UNAVAILABLE, "this edge has no publishers yet"),
-            _ => Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),
+            0 => ErrorReply(StatusCode::SERVICE_UNAVAILABLE, "this edge has no publishers yet"),
+            _ => ErrorReply(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),
         })?;
 
         if let Some(child) = child {
@@ -160,33 +163,33 @@ impl Proxy {
         {
             self.metrics.hits.inc();
             self.per_publisher.add(&site.publisher.id, [1, 1]);
-            return Ok(Route::Answered(response));
+            return Ok(Dispatch::Answered(response));
         }
         self.per_publisher.add(&site.publisher.id, [1, 0]);
-        let mut read = Read::new(request, aim, site, peer, child, &self.fingerprinter)?;
+        let mut read = ReaderRequest::new(request, aim, site, peer, child, &self.fingerprinter)?;
         read.held_bytes += larkspur_service::http::unread_bytes(request.version, body);
         if is_purge {
             read.headers = relay::headers(request, &read, peer.reader(headers), self.keys.read().sender);
-            return Ok(Route::Relay(read.into()));
+            return Ok(Dispatch::Relay(read.into()));
         }
-        Ok(if is_cacheable { Route::Miss(read.into()) } else { Route::Pass(read.into()) })
+        Ok(if is_cacheable { Dispatch::Miss(read.into()) } else { Dispatch::Pass(read.into()) })
     }
 
     fn readiness(&self) -> Response {
         let now = self.clock.now();
         let awaits_lease = !self.origin_lease.is_valid(now) && now - self.started < ORIGIN_LEASE_PATIENCE;
         if self.draining.load(std::sync::atomic::Ordering::Relaxed) {
-            Refusal(StatusCode::SERVICE_UNAVAILABLE, "draining").response()
+            ErrorReply(StatusCode::SERVICE_UNAVAILABLE, "draining").response()
         } else if self.gate.is_confirmed(now) && self.publishers.current().version() > 0 && !awaits_lease {
-            reply::assemble(StatusCode::OK, Default::default(), Body::Whole("larkspur ready\n".into()))
+            reply::assemble(StatusCode::OK, Default::default(), ProxyBody::Whole("larkspur ready\n".into()))
         } else {
-            Refusal(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed").response()
+            ErrorReply(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed").response()
         }
     }
 }
 
 /// Whether a load balancer asks for `/readyz`. On a publisher's host, that path is the publisher's.
-fn is_probe(request: &Parts, Refusal(status, _): Refusal) -> bool {
+fn is_probe(request: &Parts, ErrorReply(status, _): ErrorReply) -> bool {
     let names_no_site = matches!(status, StatusCode::MISDIRECTED_REQUEST | StatusCode::SERVICE_UNAVAILABLE)
         || request.uri.authority().is_none() && !request.headers.contains_key(HOST);
     names_no_site

@@ -12,9 +12,9 @@ use larkspur_types::Fingerprint;
 use smallvec::SmallVec;
 
 use crate::cache::{CacheKey, Object};
-use crate::children::Child;
-use crate::forwarding::{self, Peer};
-use crate::reply::Refusal;
+use crate::children::AdmittedChild;
+use crate::forwarding::{self, Downstream};
+use crate::reply::ErrorReply;
 use crate::rules::credentials;
 
 /// The host and target, as the reader spelled them.
@@ -26,18 +26,18 @@ pub struct Aim<'a> {
 }
 
 impl<'a> Aim<'a> {
-    pub fn of(request: &'a Parts) -> Result<Self, Refusal> {
+    pub fn of(request: &'a Parts) -> Result<Self, ErrorReply> {
         let mut hosts = request.headers.get_all(HOST).iter();
         let authority = match (request.uri.authority(), hosts.next(), hosts.next()) {
             (Some(authority), _, None) => authority.as_str().as_bytes(),
             (None, Some(host), None) => host.as_bytes(),
-            _ => return Err(Refusal(StatusCode::BAD_REQUEST, "a request needs exactly one Host header")),
+            _ => return Err(ErrorReply(StatusCode::BAD_REQUEST, "a request needs exactly one Host header")),
         };
-        let host =
-            Host::parse(authority).map_err(|_| Refusal(StatusCode::BAD_REQUEST, "the host is not valid"))?;
+        let host = Host::parse(authority)
+            .map_err(|_| ErrorReply(StatusCode::BAD_REQUEST, "the host is not valid"))?;
         let target = request.uri.path_and_query().map_or("/", PathAndQuery::as_str);
         if target.len() > MAX_URL_BYTES {
-            return Err(Refusal(StatusCode::URI_TOO_LONG, "the URL is longer than the limit of 16 KiB"));
+            return Err(ErrorReply(StatusCode::URI_TOO_LONG, "the URL is longer than the limit of 16 KiB"));
         }
         Ok(Self { host, authority, target, authorised: credentials::is_authorised(&request.headers) })
     }
@@ -45,7 +45,12 @@ impl<'a> Aim<'a> {
     /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
     /// Readers with credentials have their own copies: those that the origin marked as shared.
     /// Children have theirs too, since the origin gets their requests unchanged.
-    pub fn key(&self, site: Site<'_>, peer: Peer<'_>, child: Option<&Child>) -> SmallVec<[u8; 256]> {
+    pub fn key(
+        &self,
+        site: Site<'_>,
+        peer: Downstream<'_>,
+        child: Option<&AdmittedChild>,
+    ) -> SmallVec<[u8; 256]> {
         let Some(child) = child else {
             return store_key(self.authority, peer.is_https, self.authorised, site, self.target);
         };
@@ -73,7 +78,7 @@ pub fn store_key(
 }
 
 /// A request that may have to go to the origin.
-pub struct Read {
+pub struct ReaderRequest {
     pub method: Method,
     pub key: CacheKey,
     pub url: Url,
@@ -82,21 +87,21 @@ pub struct Read {
     pub headers: HeaderMap,
     pub publisher: PublisherKeys,
     /// If this edge is the sender's shield.
-    pub child: Option<Arc<Child>>,
+    pub child: Option<Arc<AdmittedChild>>,
     /// What it keeps of the readers' memory while it waits.
     pub held_bytes: usize,
 }
 
-impl Read {
+impl ReaderRequest {
     pub fn new(
         request: &Parts,
         aim: Aim<'_>,
         site: Site<'_>,
-        peer: Peer<'_>,
-        child: Option<&Arc<Child>>,
+        peer: Downstream<'_>,
+        child: Option<&Arc<AdmittedChild>>,
         fingerprinter: &Fingerprinter,
-    ) -> Result<Self, Refusal> {
-        let invalid = Refusal(StatusCode::BAD_REQUEST, "the URL is not valid");
+    ) -> Result<Self, ErrorReply> {
+        let invalid = ErrorReply(StatusCode::BAD_REQUEST, "the URL is not valid");
         let authority = HeaderValue::from_bytes(&aim.authority.to_ascii_lowercase()).map_err(|_| invalid)?;
         Ok(Self {
             method: request.method.clone(),

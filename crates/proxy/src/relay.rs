@@ -14,9 +14,9 @@ use larkspur_types::Fingerprint;
 use tokio::time::timeout;
 
 use crate::Proxy;
-use crate::body::Body;
-use crate::read::{Read, origin_uri};
-use crate::reply::{self, Refusal, Response};
+use crate::body::ProxyBody;
+use crate::read::{ReaderRequest, origin_uri};
+use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields::{self, CDN_LOOP};
 
 /// An intake takes only a blank body, such as `null`.
@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const ID_HEADER: &str = "larkspur-purge-id";
 
 /// Keeps the headers that an origin is not shown, since some of them pick pages.
-pub fn headers(request: &Parts, read: &Read, sender: IpAddr, key: SenderKey) -> HeaderMap {
+pub fn headers(request: &Parts, read: &ReaderRequest, sender: IpAddr, key: SenderKey) -> HeaderMap {
     let mut headers = request.headers.clone();
     fields::remove_hop_by_hop(&mut headers, |_| false);
     headers.remove(EXPECT);
@@ -36,9 +36,10 @@ pub fn headers(request: &Parts, read: &Read, sender: IpAddr, key: SenderKey) -> 
     headers
 }
 
-pub async fn answer(proxy: Arc<Proxy>, mut read: Read, body: Incoming) -> Response {
+pub async fn answer(proxy: Arc<Proxy>, mut read: ReaderRequest, body: Incoming) -> Response {
     let Ok(Ok(body)) = timeout(PATIENCE, Limited::new(body, MAX_BODY_BYTES).collect()).await else {
-        return Refusal(StatusCode::BAD_REQUEST, "nothing was purged: this request takes no body").response();
+        return ErrorReply(StatusCode::BAD_REQUEST, "nothing was purged: this request takes no body")
+            .response();
     };
     let body = body.to_bytes();
     read.headers.insert(CONTENT_LENGTH, body.len().into());
@@ -52,14 +53,14 @@ pub async fn answer(proxy: Arc<Proxy>, mut read: Read, body: Incoming) -> Respon
             &uri,
             read.method.clone(),
             read.headers.clone(),
-            Body::Whole(body.clone()),
+            ProxyBody::Whole(body.clone()),
         );
         let Ok(Ok(reply)) = timeout(PATIENCE, sending).await else { continue };
         // A success with no ID comes from something that is not an intake.
         if reply.status.is_client_error() || reply.headers.contains_key(ID_HEADER) {
-            return reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
+            return reply::assemble(reply.status, reply.headers, ProxyBody::Stream(reply.body));
         }
         reply.discard();
     }
-    Refusal(StatusCode::SERVICE_UNAVAILABLE, "no intake confirmed the purge: send it again").response()
+    ErrorReply(StatusCode::SERVICE_UNAVAILABLE, "no intake confirmed the purge: send it again").response()
 }

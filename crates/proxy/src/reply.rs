@@ -9,13 +9,13 @@ use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use larkspur_policy::{Forward, Reason};
 use larkspur_types::Time;
 
-use crate::body::Body;
+use crate::body::ProxyBody;
 use crate::cache::Object;
 use crate::origin::OriginFailure;
 use crate::rules::range::{self, Part};
 use crate::rules::{conditional, fields};
 
-pub type Response = http::Response<Body>;
+pub type Response = http::Response<ProxyBody>;
 
 pub const HIT: HeaderValue = HeaderValue::from_static("larkspur; hit");
 
@@ -34,9 +34,9 @@ fn ascii(text: String) -> HeaderValue {
 
 /// The edge's own error reply. Its text is fixed, so nothing that a reader sent comes back.
 #[derive(Clone, Copy)]
-pub struct Refusal(pub StatusCode, pub &'static str);
+pub struct ErrorReply(pub StatusCode, pub &'static str);
 
-impl Refusal {
+impl ErrorReply {
     pub fn of(failure: OriginFailure, reason: Reason) -> Self {
         match (failure, reason) {
             (OriginFailure::Overloaded, _) => {
@@ -70,11 +70,11 @@ impl Refusal {
         } else if status == StatusCode::METHOD_NOT_ALLOWED {
             headers.insert(ALLOW, HeaderValue::from_static("GET, HEAD, POST, PUT, PATCH, DELETE, OPTIONS"));
         }
-        assemble(status, headers, Body::Whole(Bytes::from(format!("{message}\n"))))
+        assemble(status, headers, ProxyBody::Whole(Bytes::from(format!("{message}\n"))))
     }
 }
 
-pub fn assemble(status: StatusCode, headers: HeaderMap, body: Body) -> Response {
+pub fn assemble(status: StatusCode, headers: HeaderMap, body: ProxyBody) -> Response {
     let mut response = Response::new(body);
     (*response.status_mut(), *response.headers_mut()) = (status, headers);
     response
@@ -101,7 +101,7 @@ pub fn from_object(
 pub fn tailor(response: Response, method: &Method, request: &HeaderMap) -> Response {
     let mut response = unless_reader_has(response, request);
     if method == Method::HEAD {
-        if let Body::Whole(body) = std::mem::replace(response.body_mut(), Body::EMPTY)
+        if let ProxyBody::Whole(body) = std::mem::replace(response.body_mut(), ProxyBody::EMPTY)
             && !body.is_empty()
         {
             response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
@@ -122,15 +122,15 @@ pub fn unless_reader_has(mut response: Response, request: &HeaderMap) -> Respons
             response.headers_mut().remove(name);
         }
         *response.status_mut() = StatusCode::NOT_MODIFIED;
-        *response.body_mut() = Body::EMPTY;
+        *response.body_mut() = ProxyBody::EMPTY;
     }
     response
 }
 
 fn cut(mut response: Response, range: &HeaderValue) -> Response {
     let length = match response.body() {
-        Body::Whole(bytes) => Some(bytes.len() as u64),
-        Body::Stream(_) | Body::Trailed(..) => {
+        ProxyBody::Whole(bytes) => Some(bytes.len() as u64),
+        ProxyBody::Stream(_) | ProxyBody::Trailed(..) => {
             response.headers().get(CONTENT_LENGTH).and_then(|value| fields::number(value.as_bytes()))
         }
     };
@@ -139,7 +139,7 @@ fn cut(mut response: Response, range: &HeaderValue) -> Response {
         Part::Whole => response,
         Part::Unsatisfiable => {
             let mut refusal =
-                Refusal(StatusCode::RANGE_NOT_SATISFIABLE, "the range is beyond the end").response();
+                ErrorReply(StatusCode::RANGE_NOT_SATISFIABLE, "the range is beyond the end").response();
             refusal.headers_mut().insert(CONTENT_RANGE, ascii(format!("bytes */{length}")));
             refusal
         }

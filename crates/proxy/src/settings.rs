@@ -11,7 +11,7 @@ use url::Url;
 /// The `[edge]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Settings {
+pub struct EdgeSettings {
     /// Where readers connect. It speaks TLS if `tls` is given.
     pub listen: SocketAddr,
     /// A second port without TLS, such as 80 beside 443.
@@ -55,7 +55,7 @@ pub enum Listen {
     Address(SocketAddr),
 }
 
-impl Settings {
+impl EdgeSettings {
     pub(crate) fn plain_address(&self) -> Option<SocketAddr> {
         self.plain_listen.map(|listen| match listen {
             Listen::Port(port) => (self.listen.ip(), port).into(),
@@ -64,7 +64,7 @@ impl Settings {
     }
 }
 
-impl Default for Settings {
+impl Default for EdgeSettings {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 8080).into(),
@@ -85,7 +85,7 @@ impl Default for Settings {
     }
 }
 
-impl RoleSettings for Settings {
+impl RoleSettings for EdgeSettings {
     const SECTION: &'static str = "edge";
 
     fn data_folder(&self) -> Option<&Path> {

@@ -16,10 +16,10 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
-use crate::body::{Body, Chunks};
+use crate::body::{Chunks, ProxyBody};
 use crate::detours::Detours;
 use crate::origin::{OriginClient, OriginFailure, OriginReply};
-use crate::read::{Read, origin_uri};
+use crate::read::{ReaderRequest, origin_uri};
 
 /// A shield that keeps a request this long may be waiting for the origin, or may be frozen. A probe tells which.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -63,18 +63,21 @@ impl Shields {
         self.all.is_empty()
     }
 
-    pub fn choose(&self, read: &Read) -> Option<&Arc<Shield>> {
+    pub fn choose(&self, read: &ReaderRequest) -> Option<&Arc<Shield>> {
         first_for(read, self.all.iter().filter(|shield| *shield.is_up.borrow()))
     }
 
     /// Whether the page goes to this one while all are up.
-    pub fn is_usual(&self, read: &Read, shield: &Arc<Shield>) -> bool {
+    pub fn is_usual(&self, read: &ReaderRequest, shield: &Arc<Shield>) -> bool {
         first_for(read, self.all.iter()).is_some_and(|usual| Arc::ptr_eq(usual, shield))
     }
 }
 
 /// By rendezvous hashing, so that all children choose the same one for a page, and a dead one's pages spread.
-fn first_for<'a>(read: &Read, shields: impl Iterator<Item = &'a Arc<Shield>>) -> Option<&'a Arc<Shield>> {
+fn first_for<'a>(
+    read: &ReaderRequest,
+    shields: impl Iterator<Item = &'a Arc<Shield>>,
+) -> Option<&'a Arc<Shield>> {
     let (hasher, page) = (BuildHasherDefault::<DefaultHasher>::new(), read.page());
     shields.max_by_key(|shield| hasher.hash_one((page, shield.url.as_str())))
 }
@@ -83,7 +86,7 @@ impl Shield {
     /// The inner failure is one that the origin would give too.
     pub async fn get(
         self: &Arc<Self>,
-        read: &Read,
+        read: &ReaderRequest,
         demand: &Demand,
         mut headers: HeaderMap,
     ) -> Result<Result<OriginReply, OriginFailure>, PassedOver> {
@@ -141,7 +144,7 @@ impl Shield {
         headers: HeaderMap,
     ) -> Result<OriginReply, OriginFailure> {
         let uri = origin_uri(&self.url, target).ok_or(OriginFailure::Unreachable)?;
-        self.origins.send_to(publisher, &uri, Method::GET, headers, Body::EMPTY).await
+        self.origins.send_to(publisher, &uri, Method::GET, headers, ProxyBody::EMPTY).await
     }
 
     async fn found_dead(self: &Arc<Self>) {

@@ -14,13 +14,13 @@ use larkspur_service::{LivePublishers, PerPublisher};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
-use crate::Settings;
+use crate::EdgeSettings;
 use crate::cache::{MemoryBudget, MemoryCache, Object};
 use crate::disk::DiskCache;
 use crate::flight::Flights;
 use crate::metrics::ProxyMetrics;
 use crate::origin::OriginClient;
-use crate::read::Read;
+use crate::read::ReaderRequest;
 use crate::shares::Shares;
 use crate::shields::Shields;
 use crate::throttles::Throttles;
@@ -57,7 +57,7 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
+    pub fn new(settings: &EdgeSettings, guard: Guard) -> Result<Arc<Self>> {
         let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name, draining } =
             guard;
         let shares = Shares::of(settings.memory_mib);
@@ -98,18 +98,18 @@ impl Proxy {
         }))
     }
 
-    pub(crate) fn begin_fetch(&self, read: &Read, now: Time) -> Fetch {
+    pub(crate) fn begin_fetch(&self, read: &ReaderRequest, now: Time) -> Fetch {
         self.gate.begin_fetch(now, read.publisher.implicit(&read.url))
     }
 
     /// The copy that a read would be given, were it fresh. Looking does not count as reading it.
-    pub(crate) fn held(&self, read: &Read) -> Option<Arc<Object>> {
+    pub(crate) fn held(&self, read: &ReaderRequest) -> Option<Arc<Object>> {
         let resource = self.store.peek(&read.key)?;
         resource.select(&read.headers).filter(|held| read.allows_body(held)).cloned()
     }
 
     /// The copy that a read gets if the origin fails, and why. A child gets the failure, and goes by its own rules.
-    pub(crate) fn fallback(&self, read: &Read, now: Time) -> Option<(&'static str, Arc<Object>)> {
+    pub(crate) fn fallback(&self, read: &ReaderRequest, now: Time) -> Option<(&'static str, Arc<Object>)> {
         let held = self.held(read).filter(|_| read.child.is_none())?;
         Some((held.serves_stale(now, true)?, held))
     }

@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::Settings;
+use crate::EdgeSettings;
 use crate::flight::Flight;
 use crate::origin::{OriginFailure, OriginReply};
-use crate::read::Read;
+use crate::read::ReaderRequest;
 use crate::rules::{fields, freshness};
 
 /// What was learned of an origin may be forgotten once it has not been asked for this long.
@@ -45,7 +45,7 @@ pub struct Throttles {
 }
 
 impl Throttles {
-    pub fn new(settings: &Settings, clock: Clock) -> Self {
+    pub fn new(settings: &EdgeSettings, clock: Clock) -> Self {
         let (by_origin, sweep_at, hasher) = Default::default();
         Self {
             by_origin,
@@ -59,7 +59,7 @@ impl Throttles {
     /// Starts `request` when it has a turn, if it gets one. If it had to wait, `begin` dates the flight anew.
     pub async fn send(
         &self,
-        read: &Read,
+        read: &ReaderRequest,
         flight: &Flight,
         begin: impl FnOnce() -> Fetch,
         request: impl Future<Output = Result<OriginReply, OriginFailure>>,
@@ -76,7 +76,7 @@ impl Throttles {
     }
 
     /// Ends when a reader who came at `since` should stop waiting for the flight. See [`Throttle::is_hopeless`].
-    pub async fn silence(&self, read: &Read, flight: &Flight, since: Time, is_impatient: bool) {
+    pub async fn silence(&self, read: &ReaderRequest, flight: &Flight, since: Time, is_impatient: bool) {
         let since = since.min(flight.fetch().began());
         sleep(since + LEAST_PATIENCE - self.clock.now()).await;
         let throttle = self.of(read);
@@ -103,7 +103,7 @@ impl Throttles {
         })
     }
 
-    fn of(&self, read: &Read) -> SharedThrottle {
+    fn of(&self, read: &ReaderRequest) -> SharedThrottle {
         let (mut all, now) = (self.by_origin.lock(), self.clock.now());
         if all.len() > self.sweep_at.load(Ordering::Relaxed) {
             all.retain(|_, (_, used)| now - *used < IDLE_TIME);
@@ -116,7 +116,7 @@ impl Throttles {
         Arc::clone(throttle)
     }
 
-    fn traits(&self, read: &Read) -> Traits {
+    fn traits(&self, read: &ReaderRequest) -> Traits {
         Traits {
             page: self.hasher.hash_one(read.page()),
             path: self.hasher.hash_one((read.url.host().as_str(), read.origin_uri.path())),

@@ -9,9 +9,9 @@ use larkspur_service::pool::{FairPool, PoolShare};
 use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
 
-use crate::body::Body;
+use crate::body::ProxyBody;
 use crate::cache::Object;
-use crate::read::Read;
+use crate::read::ReaderRequest;
 use crate::reply::Response;
 use crate::shares::Shares;
 
@@ -33,7 +33,7 @@ impl Waiting {
         self.memory.resize(bytes);
     }
 
-    pub fn admit(&self, read: &Read) -> Option<WaitingPlace> {
+    pub fn admit(&self, read: &ReaderRequest) -> Option<WaitingPlace> {
         let publisher = read.publisher.everything();
         Some(WaitingPlace {
             _leases: [self.files.lease(publisher, 1)?, self.memory.lease(publisher, read.held_bytes)?],
@@ -50,7 +50,7 @@ impl WaitingPlace {
             drop(self);
         });
         response.map(|body| match body {
-            Body::Stream(chunks) => Body::stream(chunks.inspect(move |_| _ = &reader)),
+            ProxyBody::Stream(chunks) => ProxyBody::stream(chunks.inspect(move |_| _ = &reader)),
             whole => whole,
         })
     }

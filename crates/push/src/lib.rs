@@ -30,7 +30,7 @@ pub mod timing;
 pub use direct::Direct;
 pub use overflow::Overflow;
 pub use packet::{PushPacket, Sum};
-pub use pull::{FrameStock, LONG_GAP_FRAMES, PullReason, Puller, Pulls, Source};
+pub use pull::{FrameStock, LONG_GAP_FRAMES, PullReason, PullSource, Puller, Pulls};
 pub use receiver::{FrameConsumer, Receiver};
 pub use sender::{Outgoing, PushSender, Subscriber};
 pub use subscription::{Feed, Spacing, Subscription};

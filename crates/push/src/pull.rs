@@ -48,7 +48,7 @@ pub trait FrameStock {
 
 /// A node that can be asked for something.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Source {
+pub struct PullSource {
     pub address: SocketAddr,
     pub round_trip: Duration,
 }
@@ -94,7 +94,7 @@ struct WantedSpan {
     stream: u8,
     span: Span,
     /// Who offered it, and so is asked first.
-    holder: Option<Source>,
+    holder: Option<PullSource>,
     /// Whether this is the newest part of a long gap, whose rest is left to catch-up.
     is_backlog: bool,
     tries: u8,
@@ -257,7 +257,14 @@ impl Puller {
     }
 
     /// A digest has offered these frames.
-    pub fn hear_offer(&mut self, now: Time, holder: Source, stream: u8, span: Span, stock: &impl FrameStock) {
+    pub fn hear_offer(
+        &mut self,
+        now: Time,
+        holder: PullSource,
+        stream: u8,
+        span: Span,
+        stock: &impl FrameStock,
+    ) {
         // While the push is flowing, frames beyond the newest are merely on their way.
         let last_pushed = self.watches[usize::from(stream)].last_pushed;
         let is_flowing = now < last_pushed + PUSH_FLOWING_FOR * (1 << self.backoff);
@@ -269,7 +276,14 @@ impl Puller {
     }
 
     /// Notes that the frames in `span` exist, and schedules pulls for those that the node lacks.
-    fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, stock: &impl FrameStock) {
+    fn notice(
+        &mut self,
+        now: Time,
+        index: u8,
+        span: Span,
+        holder: Option<PullSource>,
+        stock: &impl FrameStock,
+    ) {
         let held = stock.held(index);
         if span.is_empty() || held.contains(span) {
             return;
@@ -332,7 +346,7 @@ impl Puller {
         &mut self,
         now: Time,
         stock: &impl FrameStock,
-        source: impl Fn(PullReason, u8) -> Option<Source>,
+        source: impl Fn(PullReason, u8) -> Option<PullSource>,
     ) -> Pulls {
         let mut pulls = Pulls::new();
         self.wants.retain(|want| {
@@ -419,7 +433,7 @@ impl Puller {
         &mut self,
         now: Time,
         stream: u8,
-        source: impl Fn(PullReason, u8) -> Option<Source>,
+        source: impl Fn(PullReason, u8) -> Option<PullSource>,
     ) -> Option<SocketAddr> {
         let watch = Some(self.watches[usize::from(stream)]).filter(|watch| watch.due <= now)?;
         self.watches[usize::from(stream)].due = Time::NEVER;
@@ -430,8 +444,9 @@ impl Puller {
         {
             return None;
         }
-        let Source { address, round_trip } = match watch.stand_in.filter(|_| watch.probes < MAX_TRIES / 2) {
-            Some(address) => Source { address, round_trip: watch.round_trip },
+        let PullSource { address, round_trip } = match watch.stand_in.filter(|_| watch.probes < MAX_TRIES / 2)
+        {
+            Some(address) => PullSource { address, round_trip: watch.round_trip },
             None => source(PullReason::News { stream }, watch.probes)?,
         };
         let due = now + self.timeout(self.between_probes(round_trip), watch.probes);
@@ -488,14 +503,15 @@ mod tests {
             puller.hear_packet(at(ms), parent, 8, &stock);
         }
         let pulls =
-            puller.take_due(at(12), &stock, |_, _| Some(Source { address: neighbour, round_trip: BEAT }));
+            puller.take_due(at(12), &stock, |_, _| Some(PullSource { address: neighbour, round_trip: BEAT }));
         assert!(matches!(pulls[&neighbour][..], [(0, _)]));
     }
 
     #[test]
     fn a_loss_is_pulled_while_a_long_gap_is_on_order() {
         let (now, streams) = (Time::ZERO, SpanSet::default());
-        let holder = Some(Source { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(1) });
+        let holder =
+            Some(PullSource { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(1) });
         let mut puller = Puller { backoff: MAX_BACKOFF, ..Puller::default() };
         for (after, through) in [(0, 1000), (1001, 1002)] {
             puller.notice(

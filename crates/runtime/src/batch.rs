@@ -33,7 +33,7 @@ struct Control<Payload> {
 type Controls = [Control<libc::timespec>; 2];
 
 /// The datagrams of one [`crate::Socket::receive`].
-pub(crate) struct Inbox {
+pub(crate) struct ReceiveBatch {
     /// A slot for each header. Only the pages that are used take up memory.
     bytes: Vec<u8>,
     _controls: Vec<Controls>,
@@ -43,7 +43,7 @@ pub(crate) struct Inbox {
     pub count: usize,
 }
 
-impl Inbox {
+impl ReceiveBatch {
     pub fn new() -> Self {
         let mut bytes = vec![0; RECEIVE_BATCH * SLOT_BYTES];
         // SAFETY: control messages are plain numbers.
@@ -101,7 +101,7 @@ unsafe fn control<T>(header: &libc::msghdr, level: c_int, kind: c_int) -> Option
 
 /// Datagrams waiting for [`crate::Socket::send`]. Several may share one run of bytes.
 #[derive(Default)]
-pub struct Batch {
+pub struct SendBatch {
     pub bytes: Vec<u8>,
     pub(crate) trains: Trains,
     /// Each with the index of its train.
@@ -111,7 +111,7 @@ pub struct Batch {
     headers: Vec<libc::mmsghdr>,
 }
 
-impl Batch {
+impl SendBatch {
     pub fn push(&mut self, to: SocketAddr, bytes: Range<usize>) {
         self.pieces.push((self.trains.add(to, bytes.len()).0, bytes));
     }

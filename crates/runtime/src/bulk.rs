@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
-use crate::batch::{Inbox, RECEIVE_BATCH};
+use crate::batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::bell::Bell;
-use crate::outbox::{Outbox, Traffic, Wire};
+use crate::outbox::{SocketOutbox, Traffic, Wire};
 use crate::rest::LONGEST_SLEEP;
 use crate::seal::Keyring;
-use crate::socket::Lane;
+use crate::socket::SendLane;
 
 /// Beside a thread that never sleeps it gets a quarter of a core, since catch-up is promised on a full machine too.
 /// With more, a few such threads on one core make fresh purges late.
@@ -28,25 +28,25 @@ const BATCHES_IN_A_TURN: usize = 128;
 /// What runs on the thread. No method may block.
 pub trait BulkMachine: Send + 'static {
     /// `message` is authentic, and reached the machine at about `came`.
-    fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut Outbox);
+    fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut SocketOutbox);
 
     /// Called after each batch of messages, after [`BulkThread::wake`], and at the time that it last returned.
-    fn poll(&mut self, outbox: &mut Outbox) -> Time;
+    fn poll(&mut self, outbox: &mut SocketOutbox) -> Time;
 }
 
 /// A handle on the thread. Clones share it.
 #[derive(Clone)]
-pub struct BulkThread(Arc<Shared>);
+pub struct BulkThread(Arc<BulkShared>);
 
-struct Shared {
+struct BulkShared {
     bell: Bell,
     stop: CancellationToken,
-    desk: Mutex<Desk>,
+    desk: Mutex<BulkMailbox>,
 }
 
 /// What the two threads leave for each other.
 #[derive(Default)]
-struct Desk {
+struct BulkMailbox {
     new_keyring: Option<Keyring>,
     traffic: Traffic,
 }
@@ -62,7 +62,7 @@ fn lower_priority() {
 
 impl BulkThread {
     pub fn new() -> io::Result<Self> {
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(BulkShared {
             bell: Bell::new()?,
             stop: CancellationToken::new(),
             desk: Mutex::default(),
@@ -78,7 +78,7 @@ impl BulkThread {
         &self,
         machine: impl BulkMachine,
         clock: Clock,
-        outbox: impl FnOnce() -> Outbox + Send + 'static,
+        outbox: impl FnOnce() -> SocketOutbox + Send + 'static,
         shutdown: CancellationToken,
     ) -> io::Result<()> {
         let thread = self.clone();
@@ -103,8 +103,8 @@ impl BulkThread {
         self.0.desk.lock().traffic
     }
 
-    fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: Outbox) {
-        let (mut inbox, mut last_began) = (Inbox::new(), Time::ZERO);
+    fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: SocketOutbox) {
+        let (mut inbox, mut last_began) = (ReceiveBatch::new(), Time::ZERO);
         while !self.0.stop.is_cancelled() {
             let began = boot_time();
             let is_busy = began - std::mem::replace(&mut last_began, began) < 4 * BULK_BURST;
@@ -112,13 +112,13 @@ impl BulkThread {
             if let Some(transport) = &mut outbox.wire.transport {
                 transport.poll(boot_time());
             }
-            let mut deliver = |outbox: &mut Outbox, came: Time, datagram: &[u8]| {
+            let mut deliver = |outbox: &mut SocketOutbox, came: Time, datagram: &[u8]| {
                 if let Some(message) = outbox.open(came, datagram) {
                     machine.handle_message(clock.at(came), &message, outbox);
                 }
             };
             for _ in 0..BATCHES_IN_A_TURN {
-                outbox.receive(Lane::Bulk, &mut inbox, &mut deliver);
+                outbox.receive(SendLane::Bulk, &mut inbox, &mut deliver);
                 if inbox.count < RECEIVE_BATCH {
                     break;
                 }
@@ -139,7 +139,7 @@ impl BulkThread {
         }
     }
 
-    fn visit_desk(&self, outbox: &mut Outbox) {
+    fn visit_desk(&self, outbox: &mut SocketOutbox) {
         let (traffic, mut desk) = (outbox.traffic(), self.0.desk.lock());
         desk.traffic = traffic;
         if let Some(keyring) = desk.new_keyring.take() {
@@ -151,7 +151,7 @@ impl BulkThread {
         let real = boot_time();
         let held = wire.transport.as_ref().map_or(Time::NEVER, |transport| transport.deadline(false));
         let timeout = LONGEST_SLEEP.min(clock.sleep_for(real, deadline)).min(held - real);
-        let mut sources = [self.0.bell.as_fd(), wire.socket.lane(Lane::Bulk)]
+        let mut sources = [self.0.bell.as_fd(), wire.socket.lane(SendLane::Bulk)]
             .map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
         // An interruption is one more early wake-up.
         _ = poll(&mut sources, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));

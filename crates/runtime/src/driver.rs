@@ -7,13 +7,13 @@ use larkspur_protocol::{
 };
 use larkspur_types::Time;
 
-use crate::batch::Inbox;
+use crate::batch::ReceiveBatch;
 use crate::bulk::BulkThread;
-use crate::outbox::{Outbox, Traffic};
+use crate::outbox::{SocketOutbox, Traffic};
 use crate::report::CoreReport;
 use crate::rest::Rest;
 use crate::seal::{Keyring, REKEYING_MARK, Unsealed};
-use crate::socket::Lane;
+use crate::socket::SendLane;
 use larkspur_clock::{Clock, boot_time};
 
 /// One role's protocol core, with whatever it needs to act as the core's host. No method may block.
@@ -22,12 +22,12 @@ pub trait Machine: Send + Sized + 'static {
     type Command: Send + 'static;
 
     /// `message` is authentic, and `now` was read after it arrived.
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox);
+    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox);
 
-    fn handle_command(&mut self, now: Time, command: Self::Command, outbox: &mut Outbox);
+    fn handle_command(&mut self, now: Time, command: Self::Command, outbox: &mut SocketOutbox);
 
     /// Called after each batch of input, and at the time that it last returned.
-    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time;
+    fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time;
 
     /// Until when patient messages need not wake it. Without that they wait for its beat.
     fn rests_until(&self) -> Option<Time> {
@@ -55,19 +55,19 @@ pub trait Machine: Send + Sized + 'static {
         _now: Time,
         _network: NetworkId,
         _signed: SignedRoster,
-        _outbox: &mut Outbox,
+        _outbox: &mut SocketOutbox,
     ) {
     }
 
     /// Called once, by [`crate::Protocol::stop`].
-    fn stop(self, _now: Time, _outbox: &mut Outbox) {}
+    fn stop(self, _now: Time, _outbox: &mut SocketOutbox) {}
 }
 
 /// All that the protocol thread owns.
 pub struct Driver<M> {
     pub machine: M,
     pub clock: Clock,
-    pub(crate) outbox: Outbox,
+    pub(crate) outbox: SocketOutbox,
     pub(crate) unsealed: tokio::sync::mpsc::Sender<Unsealed>,
     pub(crate) bulk: Option<BulkThread>,
     pub(crate) rest: Rest,
@@ -83,7 +83,7 @@ impl<M: Machine> Driver<M> {
         self.outbox.paths.small_mtu_peers()
     }
 
-    pub fn outbox(&mut self) -> &mut Outbox {
+    pub fn outbox(&mut self) -> &mut SocketOutbox {
         &mut self.outbox
     }
 
@@ -99,13 +99,13 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Takes one batch, so that a flood cannot hold up timers and commands.
-    pub(crate) fn receive(&mut self, lane: Lane, inbox: &mut Inbox) {
+    pub(crate) fn receive(&mut self, lane: SendLane, inbox: &mut ReceiveBatch) {
         let mut real = None;
         self.outbox.receive(lane, inbox, &mut |outbox, _, datagram| {
             let real = *real.get_or_insert_with(boot_time);
             deliver(&mut self.machine, self.clock.at(real), real, datagram, outbox, &self.unsealed);
         });
-        if matches!(lane, Lane::Patient) && inbox.count > 0 {
+        if matches!(lane, SendLane::Patient) && inbox.count > 0 {
             let real = real.unwrap_or_else(boot_time);
             self.rest.took_patient_datagram(real, self.clock.at(real));
         }
@@ -139,7 +139,7 @@ fn deliver(
     now: Time,
     real: Time,
     datagram: &[u8],
-    outbox: &mut Outbox,
+    outbox: &mut SocketOutbox,
     unsealed: &tokio::sync::mpsc::Sender<Unsealed>,
 ) {
     if datagram.first() == Some(&REKEYING_MARK) && datagram.len() <= MAX_DATAGRAM_BYTES {

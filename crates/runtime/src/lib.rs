@@ -17,12 +17,12 @@ mod socket;
 mod thread;
 mod trains;
 
-pub use batch::{Batch, RECEIVE_BATCH};
+pub use batch::{RECEIVE_BATCH, SendBatch};
 pub use bulk::{BulkMachine, BulkThread};
 pub use driver::{Driver, Machine};
 pub use larkspur_clock::{Clock, ClockSource, FreezeWatch, boot_time, process_cpu_ns, thread_cpu_ns};
 pub use mailbox::Protocol;
-pub use outbox::{Outbox, Traffic};
+pub use outbox::{SocketOutbox, Traffic};
 pub use report::CoreReport;
 pub use rest::Rest;
 pub use seal::{Keyring, REKEYING_MARK, Unsealed};

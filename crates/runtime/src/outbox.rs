@@ -7,10 +7,10 @@ use larkspur_protocol::Network;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::batch::{Batch, Inbox};
+use crate::batch::{ReceiveBatch, SendBatch};
 use crate::seal::Keyring;
 use crate::seams::Transport;
-use crate::socket::{Lane, Socket};
+use crate::socket::{SendLane, Socket};
 use larkspur_clock::boot_time;
 
 /// Totals since the process started. Bytes are of UDP payload.
@@ -55,19 +55,19 @@ impl Traffic {
 }
 
 /// Fits messages to their paths and sends them, by the end of the loop's turn at the latest.
-pub struct Outbox {
+pub struct SocketOutbox {
     pub(crate) paths: Paths,
     pub(crate) wire: Wire,
 }
 
-impl Network for Outbox {
+impl Network for SocketOutbox {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         let real = boot_time();
         self.paths.send(real, to, message, &mut |to, datagram| self.wire.send(real, to, datagram));
     }
 }
 
-impl Outbox {
+impl SocketOutbox {
     /// For a short message that begins with [`crate::REKEYING_MARK`].
     pub fn send_unsealed(&mut self, to: SocketAddr, message: &[u8]) {
         self.wire.sealed = message.to_vec();
@@ -86,8 +86,8 @@ impl Outbox {
     /// Takes one batch from the socket. `deliver` gets each datagram with when it reached the machine, if that is noted.
     pub(crate) fn receive(
         &mut self,
-        lane: Lane,
-        inbox: &mut Inbox,
+        lane: SendLane,
+        inbox: &mut ReceiveBatch,
         deliver: &mut impl FnMut(&mut Self, Time, &[u8]),
     ) {
         self.wire.socket.receive(lane, inbox);
@@ -138,7 +138,7 @@ pub(crate) struct Wire {
     pub(crate) keyring: Keyring,
     pub(crate) transport: Option<Box<dyn Transport>>,
     pub(crate) traffic: Traffic,
-    batch: Batch,
+    batch: SendBatch,
     sealed: Vec<u8>,
 }
 
@@ -149,7 +149,7 @@ impl Wire {
             keyring,
             transport,
             traffic: Traffic::default(),
-            batch: Batch::default(),
+            batch: SendBatch::default(),
             sealed: Vec::new(),
         }
     }

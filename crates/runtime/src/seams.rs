@@ -6,7 +6,7 @@ use std::sync::Arc;
 use larkspur_protocol::{Position, Skip};
 use larkspur_types::Time;
 
-use crate::batch::Batch;
+use crate::batch::SendBatch;
 use larkspur_clock::Clock;
 
 /// The default is the machine's own clock and network, and no observer.
@@ -24,7 +24,7 @@ pub struct Seams {
 /// Each `real` is a reading of [`crate::boot_time`], whatever the node's own clock shows.
 pub trait Transport: Send {
     /// Takes a datagram from the node. Copies that may leave at once go into `batch`.
-    fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch);
+    fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut SendBatch);
 
     /// Takes a datagram that reached the socket at `arrived`, and returns what the node may have at once, with
     /// when it was due.
@@ -37,7 +37,7 @@ pub trait Transport: Send {
     fn poll(&mut self, real: Time);
 
     /// Moves held datagrams that are due to leave into `batch`.
-    fn release_outgoing(&mut self, real: Time, batch: &mut Batch);
+    fn release_outgoing(&mut self, real: Time, batch: &mut SendBatch);
 
     /// The next held datagram that is due to arrive, with when.
     fn release_incoming(&mut self, real: Time) -> Option<(Time, Vec<u8>)>;

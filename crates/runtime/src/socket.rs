@@ -13,7 +13,7 @@ use std::sync::Arc;
 use larkspur_protocol::{BULK_MARKS, PATIENT_MARK};
 use socket2::{Domain, Type};
 
-use crate::batch::{Batch, Inbox, RECEIVE_BATCH, header_for};
+use crate::batch::{RECEIVE_BATCH, ReceiveBatch, SendBatch, header_for};
 
 /// About 100 ms of catch-up traffic, so that a thread that was not scheduled loses nothing.
 pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
@@ -22,18 +22,18 @@ pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
 const TC_PRIO_BULK: c_int = 2;
 
 #[derive(Clone, Copy)]
-pub(crate) enum Lane {
+pub(crate) enum SendLane {
     Prompt,
     Patient,
     Bulk,
 }
 
-/// One socket for each [`Lane`], on the same port. Clones share them.
+/// One socket for each [`SendLane`], on the same port. Clones share them.
 #[derive(Clone)]
 pub struct Socket {
     lanes: Arc<[socket2::Socket; 3]>,
     /// Each thread has a buffer of its own to send from.
-    sender: Lane,
+    sender: SendLane,
 }
 
 impl Socket {
@@ -59,20 +59,20 @@ impl Socket {
         }
         // Linux's usual queueing disciplines then let the push and repair overtake catch-up.
         set_option(&bulk, libc::SOL_SOCKET, libc::SO_PRIORITY, TC_PRIO_BULK)?;
-        let socket = Self { lanes: Arc::new([prompt, patient, bulk]), sender: Lane::Prompt };
-        socket.note_arrival_times(Lane::Bulk)?;
+        let socket = Self { lanes: Arc::new([prompt, patient, bulk]), sender: SendLane::Prompt };
+        socket.note_arrival_times(SendLane::Bulk)?;
         Ok(socket)
     }
 
     pub(crate) fn for_bulk(&self) -> Self {
-        Self { sender: Lane::Bulk, ..self.clone() }
+        Self { sender: SendLane::Bulk, ..self.clone() }
     }
 
-    pub(crate) fn note_arrival_times(&self, lane: Lane) -> io::Result<()> {
+    pub(crate) fn note_arrival_times(&self, lane: SendLane) -> io::Result<()> {
         set_option(&self.lanes[lane as usize], libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
     }
 
-    pub(crate) fn lane(&self, lane: Lane) -> BorrowedFd<'_> {
+    pub(crate) fn lane(&self, lane: SendLane) -> BorrowedFd<'_> {
         self.lanes[lane as usize].as_fd()
     }
 
@@ -87,7 +87,7 @@ impl Socket {
     }
 
     /// Fills `inbox` with what is waiting, which may be nothing.
-    pub(crate) fn receive(&self, lane: Lane, inbox: &mut Inbox) {
+    pub(crate) fn receive(&self, lane: SendLane, inbox: &mut ReceiveBatch) {
         let (socket, headers) = (self.lane(lane).as_raw_fd(), inbox.headers().as_mut_ptr());
         // SAFETY: each header points to its own slot on the heap, and `inbox` is borrowed exclusively.
         let count = unsafe { libc::recvmmsg(socket, headers, RECEIVE_BATCH as _, 0, null_mut()) };
@@ -95,7 +95,7 @@ impl Socket {
     }
 
     /// Sends and empties `batch`. Returns how many datagrams the kernel refused; they are lost like any other.
-    pub fn send(&self, batch: &mut Batch) -> u64 {
+    pub fn send(&self, batch: &mut SendBatch) -> u64 {
         // SAFETY: the headers point into the batch's other lists, which stay untouched until it returns.
         let refused = unsafe { self.send_all(batch.headers()) };
         batch.clear();
@@ -156,9 +156,9 @@ fn sort_into_lanes(socket: &socket2::Socket) -> io::Result<()> {
         step(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, PATIENT_MARK.into(), 4, 0),
         step(libc::BPF_JMP | libc::BPF_JGT | libc::BPF_K, (*BULK_MARKS.end()).into(), 1, 0),
         step(libc::BPF_JMP | libc::BPF_JGE | libc::BPF_K, (*BULK_MARKS.start()).into(), 1, 0),
-        step(libc::BPF_RET | libc::BPF_K, Lane::Prompt as u32, 0, 0),
-        step(libc::BPF_RET | libc::BPF_K, Lane::Bulk as u32, 0, 0),
-        step(libc::BPF_RET | libc::BPF_K, Lane::Patient as u32, 0, 0),
+        step(libc::BPF_RET | libc::BPF_K, SendLane::Prompt as u32, 0, 0),
+        step(libc::BPF_RET | libc::BPF_K, SendLane::Bulk as u32, 0, 0),
+        step(libc::BPF_RET | libc::BPF_K, SendLane::Patient as u32, 0, 0),
     ];
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
@@ -191,14 +191,14 @@ mod tests {
     #[test]
     fn the_first_byte_chooses_the_lane() {
         let socket = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let mut inbox = Inbox::new();
+        let mut inbox = ReceiveBatch::new();
         // Without the program, each sender's port would hash to one lane.
         for (lane, datagram) in [
-            (Lane::Patient, [PATIENT_MARK, 1]),
-            (Lane::Prompt, [BULK_MARKS.start() - 1, PATIENT_MARK]),
-            (Lane::Prompt, [BULK_MARKS.end() + 1, 1]),
-            (Lane::Bulk, [*BULK_MARKS.start(), 1]),
-            (Lane::Bulk, [*BULK_MARKS.end(), 1]),
+            (SendLane::Patient, [PATIENT_MARK, 1]),
+            (SendLane::Prompt, [BULK_MARKS.start() - 1, PATIENT_MARK]),
+            (SendLane::Prompt, [BULK_MARKS.end() + 1, 1]),
+            (SendLane::Bulk, [*BULK_MARKS.start(), 1]),
+            (SendLane::Bulk, [*BULK_MARKS.end(), 1]),
         ]
         .repeat(20)
         {
@@ -207,24 +207,24 @@ mod tests {
             poll(&mut [source], Some(&Timespec { tv_sec: 10, tv_nsec: 0 })).unwrap();
             socket.receive(lane, &mut inbox);
             let taken = inbox.datagrams().map(|(bytes, arrived)| (bytes, arrived.is_some()));
-            assert_eq!(Vec::from_iter(taken), [(&datagram[..], matches!(lane, Lane::Bulk))]);
+            assert_eq!(Vec::from_iter(taken), [(&datagram[..], matches!(lane, SendLane::Bulk))]);
         }
     }
 
     #[test]
     fn a_train_is_received_in_one_piece_and_cut_up_again() {
         let [sender, receiver] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
-        receiver.note_arrival_times(Lane::Prompt).unwrap();
-        let (mut batch, mut inbox) = (Batch::default(), Inbox::new());
+        receiver.note_arrival_times(SendLane::Prompt).unwrap();
+        let (mut batch, mut inbox) = (SendBatch::default(), ReceiveBatch::new());
         for pieces in [&[0..3, 3..6, 6..8][..], &[0..5, 5..8]] {
             batch.bytes.extend(0..8);
             for piece in pieces {
                 batch.push(address_of(&receiver), piece.clone());
             }
             sender.send(&mut batch);
-            let source = PollFd::from_borrowed_fd(receiver.lane(Lane::Prompt), PollFlags::IN);
+            let source = PollFd::from_borrowed_fd(receiver.lane(SendLane::Prompt), PollFlags::IN);
             poll(&mut [source], Some(&Timespec { tv_sec: 10, tv_nsec: 0 })).unwrap();
-            receiver.receive(Lane::Prompt, &mut inbox);
+            receiver.receive(SendLane::Prompt, &mut inbox);
             let sent = pieces.iter().map(|piece| (Vec::from_iter(piece.clone().map(|it| it as u8)), true));
             assert_eq!(inbox.count, 1);
             assert!(inbox.datagrams().map(|(bytes, arrived)| (bytes.to_vec(), arrived.is_some())).eq(sent));
@@ -248,7 +248,7 @@ mod tests {
         // Without checksums the kernel refuses trains, as it does on a route through IPsec.
         set_option(&sender.lanes[0], libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
 
-        let mut batch = Batch::default();
+        let mut batch = SendBatch::default();
         batch.bytes.extend(0..9);
         [0..3, 3..6, 6..9].into_iter().for_each(|bytes| batch.push(receiver.local_addr().unwrap(), bytes));
         assert_eq!((batch.trains.all.len(), sender.send(&mut batch)), (1, 0));

@@ -8,16 +8,16 @@ use larkspur_types::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
-use crate::batch::{Inbox, RECEIVE_BATCH};
+use crate::batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::bulk::{BulkMachine, BulkThread};
 use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
 use crate::mailbox::{Mail, Protocol, Sleep};
-use crate::outbox::{Outbox, Wire};
+use crate::outbox::{SocketOutbox, Wire};
 use crate::rest::{LONGEST_SLEEP, Rest};
 use crate::seal::{Keyring, Unsealed};
 use crate::seams::Seams;
-use crate::socket::{Lane, Socket};
+use crate::socket::{SendLane, Socket};
 use larkspur_clock::{boot_time, watch_rtc};
 
 /// Ends the daemon however the thread ends, even by a panic.
@@ -52,7 +52,7 @@ impl Wiring {
     ) -> std::io::Result<()> {
         let transport = self.seams.transport.as_ref().map(|transport| transport.for_bulk());
         let (socket, keyring, paths) = (self.socket.for_bulk(), self.keyring.clone(), self.paths.for_bulk());
-        let outbox = || Outbox { paths, wire: Wire::new(socket, keyring, transport) };
+        let outbox = || SocketOutbox { paths, wire: Wire::new(socket, keyring, transport) };
         self.bulk.insert(thread).spawn(machine, self.seams.clock.clone(), outbox, shutdown)
     }
 }
@@ -66,14 +66,14 @@ pub fn spawn<M: Machine>(
 ) -> std::io::Result<()> {
     let Seams { clock, transport, observer, .. } = seams;
     if transport.is_some() {
-        socket.note_arrival_times(Lane::Prompt)?;
-        socket.note_arrival_times(Lane::Patient)?;
+        socket.note_arrival_times(SendLane::Prompt)?;
+        socket.note_arrival_times(SendLane::Patient)?;
     }
     watch_rtc();
     let thread = std::thread::Builder::new().name("protocol".into());
     let work = move || {
         let closer = Closer(protocol, shutdown);
-        let outbox = Outbox { paths, wire: Wire::new(socket, keyring, transport) };
+        let outbox = SocketOutbox { paths, wire: Wire::new(socket, keyring, transport) };
         run(Driver { machine, clock, outbox, unsealed, bulk, rest: Rest::default() }, &closer.0);
         observer.inspect(|observer| observer.flush());
     };
@@ -81,7 +81,7 @@ pub fn spawn<M: Machine>(
 }
 
 fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
-    let (mut inbox, mut jobs, mut event_log) = (Inbox::new(), Vec::new(), EventLog::default());
+    let (mut inbox, mut jobs, mut event_log) = (ReceiveBatch::new(), Vec::new(), EventLog::default());
     let mut ready = Ready::default();
     loop {
         driver.outbox.wire.traffic.protocol_wakeups += 1;
@@ -92,11 +92,11 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         // Patient datagrams are the older ones, and a prompt one that overtook them would show false gaps.
         let mut has_more = false;
         if ready.patient {
-            driver.receive(Lane::Patient, &mut inbox);
+            driver.receive(SendLane::Patient, &mut inbox);
             has_more = inbox.count == RECEIVE_BATCH;
         }
         if ready.prompt {
-            driver.receive(Lane::Prompt, &mut inbox);
+            driver.receive(SendLane::Prompt, &mut inbox);
         }
         driver.deliver_delayed();
         let real = boot_time();
@@ -144,7 +144,7 @@ fn wait<M: Machine>(driver: &Driver<M>, protocol: &Protocol<M>, deadline: Time) 
         Duration::ZERO
     };
     let mut sources =
-        [protocol.bell().as_fd(), wire.socket.lane(Lane::Prompt), wire.socket.lane(Lane::Patient)]
+        [protocol.bell().as_fd(), wire.socket.lane(SendLane::Prompt), wire.socket.lane(SendLane::Patient)]
             .map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
     let watched = &mut sources[..if is_resting { 2 } else { 3 }];
     // An interruption is one more early wake-up.

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 
 use bytes::Bytes;
 use larkspur_protocol::{Brief, ChunkWorker, Dates, FrameRef, Note, SpoolJob};
-use larkspur_runtime::{BulkMachine, BulkThread, Clock, Outbox};
+use larkspur_runtime::{BulkMachine, BulkThread, Clock, SocketOutbox};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
@@ -88,7 +88,7 @@ impl Work {
 }
 
 impl BulkMachine for Work {
-    fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut Outbox) {
+    fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         if Calls::is_call(message) {
             self.calls.take(self.clock.now() - came, message);
         } else if ClockReader::takes(message) {
@@ -99,7 +99,7 @@ impl BulkMachine for Work {
         }
     }
 
-    fn poll(&mut self, outbox: &mut Outbox) -> Time {
+    fn poll(&mut self, outbox: &mut SocketOutbox) -> Time {
         self.reader.poll(self.clock.now(), outbox);
         let Self { worker, host, clock, .. } = self;
         for input in self.inputs.try_iter() {
@@ -114,7 +114,7 @@ impl BulkMachine for Work {
                 .apply(frame, dates);
         });
         let now = clock.now();
-        let flush = |outbox: &mut Outbox| {
+        let flush = |outbox: &mut SocketOutbox| {
             outbox.flush();
             clock.now()
         };

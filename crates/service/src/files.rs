@@ -76,12 +76,12 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
 
 /// Tells when a file has been edited, replaced or removed.
 #[derive(Clone, Debug)]
-pub struct Watch {
+pub struct FileWatch {
     pub path: PathBuf,
     seen: Option<[i64; 4]>,
 }
 
-impl Watch {
+impl FileWatch {
     /// Make it before the first read, so that an edit in between is not missed.
     pub fn new(path: &Path) -> Self {
         let mut watch = Self { path: path.to_owned(), seen: None };
@@ -96,7 +96,7 @@ impl Watch {
         std::mem::replace(&mut self.seen, stamp) != stamp
     }
 
-    /// Like [`Watch::changed`], but it waits until writing has stopped, since half of a file can be a valid one.
+    /// Like [`FileWatch::changed`], but it waits until writing has stopped, since half of a file can be a valid one.
     pub async fn settled_change(&mut self) -> bool {
         let mut changed = false;
         while self.changed() {

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admin::{METRIC_PREFIX, Port};
 use crate::bulk::{Bulk, ChunkHost, Work};
 use crate::calls::Calls;
-use crate::files::Watch;
+use crate::files::FileWatch;
 use crate::memory::Memory;
 use crate::rekeying::{self, Rekeyer};
 use crate::reload::Reloader;
@@ -86,7 +86,7 @@ impl BoundNode {
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         let shutdown = on_signals()?;
 
-        let secrets_file = Watch::new(&config.secrets);
+        let secrets_file = FileWatch::new(&config.secrets);
         let secrets = NodeKeys::of(config)?;
 
         let memory = Memory::open(config, &secrets);

@@ -7,13 +7,13 @@ use larkspur_runtime::{Machine, Protocol};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::files::Watch;
+use crate::files::FileWatch;
 use crate::{KeysInForce, NodeKeys};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Reloader {
-    pub file: Watch,
+    pub file: FileWatch,
     pub keys: watch::Sender<KeysInForce>,
     /// Why the file is not in force.
     pub error: watch::Sender<Option<String>>,

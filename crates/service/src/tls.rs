@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use tokio_rustls::TlsAcceptor;
 use tokio_rustls::TlsConnector;
 
-use crate::files::{Watch, read_text};
+use crate::files::{FileWatch, read_text};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -62,7 +62,7 @@ impl TlsFiles {
 /// What was last loaded from some files, which it follows.
 #[derive(Debug)]
 struct Followed<T> {
-    files: Vec<Watch>,
+    files: Vec<FileWatch>,
     loaded: Option<T>,
     /// Until a load succeeds, since a failure may be passing.
     behind: bool,
@@ -71,17 +71,17 @@ struct Followed<T> {
 
 impl<T: Clone> Followed<T> {
     fn new<'a>(paths: impl IntoIterator<Item = &'a Path>) -> Self {
-        let files = paths.into_iter().map(Watch::new).collect();
+        let files = paths.into_iter().map(FileWatch::new).collect();
         Self { files, loaded: None, behind: true, next_look: Time::ZERO }
     }
 
-    fn load(&mut self, read: impl FnOnce(&[Watch]) -> Result<T>) -> Result<()> {
+    fn load(&mut self, read: impl FnOnce(&[FileWatch]) -> Result<T>) -> Result<()> {
         (self.loaded, self.behind) = (Some(read(&self.files)?), false);
         Ok(())
     }
 
     /// The last good one.
-    fn current(&mut self, read: impl FnOnce(&[Watch]) -> Result<T>) -> Option<T> {
+    fn current(&mut self, read: impl FnOnce(&[FileWatch]) -> Result<T>) -> Option<T> {
         let now = boot_time();
         if now >= self.next_look {
             self.next_look = now + RENEWAL_INTERVAL;
@@ -101,7 +101,7 @@ impl<T: Clone> Followed<T> {
 /// Follows a certificate's file and its key's, in that order.
 type TlsIdentity = Followed<Arc<CertifiedKey>>;
 
-fn read_identity(files: &[Watch]) -> Result<Arc<CertifiedKey>> {
+fn read_identity(files: &[FileWatch]) -> Result<Arc<CertifiedKey>> {
     let (certificate, key) = (&files[0].path, &files[1].path);
     // The parser's own message can quote a line of the key.
     let secret = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
@@ -162,7 +162,7 @@ impl Authorities {
         self.config.lock().current(|files| self.read(files)).expect("it was loaded at the start").into()
     }
 
-    fn read(&self, files: &[Watch]) -> Result<Arc<ClientConfig>> {
+    fn read(&self, files: &[FileWatch]) -> Result<Arc<ClientConfig>> {
         trusting(self.system.clone(), files.first().map(|file| &*file.path)).map(Arc::new)
     }
 }

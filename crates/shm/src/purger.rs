@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use larkspur_gate::Occupancy;
-use larkspur_gate::raw::{Editor, Tenancy, in_batches};
+use larkspur_gate::raw::{KeyEditor, Tenancy, in_batches};
 use larkspur_tier::Holdings;
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
@@ -75,7 +75,7 @@ impl Purger {
     }
 
     /// Returns whether there may be more.
-    fn do_errands(&self, editor: Editor<'_>) -> bool {
+    fn do_errands(&self, editor: KeyEditor<'_>) -> bool {
         let (region, now, mut purges) = (&self.region, self.region.now(), Vec::new());
         let (reach, mut left) = (region.recent().reach(), ERRANDS_AT_ONCE);
         while left > 0

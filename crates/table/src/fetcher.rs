@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use larkspur_base::Source;
+use larkspur_base::PullSource;
 use larkspur_transport::{Downloads, MOST_PROBES, Piece, Received, patience};
 use larkspur_types::Time;
 
@@ -12,7 +12,7 @@ use crate::slices::Slices;
 /// A node that has said that it holds more.
 #[derive(Clone, Copy)]
 struct Supplier {
-    source: Source,
+    source: PullSource,
     version: u64,
 }
 
@@ -72,7 +72,7 @@ impl Fetcher {
         self.downloads.bytes()
     }
 
-    pub fn follow(&mut self, source: Source, version: u64) {
+    pub fn follow(&mut self, source: PullSource, version: u64) {
         let lead = Supplier { source, version };
         match &mut self.session {
             None => self.session = Some(FetchSession::new(lead)),
@@ -90,7 +90,7 @@ impl Fetcher {
     }
 
     /// Names a node that may hold `version`, to turn to if none other is known to.
-    pub fn suggest(&mut self, source: Source, version: u64) {
+    pub fn suggest(&mut self, source: PullSource, version: u64) {
         self.spare.get_or_insert(Supplier { source, version });
     }
 
@@ -206,11 +206,11 @@ mod tests {
             has_asked
         };
         let mut fetcher = Fetcher::new(false, 100, 0);
-        let source = Source { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(40) };
+        let source = PullSource { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(40) };
         fetcher.follow(source, 1);
         assert!(asks_at(&mut fetcher, 0) && asks_at(&mut fetcher, 3000));
 
-        fetcher.follow(Source { round_trip: Duration::from_millis(100), ..source }, 1);
+        fetcher.follow(PullSource { round_trip: Duration::from_millis(100), ..source }, 1);
         assert!(asks_at(&mut fetcher, 3200));
     }
 }

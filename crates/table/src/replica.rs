@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_base::timing::LONGEST_ROUND_TRIP_ALLOWANCE;
-use larkspur_base::{Config, Roster, Source};
+use larkspur_base::{Config, PullSource, Roster};
 use larkspur_credentials::{IntakeKeys, Mac, PublicKey};
 use larkspur_transport::{Piece, PieceRequest, Received};
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
@@ -119,12 +119,12 @@ impl Replica {
     }
 
     /// Fetches from a node that holds `version`, or a proposal for the change after it.
-    pub fn follow(&mut self, source: Source, version: u64) {
+    pub fn follow(&mut self, source: PullSource, version: u64) {
         self.fetcher.follow(source, version);
     }
 
     /// Names a node that may hold `version`, in case the one that is followed has no room.
-    pub fn suggest(&mut self, source: Source, version: u64) {
+    pub fn suggest(&mut self, source: PullSource, version: u64) {
         self.fetcher.suggest(source, version);
     }
 
@@ -166,7 +166,7 @@ impl Replica {
         fetcher.reached(self.history.newest().version);
         // A source that has no newer snapshot yet is asked again at the next change.
         if self.history.wants_snapshot() {
-            let source = Source { address: from, round_trip: LONGEST_ROUND_TRIP_ALLOWANCE };
+            let source = PullSource { address: from, round_trip: LONGEST_ROUND_TRIP_ALLOWANCE };
             self.snapshot_fetcher.follow(source, newest.version);
         }
         true

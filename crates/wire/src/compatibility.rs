@@ -334,7 +334,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let ticket = RequestNumbers { transfer: 4, request: 300 };
     let piece =
         Piece { ticket, label: Some(BlobLabel { length: 3000, checksum: 9 }), index: 2, waited_us: 55 };
-    let bundles = [("chunk_piece", Body::CatchUp(catch_up::Message::Piece(piece)), frame)];
+    let bundles = [("chunk_piece", Body::CatchUp(catch_up::SwarmMessage::Piece(piece)), frame)];
     let logs = [LogSource { address: address(0), round_trip_ms: 80 }].into_iter().collect();
     let spans = || PackedSpans::new([(1, SPAN)]);
     let neighbours = Neighbours {
@@ -377,10 +377,10 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("peers", Body::Overlay(OverlayMessage::Peers(vec![address(2), ipv6]))),
         ("report", report(true, false)),
         ("report_to_a_rival", report(false, true)),
-        ("chunk_ask", Body::CatchUp(catch_up::Message::Ask(Box::new(chunk_ask)))),
-        ("chunk_offer", Body::CatchUp(catch_up::Message::Offer(Box::new(offer)))),
-        ("chunk_neighbours", Body::CatchUp(catch_up::Message::Neighbours(Box::new(neighbours)))),
-        ("chunk_fetch", Body::CatchUp(catch_up::Message::Fetch(Box::new(fetch)))),
+        ("chunk_ask", Body::CatchUp(catch_up::SwarmMessage::Ask(Box::new(chunk_ask)))),
+        ("chunk_offer", Body::CatchUp(catch_up::SwarmMessage::Offer(Box::new(offer)))),
+        ("chunk_neighbours", Body::CatchUp(catch_up::SwarmMessage::Neighbours(Box::new(neighbours)))),
+        ("chunk_fetch", Body::CatchUp(catch_up::SwarmMessage::Fetch(Box::new(fetch)))),
         ("table_request", Body::TableRequest(Box::new(table_request))),
         ("intake_leave", Body::IntakeLeave { incarnation: 7 }),
         (

@@ -50,7 +50,7 @@ pub enum Body {
         hops_left: u8,
     },
     /// For the chunk worker. A piece's bytes follow.
-    CatchUp(larkspur_catch_up::Message),
+    CatchUp(larkspur_catch_up::SwarmMessage),
     TableRequest(Box<TableRequest>),
     TableParcel(TableParcel),
     /// Under heavy load, a head tells the intakes how long frames queue on their way to it.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
 use larkspur_emulator::{LabConfig, Map};
 use larkspur_protocol::Network;
-use larkspur_runtime::{CoreReport, Machine, Outbox, Protocol, boot_time};
+use larkspur_runtime::{CoreReport, Machine, Protocol, SocketOutbox, boot_time};
 use larkspur_service::{Admin, BoundNode, IntakeEntry, NodeConfig, RoleSettings, Secrets};
 use larkspur_types::Time;
 use larkspur_world::World;
@@ -75,16 +75,16 @@ struct Meter {
 impl Machine for Meter {
     type Command = Time;
 
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
+    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox) {
         let sent = u64::from_le_bytes(*message.first_chunk().expect("a message starts with its time"));
         self.handle_command(now, Time::from_nanos(sent), outbox);
     }
 
-    fn handle_command(&mut self, now: Time, sent: Time, _: &mut Outbox) {
+    fn handle_command(&mut self, now: Time, sent: Time, _: &mut SocketOutbox) {
         self.lateness.push(now - (sent + self.expected));
     }
 
-    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+    fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time {
         self.turns += 1;
         if self.peers.is_empty() {
             return Time::NEVER;

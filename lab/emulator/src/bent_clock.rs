@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use arc_swap::ArcSwap;
 use larkspur_runtime::{ClockSource, boot_time};
-use larkspur_service::files::Watch;
+use larkspur_service::files::FileWatch;
 use larkspur_types::Time;
 use larkspur_world::{Rates, ms_to_ns};
 use parking_lot::Mutex;
@@ -39,7 +39,7 @@ impl Stretch {
 }
 
 struct Schedule {
-    file: Watch,
+    file: FileWatch,
     node: usize,
     rates: Rates,
     steps: Vec<(std::ops::Range<i64>, f64)>,
@@ -74,7 +74,7 @@ impl BentClock {
     /// It shows the true time at `real`.
     pub fn new(faults: &Path, node: usize, real: Time) -> Self {
         let mut schedule =
-            Schedule { file: Watch::new(faults), node, rates: Rates::default(), steps: Vec::new() };
+            Schedule { file: FileWatch::new(faults), node, rates: Rates::default(), steps: Vec::new() };
         schedule.load();
         Self { present: ArcSwap::from_pointee(schedule.stretch_from(real, real)), schedule: schedule.into() }
     }

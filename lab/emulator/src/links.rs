@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_protocol::{BEAT, PATIENT_MARK, is_bulk, is_patient};
-use larkspur_runtime::{Batch, Transport, boot_time};
-use larkspur_service::files::Watch;
+use larkspur_runtime::{SendBatch, Transport, boot_time};
+use larkspur_service::files::FileWatch;
 use larkspur_types::Time;
 use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, ms_to_ns};
 use rustc_hash::FxHashMap;
@@ -72,7 +72,7 @@ pub(crate) struct EmulatedLinks {
     healthy: Links,
     links: Links,
     zero: Time,
-    faults_file: Watch,
+    faults_file: FileWatch,
     next_follow: Time,
     /// From the clock, no earlier than this turn began.
     last_read: Time,
@@ -93,7 +93,7 @@ impl EmulatedLinks {
         let Map { world, addresses } = Map::read(map)?;
         let node_count = world.nodes().len();
         ensure!(addresses.len() == node_count, "{} needs one address for each node", map.display());
-        let faults_file = Watch::new(&lab.faults);
+        let faults_file = FileWatch::new(&lab.faults);
         let faults = Faults::read(&lab.faults)?;
         let moved = || faults.moved.iter().find(|moved| moved.0 == address).map(|moved| moved.1);
         let node = (addresses.iter().position(|&listed| listed == address).or_else(moved))
@@ -157,7 +157,7 @@ impl EmulatedLinks {
         Some(Duration::from_nanos(sent_ns - real.as_nanos() + transit_ns))
     }
 
-    fn enqueue(&mut self, batch: &mut Batch, to: SocketAddr, datagram: &[u8], header: Header) {
+    fn enqueue(&mut self, batch: &mut SendBatch, to: SocketAddr, datagram: &[u8], header: Header) {
         let start = batch.bytes.len();
         let lane = match datagram {
             [mark, ..] if is_bulk(datagram) => *mark,
@@ -244,7 +244,7 @@ impl Transport for EmulatedLinks {
         run_ends.min(self.prompt.deadline()).min(patient)
     }
 
-    fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch) {
+    fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut SendBatch) {
         for &peer in to {
             // An address that is not on the map, such as that of an edge started by hand, has a perfect link.
             let Some(&node) = self.nodes.get(&peer) else {
@@ -270,7 +270,7 @@ impl Transport for EmulatedLinks {
         }
     }
 
-    fn release_outgoing(&mut self, real: Time, batch: &mut Batch) {
+    fn release_outgoing(&mut self, real: Time, batch: &mut SendBatch) {
         while let Some((due, peer, datagram)) =
             self.outgoing.pop(if self.holding { real } else { Time::NEVER })
         {
@@ -362,7 +362,7 @@ mod tests {
                 LabConfig { faults: folder.path().join("none"), absorb_transit, ..LabConfig::default() };
             EmulatedLinks::open(&path, &lab, address(node)).unwrap()
         });
-        let (sent, hour, mut batch) = (boot_time(), Duration::from_secs(3600), Batch::default());
+        let (sent, hour, mut batch) = (boot_time(), Duration::from_secs(3600), SendBatch::default());
         receiver.gauges.set_offset_us(-(hour.as_micros() as i64));
         sender.send(sent, &[address(peer)], b"hello", &mut batch);
         sender.release_outgoing(sent, &mut batch);

@@ -213,7 +213,7 @@ impl Blueprint {
                     addresses.iter().map(|address| format!("http://{address}").parse()).collect()
                 };
                 let (purge_intakes, shields) = (urls(self.intakes())?, urls(self.shields_of(node))?);
-                let settings = larkspur_proxy::Settings {
+                let settings = larkspur_proxy::EdgeSettings {
                     listen,
                     purge_intakes,
                     shields,

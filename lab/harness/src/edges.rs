@@ -1,7 +1,7 @@
 //! Which cache each edge runs, and which edges are shields.
 
 use anyhow::{Result, ensure};
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_world::{Role, World};
 
 use crate::cache::Cache;
@@ -38,7 +38,7 @@ pub struct Edges {
     pub shields: Vec<usize>,
     pub children: Vec<usize>,
     /// What all built-in edges have in common.
-    pub settings: Settings,
+    pub settings: EdgeSettings,
 }
 
 impl Edges {
@@ -68,9 +68,9 @@ impl Edges {
                 }
             });
         }
-        let usual = Settings::default();
+        let usual = EdgeSettings::default();
         let memory_mib = args.memory_mib.map_or(usual.memory_mib, |mib| mib as usize);
-        let settings = Settings { disk_mib: args.disk_mib, memory_mib, ..usual };
+        let settings = EdgeSettings { disk_mib: args.disk_mib, memory_mib, ..usual };
         Ok(Self { caches, settings, children: if shields.is_empty() { Vec::new() } else { others }, shields })
     }
 

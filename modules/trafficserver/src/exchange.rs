@@ -10,14 +10,14 @@ use std::sync::Arc;
 use larkspur_policy::{self as policy, Served, Spelling, Visit};
 use larkspur_tier::marks;
 
-use crate::fetch::{DEMAND, Fetch};
-use crate::head::Head;
-use crate::names::{Names, READER};
+use crate::fetch::{DEMAND, OriginFetch};
+use crate::head::MessageHead;
+use crate::names::{READER, RequestNames};
 use crate::parts::{self, Whole};
 use crate::relay::{self, Relay};
-use crate::route::{self, Route, Shields};
-use crate::settings::Settings;
-use crate::stand_in::{self, Fallback, StandIn};
+use crate::route::{self, RuleShields, ShieldRoute};
+use crate::settings::PluginSettings;
+use crate::stand_in::{self, StandIn, StandInCopy};
 use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
@@ -27,7 +27,7 @@ const LOCK_WAIT_MS: i64 = 200;
 const LOCK_WAIT_FOR_FALLBACK_MS: i64 = 1000;
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Next {
+pub enum NextHook {
     Step,
     /// The same, and call the exchange after all other plugins at this hook.
     ComeLast(c_int),
@@ -37,10 +37,10 @@ pub enum Next {
 }
 
 pub struct Exchange {
-    settings: &'static Settings,
-    pub shields: Option<Arc<Shields>>,
+    settings: &'static PluginSettings,
+    pub shields: Option<Arc<RuleShields>>,
     visit: Visit,
-    names: Names,
+    names: RequestNames,
     served: Served,
     whole: Whole,
     /// The number of the transaction for which a plugin has made this one.
@@ -50,10 +50,10 @@ pub struct Exchange {
     was_looked_up: bool,
     own_status: Option<u16>,
     is_for_intake: bool,
-    fetch: Option<Box<Fetch>>,
+    fetch: Option<Box<OriginFetch>>,
     /// Until a reply shows that it is not needed.
-    fallback: Option<Box<Fallback>>,
-    route: Option<Box<Route>>,
+    fallback: Option<Box<StandInCopy>>,
+    route: Option<Box<ShieldRoute>>,
     /// The shield of the route, until it has replied.
     silent_shield: Option<usize>,
     was_forwarded: bool,
@@ -70,12 +70,12 @@ impl Exchange {
         TS_HTTP_TXN_CLOSE_HOOK,
     ];
 
-    pub fn new(settings: &'static Settings) -> Self {
+    pub fn new(settings: &'static PluginSettings) -> Self {
         Self {
             settings,
             shields: None,
             visit: Visit::arrive(),
-            names: Names::new(&settings.gate),
+            names: RequestNames::new(&settings.gate),
             served: Served::Bypass,
             whole: Whole::begin(),
             part_of: None,
@@ -91,7 +91,7 @@ impl Exchange {
         }
     }
 
-    pub fn come_first(&mut self, transaction: &Transaction, hook: c_int) -> Next {
+    pub fn come_first(&mut self, transaction: &Transaction, hook: c_int) -> NextHook {
         let next = match hook {
             TS_HTTP_READ_REQUEST_HDR_HOOK => self.arrive(transaction),
             TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.judge_copy(transaction),
@@ -101,10 +101,10 @@ impl Exchange {
             TS_HTTP_SEND_RESPONSE_HDR_HOOK => self.deliver(transaction),
             _ => None,
         };
-        next.unwrap_or(Next::Step)
+        next.unwrap_or(NextHook::Step)
     }
 
-    pub fn come_last(&mut self, transaction: &Transaction, hook: c_int) -> Next {
+    pub fn come_last(&mut self, transaction: &Transaction, hook: c_int) -> NextHook {
         let next = match hook {
             TS_HTTP_POST_REMAP_HOOK if self.relay.is_some() => skip_cache(transaction),
             TS_HTTP_POST_REMAP_HOOK => keep_templates_apart(transaction),
@@ -117,21 +117,21 @@ impl Exchange {
             }
             _ => None,
         };
-        next.unwrap_or(Next::Step)
+        next.unwrap_or(NextHook::Step)
     }
 
     pub fn come_once_sent(&self, transaction: &Transaction) {
         self.route.iter().for_each(|route| route.await_rest_of_reply(transaction));
     }
 
-    fn answer(&mut self, transaction: &Transaction, status: u16, body: &str) -> Option<Next> {
+    fn answer(&mut self, transaction: &Transaction, status: u16, body: &str) -> Option<NextHook> {
         self.own_status = Some(status);
         transaction.set_error(status, body.as_bytes());
-        Some(Next::Error)
+        Some(NextHook::Error)
     }
 
-    fn arrive(&mut self, transaction: &Transaction) -> Option<Next> {
-        let (Settings { gate, intakes }, mut request) = (self.settings, transaction.request()?);
+    fn arrive(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        let (PluginSettings { gate, intakes }, mut request) = (self.settings, transaction.request()?);
         let is_internal = transaction.is_internal();
         self.part_of = self.names.begin(&mut request, is_internal);
         self.relay = Relay::of(gate, &mut request, is_internal);
@@ -144,19 +144,20 @@ impl Exchange {
         }
         if intakes.is_empty() || !policy::is_purge_method(method) {
             let changes_lookup = self.relay.is_some() || request.get("Surrogate-Capability").is_some();
-            return changes_lookup.then_some(Next::ComeLast(TS_HTTP_POST_REMAP_HOOK));
+            return changes_lookup.then_some(NextHook::ComeLast(TS_HTTP_POST_REMAP_HOOK));
         }
         let address = transaction.sender().map(|address| address.to_string()).unwrap_or_default();
         request.set("Larkspur-Sender", policy::sender(gate, self.names.as_sent().host, address.as_bytes()));
         // Otherwise Traffic Server answers a PURGE itself.
         transaction.override_setting("http.cache.http", 0);
         transaction.set_control(TS_HTTP_CNTL_SKIP_REMAPPING, true);
-        (self.is_for_intake, self.route) = (true, Route::to_intakes(transaction, intakes).map(Box::new));
+        (self.is_for_intake, self.route) =
+            (true, ShieldRoute::to_intakes(transaction, intakes).map(Box::new));
         None
     }
 
     /// It runs again after a failure to get the write lock, and for each redirect that is followed.
-    fn judge_copy(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn judge_copy(&mut self, transaction: &Transaction) -> Option<NextHook> {
         let status = transaction.lookup_status().filter(|&status| status != TS_CACHE_LOOKUP_SKIPPED)?;
         self.names.note(&transaction.request()?);
         if self.names.has_query() {
@@ -201,10 +202,10 @@ impl Exchange {
             });
         }
         (self.was_looked_up, self.served) = (true, if is_hit { Served::Hit } else { Served::Fetched });
-        (!is_hit || is_template).then_some(Next::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
+        (!is_hit || is_template).then_some(NextHook::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
     }
 
-    fn plan_fetch(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn plan_fetch(&mut self, transaction: &Transaction) -> Option<NextHook> {
         store_only_template(transaction, transaction.copy());
         let is_withheld = self.visit.is_refused() && self.served != Served::Hit;
         if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {
@@ -216,7 +217,7 @@ impl Exchange {
         if self.route.is_none() {
             let shields = self.shields.as_ref().filter(|_| suits_shield(transaction))?;
             self.silent_shield = shields.choose(&transaction.cache_key()?);
-            self.route = Route::through(transaction, shields, self.silent_shield?).map(Box::new);
+            self.route = ShieldRoute::through(transaction, shields, self.silent_shield?).map(Box::new);
         }
         self.route.as_mut()?.start(transaction);
         None
@@ -241,7 +242,7 @@ impl Exchange {
         }
     }
 
-    fn follow_route(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn follow_route(&mut self, transaction: &Transaction) -> Option<NextHook> {
         let route = self.route.as_mut()?;
         // For a request that skips the cache, the URL's own host is looked up first.
         if route.advance(transaction).is_none() && self.is_for_intake {
@@ -258,7 +259,7 @@ impl Exchange {
             && !transaction.is_intercepted()
     }
 
-    fn forward(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn forward(&mut self, transaction: &Transaction) -> Option<NextHook> {
         if self.was_looked_up {
             self.names.note_key(&transaction.cache_key().unwrap_or_default());
         }
@@ -268,10 +269,10 @@ impl Exchange {
         } else {
             request.remove(READER);
         }
-        (!self.is_for_intake).then_some(Next::ComeLast(TS_HTTP_SEND_REQUEST_HDR_HOOK))
+        (!self.is_for_intake).then_some(NextHook::ComeLast(TS_HTTP_SEND_REQUEST_HDR_HOOK))
     }
 
-    fn hand_on(&mut self, mut request: Head<'_>, same_page: bool) {
+    fn hand_on(&mut self, mut request: MessageHead<'_>, same_page: bool) {
         request.set(READER, self.names.to_hand_on(self.whole.number(), same_page));
     }
 
@@ -294,8 +295,8 @@ impl Exchange {
     }
 
     /// Whether a guarded cache behind this one keeps the reply under a URL that a purge of the reader's would miss.
-    fn escapes_purges(&self, transaction: &Transaction, reply: &Head<'_>) -> bool {
-        let is_read = |request: Head<'_>| matches!(request.method(), b"GET" | b"HEAD");
+    fn escapes_purges(&self, transaction: &Transaction, reply: &MessageHead<'_>) -> bool {
+        let is_read = |request: MessageHead<'_>| matches!(request.method(), b"GET" | b"HEAD");
         let knows_hosts = || self.names.lend(|request| self.settings.gate.check(request, b"").is_confirmed);
         reply
             .lines()
@@ -306,11 +307,12 @@ impl Exchange {
             && (self.relay.is_some() || self.names.publishers_host().is_some() || !knows_hosts())
     }
 
-    fn ask(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn ask(&mut self, transaction: &Transaction) -> Option<NextHook> {
         self.mark_for_relay(transaction);
         self.was_looked_up.then_some(())?;
         let (gate, is_at_shield) = (&self.settings.gate, self.is_at_shield(transaction));
-        let fetch = self.fetch.get_or_insert_with(|| Box::new(Fetch::begin(gate, transaction, &self.names)));
+        let fetch =
+            self.fetch.get_or_insert_with(|| Box::new(OriginFetch::begin(gate, transaction, &self.names)));
         let has_live_copy = self.served == Served::Hit || self.visit.is_in_doubt();
         fetch.passes_copy |= has_live_copy && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE);
         fetch.limit_validators(gate, transaction, &self.names);
@@ -327,11 +329,11 @@ impl Exchange {
             fetch.pass_over_shield();
         }
         self.served = Served::Fetched;
-        is_at_shield.then_some(Next::ComeOnceSent)
+        is_at_shield.then_some(NextHook::ComeOnceSent)
     }
 
     /// Takes the reply as it came.
-    fn hear_reply(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn hear_reply(&mut self, transaction: &Transaction) -> Option<NextHook> {
         let reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
         if self.is_for_intake {
             self.route.as_mut().filter(|_| !settles_purge(&reply))?.try_next(transaction);
@@ -357,7 +359,7 @@ impl Exchange {
             if is_unlabelled {
                 // Other plugins see it all the same. With this status, none transforms it or takes it for a failure.
                 transaction.upstream_reply()?.set_status(204);
-                return Some(Next::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK));
+                return Some(NextHook::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK));
             }
         }
         if self.escapes_purges(transaction, &reply) {
@@ -367,11 +369,11 @@ impl Exchange {
                 "a Larkspur cache behind this one must get the reader's URL unchanged\n",
             );
         }
-        Some(Next::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK))
+        Some(NextHook::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK))
     }
 
     /// Takes the reply as the config has left it.
-    fn settle_reply(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn settle_reply(&mut self, transaction: &Transaction) -> Option<NextHook> {
         transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
         store_only_template(
             transaction,
@@ -420,7 +422,7 @@ impl Exchange {
         self.relay.as_ref().filter(|_| !self.was_looked_up)
     }
 
-    fn deliver(&mut self, transaction: &Transaction) -> Option<Next> {
+    fn deliver(&mut self, transaction: &Transaction) -> Option<NextHook> {
         let (gate, mut reply) = (&self.settings.gate, transaction.reply()?);
         if transaction.is_internal() && self.names.publishers_host().is_some() {
             parts::note(gate, self.part_of);
@@ -454,23 +456,23 @@ impl Exchange {
             // Also if a plugin such as slice has made it, perhaps of copies.
             stored::hide_tags(&mut reply);
         }
-        is_joined.then_some(Next::ComeLast(TS_HTTP_SEND_RESPONSE_HDR_HOOK))
+        is_joined.then_some(NextHook::ComeLast(TS_HTTP_SEND_RESPONSE_HDR_HOOK))
     }
 }
 
-fn skip_cache(transaction: &Transaction) -> Option<Next> {
+fn skip_cache(transaction: &Transaction) -> Option<NextHook> {
     transaction.override_setting("http.cache.http", 0);
     transaction.override_setting("http.uncacheable_requests_bypass_parent", 0);
     None
 }
 
-fn settles_purge(reply: &Head<'_>) -> bool {
+fn settles_purge(reply: &MessageHead<'_>) -> bool {
     policy::settles_purge(reply.status(), reply.get("Larkspur-Purge-Id").is_some())
 }
 
 /// An origin may answer `Surrogate-Capability` with a template, and no `Vary`. The generation is a part of the cache key
 /// that no other plugin's key replaces.
-fn keep_templates_apart(transaction: &Transaction) -> Option<Next> {
+fn keep_templates_apart(transaction: &Transaction) -> Option<NextHook> {
     let (request, name) = (transaction.request()?, "http.cache.generation");
     let lines =
         request.lines().into_iter().filter(|line| line.name.eq_ignore_ascii_case(b"surrogate-capability"));
@@ -480,7 +482,7 @@ fn keep_templates_apart(transaction: &Transaction) -> Option<Next> {
 }
 
 /// A plugin such as compress would store the page that esi has assembled, which no purge of a fragment reaches.
-fn store_only_template<'a>(transaction: &Transaction, heads: impl IntoIterator<Item = Head<'a>>) {
+fn store_only_template<'a>(transaction: &Transaction, heads: impl IntoIterator<Item = MessageHead<'a>>) {
     if heads.into_iter().any(|head| head.is_assembled()) {
         transaction.store_untransformed();
     }
@@ -488,7 +490,7 @@ fn store_only_template<'a>(transaction: &Transaction, heads: impl IntoIterator<I
 
 /// Only with the pristine host is the cache key apart from the URL that the route changes.
 fn suits_shield(transaction: &Transaction) -> bool {
-    let is_plain = |request: Head<'_>| {
+    let is_plain = |request: MessageHead<'_>| {
         let lacks = |name| request.get(name).is_none();
         request.method() == b"GET" && ["Range", "Content-Length", "Transfer-Encoding"].into_iter().all(lacks)
     };
@@ -499,7 +501,7 @@ fn suits_shield(transaction: &Transaction) -> bool {
 }
 
 /// Traffic Server answers 304 by rules under which a reader could keep a version that was purged.
-fn limit_conditions(transaction: &Transaction, reply: &Head<'_>) -> Option<()> {
+fn limit_conditions(transaction: &Transaction, reply: &MessageHead<'_>) -> Option<()> {
     let (mut request, line) = (transaction.request()?, |name| reply.get(name).unwrap_or_default());
     // A template's validators stay the same when a fragment changes.
     let has_date = |since| policy::reader_has_date(since, line("Last-Modified"), line("Date"));

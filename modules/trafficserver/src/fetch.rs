@@ -5,8 +5,8 @@ use larkspur_policy::{
     is_tag_header, vary,
 };
 
-use crate::head::Head;
-use crate::names::Names;
+use crate::head::MessageHead;
+use crate::names::RequestNames;
 use crate::stored;
 use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
 use crate::transaction::Transaction;
@@ -14,7 +14,7 @@ use crate::transaction::Transaction;
 pub const DEMAND: &str = "Larkspur-Demand";
 
 /// It lasts through retries and followed redirects.
-pub struct Fetch {
+pub struct OriginFetch {
     pub refill: Refill,
     /// The latest reply is a shield's refusal.
     pub is_dropped: bool,
@@ -27,8 +27,8 @@ pub struct Fetch {
     sent: Sent,
 }
 
-impl Fetch {
-    pub fn begin(gate: &Gate, transaction: &Transaction, names: &Names) -> Self {
+impl OriginFetch {
+    pub fn begin(gate: &Gate, transaction: &Transaction, names: &RequestNames) -> Self {
         let mut refill = names.lend(|request| Refill::begin(gate, request));
         let cache_key = transaction.cache_key().unwrap_or_default();
         let generation = transaction.setting("http.cache.generation").to_le_bytes();
@@ -47,7 +47,7 @@ impl Fetch {
     }
 
     /// Has a purge of this URL remove the copy, under each reader's hosts too.
-    pub fn add_url(&mut self, names: &Names, url: Spelling<'_>) {
+    pub fn add_url(&mut self, names: &RequestNames, url: Spelling<'_>) {
         self.targets.push(url.target.into());
         self.targets.dedup();
         for host in names.readers_hosts().into_iter().chain([url.host]) {
@@ -55,7 +55,7 @@ impl Fetch {
         }
     }
 
-    pub fn hear(&mut self, reply: &Head<'_>) {
+    pub fn hear(&mut self, reply: &MessageHead<'_>) {
         let lines = reply.lines();
         if reply.get("Location").is_some() {
             let tags = lines.iter().filter(|line| is_tag_header(line.name));
@@ -71,7 +71,7 @@ impl Fetch {
     }
 
     /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
-    pub fn limit_validators(&mut self, gate: &Gate, transaction: &Transaction, names: &Names) {
+    pub fn limit_validators(&mut self, gate: &Gate, transaction: &Transaction, names: &RequestNames) {
         self.sent = Sent::Nothing;
         let (Some(copy), Some(mut request)) = (transaction.copy(), transaction.upstream_request()) else {
             return;

@@ -15,7 +15,7 @@ const WHOLE_VALUE: c_int = -1;
 /// Any change may move its texts, so hold only one for each message.
 ///
 /// Each `unsafe` block here rests on this: both handles are valid until the hook ends, which `'hook` does not outlast.
-pub struct Head<'hook> {
+pub struct MessageHead<'hook> {
     buffer: Handle,
     place: Handle,
     hook: PhantomData<&'hook ()>,
@@ -28,7 +28,7 @@ pub unsafe fn text<'a>(get: impl FnOnce(&mut c_int) -> *const u8) -> &'a [u8] {
     if start.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(start, length as usize) } }
 }
 
-impl Head<'_> {
+impl MessageHead<'_> {
     pub unsafe fn of(transaction: Handle, get: HeadGetter) -> Option<Self> {
         let mut head = Self { buffer: null_mut(), place: null_mut(), hook: PhantomData };
         (unsafe { get(transaction, &mut head.buffer, &mut head.place) } == TS_SUCCESS).then_some(head)

@@ -11,14 +11,14 @@ use std::thread;
 
 use larkspur_policy::ATTEND_INTERVAL;
 
-use crate::exchange::{Exchange, Next};
-use crate::route::Shields;
-use crate::settings::Settings;
+use crate::exchange::{Exchange, NextHook};
+use crate::route::RuleShields;
+use crate::settings::PluginSettings;
 use crate::sys::*;
 use crate::transaction::Transaction;
 
 struct Plugin {
-    settings: Settings,
+    settings: PluginSettings,
     /// Where each transaction keeps its exchange.
     slot: c_int,
     /// The continuation for hooks that come last.
@@ -35,7 +35,7 @@ fn plugin() -> &'static Plugin {
     PLUGIN.get().expect("hooks are added only afterwards")
 }
 
-pub fn install(settings: Settings) -> Result<(), String> {
+pub fn install(settings: PluginSettings) -> Result<(), String> {
     let (name, mut slot) = (c"larkspur".as_ptr(), 0);
     // SAFETY: the continuations last as long as the process.
     unsafe {
@@ -81,7 +81,7 @@ unsafe fn exchange_of(transaction: Handle) -> *mut Exchange {
     unsafe { TSUserArgGet(transaction, plugin().slot) }.cast()
 }
 
-pub unsafe fn offer_shields(transaction: Handle, shields: &Arc<Shields>) {
+pub unsafe fn offer_shields(transaction: Handle, shields: &Arc<RuleShields>) {
     if let Some(exchange) = unsafe { exchange_of(transaction).as_mut() } {
         exchange.shields = Some(Arc::clone(shields));
     }
@@ -100,7 +100,7 @@ unsafe extern "C" fn come_first(_: Handle, event: c_int, handle: Handle) -> c_in
             drop(Box::from_raw(std::mem::take(&mut exchange)));
             TSUserArgSet(handle, plugin().slot, null_mut());
         }
-        resume(handle, exchange.as_mut().map_or(Next::Step, |it| it.come_first(&transaction, hook)))
+        resume(handle, exchange.as_mut().map_or(NextHook::Step, |it| it.come_first(&transaction, hook)))
     }
 }
 
@@ -116,7 +116,7 @@ unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c
         let handle = TSContDataGet(timer);
         if event - TS_EVENT_HTTP_READ_REQUEST_HDR == TS_HTTP_TXN_CLOSE_HOOK {
             TSContDestroy(timer);
-            return resume(handle, Next::Step);
+            return resume(handle, NextHook::Step);
         }
         if let Some(exchange) = exchange_of(handle).as_ref() {
             exchange.come_once_sent(&Transaction::new(handle));
@@ -126,20 +126,20 @@ unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c
 }
 
 /// The next hooks run inside this call, and may end the transaction. So nothing of that may be borrowed any more.
-unsafe fn resume(transaction: Handle, next: Next) -> c_int {
+unsafe fn resume(transaction: Handle, next: NextHook) -> c_int {
     unsafe {
         match next {
-            Next::ComeLast(hook) => TSHttpTxnHookAdd(transaction, hook, plugin().last),
-            Next::ComeOnceSent => {
+            NextHook::ComeLast(hook) => TSHttpTxnHookAdd(transaction, hook, plugin().last),
+            NextHook::ComeOnceSent => {
                 // A transaction is a continuation too. With its mutex, the timer runs only between its events.
                 let timer = TSContCreate(come_once_sent, TSContMutexGet(transaction));
                 TSContDataSet(timer, transaction);
                 TSHttpTxnHookAdd(transaction, TS_HTTP_TXN_CLOSE_HOOK, timer);
                 TSContScheduleOnThread(timer, 0, TSEventThreadSelf());
             }
-            Next::Step | Next::Error => {}
+            NextHook::Step | NextHook::Error => {}
         }
-        let event = if next == Next::Error { TS_EVENT_HTTP_ERROR } else { TS_EVENT_HTTP_CONTINUE };
+        let event = if next == NextHook::Error { TS_EVENT_HTTP_ERROR } else { TS_EVENT_HTTP_CONTINUE };
         TSHttpTxnReenable(transaction, event);
     }
     0

@@ -20,8 +20,8 @@ mod transaction;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::sync::Arc;
 
-use crate::route::Shields;
-use crate::settings::Settings;
+use crate::route::RuleShields;
+use crate::settings::PluginSettings;
 use crate::sys::*;
 
 unsafe fn words(count: c_int, first: *const *const c_char) -> Vec<String> {
@@ -40,7 +40,7 @@ pub unsafe extern "C" fn TSPluginInit(count: c_int, arguments: *const *const c_c
     TSPluginDSOReloadEnable(0);
     unsafe {
         TSPluginRegister(&Registration { name, vendor: name, contact: name });
-        if let Err(error) = Settings::read(&words(count, arguments)).and_then(hooks::install) {
+        if let Err(error) = PluginSettings::read(&words(count, arguments)).and_then(hooks::install) {
             TSEmergency(c"%s".as_ptr(), message(&error).as_ptr());
         }
     }
@@ -55,13 +55,13 @@ pub extern "C" fn TSRemapInit(_: Handle, _: *mut c_char, _: c_int) -> c_int {
 pub unsafe extern "C" fn TSRemapNewInstance(
     count: c_int,
     arguments: *const *const c_char,
-    instance: *mut Box<Arc<Shields>>,
+    instance: *mut Box<Arc<RuleShields>>,
     error_text: *mut c_char,
     room: c_int,
 ) -> c_int {
     unsafe {
         // The first two are the rule's URLs.
-        match hooks::check_installed().and_then(|()| Shields::read(&words(count, arguments)[2..])) {
+        match hooks::check_installed().and_then(|()| RuleShields::read(&words(count, arguments)[2..])) {
             Ok(shields) => instance.write(Box::new(Arc::new(shields))),
             Err(error) => {
                 libc::snprintf(error_text, room as usize, c"%s".as_ptr(), message(&error).as_ptr());
@@ -73,10 +73,10 @@ pub unsafe extern "C" fn TSRemapNewInstance(
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn TSRemapDeleteInstance(_: Option<Box<Arc<Shields>>>) {}
+pub extern "C" fn TSRemapDeleteInstance(_: Option<Box<Arc<RuleShields>>>) {}
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn TSRemapDoRemap(shields: &Arc<Shields>, transaction: Handle, _: Handle) -> c_int {
+pub unsafe extern "C" fn TSRemapDoRemap(shields: &Arc<RuleShields>, transaction: Handle, _: Handle) -> c_int {
     unsafe { hooks::offer_shields(transaction, shields) };
     TSREMAP_NO_REMAP
 }

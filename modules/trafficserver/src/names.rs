@@ -4,7 +4,7 @@ use larkspur_keys::Host;
 use larkspur_policy::{CacheRequest, Gate, Spelling};
 use smallvec::SmallVec;
 
-use crate::head::Head;
+use crate::head::MessageHead;
 
 /// What a transaction tells the requests that other plugins make by copying its own. It has its number, the URL that
 /// they stand for if any, and its reader's hosts, with tabs between them. It never leaves the process.
@@ -13,7 +13,7 @@ pub const READER: &str = "Larkspur-Reader";
 const MAX_HOSTS: usize = 3;
 
 /// The config changes the request in place, so they are copied. Most need no allocation.
-pub struct Names {
+pub struct RequestNames {
     gate: &'static Gate,
     text: SmallVec<[u8; 256]>,
     /// Of `X-Forwarded-Host`, and then of each URL's host and target.
@@ -28,13 +28,13 @@ fn with_query_of(cache_key: &[u8], target: &[u8]) -> Vec<u8> {
     [&target[..split(target)], &cache_key[split(cache_key)..]].concat()
 }
 
-impl Names {
+impl RequestNames {
     pub fn new(gate: &'static Gate) -> Self {
         Self { gate, text: SmallVec::new(), ends: SmallVec::new(), other_targets: Vec::new() }
     }
 
     /// Call it first. Returns the number of the transaction for which a plugin has made this request.
-    pub fn begin(&mut self, request: &mut Head<'_>, is_internal: bool) -> Option<u64> {
+    pub fn begin(&mut self, request: &mut MessageHead<'_>, is_internal: bool) -> Option<u64> {
         let told = request.get(READER);
         let mut fields = told.filter(|_| is_internal).unwrap_or_default().splitn(3, |&byte| byte == b'\t');
         let number = fields.next().and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
@@ -70,7 +70,7 @@ impl Names {
     }
 
     /// Adds the URL that the request has now.
-    pub fn note(&mut self, request: &Head<'_>) {
+    pub fn note(&mut self, request: &MessageHead<'_>) {
         self.push(request.host());
         request.write_target(|piece| self.text.extend_from_slice(piece));
         self.ends.push(self.text.len());
@@ -91,7 +91,7 @@ impl Names {
     }
 
     /// Whether a request has the URL that the reader sent.
-    pub fn is_as_sent(&self, request: &Head<'_>) -> bool {
+    pub fn is_as_sent(&self, request: &MessageHead<'_>) -> bool {
         let Spelling { host, target } = self.as_sent();
         request.target() == target && request.effective_host() == Host::parse(host).ok()
     }

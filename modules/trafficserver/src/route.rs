@@ -50,9 +50,9 @@ impl Upstream {
 }
 
 /// Those of one remap rule, each with the time from which it may be asked.
-pub struct Shields(Vec<(Upstream, Mutex<Instant>)>);
+pub struct RuleShields(Vec<(Upstream, Mutex<Instant>)>);
 
-impl Shields {
+impl RuleShields {
     pub fn read(urls: &[String]) -> Result<Self, String> {
         if urls.is_empty() {
             return Err("give each shield's URL as a @pparam".into());
@@ -74,7 +74,7 @@ impl Shields {
 
 /// Traffic Server calls no hook after a failed connection. So it always holds the next server already, by a pointer into
 /// this, which must therefore last as long as the transaction.
-pub struct Route {
+pub struct ShieldRoute {
     /// Each with its values of [`TIMEOUTS`].
     servers: Vec<(Upstream, [i64; 2])>,
     retries_at_last: i64,
@@ -83,8 +83,8 @@ pub struct Route {
     offered: Option<usize>,
 }
 
-impl Route {
-    pub fn through(transaction: &Transaction, shields: &Shields, shield: usize) -> Option<Self> {
+impl ShieldRoute {
+    pub fn through(transaction: &Transaction, shields: &RuleShields, shield: usize) -> Option<Self> {
         let mut request = transaction.request()?;
         let (scheme, host, port) = request.server();
         let scheme = ["http", "https"].into_iter().find(|known| known.as_bytes() == scheme)?;

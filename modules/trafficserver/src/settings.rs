@@ -9,12 +9,12 @@ use larkspur_policy::{DEFAULT_GATE, Gate};
 use crate::route::Upstream;
 use crate::sys::*;
 
-pub struct Settings {
+pub struct PluginSettings {
     pub gate: Gate,
     pub intakes: Vec<Upstream>,
 }
 
-impl Settings {
+impl PluginSettings {
     /// The first word is the plugin's file.
     pub fn read(words: &[String]) -> Result<Self, String> {
         check_version()?;

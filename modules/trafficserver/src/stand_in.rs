@@ -4,8 +4,8 @@ use std::time::UNIX_EPOCH;
 
 use larkspur_policy::{Directives, Gate, Occasion, Visit, unkept};
 
-use crate::head::Head;
-use crate::names::{Names, READER};
+use crate::head::MessageHead;
+use crate::names::{READER, RequestNames};
 use crate::parts::NOBODY;
 use crate::route::hash;
 use crate::stored;
@@ -14,19 +14,19 @@ use crate::transaction::Transaction;
 
 pub enum StandIn {
     Now,
-    IfFetchFails(Fallback),
+    IfFetchFails(StandInCopy),
 }
 
-pub struct Fallback {
+pub struct StandInCopy {
     /// It says so in `Cache-Status`.
     pub visit: Visit,
     pub page: u64,
     stamp: Vec<u8>,
 }
 
-impl Fallback {
+impl StandInCopy {
     /// While the origin was asked, a hard purge may have come, or the cap run out.
-    pub fn still_holds(&self, gate: &Gate, names: &Names) -> bool {
+    pub fn still_holds(&self, gate: &Gate, names: &RequestNames) -> bool {
         let mut visit = self.visit;
         names.lend(|request| {
             gate.grace(request, &self.stamp).is_some() || visit.judge(gate, request, &self.stamp)
@@ -35,7 +35,12 @@ impl Fallback {
 }
 
 /// Call it at the lookup, since no hook runs between a failed connection and the choice of a reply.
-pub fn choose(gate: &Gate, transaction: &Transaction, names: &Names, visit: &mut Visit) -> Option<StandIn> {
+pub fn choose(
+    gate: &Gate,
+    transaction: &Transaction,
+    names: &RequestNames,
+    visit: &mut Visit,
+) -> Option<StandIn> {
     let copy = transaction.copy().filter(|_| visit.is_in_doubt())?;
     let (stamp, head) = (stored::stamp(&copy), copy.to_text(|_| true));
     let is_fresh = transaction.lookup_status() == Some(TS_CACHE_LOOKUP_HIT_FRESH);
@@ -47,7 +52,7 @@ pub fn choose(gate: &Gate, transaction: &Transaction, names: &Names, visit: &mut
             .then_some(visit)
     };
     let fallback = allowed(Occasion::Failed).and_then(|visit| {
-        Some(Fallback { visit, page: hash(transaction.cache_key()?), stamp: stamp.into() })
+        Some(StandInCopy { visit, page: hash(transaction.cache_key()?), stamp: stamp.into() })
     });
     // A refresh is itself an internal request. It misses the copy if the config has removed a header that is in the cache
     // key, so each copy gets only one, and later readers revalidate it themselves.
@@ -64,13 +69,13 @@ pub fn choose(gate: &Gate, transaction: &Transaction, names: &Names, visit: &mut
 }
 
 /// Traffic Server tells a plugin only whether a copy has expired, and not when.
-fn stated_ttl_left_s(copy: &Head<'_>) -> Option<f64> {
+fn stated_ttl_left_s(copy: &MessageHead<'_>) -> Option<f64> {
     let lifetime_s = Directives::of(|| copy.lines().into_iter())?.max_age.unwrap_or(0);
     let age_s = UNIX_EPOCH.elapsed().ok()?.as_secs_f64() - copy.date_s()? as f64 + copy.age_s() as f64;
     Some(lifetime_s as f64 - age_s)
 }
 
-fn refresh(transaction: &Transaction, names: &Names) -> Option<()> {
+fn refresh(transaction: &Transaction, names: &RequestNames) -> Option<()> {
     const LEFT_OUT: [&str; 6] =
         ["host", "connection", "content-length", "transfer-encoding", "range", "upgrade"];
     let lines = transaction

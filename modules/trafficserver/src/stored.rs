@@ -5,7 +5,7 @@
 
 use larkspur_policy::{HeaderLine, is_tag_header};
 
-use crate::head::Head;
+use crate::head::MessageHead;
 
 /// It holds the stamp, and then each tag header after a tab. One with no name is a target that the fetch went on to.
 const TAGS: &str = "Larkspur-Tags";
@@ -14,37 +14,42 @@ const STATUS: &str = "Cache-Status";
 /// Readers get this only if the plugin is removed.
 const UNGUARDED: &[u8] = b"larkspur; detail=unguarded";
 
-fn stamp_and_tags<'a>(copy: &'a Head<'_>) -> (&'a [u8], &'a [u8]) {
+fn stamp_and_tags<'a>(copy: &'a MessageHead<'_>) -> (&'a [u8], &'a [u8]) {
     let value = copy.get(TAGS).unwrap_or_default();
     value.split_at(memchr::memchr(b'\t', value).unwrap_or(value.len()))
 }
 
-pub fn stamp<'a>(copy: &'a Head<'_>) -> &'a [u8] {
+pub fn stamp<'a>(copy: &'a MessageHead<'_>) -> &'a [u8] {
     stamp_and_tags(copy).0
 }
 
-fn hidden_lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
+fn hidden_lines<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
     stamp_and_tags(copy).1.split(|&byte| byte == b'\t').filter_map(|line| {
         memchr::memchr(b':', line).map(|colon| HeaderLine { name: &line[..colon], value: &line[colon + 1..] })
     })
 }
 
 /// Those that a redirect or a late rewrite gave the copy's fetch. A later reader's request does not show them.
-pub fn targets<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = &'a [u8]> {
+pub fn targets<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = &'a [u8]> {
     hidden_lines(copy).filter(|line| line.name.is_empty()).map(|line| line.value)
 }
 
-fn tag_lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
+fn tag_lines<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
     hidden_lines(copy).filter(|line| !line.name.is_empty())
 }
 
 /// With the tag headers among them.
-pub fn lines<'a>(copy: &'a Head<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
+pub fn lines<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
     copy.lines().into_iter().chain(tag_lines(copy))
 }
 
 /// Call it for each upstream reply. A 304's lines take the place of those of the copy that it has `renewed`.
-pub fn write(reply: &mut Head<'_>, stamp: &str, targets: &[Vec<u8>], renewed: Option<Head<'_>>) {
+pub fn write(
+    reply: &mut MessageHead<'_>,
+    stamp: &str,
+    targets: &[Vec<u8>],
+    renewed: Option<MessageHead<'_>>,
+) {
     let (mut hidden, mut tag_names, mut statuses) = (stamp.as_bytes().to_vec(), Vec::new(), Vec::new());
     let mut hide = |HeaderLine { name, value }: HeaderLine<'_>| {
         hidden.extend([b"\t", name, b":"].concat());
@@ -68,7 +73,7 @@ pub fn write(reply: &mut Head<'_>, stamp: &str, targets: &[Vec<u8>], renewed: Op
 }
 
 /// Gives the other two lines of a reader's reply their true values.
-pub fn fill_in(reply: &mut Head<'_>, status: &str, edge: &[u8]) {
+pub fn fill_in(reply: &mut MessageHead<'_>, status: &str, edge: &[u8]) {
     match reply.get(STATUS).map(|list| list.strip_suffix(UNGUARDED)) {
         Some(Some([])) => reply.change(STATUS, status),
         Some(Some(others)) => reply.change(STATUS, [others, status.as_bytes()].concat()),
@@ -77,6 +82,6 @@ pub fn fill_in(reply: &mut Head<'_>, status: &str, edge: &[u8]) {
     if edge.is_empty() { reply.remove(EDGE) } else { reply.change(EDGE, edge) }
 }
 
-pub fn hide_tags(reply: &mut Head<'_>) {
+pub fn hide_tags(reply: &mut MessageHead<'_>) {
     reply.change(TAGS, "hidden");
 }

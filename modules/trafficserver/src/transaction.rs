@@ -4,7 +4,7 @@ use std::ffi::c_int;
 use std::net::IpAddr;
 use std::ptr::{null, null_mut};
 
-use crate::head::{Head, text};
+use crate::head::{MessageHead, text};
 use crate::sys::*;
 
 /// Each `unsafe` block here rests on this: the handle is valid, and no other thread uses it, until the hook ends.
@@ -24,25 +24,25 @@ impl Transaction {
         Self(handle)
     }
 
-    pub fn request(&self) -> Option<Head<'_>> {
-        unsafe { Head::of(self.0, TSHttpTxnClientReqGet) }
+    pub fn request(&self) -> Option<MessageHead<'_>> {
+        unsafe { MessageHead::of(self.0, TSHttpTxnClientReqGet) }
     }
 
-    pub fn reply(&self) -> Option<Head<'_>> {
-        unsafe { Head::of(self.0, TSHttpTxnClientRespGet) }
+    pub fn reply(&self) -> Option<MessageHead<'_>> {
+        unsafe { MessageHead::of(self.0, TSHttpTxnClientRespGet) }
     }
 
-    pub fn upstream_request(&self) -> Option<Head<'_>> {
-        unsafe { Head::of(self.0, TSHttpTxnServerReqGet) }
+    pub fn upstream_request(&self) -> Option<MessageHead<'_>> {
+        unsafe { MessageHead::of(self.0, TSHttpTxnServerReqGet) }
     }
 
-    pub fn upstream_reply(&self) -> Option<Head<'_>> {
-        unsafe { Head::of(self.0, TSHttpTxnServerRespGet) }
+    pub fn upstream_reply(&self) -> Option<MessageHead<'_>> {
+        unsafe { MessageHead::of(self.0, TSHttpTxnServerRespGet) }
     }
 
     /// That of the copy which the lookup found. It cannot be changed.
-    pub fn copy(&self) -> Option<Head<'_>> {
-        unsafe { Head::of(self.0, TSHttpTxnCachedRespGet) }
+    pub fn copy(&self) -> Option<MessageHead<'_>> {
+        unsafe { MessageHead::of(self.0, TSHttpTxnCachedRespGet) }
     }
 
     pub fn lookup_status(&self) -> Option<c_int> {
@@ -117,7 +117,7 @@ impl Transaction {
 
     /// Whether the reader's reply comes out of a transform. It shows only at delivery.
     pub fn is_transformed(&self) -> bool {
-        unsafe { Head::of(self.0, TSHttpTxnTransformRespGet) }.is_some()
+        unsafe { MessageHead::of(self.0, TSHttpTxnTransformRespGet) }.is_some()
     }
 
     /// Whether a plugin has made the request.

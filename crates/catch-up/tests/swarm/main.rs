@@ -4,7 +4,7 @@ mod region;
 
 use std::time::Duration;
 
-use larkspur_catch_up::{CHUNK_FRAMES, Message, PackedSpans};
+use larkspur_catch_up::{CHUNK_FRAMES, PackedSpans, SwarmMessage};
 use larkspur_types::position::Position;
 use larkspur_types::span::{Span, SpanSet};
 use region::{CHUNKS, Packet, Region};
@@ -87,13 +87,13 @@ fn a_node_that_promises_everything_and_sends_nothing_delays_only_itself() {
     for claims_to_have in [false, true] {
         assert_delays_only_itself(|culprit| {
             move |_, packet: &mut Packet| match &mut packet.message {
-                Message::Offer(offer) if packet.from == culprit => {
+                SwarmMessage::Offer(offer) if packet.from == culprit => {
                     offer.coming =
                         PackedSpans::new([(0, Span { after: Position(0), through: Position(u64::MAX) })]);
                     offer.ready = if claims_to_have { offer.coming.clone() } else { PackedSpans::default() };
                     ON_TIME
                 }
-                Message::Piece(_) if packet.from == culprit => None,
+                SwarmMessage::Piece(_) if packet.from == culprit => None,
                 _ => ON_TIME,
             }
         });

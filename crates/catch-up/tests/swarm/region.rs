@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_catch_up::{
-    CHUNK_FRAMES, Chunk, ChunkName, Message, NodeView, Outlet, Settings, SpoolJob, StreamView, Surroundings,
-    Swarm, VIEW_INTERVAL,
+    CHUNK_FRAMES, Chunk, ChunkName, NodeView, Outlet, SpoolJob, StreamView, Surroundings, Swarm,
+    SwarmMessage, SwarmSettings, VIEW_INTERVAL,
 };
 use larkspur_transport::{Blob, Received, TransferLimits};
 use larkspur_types::Time;
@@ -38,7 +38,7 @@ pub struct Node {
 pub struct Packet {
     pub from: usize,
     pub to: usize,
-    pub message: Message,
+    pub message: SwarmMessage,
     pub bytes: Vec<u8>,
 }
 
@@ -58,10 +58,10 @@ pub struct Region {
 }
 
 #[derive(Default)]
-struct Sent(Vec<(SocketAddr, Message, Vec<u8>)>);
+struct Sent(Vec<(SocketAddr, SwarmMessage, Vec<u8>)>);
 
 impl Outlet for Sent {
-    fn send(&mut self, to: SocketAddr, message: Message, bytes: &[u8]) {
+    fn send(&mut self, to: SocketAddr, message: SwarmMessage, bytes: &[u8]) {
         self.0.push((to, message, bytes.to_vec()));
     }
 }
@@ -76,8 +76,14 @@ impl Region {
         let node = |address: SocketAddr, city: Option<usize>, is_feeder| {
             let (limits, is_intake) =
                 (TransferLimits { piece_bytes: 1150, blob_bytes: CHUNK_BYTES }, city.is_none());
-            let settings =
-                Settings { address, is_intake, limits, fetching_mbit_s: 850, sending_mbit_s: 500, seed: 0 };
+            let settings = SwarmSettings {
+                address,
+                is_intake,
+                limits,
+                fetching_mbit_s: 850,
+                sending_mbit_s: 500,
+                seed: 0,
+            };
             let held = SpanSet::through(Position(if is_intake { CHUNKS * CHUNK_FRAMES } else { 0 }));
             let (swarm, spool) = (Swarm::new(settings), BTreeMap::new());
             Node { address, city, is_feeder, turn_ms: 1, done: None, swarm, held, spool, due: Time::ZERO }

@@ -16,7 +16,7 @@ use larkspur_base::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE
 use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
 use larkspur_frame::trailer::Link;
 use larkspur_push::{
-    Direct, FrameStock, Outgoing, Overflow, PullReason, Puller, PushSender, Receiver, Source, Spacing,
+    Direct, FrameStock, Outgoing, Overflow, PullReason, PullSource, Puller, PushSender, Receiver, Spacing,
     Subscriber, Subscription,
 };
 use larkspur_streams::{Arrival, Streams};
@@ -209,7 +209,7 @@ impl Multicast {
     }
 
     /// What it offers and this node lacks is pulled at the next poll.
-    pub fn notice_digest(&mut self, now: Time, holder: Source, digest: &Digest, streams: &Streams) {
+    pub fn notice_digest(&mut self, now: Time, holder: PullSource, digest: &Digest, streams: &Streams) {
         for ((stream, _), theirs) in streams.iter().zip(digest) {
             for span in theirs.offered().into_iter().rev() {
                 self.puller.hear_offer(now, holder, stream, span, &HeldFrames(streams));
@@ -234,7 +234,7 @@ impl Multicast {
     pub fn send(
         &mut self,
         now: Time,
-        repair_source: impl Fn(PullReason, u8) -> Option<Source>,
+        repair_source: impl Fn(PullReason, u8) -> Option<PullSource>,
         streams: &Streams,
         cx: &mut Context,
         network: &mut impl Network,

@@ -28,12 +28,12 @@ const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 const BYTES_PER_CONNECTION: usize = 96 << 10;
 const LEAST_BYTES: usize = 16 << 20;
 
-pub fn limits(limits: &IntakeLimits) -> server::Limits {
-    server::Limits {
+pub fn limits(limits: &IntakeLimits) -> server::HttpLimits {
+    server::HttpLimits {
         max_head_bytes: MAX_HEAD_BYTES,
         head_timeout: limits.read_timeout(),
         idle_timeout: IDLE_TIMEOUT,
-        ..server::Limits::default()
+        ..server::HttpLimits::default()
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use larkspur_history::wall_ms;
 use larkspur_publishers::{Author, Credential, Publishers, PublishersFile};
-use larkspur_service::files::Watch;
+use larkspur_service::files::FileWatch;
 use larkspur_service::{NodeConfig, publishers_file, random_u64};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -46,7 +46,7 @@ pub struct Watcher {
 }
 
 struct WatcherState {
-    watch: Watch,
+    watch: FileWatch,
     task: Task,
     /// Read from disk once there is a table to compare it with.
     note: Option<LastFileNote>,
@@ -81,7 +81,7 @@ impl Watcher {
             writing: Arc::default(),
             expected: Default::default(),
             state: Mutex::new(WatcherState {
-                watch: Watch::new(&config.publishers),
+                watch: FileWatch::new(&config.publishers),
                 task: Task::Read,
                 note: None,
             }),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_protocol::Network;
-use larkspur_runtime::{CoreReport, Machine, Outbox, Protocol};
+use larkspur_runtime::{CoreReport, Machine, Protocol, SocketOutbox};
 use larkspur_service::{Admin, BoundNode, CacheKeys, Calls, EdgeSecrets, NodeConfig};
 use larkspur_types::Time;
 use parking_lot::Mutex;
@@ -33,15 +33,15 @@ struct Mouthpiece {
 impl Machine for Mouthpiece {
     type Command = (SocketAddr, Vec<u8>);
 
-    fn handle_message(&mut self, _: Time, message: &[u8], _: &mut Outbox) {
+    fn handle_message(&mut self, _: Time, message: &[u8], _: &mut SocketOutbox) {
         self.heard.lock().push(message.to_vec());
     }
 
-    fn handle_command(&mut self, _: Time, (to, message): Self::Command, outbox: &mut Outbox) {
+    fn handle_command(&mut self, _: Time, (to, message): Self::Command, outbox: &mut SocketOutbox) {
         outbox.send(&[to], &message);
     }
 
-    fn poll(&mut self, _: Time, _: &mut Outbox) -> Time {
+    fn poll(&mut self, _: Time, _: &mut SocketOutbox) -> Time {
         Time::NEVER
     }
 
@@ -54,9 +54,10 @@ impl Thief {
     /// `file` is an edge's secrets, in the site's folder.
     pub fn with(machines: &Machines, file: &str) -> Self {
         let (site, name) = (&machines.site, NODES[EDGE]);
-        let mut config =
-            NodeConfig::<larkspur_proxy::Settings>::load(&site.path().join(format!("{name}/{name}.toml")))
-                .unwrap();
+        let mut config = NodeConfig::<larkspur_proxy::EdgeSettings>::load(
+            &site.path().join(format!("{name}/{name}.toml")),
+        )
+        .unwrap();
         config.secrets = site.path().join(file);
         config.address.set_ip(site.ip(5).parse().unwrap());
         config.admin.set_ip(config.address.ip());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_base::timing::SOURCE_SILENT_AFTER;
 use larkspur_base::{Config, Network};
-use larkspur_catch_up::{Chunk, Outlet, Settings, SpoolJob, Swarm};
+use larkspur_catch_up::{Chunk, Outlet, SpoolJob, Swarm, SwarmSettings};
 use larkspur_credentials::MacKey;
 use larkspur_frame::FrameRef;
 use larkspur_streams::{AppliedRun, Dater, Dates, PayloadPool};
@@ -49,7 +49,7 @@ struct WorkerOutlet<'a, N> {
 }
 
 impl<N: Network> Outlet for WorkerOutlet<'_, N> {
-    fn send(&mut self, to: SocketAddr, message: larkspur_catch_up::Message, bytes: &[u8]) {
+    fn send(&mut self, to: SocketAddr, message: larkspur_catch_up::SwarmMessage, bytes: &[u8]) {
         let sent = self.outbox.send_with_tail(to, &Body::CatchUp(message), bytes, self.network);
         *self.piece_bytes += if bytes.is_empty() { 0 } else { sent as u64 };
     }
@@ -58,7 +58,7 @@ impl<N: Network> Outlet for WorkerOutlet<'_, N> {
 impl ChunkWorker {
     pub fn new(config: &Config) -> Self {
         let (tuning, is_intake) = (&config.tuning, config.credentials.intake().is_some());
-        let settings = Settings {
+        let settings = SwarmSettings {
             address: config.address,
             is_intake,
             limits: LIMITS,
@@ -138,7 +138,7 @@ impl ChunkWorker {
         }
     }
 
-    fn take(&mut self, message: Received<larkspur_catch_up::Message>, network: &mut impl Network) {
+    fn take(&mut self, message: Received<larkspur_catch_up::SwarmMessage>, network: &mut impl Network) {
         let WorkerTally { malformed_messages, bytes_sent, .. } = &mut self.tally;
         let check = |name, blob| {
             let is_taken = |it: &Chunk| self.key.as_ref().is_none_or(|key| chunk::is_authentic(it, key));

@@ -24,7 +24,7 @@ use larkspur_base::{Config, Counters, Events, Skip};
 use larkspur_delivery::courier::{Courier, Schedule};
 use larkspur_delivery::{Membership, courier, forward};
 use larkspur_lease::OwnOriginLease;
-use larkspur_push::Source;
+use larkspur_push::PullSource;
 use larkspur_streams::{Bookmark, Landmark, Start};
 use larkspur_table::{Parcel, TableContent, TablePiece};
 use larkspur_transport::Received;
@@ -238,7 +238,7 @@ impl Edge {
     }
 
     /// The table is fetched even before the first confirmation, since no request can be served without it.
-    fn read_offers(&mut self, now: Time, digest: &Digest, table: u64, source: Option<Source>) {
+    fn read_offers(&mut self, now: Time, digest: &Digest, table: u64, source: Option<PullSource>) {
         if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
             self.node.table.follow(source, table);
             // A member hears few digests, and would otherwise queue at the head while its neighbours hold the table.

@@ -8,7 +8,7 @@ use larkspur_base::timing::INTAKE_OVERDUE_AFTER;
 use larkspur_credentials::IntakeKeys;
 use larkspur_delivery::{Overlay, send_to_intake};
 use larkspur_lease::{Steward, TokenLease};
-use larkspur_push::Source;
+use larkspur_push::PullSource;
 use larkspur_replication::Replication;
 use larkspur_table::{
     Offers, Registers, Replica, StoredTable, TableContent, TableParcel, TablePiece, TableRefusal,
@@ -155,7 +155,7 @@ impl TableDuties {
         let lacks_content = self.voter.hear(now, &report.table, &mut node.table);
         let echo = report.echo.filter(|echo| echo.incarnation == node.cx.incarnation());
         if let Some(echo) = echo.filter(|_| lacks_content) {
-            let source = Source { address: from, round_trip: now - echo.sent };
+            let source = PullSource { address: from, round_trip: now - echo.sent };
             node.table.follow(source, report.table.committed.version);
         }
         self.wake();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use larkspur_catch_up::{ChunkName, LogSource, Message, Neighbours, Offer, OfferRequest, PackedSpans};
+use larkspur_catch_up::{ChunkName, LogSource, Neighbours, Offer, OfferRequest, PackedSpans, SwarmMessage};
 use larkspur_protocol::bulk::{Blob, BlobLabel, Piece, PieceRequest, RequestNumbers};
 use larkspur_protocol::{BULK_MARKS, Position};
 use larkspur_types::Time;
@@ -26,7 +26,7 @@ fn encode(fields: impl Serialize) -> Vec<u8> {
 }
 
 /// A body, to which no later release has appended anything.
-fn body(message: Message) -> Vec<u8> {
+fn body(message: SwarmMessage) -> Vec<u8> {
     encode((CATCH_UP, message, 0u8))
 }
 
@@ -51,7 +51,7 @@ fn piece(random: &mut Rng, fetch: PieceRequest<ChunkName>) -> Vec<u8> {
         index: random.choice([0, 0, 0, 400, u32::MAX]).unwrap(),
         waited_us: random.u32(..),
     };
-    [body(Message::Piece(piece)), bytes].concat()
+    [body(SwarmMessage::Piece(piece)), bytes].concat()
 }
 
 /// Any numbers at all, for up to more streams than a network can have.
@@ -74,7 +74,7 @@ fn remark(random: &mut Rng) -> Vec<u8> {
         0 => {
             let logs =
                 nodes.iter().map(|&address| LogSource { address, round_trip_ms: random.u16(..) }).collect();
-            Message::Neighbours(Box::new(Neighbours {
+            SwarmMessage::Neighbours(Box::new(Neighbours {
                 host: nodes.clone(),
                 city: nodes.clone(),
                 region: nodes.clone(),
@@ -85,9 +85,9 @@ fn remark(random: &mut Rng) -> Vec<u8> {
         1 => {
             let [ready, coming, declined] = [(); 3].map(|()| spans(random));
             let gone = Some((0..random.usize(..6)).map(|_| Position(position(random))).collect());
-            Message::Offer(Box::new(Offer { asked: time, ready, coming, declined, gone }))
+            SwarmMessage::Offer(Box::new(Offer { asked: time, ready, coming, declined, gone }))
         }
-        2 => Message::Fetch(Box::new(PieceRequest {
+        2 => SwarmMessage::Fetch(Box::new(PieceRequest {
             name: ChunkName {
                 stream: random.choice([0, 2, 3, u8::MAX]).unwrap(),
                 position: Position(position(random)),
@@ -96,7 +96,7 @@ fn remark(random: &mut Rng) -> Vec<u8> {
             copies: random.u8(..),
             indexes: [0, 1, u32::MAX].into_iter().collect(),
         })),
-        _ => Message::Ask(Box::new(OfferRequest {
+        _ => SwarmMessage::Ask(Box::new(OfferRequest {
             wanted: spans(random),
             sent: time,
             copies: random.u8(..),
@@ -109,9 +109,9 @@ fn remark(random: &mut Rng) -> Vec<u8> {
 /// The reply of a source that claims to have everything.
 fn reply(random: &mut Rng, packet: &Packet) -> Option<Vec<u8>> {
     match postcard::from_bytes(packet.fields()).ok()? {
-        Message::Ask(ask) => {
+        SwarmMessage::Ask(ask) => {
             let (coming, declined) = Default::default();
-            Some(body(Message::Offer(Box::new(Offer {
+            Some(body(SwarmMessage::Offer(Box::new(Offer {
                 asked: ask.sent,
                 ready: ask.wanted,
                 coming,
@@ -119,7 +119,7 @@ fn reply(random: &mut Rng, packet: &Packet) -> Option<Vec<u8>> {
                 gone: None,
             }))))
         }
-        Message::Fetch(fetch) => Some(piece(random, *fetch)),
+        SwarmMessage::Fetch(fetch) => Some(piece(random, *fetch)),
         _ => None,
     }
 }

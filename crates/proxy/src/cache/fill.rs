@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::budget::{PartialBody, WholeBody};
-use crate::body::{Body, Chunks};
+use crate::body::{Chunks, ProxyBody};
 
 /// A reader copies this much at a time from a body that is still growing.
 const MAX_PIECE_BYTES: usize = 16 << 10;
@@ -128,17 +128,17 @@ impl Fill {
 
     /// The whole body from its start, unless it has broken or overflowed. It ends in an error if late headers
     /// show that it may be private or purged.
-    pub fn open(self: Arc<Self>) -> Option<Body> {
+    pub fn open(self: Arc<Self>) -> Option<ProxyBody> {
         let has_late_headers = Arc::clone(&self.has_late_headers);
         let verdict = stream::once(async move { has_late_headers.load(Relaxed) }).filter_map(|is_late| {
             ready(is_late.then(|| Err(io::Error::other("a trailer forbids sharing the body"))))
         });
-        self.chunks().map(|chunks| Body::stream(chunks.chain(verdict)))
+        self.chunks().map(|chunks| ProxyBody::stream(chunks.chain(verdict)))
     }
 
     /// For the reader for whom it was made.
-    pub fn open_for_leader(self: Arc<Self>) -> Option<Body> {
-        self.chunks().map(Body::stream)
+    pub fn open_for_leader(self: Arc<Self>) -> Option<ProxyBody> {
+        self.chunks().map(ProxyBody::stream)
     }
 
     fn chunks(self: Arc<Self>) -> Option<impl Stream<Item = io::Result<Bytes>>> {

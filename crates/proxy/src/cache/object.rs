@@ -8,7 +8,7 @@ use larkspur_types::Time;
 use tokio::sync::SetOnce;
 
 use super::{Fill, WholeBody};
-use crate::body::Body;
+use crate::body::ProxyBody;
 use crate::rules::fields;
 use crate::rules::freshness::Freshness;
 use crate::rules::vary::Variant;
@@ -44,8 +44,8 @@ impl Object {
     }
 
     /// `None` if the body broke off or outgrew the cache.
-    pub fn open(&self) -> Option<Body> {
-        let whole = || self.content().map(|body| Body::Whole(body.bytes.clone()));
+    pub fn open(&self) -> Option<ProxyBody> {
+        let whole = || self.content().map(|body| ProxyBody::Whole(body.bytes.clone()));
         // The fill may end between the first two looks.
         whole().or_else(|| self.fill.upgrade()?.open()).or_else(whole)
     }

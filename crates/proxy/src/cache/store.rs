@@ -4,7 +4,7 @@ use std::time::Duration;
 use super::fifo::{CacheKey, Fifo};
 use super::{Object, Objects, Resource, Unshared};
 use crate::disk::DiskCache;
-use crate::read::Read;
+use crate::read::ReaderRequest;
 use crate::rules::freshness;
 use crate::rules::partition::Partition;
 
@@ -19,7 +19,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Resource {
     /// Keeps the disk in step with a change from `before`, which is `None` if what the disk has is not known.
-    fn write_through(&mut self, before: Option<&Self>, disk: &DiskCache, read: &Read) {
+    fn write_through(&mut self, before: Option<&Self>, disk: &DiskCache, read: &ReaderRequest) {
         let (now, earlier) = (disk.clock.now(), before.map_or(&[][..], Self::objects));
         let added = || self.objects.iter().filter(|new| !earlier.iter().any(|old| Arc::ptr_eq(old, new)));
         let life_left = |object: &Object| object.freshness.seconds_of_use(object.elapsed(now));
@@ -88,7 +88,7 @@ impl MemoryCache {
 
     /// Replaces the variants that the read selects. It returns false and changes nothing if a later fetch
     /// has already answered, or if an origin's failure would take the place of a page.
-    pub fn insert(&self, read: &Read, object: &Arc<Object>) -> bool {
+    pub fn insert(&self, read: &ReaderRequest, object: &Arc<Object>) -> bool {
         let (request, mut is_stored) = (&read.headers, false);
         self.update(read, |resource| {
             let is_page = |held: &Arc<Object>| !freshness::is_failure(held.status) && !held.stamp.is_dead();
@@ -105,16 +105,16 @@ impl MemoryCache {
     }
 
     /// Counts a body that has finished arriving, or drops the copies that it was for.
-    pub fn reweigh(&self, read: &Read) {
+    pub fn reweigh(&self, read: &ReaderRequest) {
         self.update(read, |_| ());
     }
 
-    pub fn remove(&self, read: &Read, object: &Arc<Object>) {
+    pub fn remove(&self, read: &ReaderRequest, object: &Arc<Object>) {
         self.update(read, |resource| resource.objects.retain(|held| !Arc::ptr_eq(held, object)));
     }
 
     /// Removes a copy whose body broke off. The one before it returns, unless a purge has named the new one.
-    pub fn restore_displaced(&self, read: &Read, object: &Arc<Object>) {
+    pub fn restore_displaced(&self, read: &ReaderRequest, object: &Arc<Object>) {
         self.update(read, |resource| {
             let old = resource.displaced_by(object).filter(|_| object.stamp.may_store()).cloned();
             if let Some(place) = resource.objects.iter().position(|held| Arc::ptr_eq(held, object)) {
@@ -124,7 +124,7 @@ impl MemoryCache {
         });
     }
 
-    pub fn mark_unshared(&self, read: &Read, mark: Unshared) {
+    pub fn mark_unshared(&self, read: &ReaderRequest, mark: Unshared) {
         self.update(read, |resource| resource.unshared = Some(Arc::new(mark)));
     }
 
@@ -149,7 +149,7 @@ impl MemoryCache {
         self.cache.bytes()
     }
 
-    fn update(&self, read: &Read, change: impl FnOnce(&mut Resource)) {
+    fn update(&self, read: &ReaderRequest, change: impl FnOnce(&mut Resource)) {
         self.cache.update(&read.key, |held| {
             let held = held.map(Arc::as_ref);
             let mut resource = held.cloned().unwrap_or_default();

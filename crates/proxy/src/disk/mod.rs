@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::journal::{PATIENCE, PurgeJournal, SYNC_INTERVAL};
 use self::record::DiskRecord;
 use self::ring::{DiskRing, MayBlock};
-use crate::Settings;
+use crate::EdgeSettings;
 use crate::cache::{CacheKey, MemoryBudget, Objects, Resource};
 use crate::rules::partition::Partition;
 
@@ -99,7 +99,7 @@ fn unless_hung<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 
 impl DiskCache {
     /// `None` if there is to be no disk, or it has failed. A wrong setting is an error.
     pub fn open(
-        settings: &Settings,
+        settings: &EdgeSettings,
         room: usize,
         gate: &Gate,
         clock: &Clock,

@@ -12,13 +12,13 @@ use super::record::DiskRecord;
 use super::{DiskTransfer, Recalled};
 use crate::Proxy;
 use crate::cache::{CacheKey, Objects, Resource};
-use crate::read::{Read, origin_uri};
+use crate::read::{ReaderRequest, origin_uri};
 use crate::rules::partition::Partition;
 
 impl Proxy {
     /// Brings what the disk has for a read into memory, and returns it, since it may be evicted again at once. Readers
     /// of one page share the work.
-    pub(crate) async fn recall(self: &Arc<Self>, read: &Read) -> Option<Arc<Resource>> {
+    pub(crate) async fn recall(self: &Arc<Self>, read: &ReaderRequest) -> Option<Arc<Resource>> {
         let disk = self.store.disk.as_ref()?;
         if let Some(resource) = self.store.peek(&read.key) {
             return Some(resource);
@@ -50,7 +50,7 @@ impl Proxy {
     /// It has its own task, so it goes on for the others if this reader hangs up.
     fn begin_recall(
         self: &Arc<Self>,
-        read: &Read,
+        read: &ReaderRequest,
         name: CacheKey,
         turn: OwnedSemaphorePermit,
     ) -> Arc<Recalled> {
@@ -93,7 +93,7 @@ impl Proxy {
     }
 
     /// Waits until no crash can bring back a copy that this read's reply has superseded.
-    pub(crate) async fn outlast_crash(&self, read: &Read) {
+    pub(crate) async fn outlast_crash(&self, read: &ReaderRequest) {
         if let Some(disk) = &self.store.disk {
             disk.journal.synced(|| vec![disk.key_of(&read.disk_name()), read.page()]).await;
         }

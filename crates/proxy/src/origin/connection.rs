@@ -24,7 +24,7 @@ use super::idle::IdleConnections;
 use super::metered::{HeadCount, Metered};
 use super::names::{DnsCache, Resolver};
 use super::route::{OriginConnection, OriginRoute, PLAIN_BYTES};
-use crate::body::Body;
+use crate::body::ProxyBody;
 use crate::rules::fields;
 use crate::shares::Shares;
 
@@ -70,12 +70,12 @@ impl Connections {
         &self,
         route: OriginRoute,
         publisher: Fingerprint,
-        mut request: Request<Body>,
+        mut request: Request<ProxyBody>,
     ) -> Result<Response<Incoming>, OriginFailure> {
         let addresses = reach(&route, self.names.addresses(route.host())).await?;
         if let Some(mut connection) = self.idle.take(&route, &addresses) {
             let (head, body) = request.into_parts();
-            let spare = route.is_repeatable.then(|| Request::from_parts(head.clone(), Body::EMPTY));
+            let spare = route.is_repeatable.then(|| Request::from_parts(head.clone(), ProxyBody::EMPTY));
             connection.head.begin();
             request = match connection.sender.try_send_request(Request::from_parts(head, body)).await {
                 Ok(reply) => return Ok(self.release(route, connection, reply)),

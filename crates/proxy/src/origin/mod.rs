@@ -30,9 +30,9 @@ use tokio::time::timeout;
 use self::connection::Connections;
 pub use self::failure::OriginFailure;
 use self::route::OriginRoute;
-use crate::Settings;
-use crate::body::{Body, Chunks};
-use crate::read::Read;
+use crate::EdgeSettings;
+use crate::body::{Chunks, ProxyBody};
+use crate::read::ReaderRequest;
 use crate::rules::fields;
 use crate::shares::Shares;
 
@@ -73,7 +73,7 @@ pub struct OriginClient {
 }
 
 impl OriginClient {
-    pub fn new(settings: &Settings, shares: Shares, clock: Clock) -> Result<Self> {
+    pub fn new(settings: &EdgeSettings, shares: Shares, clock: Clock) -> Result<Self> {
         let timeout = Duration::from_millis(settings.origin_timeout_ms);
         Ok(Self {
             connections: Connections::new(
@@ -95,10 +95,10 @@ impl OriginClient {
 
     pub async fn send(
         &self,
-        read: &Read,
+        read: &ReaderRequest,
         method: Method,
         headers: HeaderMap,
-        body: Body,
+        body: ProxyBody,
     ) -> Result<OriginReply, OriginFailure> {
         let version = read.child.as_ref().map_or(Version::HTTP_11, |child| child.version);
         self.send_in(version, read.publisher.everything(), &read.origin_uri, method, headers, body).await
@@ -110,7 +110,7 @@ impl OriginClient {
         uri: &Uri,
         method: Method,
         headers: HeaderMap,
-        body: Body,
+        body: ProxyBody,
     ) -> Result<OriginReply, OriginFailure> {
         self.send_in(Version::HTTP_11, publisher, uri, method, headers, body).await
     }
@@ -122,7 +122,7 @@ impl OriginClient {
         uri: &Uri,
         method: Method,
         mut headers: HeaderMap,
-        body: Body,
+        body: ProxyBody,
     ) -> Result<OriginReply, OriginFailure> {
         // Otherwise hyper would keep a connection that the origin is about to close.
         if version == Version::HTTP_10 {
@@ -183,15 +183,15 @@ type UploadActivity = Arc<tokio::sync::Notify>;
 
 /// A long upload is not the origin's delay, so each chunk of it starts the timeout again. It keeps the leases, since
 /// its connection can outlive both the request and the reply.
-fn watch_upload(body: Body, leases: Leases) -> (Body, UploadActivity) {
+fn watch_upload(body: ProxyBody, leases: Leases) -> (ProxyBody, UploadActivity) {
     let activity = UploadActivity::default();
-    let Body::Stream(chunks) = body else { return (body, activity) };
+    let ProxyBody::Stream(chunks) = body else { return (body, activity) };
     let signal = Arc::clone(&activity);
     let chunks = chunks.inspect(move |_| {
         let _kept = &leases;
         signal.notify_one();
     });
-    (Body::stream(chunks), activity)
+    (ProxyBody::stream(chunks), activity)
 }
 
 async fn silence(activity: UploadActivity, limit: Duration) {

@@ -8,7 +8,7 @@ use http::uri::{Authority, Scheme};
 use hyper::client::conn::http1::SendRequest;
 
 use super::metered::HeadCount;
-use crate::body::Body;
+use crate::body::ProxyBody;
 
 /// The least that a connection is charged.
 pub const PLAIN_BYTES: usize = 40 << 10;
@@ -44,7 +44,7 @@ impl OriginRoute {
 }
 
 pub struct OriginConnection {
-    pub sender: SendRequest<Body>,
+    pub sender: SendRequest<ProxyBody>,
     pub address: IpAddr,
     pub head: HeadCount,
 }

@@ -21,8 +21,8 @@ use super::connection::Connections;
 use super::names::Resolver;
 use super::route::OriginRoute;
 use super::{OriginClient, OriginFailure};
-use crate::Settings;
-use crate::body::Body;
+use crate::EdgeSettings;
+use crate::body::ProxyBody;
 use crate::shares::Shares;
 
 const FIRST: [u8; 4] = [127, 0, 0, 1];
@@ -72,7 +72,7 @@ fn connections(resolver: Resolver) -> Connections {
 async fn get(connections: &Connections, host: &str, port: u16) -> Result<u16, OriginFailure> {
     let route = OriginRoute::new(&format!("http://{host}:{port}").parse().unwrap(), true);
     let publisher = Fingerprinter::new([0; 32]).publisher(host).everything();
-    Ok(connections.send(route, publisher, Request::new(Body::EMPTY)).await?.status().as_u16())
+    Ok(connections.send(route, publisher, Request::new(ProxyBody::EMPTY)).await?.status().as_u16())
 }
 
 #[tokio::test]
@@ -145,7 +145,7 @@ async fn a_name_that_hangs_takes_one_lookup_and_delays_no_other() {
 
 #[tokio::test]
 async fn an_upload_that_its_origin_never_reads_holds_its_place_until_its_connection_ends() {
-    let settings = Settings { max_fetches: 2, origin_timeout_ms: 3000, ..Settings::default() };
+    let settings = EdgeSettings { max_fetches: 2, origin_timeout_ms: 3000, ..EdgeSettings::default() };
     let origins = OriginClient::new(&settings, Shares::of(64), Clock::default()).unwrap();
     let (port, hung, sound) = listeners();
     serve(sound, 200);
@@ -159,11 +159,11 @@ async fn an_upload_that_its_origin_never_reads_holds_its_place_until_its_connect
     let endless = futures_util::stream::repeat_with(move || (&held, Ok(chunk.clone())).1);
     // The reader hangs up once the origin has stopped taking any.
     let _unread = tokio::select! {
-        _ = send(FIRST, Body::stream(endless)) => unreachable!("the origin never answers"),
+        _ = send(FIRST, ProxyBody::stream(endless)) => unreachable!("the origin never answers"),
         (socket, ()) = async { (hung.accept().await, sleep(Duration::from_millis(500)).await) } => socket,
     };
     for _ in 0..300 {
-        if send(SECOND, Body::EMPTY).await.is_ok() {
+        if send(SECOND, ProxyBody::EMPTY).await.is_ok() {
             return assert_eq!(Arc::strong_count(&reader), 1, "the upload has outlived its place");
         }
         sleep(Duration::from_millis(100)).await;
@@ -201,9 +201,10 @@ async fn thousands_of_header_names_that_collide_are_read_without_a_panic() {
         while !lines.next_line().await.unwrap().unwrap().is_empty() {}
         lines.get_mut().write_all(reply.as_bytes()).await.unwrap();
     });
-    let origins = OriginClient::new(&Settings::default(), Shares::of(64), Clock::default()).unwrap();
+    let origins = OriginClient::new(&EdgeSettings::default(), Shares::of(64), Clock::default()).unwrap();
     let uri = format!("http://127.0.0.1:{port}/").parse().unwrap();
-    let reply =
-        origins.send_to(Fingerprint::from_hash(1), &uri, Method::GET, HeaderMap::new(), Body::EMPTY).await;
+    let reply = origins
+        .send_to(Fingerprint::from_hash(1), &uri, Method::GET, HeaderMap::new(), ProxyBody::EMPTY)
+        .await;
     assert!(reply.is_ok_and(|reply| reply.headers.len() >= 8000));
 }

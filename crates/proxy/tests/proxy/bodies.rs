@@ -1,7 +1,7 @@
 //! Streaming, and the bound on memory.
 
 use http_body_util::BodyExt;
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -10,7 +10,7 @@ use crate::rig::{FRESH, Got, Rig, exchange, request, tag, until};
 const CHUNKED: &str = "Cache-Control: max-age=3600\nTransfer-Encoding: chunked";
 
 async fn one_mebibyte() -> Rig {
-    Rig::with(Settings { memory_mib: 1, ..Settings::default() }).await
+    Rig::with(EdgeSettings { memory_mib: 1, ..EdgeSettings::default() }).await
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! HTTP's rules where they meet purges or keep readers apart. `tests/http-cache` covers the rest.
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 
 use crate::rig::{FRESH, Rig, tag};
 
@@ -99,7 +99,7 @@ async fn a_readers_validators_are_judged_against_the_version_after_the_purge() {
 
 #[tokio::test]
 async fn the_default_lifetime_is_only_for_replies_that_state_none() {
-    let rig = Rig::with(Settings { default_ttl_s: 3600, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { default_ttl_s: 3600, ..EdgeSettings::default() }).await;
     rig.miss("/silent", "", "page").await;
     rig.hit("/silent").await;
     for headers in ["Cache-Control: max-age=0", "Cache-Control: no-cache", "Expires: 0", ""] {

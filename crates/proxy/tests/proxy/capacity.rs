@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use tokio::time::sleep;
 
 use crate::child::child_of;
@@ -20,8 +20,8 @@ async fn retry_after_holds_at_a_shield_and_its_child_and_for_no_other_publisher(
     for (status, headers) in
         [(503, "Retry-After: 60"), (429, date), (503, "Retry-After: 99999999999999999999")]
     {
-        let shield = Rig::unconfirmed(Settings::default()).await;
-        let child = child_of(shield.edge, Settings::default()).await;
+        let shield = Rig::unconfirmed(EdgeSettings::default()).await;
+        let child = child_of(shield.edge, EdgeSettings::default()).await;
         for page in 0..3 {
             assert_eq!(shield.read("", &format!("/a/{page}"), status, headers).await.0.status, status);
         }
@@ -65,7 +65,7 @@ async fn requests_that_were_lost_in_a_silence_hold_up_no_reader_after_it() {
 
 #[tokio::test]
 async fn an_unconfirmed_edge_soon_refuses_even_one_reader_of_a_warm_page() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss("/", FRESH, "page").await;
     let began = Instant::now();
     assert_eq!(rig.get("/").await.unwrap().status, 503);
@@ -88,7 +88,7 @@ async fn readers_wait_for_a_gallery_of_slow_images_and_then_for_any_number() {
 
 #[tokio::test]
 async fn a_request_that_waited_is_dated_by_its_turn() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     for page in 0..3 {
         rig.read("", &format!("/a/{page}"), 503, "Retry-After: 1").await;
     }

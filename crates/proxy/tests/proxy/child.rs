@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http_body_util::BodyExt;
 use larkspur_gate::validators::Trust;
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_tier::{CopyProvenance, Demand, ShieldLabel};
 use larkspur_types::Fingerprint;
@@ -13,16 +13,16 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::rig::{Asked, CACHE_KEYS, FRESH, Got, Rig, keys, tag, until};
 
 async fn shielded() -> (Rig, TcpListener) {
-    shielded_with(Settings::default()).await
+    shielded_with(EdgeSettings::default()).await
 }
 
-async fn shielded_with(settings: Settings) -> (Rig, TcpListener) {
+async fn shielded_with(settings: EdgeSettings) -> (Rig, TcpListener) {
     let shield = TcpListener::bind("127.0.0.1:0").await.unwrap();
     (child_of(shield.local_addr().unwrap(), settings).await, shield)
 }
 
-pub async fn child_of(shield: std::net::SocketAddr, settings: Settings) -> Rig {
-    Rig::with(Settings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
+pub async fn child_of(shield: std::net::SocketAddr, settings: EdgeSettings) -> Rig {
+    Rig::with(EdgeSettings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
 }
 
 async fn asked_of(shield: &TcpListener) -> Asked<TcpStream> {
@@ -54,7 +54,7 @@ async fn answer(asked: Asked<TcpStream>, label: ShieldLabel, status: u16, header
 async fn twenty_children_cost_one_origin_request_and_a_soft_purge_one_more() {
     let (shield, mut children) = (Rig::new().await, Vec::new());
     for _ in 0..20 {
-        children.push(child_of(shield.edge, Settings::default()).await);
+        children.push(child_of(shield.edge, EdgeSettings::default()).await);
     }
     for (status, body) in [(200, "page"), (304, "")] {
         let readers = Vec::from_iter(children.iter().map(|child| child.get("/")));
@@ -71,7 +71,7 @@ async fn twenty_children_cost_one_origin_request_and_a_soft_purge_one_more() {
 #[tokio::test]
 async fn a_shield_that_is_in_its_own_list_shares_one_fetch_with_its_children() {
     let (shield, front) = shielded().await;
-    let (child, edge) = (child_of(shield.edge, Settings::default()).await, shield.edge);
+    let (child, edge) = (child_of(shield.edge, EdgeSettings::default()).await, shield.edge);
     tokio::spawn(async move {
         while let Ok((mut near, _)) = front.accept().await {
             let mut far = TcpStream::connect(edge).await.unwrap();
@@ -86,7 +86,7 @@ async fn a_shield_that_is_in_its_own_list_shares_one_fetch_with_its_children() {
 #[tokio::test]
 async fn a_child_does_not_keep_a_reply_whose_tags_come_in_a_trailer() {
     let shield = Rig::new().await;
-    let child = child_of(shield.edge, Settings::default()).await;
+    let child = child_of(shield.edge, EdgeSettings::default()).await;
     for (announced, trailer) in
         [("", "Surrogate-Key: late"), ("Trailer: Cache-Tag", "Cache-Tag: a"), ("", "X-Sum: 1")]
     {
@@ -209,7 +209,7 @@ async fn a_child_that_has_lost_its_copy_from_the_origin_takes_no_older_one_of_th
 #[tokio::test]
 async fn a_page_that_a_post_has_changed_does_not_come_back_from_the_shield() {
     let shield = Rig::new().await;
-    let child = child_of(shield.edge, Settings::default()).await;
+    let child = child_of(shield.edge, EdgeSettings::default()).await;
     for body in ["old", "new"] {
         let reader = child.get("/");
         shield.asked().await.reply(200, FRESH, body).await;
@@ -224,7 +224,7 @@ async fn a_page_that_a_post_has_changed_does_not_come_back_from_the_shield() {
 #[tokio::test]
 async fn a_group_that_a_post_has_invalidated_does_not_come_back_from_the_shield() {
     let shield = Rig::new().await;
-    let child = child_of(shield.edge, Settings::default()).await;
+    let child = child_of(shield.edge, EdgeSettings::default()).await;
     shield.miss("/", &format!("{FRESH}\nCache-Groups: \"a\""), "old").await;
     tokio::time::sleep(Duration::from_millis(200)).await;
     let writer = child.send("POST", "/form", "");
@@ -237,7 +237,8 @@ async fn a_group_that_a_post_has_invalidated_does_not_come_back_from_the_shield(
 
 #[tokio::test]
 async fn a_shield_that_freezes_in_a_body_does_not_hold_up_the_pages_next_reader() {
-    let (rig, shield) = shielded_with(Settings { origin_timeout_ms: 3_600_000, ..Settings::default() }).await;
+    let (rig, shield) =
+        shielded_with(EdgeSettings { origin_timeout_ms: 3_600_000, ..EdgeSettings::default() }).await;
     let reader = rig.stream("/");
     let mut asked = asked_of(&shield).await;
     let label = label_of(&asked, ShieldLabel::Own);
@@ -249,7 +250,8 @@ async fn a_shield_that_freezes_in_a_body_does_not_hold_up_the_pages_next_reader(
 
 #[tokio::test]
 async fn a_frozen_shield_is_passed_over_however_short_the_timeout() {
-    let (rig, _frozen) = shielded_with(Settings { origin_timeout_ms: 100, ..Settings::default() }).await;
+    let (rig, _frozen) =
+        shielded_with(EdgeSettings { origin_timeout_ms: 100, ..EdgeSettings::default() }).await;
     for _ in 0..200 {
         rig.get("/").await.unwrap();
         if rig.metric("shield_passed_over/down") > 0 {

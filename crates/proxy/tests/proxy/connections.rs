@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::{select_all, try_join_all};
 use h2::client::{ResponseFuture, SendRequest};
 use http::{Request, Response};
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_service::{TlsFiles, tls};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -62,7 +62,7 @@ async fn a_reader_that_half_closes_gets_its_miss() {
 
 #[tokio::test]
 async fn unfinished_heads_give_way_when_their_memory_runs_out_and_a_long_one_still_passes() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     let mut hogs = Vec::new();
     for _ in 0..150 {
         let mut hog = TcpStream::connect(rig.edge).await.unwrap();
@@ -86,7 +86,7 @@ async fn tls_offers_http2_and_the_scheme_is_the_connections_whatever_the_reader_
     client.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
     let files = TlsFiles { certificate: path.clone(), key: path, hosts: None };
     let (secure, plain) =
-        (Rig::with(Settings { tls: Some(files), ..Settings::default() }).await, Rig::new().await);
+        (Rig::with(EdgeSettings { tls: Some(files), ..EdgeSettings::default() }).await, Rig::new().await);
     let socket = TcpStream::connect(secure.edge).await.unwrap();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(client));
     let stream = connector.connect("p0.example".try_into().unwrap(), socket).await.unwrap();
@@ -185,7 +185,7 @@ async fn an_upload_that_its_origin_does_not_read_holds_up_no_other_on_the_connec
 
 #[tokio::test]
 async fn uploads_that_have_ended_take_no_memory_while_their_replies_go_on() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     let mut replies = Vec::new();
     for _ in 0..3 {
         let mut sender = plain_http2(&rig).await;
@@ -221,7 +221,7 @@ async fn uploads_wait_in_their_sockets_while_the_process_has_no_memory() {
 
 #[tokio::test]
 async fn streams_with_long_heads_are_refused_before_they_fill_the_memory() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     let (sender, padding) = (plain_http2(&rig).await, "x".repeat(100_000));
     let read = |_| Box::pin(send(sender.clone(), get("http://p0.example/").header("x", &padding)));
     let (first, ..) = select_all((0..100).map(read)).await;
@@ -230,7 +230,7 @@ async fn streams_with_long_heads_are_refused_before_they_fill_the_memory() {
 
 #[tokio::test]
 async fn uploads_to_a_hung_origin_leave_memory_for_other_publishers_streams() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
     let (reader, mut waiting) = (plain_http2(&rig).await, Vec::new());
     for _ in 0..100 {
@@ -267,7 +267,7 @@ async fn waiting_readers(rig: &Rig, count: usize) -> (Vec<SendRequest<Bytes>>, V
 
 #[tokio::test]
 async fn reads_that_wait_on_connections_which_an_upload_has_widened_give_way() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
     let (mut readers, _waiting) = waiting_readers(&rig, 85).await;
     let _hung = rig.asked().await;
@@ -304,7 +304,7 @@ fn widen_and_keep_busy(mut reader: SendRequest<Bytes>) {
 
 #[tokio::test]
 async fn a_widened_connection_gives_way_though_other_requests_keep_it_busy() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     // Enough to make memory short, and too few to use it up, which would refuse the other requests.
     let (readers, waiting) = waiting_readers(&rig, 62).await;
     let _hung = rig.asked().await;
@@ -315,7 +315,7 @@ async fn a_widened_connection_gives_way_though_other_requests_keep_it_busy() {
 
 #[tokio::test]
 async fn a_widened_connection_stays_while_its_reply_is_arriving() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     let (readers, mut waiting) = waiting_readers(&rig, 1).await;
     let mut origin = rig.asked().await;
     origin.start(200, FRESH).await;

@@ -1,6 +1,6 @@
 //! Readers whom the origin may know, and pages that it did not say are the same for everyone.
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use tokio::io::AsyncReadExt;
 
 use crate::rig::{DATED, Rig};
@@ -19,7 +19,7 @@ const MEMBERS: [&str; 9] = [
 
 #[tokio::test]
 async fn without_a_stated_lifetime_only_guests_share_a_page() {
-    let rig = Rig::with(Settings { default_ttl_s: 3600, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { default_ttl_s: 3600, ..EdgeSettings::default() }).await;
     let unstated = [
         DATED,
         "",

@@ -1,6 +1,6 @@
 //! What the origin is told about the reader and the URL, and whose word counts.
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 
 use crate::rig::{FRESH, Rig, publishers};
 
@@ -19,7 +19,7 @@ fn values<'a>(head: &'a str, name: &str) -> Vec<&'a str> {
 
 async fn behind(proxies: &[&str]) -> Rig {
     let settings = serde_json::json!({ "trusted_proxies": proxies });
-    Rig::with(serde_json::from_value::<Settings>(settings).unwrap()).await
+    Rig::with(serde_json::from_value::<EdgeSettings>(settings).unwrap()).await
 }
 
 #[tokio::test]

@@ -1,12 +1,12 @@
 //! What is evicted, and how publishers share the memory outside the store.
 
 use http_body_util::BodyExt;
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 
 use crate::rig::{FRESH, Rig, until};
 
 async fn with_mebibytes(memory_mib: usize) -> Rig {
-    Rig::with(Settings { memory_mib, ..Settings::default() }).await
+    Rig::with(EdgeSettings { memory_mib, ..EdgeSettings::default() }).await
 }
 
 #[tokio::test]

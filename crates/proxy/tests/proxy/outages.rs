@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures_util::future::try_join_all;
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use tokio::task::JoinHandle;
 
 use crate::rig::{FRESH, Got, Rig, tag};
@@ -21,7 +21,7 @@ pub async fn answer_all(rig: &Rig, readers: Vec<JoinHandle<Got>>, status: u16, h
 
 #[tokio::test]
 async fn a_failure_neither_deletes_nor_replaces_nor_hides_a_copy() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss_as("Accept: a", "/", &format!("{FRESH}\nVary: Accept"), "page").await;
     for status in [408, 429, 500, 501, 503, 599] {
         for (request, headers) in [("Accept: a", ""), ("Accept: a", FRESH), ("Accept: b", FRESH)] {
@@ -76,7 +76,7 @@ async fn stale_if_error_covers_an_origin_that_sheds_load() {
 
 #[tokio::test]
 async fn a_reader_who_came_unconfirmed_gets_a_later_fetch_even_if_a_confirmation_comes_while_it_waits() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss("/", FRESH, "earlier").await;
     let reader = rig.get("/");
     rig.until_forwarded(2).await;
@@ -88,7 +88,7 @@ async fn a_reader_who_came_unconfirmed_gets_a_later_fetch_even_if_a_confirmation
 #[tokio::test]
 async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
     for (is_confirmed, status) in [(false, 304), (false, 500), (true, 500)] {
-        let rig = Rig::unconfirmed(Settings::default()).await;
+        let rig = Rig::unconfirmed(EdgeSettings::default()).await;
         rig.miss("/", FRESH, "page").await;
         if is_confirmed {
             rig.confirm();
@@ -104,7 +104,7 @@ async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
 
 #[tokio::test]
 async fn a_page_that_is_always_refused_is_soon_asked_for_only_a_few_times_a_second() {
-    for rig in [Rig::new().await, Rig::unconfirmed(Settings::default()).await] {
+    for rig in [Rig::new().await, Rig::unconfirmed(EdgeSettings::default()).await] {
         let (began, mut asked_in_third_second) = (Instant::now(), 0);
         while began.elapsed().as_secs() < 3 {
             let is_asked = rig.read("", "/", 503, "").await.1.is_some();
@@ -125,8 +125,10 @@ async fn readers_of_a_few_unanswered_pages_wait_for_the_timeout_and_no_longer() 
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     assert!(answer_all(&rig, readers, 200, FRESH).await.iter().all(|got| got.status == 200));
 
-    let (rig, began) =
-        (Rig::with(Settings { origin_timeout_ms: 3000, ..Settings::default() }).await, Instant::now());
+    let (rig, began) = (
+        Rig::with(EdgeSettings { origin_timeout_ms: 3000, ..EdgeSettings::default() }).await,
+        Instant::now(),
+    );
     let got = try_join_all((0..4).map(|page| rig.get(&format!("/{page}")))).await.unwrap();
     assert!(got.iter().all(|got| got.status == 504));
     assert!((3..20).contains(&began.elapsed().as_secs()));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_service::{TlsFiles, tls};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -85,13 +85,13 @@ async fn only_a_reply_to_an_unsafe_request_invalidates_groups() {
 
 #[tokio::test]
 async fn a_silent_origin_times_out() {
-    let rig = Rig::with(Settings { origin_timeout_ms: 50, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { origin_timeout_ms: 50, ..EdgeSettings::default() }).await;
     assert_eq!(rig.get("/").await.unwrap().status, 504);
 }
 
 #[tokio::test]
 async fn an_origin_that_hangs_stops_neither_hits_nor_other_publishers() {
-    let rig = Rig::with(Settings { max_fetches: 2, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { max_fetches: 2, ..EdgeSettings::default() }).await;
     rig.miss("/hit", FRESH, "page").await;
     let _held = (rig.get("/slow"), rig.asked().await);
     assert_eq!(rig.get("/another").await.unwrap().status, 503);
@@ -103,7 +103,7 @@ async fn an_origin_that_hangs_stops_neither_hits_nor_other_publishers() {
 async fn a_publisher_whose_origin_hangs_can_still_purge_at_its_site() {
     let intake = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let purge_intakes = vec![format!("http://{}", intake.local_addr().unwrap()).parse().unwrap()];
-    let rig = Rig::with(Settings { max_fetches: 4, purge_intakes, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { max_fetches: 4, purge_intakes, ..EdgeSettings::default() }).await;
     let _held = [(rig.get("/a"), rig.asked().await), (rig.get("/b"), rig.asked().await)];
     assert_eq!(rig.get("/c").await.unwrap().status, 503);
     let mut purge = rig.send("PURGE", "/", "");
@@ -117,7 +117,7 @@ async fn a_publisher_whose_origin_hangs_can_still_purge_at_its_site() {
 
 #[tokio::test]
 async fn the_readers_of_a_hung_origin_take_only_their_publishers_share_of_connections() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     // Leaves readers a quarter of their 32 MiB, of which half is 170 connections.
     rig.proxy.fit(usize::MAX);
     let readers: Vec<_> = (0..200).map(|_| rig.get("/")).collect();
@@ -131,7 +131,7 @@ async fn the_readers_of_a_hung_origin_take_only_their_publishers_share_of_connec
 
 #[tokio::test]
 async fn readers_wait_for_an_origin_only_until_their_body_has_arrived() {
-    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 64, ..EdgeSettings::default() }).await;
     let (length, first) = (3 << 20, rig.stream("/"));
     let mut origin = rig.asked().await;
     origin.start(200, &format!("{FRESH}\nContent-Length: {length}")).await;
@@ -171,7 +171,8 @@ async fn tls_works_on_both_sides_and_an_untrusted_origin_is_refused() {
     let origin_ca = Some(authority.clone());
     let client =
         tokio_rustls::TlsConnector::from(Arc::new(tls::client_config(origin_ca.as_deref()).unwrap()));
-    let rig = Rig::with(Settings { tls: Some(trusted.clone()), origin_ca, ..Settings::default() }).await;
+    let rig =
+        Rig::with(EdgeSettings { tls: Some(trusted.clone()), origin_ca, ..EdgeSettings::default() }).await;
     rig.publishers
         .replace(publishers(&format!("https://{}", rig.origin.local_addr().unwrap()), ["p0", "p1"]));
 

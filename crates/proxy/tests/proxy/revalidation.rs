@@ -1,6 +1,6 @@
 //! What a 304 may and may not do to a copy.
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_types::Purge;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -31,7 +31,7 @@ async fn expect_refetch(rig: &Rig, not_modified: &str, whole: &str) {
 
 #[tokio::test]
 async fn a_hard_purge_that_arrives_after_a_wrong_304_still_removes_the_body() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss("/", FRESH, "old").await;
     let issued_by = boot_time();
     assert_eq!(renew(&rig, "").await.body, "old");
@@ -156,7 +156,7 @@ async fn the_headers_of_304s_do_not_add_up_beyond_those_of_one_reply() {
 
 #[tokio::test]
 async fn a_copy_that_is_evicted_during_its_revalidation_is_freed() {
-    let rig = Rig::with(Settings { memory_mib: 1, ..Settings::default() }).await;
+    let rig = Rig::with(EdgeSettings { memory_mib: 1, ..EdgeSettings::default() }).await;
     rig.miss("/", &format!("{FRESH}\nAge: 9999\nxkey: {}", "a b c d e f g h"), &"x".repeat(64 << 10)).await;
     let (reader, asked) = (rig.get("/"), rig.asked().await);
     let keys = rig.metric("gate_keys");
@@ -171,7 +171,7 @@ async fn a_copy_that_is_evicted_during_its_revalidation_is_freed() {
 
 #[tokio::test]
 async fn a_copy_whose_body_is_still_arriving_is_revalidated() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     let first = rig.stream("/");
     let mut download = rig.asked().await;
     download.start(200, &format!("{FRESH}\nContent-Length: 4")).await;

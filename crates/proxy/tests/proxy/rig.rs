@@ -11,7 +11,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use larkspur_agent::Guard;
 use larkspur_gate::Gate;
 use larkspur_keys::{Fingerprinter, PublisherKeys, Tag, Url};
-use larkspur_proxy::{Proxy, Settings};
+use larkspur_proxy::{EdgeSettings, Proxy};
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_runtime::{Clock, boot_time};
 use larkspur_service::{CancellationToken, LivePublishers};
@@ -63,16 +63,16 @@ pub fn url(spelling: impl AsRef<[u8]>) -> Fingerprint {
 
 impl Rig {
     pub async fn new() -> Self {
-        Self::with(Settings::default()).await
+        Self::with(EdgeSettings::default()).await
     }
 
-    pub async fn with(settings: Settings) -> Self {
+    pub async fn with(settings: EdgeSettings) -> Self {
         let rig = Self::unconfirmed(settings).await;
         rig.confirm();
         rig
     }
 
-    pub async fn unconfirmed(settings: Settings) -> Self {
+    pub async fn unconfirmed(settings: EdgeSettings) -> Self {
         let origin = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (gate, edge) = (Gate::new(), listener.local_addr().unwrap());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_service::inquiry::{PageState, RequestedPage};
 use larkspur_tier::{CopyTerms, Holdings, ShieldLabel};
@@ -87,7 +87,8 @@ async fn children_share_a_copy_only_if_their_requests_differ_as_any_two_guests_d
 
 #[tokio::test]
 async fn what_a_shield_does_not_share_costs_one_request_and_is_the_childs_own() {
-    let (rig, request) = (Rig::with(Settings { memory_mib: 1, ..Settings::default() }).await, child(""));
+    let (rig, request) =
+        (Rig::with(EdgeSettings { memory_mib: 1, ..EdgeSettings::default() }).await, child(""));
     let large = "x".repeat(100_000);
     for (headers, body) in [
         ("Set-Cookie: a=1", "page"),

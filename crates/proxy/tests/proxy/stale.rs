@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
@@ -14,7 +14,7 @@ const ON_ERROR: &str = "Cache-Control: max-age=3600, stale-if-error=3600\nSurrog
 
 /// Its lease ends as it returns.
 async fn unconfirmed() -> Rig {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.gate.set_terms(keys().everything(), STALENESS_BOUND, (3600, false), Time::ZERO);
     rig.gate.confirm(boot_time() - lease_term(STALENESS_BOUND));
     rig.gate.tables().lapses().set_origin_lease(Time::NEVER, Time::NEVER);
@@ -87,7 +87,7 @@ async fn a_refusal_by_the_throttle_counts_as_a_failure() {
 async fn a_shield_gives_a_child_no_copy_that_is_in_doubt() {
     let shield = unconfirmed().await;
     shield.confirm();
-    let child = child_of(shield.edge, Settings::default()).await;
+    let child = child_of(shield.edge, EdgeSettings::default()).await;
     let (reader, asked) = (child.get("/"), shield.asked().await);
     asked.reply(200, &format!("{ON_ERROR}\nCache-Control: stale-while-revalidate=3600"), "old").await;
     assert_eq!(reader.await.unwrap().body, "old");

@@ -1,7 +1,7 @@
 //! An edge that cannot show that it holds every purge, and stale fallbacks.
 
 use futures_util::future::try_join_all;
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 
 use crate::rig::{FRESH, Rig, tag, until};
 
@@ -23,7 +23,7 @@ async fn a_new_edge_is_not_ready_before_its_origin_lease() {
 
 #[tokio::test]
 async fn once_it_has_given_up_its_origin_lease_a_reader_waits_for_a_confirmation_before_it_is_refused() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss("/", FRESH, "page").await;
     let began = std::time::Instant::now();
     rig.origin_lease.give_up();
@@ -33,7 +33,7 @@ async fn once_it_has_given_up_its_origin_lease_a_reader_waits_for_a_confirmation
 
 #[tokio::test]
 async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss("/", FRESH, "page").await;
     let reader = rig.get("/");
     rig.asked().await.reply(304, "", "").await;
@@ -51,7 +51,7 @@ async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() 
 
 #[tokio::test]
 async fn its_readers_share_only_a_fetch_begun_after_they_arrived() {
-    let rig = Rig::unconfirmed(Settings::default()).await;
+    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     let early = rig.get("/");
     let slow = rig.asked().await;
     let mut late = try_join_all((0..20).map(|_| rig.get("/")));
@@ -84,7 +84,7 @@ async fn an_expired_copy_is_served_while_one_fetch_renews_it() {
 #[tokio::test]
 async fn no_stale_fallback_outlives_a_purge_or_a_confirmation() {
     for purge in [Some(false), Some(true), None] {
-        let rig = Rig::unconfirmed(Settings::default()).await;
+        let rig = Rig::unconfirmed(EdgeSettings::default()).await;
         rig.miss("/", EXPIRED, "old").await;
         if let Some(soft) = purge {
             rig.confirm();

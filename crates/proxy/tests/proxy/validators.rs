@@ -1,6 +1,6 @@
 //! Which validators can show that a page has changed, a rollback included.
 
-use larkspur_proxy::Settings;
+use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_types::Purge;
 
@@ -29,7 +29,7 @@ async fn in_doubt_only_a_validator_that_shows_every_change_is_sent() {
     let mut wrong = Vec::new();
     for (status, validators, is_sent) in cases {
         for is_purged in [true, false] {
-            let rig = Rig::unconfirmed(Settings::default()).await;
+            let rig = Rig::unconfirmed(EdgeSettings::default()).await;
             rig.read("", "/", status, &format!("{TAGGED}\n{validators}")).await;
             if is_purged {
                 rig.confirm();

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::capacity::{ConnectionBudget, Priority};
-use super::limits::Limits;
+use super::limits::HttpLimits;
 
 /// One coarse timer for a connection is much cheaper than an exact one for each request.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,7 +42,7 @@ pub(super) fn connection_bytes(version: Version, is_tls: bool) -> usize {
 }
 
 pub(super) struct ConnectionActivity {
-    pub limits: Limits,
+    pub limits: HttpLimits,
     pub capacity: Arc<ConnectionBudget>,
     pub state: Mutex<ActivityState>,
     is_woken: AtomicBool,
@@ -76,7 +76,7 @@ pub(super) struct ActivityState {
 }
 
 impl ConnectionActivity {
-    pub fn new(limits: Limits, capacity: Arc<ConnectionBudget>, is_tls: bool) -> Arc<Self> {
+    pub fn new(limits: HttpLimits, capacity: Arc<ConnectionBudget>, is_tls: bool) -> Arc<Self> {
         let charged_bytes = connection_bytes(Version::HTTP_11, is_tls);
         capacity.open(charged_bytes);
         let state = Mutex::new(ActivityState { charged_bytes, ..ActivityState::default() });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Limits {
+pub struct HttpLimits {
     /// A longer request line and headers get 431. At least 8 KiB.
     pub max_head_bytes: usize,
     pub handshake_timeout: Duration,
@@ -18,7 +18,7 @@ pub struct Limits {
     pub uploads_may_stall: bool,
 }
 
-impl Default for Limits {
+impl Default for HttpLimits {
     fn default() -> Self {
         Self {
             max_head_bytes: 128 * 1024,

@@ -27,7 +27,7 @@ pub use self::acknowledge::acknowledge_after;
 use self::activity::ConnectionActivity;
 pub use self::capacity::ConnectionBudget;
 pub use self::exchange::{held_bytes, unread_bytes};
-pub use self::limits::Limits;
+pub use self::limits::HttpLimits;
 pub use self::session::{Session, http1_builder};
 pub use self::stream::{MeteredStream, StreamEnd};
 
@@ -67,7 +67,7 @@ fn bind(address: SocketAddr, is_shared: bool) -> Result<TcpListener> {
 pub async fn serve<H, F, B>(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
-    limits: Limits,
+    limits: HttpLimits,
     capacity: Arc<ConnectionBudget>,
     shutdown: CancellationToken,
     handler: H,
@@ -98,7 +98,7 @@ pub async fn serve<H, F, B>(
 pub async fn accept<R, F>(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
-    limits: Limits,
+    limits: HttpLimits,
     capacity: Arc<ConnectionBudget>,
     shutdown: CancellationToken,
     run: R,

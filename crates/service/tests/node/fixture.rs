@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use larkspur_protocol::{Network, ServerStatus};
-use larkspur_runtime::{CoreReport, Machine, Outbox, Protocol, Seams};
+use larkspur_runtime::{CoreReport, Machine, Protocol, Seams, SocketOutbox};
 use larkspur_service::{Admin, BoundNode, IntakeEntry, NodeConfig, RoleSettings, Secrets, Status};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
@@ -66,15 +66,15 @@ pub struct Relay {
 impl Machine for Relay {
     type Command = (Vec<SocketAddr>, Vec<u8>);
 
-    fn handle_message(&mut self, now: Time, message: &[u8], _: &mut Outbox) {
+    fn handle_message(&mut self, now: Time, message: &[u8], _: &mut SocketOutbox) {
         let _ = self.heard.send((now, message.to_vec()));
     }
 
-    fn handle_command(&mut self, _: Time, (to, message): Self::Command, outbox: &mut Outbox) {
+    fn handle_command(&mut self, _: Time, (to, message): Self::Command, outbox: &mut SocketOutbox) {
         outbox.send(&to, &message);
     }
 
-    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+    fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time {
         if now >= self.alarm {
             self.alarm = Time::NEVER;
             self.handle_message(now, b"alarm", outbox);
@@ -90,7 +90,7 @@ impl Machine for Relay {
         self.servers.iter().find(|some| Some(&*some[0].city) > city).cloned().unwrap_or_default()
     }
 
-    fn stop(self, _: Time, outbox: &mut Outbox) {
+    fn stop(self, _: Time, outbox: &mut SocketOutbox) {
         outbox.send(&self.farewell, b"farewell");
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::Response;
-use larkspur_service::http::{self, ConnectionBudget, Limits};
+use larkspur_service::http::{self, ConnectionBudget, HttpLimits};
 use larkspur_service::{CancellationToken, TlsFiles, tls};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,11 +24,15 @@ struct Server {
     task: JoinHandle<()>,
 }
 
-fn serve(tls: Option<tls::TlsAcceptor>, limits: Limits) -> Server {
+fn serve(tls: Option<tls::TlsAcceptor>, limits: HttpLimits) -> Server {
     serve_within(tls, limits, ConnectionBudget::new(1000, 1 << 30))
 }
 
-fn serve_within(tls: Option<tls::TlsAcceptor>, limits: Limits, capacity: Arc<ConnectionBudget>) -> Server {
+fn serve_within(
+    tls: Option<tls::TlsAcceptor>,
+    limits: HttpLimits,
+    capacity: Arc<ConnectionBudget>,
+) -> Server {
     let (address, shutdown, (hold, held)) =
         (free_address(), CancellationToken::new(), mpsc::unbounded_channel());
     let listener = http::listen(address).unwrap();
@@ -73,7 +77,7 @@ const GET_HELD: &str = "GET /held HTTP/1.1\r\n\r\n";
 
 #[tokio::test]
 async fn a_shutdown_lets_a_request_finish() {
-    let mut server = serve(None, Limits { drain_timeout: PATIENCE, ..Limits::default() });
+    let mut server = serve(None, HttpLimits { drain_timeout: PATIENCE, ..HttpLimits::default() });
     let reply = ask(&server, GET_HELD).await;
     let release = server.held.recv().await.unwrap();
     server.shutdown.cancel();
@@ -85,7 +89,8 @@ async fn a_shutdown_lets_a_request_finish() {
 
 #[tokio::test]
 async fn nothing_is_served_once_the_drain_is_over() {
-    let mut server = serve(None, Limits { drain_timeout: Duration::from_millis(10), ..Limits::default() });
+    let mut server =
+        serve(None, HttpLimits { drain_timeout: Duration::from_millis(10), ..HttpLimits::default() });
     let reply = ask(&server, GET_HELD).await;
     let release = server.held.recv().await.unwrap();
     server.shutdown.cancel();
@@ -97,8 +102,11 @@ async fn nothing_is_served_once_the_drain_is_over() {
 #[tokio::test]
 async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
     let head_timeout = Duration::from_secs(1);
-    let server =
-        serve_within(None, Limits { head_timeout, ..Limits::default() }, ConnectionBudget::new(1, 1 << 30));
+    let server = serve_within(
+        None,
+        HttpLimits { head_timeout, ..HttpLimits::default() },
+        ConnectionBudget::new(1, 1 << 30),
+    );
     let began = std::time::Instant::now();
     let (slow, waiting) = (ask(&server, "GET / HT").await, ask(&server, GET).await);
     assert!(waiting.await.unwrap().ends_with("hello") && began.elapsed() >= head_timeout);
@@ -109,7 +117,7 @@ async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
 async fn a_connection_keeps_the_memory_of_a_long_reply_head_only_while_there_is_plenty() {
     for (memory, words) in [(4 << 20, "200 OK"), (512 << 10, "connection: close"), (128 << 10, "503 Service")]
     {
-        let server = serve_within(None, Limits::default(), ConnectionBudget::new(1000, memory));
+        let server = serve_within(None, HttpLimits::default(), ConnectionBudget::new(1000, memory));
         let replies =
             ask(&server, "GET /long-head HTTP/1.1\r\n\r\nGET / HTTP/1.0\r\n\r\n").await.await.unwrap();
         assert!(replies.contains(words), "with {memory} bytes");
@@ -120,8 +128,10 @@ async fn a_connection_keeps_the_memory_of_a_long_reply_head_only_while_there_is_
 #[tokio::test]
 async fn slow_heads_and_idle_connections_are_closed_in_either_protocol() {
     let short = Duration::from_millis(100);
-    let slow = serve(None, Limits { head_timeout: short, idle_timeout: 2 * PATIENCE, ..Limits::default() });
-    let idle = serve(None, Limits { idle_timeout: short, head_timeout: 2 * PATIENCE, ..Limits::default() });
+    let slow =
+        serve(None, HttpLimits { head_timeout: short, idle_timeout: 2 * PATIENCE, ..HttpLimits::default() });
+    let idle =
+        serve(None, HttpLimits { idle_timeout: short, head_timeout: 2 * PATIENCE, ..HttpLimits::default() });
     let clients = [
         ask(&slow, "G").await,
         ask(&slow, "PRI * HT").await,
@@ -140,7 +150,7 @@ async fn slow_heads_and_idle_connections_are_closed_in_either_protocol() {
 async fn a_request_that_waits_for_the_server_outlasts_the_timeouts_but_one_that_takes_no_reply_does_not() {
     let short = Duration::from_millis(100);
     let mut server =
-        serve(None, Limits { idle_timeout: short, stall_timeout: 10 * short, ..Limits::default() });
+        serve(None, HttpLimits { idle_timeout: short, stall_timeout: 10 * short, ..HttpLimits::default() });
     let socket = TcpStream::connect(server.address).await.unwrap();
     let handshake = h2::client::Builder::new().initial_window_size(1).handshake::<_, bytes::Bytes>(socket);
     let (mut sender, connection) = handshake.await.unwrap();
@@ -167,7 +177,7 @@ async fn tls_serves_a_client_that_trusts_the_certificate_and_follows_a_renewal()
     std::fs::write(&files.key, other.signing_key.serialize_pem()).unwrap();
     assert!(files.acceptor().is_err());
     std::fs::write(&files.key, issued.signing_key.serialize_pem()).unwrap();
-    let server = serve(Some(files.acceptor().unwrap()), Limits::default());
+    let server = serve(Some(files.acceptor().unwrap()), HttpLimits::default());
 
     let connect = |trusted| connect_tls(&server, "a.example", trusted);
     assert!(connect(None).await.is_err());
@@ -197,7 +207,7 @@ async fn each_host_gets_its_own_certificate_even_one_added_later() {
     std::fs::rename(default, &moved).unwrap();
     let files =
         TlsFiles { certificate: moved.clone(), key: moved.clone(), hosts: Some(folder.path().into()) };
-    let server = serve(Some(files.acceptor().unwrap()), Limits::default());
+    let server = serve(Some(files.acceptor().unwrap()), HttpLimits::default());
     let (exact, wildcard) = (issue("www.a.example"), issue("*.a.example"));
     std::fs::write(folder.path().join("broken.other.example.pem"), "not a key").unwrap();
     for (name, trusted) in [

@@ -8,7 +8,7 @@ use larkspur_base::Tuning;
 use larkspur_base::timing::{
     ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BEAT, LATE_AFTER, MEMBER_ROUND_TRIP, PARENT_LINGERS_FOR,
 };
-use larkspur_push::{Direct, Feed, PullReason, Source, Spacing, Subscription};
+use larkspur_push::{Direct, Feed, PullReason, PullSource, Spacing, Subscription};
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 
@@ -127,7 +127,7 @@ impl Membership {
     }
 
     /// Whether this edge may pull from a peer. Only a feeder pulls from another city.
-    pub fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
+    pub fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<PullSource> {
         match self.overlay() {
             Some(overlay) if is_far => overlay.source(now, address),
             _ if is_far && !self.line().contains(&address) => None,
@@ -135,13 +135,13 @@ impl Membership {
         }
     }
 
-    fn near_source(&self, address: SocketAddr) -> Source {
+    fn near_source(&self, address: SocketAddr) -> PullSource {
         let measured = self.contacts.get(address).map_or(Duration::ZERO, |it| it.source().round_trip);
-        Source { address, round_trip: measured.max(MEMBER_ROUND_TRIP) }
+        PullSource { address, round_trip: measured.max(MEMBER_ROUND_TRIP) }
     }
 
     /// Whom to ask on each try.
-    pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<Source> {
+    pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<PullSource> {
         let view = self.view.as_ref()?;
         let through = match need {
             PullReason::Gap { through, .. } => through,
@@ -160,14 +160,14 @@ impl Membership {
         match tries.checked_sub(1).and_then(|tries| overlay.repair_source(now, need, tries)) {
             // What both feeders lack need cross between cities only once, so the other is given its turn.
             Some(far) if is_fellow_awake && tries <= TRIES_LEFT_TO_FELLOW && !view.way.has_turn(through) => {
-                Some(Source { address: fellow.address, ..far })
+                Some(PullSource { address: fellow.address, ..far })
             }
             far => far.or(Some(fellow)),
         }
     }
 
     /// A member in another part of the city's tree.
-    pub fn peer(&self) -> Option<Source> {
+    pub fn peer(&self) -> Option<PullSource> {
         Some(self.near_source(self.view.as_ref()?.peer)).filter(|peer| peer.address != self.address)
     }
 
@@ -183,7 +183,7 @@ impl Membership {
     }
 
     /// Those whose parents are the feeders turn to other cities at once. The rest try a peer and each standby first.
-    fn news_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
+    fn news_source(&self, now: Time, stream: u8, tries: u8) -> Option<PullSource> {
         if let Some(overlay) = self.overlay() {
             return overlay.repair_source(now, PullReason::News { stream }, tries);
         }
@@ -195,7 +195,7 @@ impl Membership {
         }
         let stand_in = view.stand_ins.get(usize::from(stream)).copied().flatten().filter(|_| tries % 3 < 2);
         // Its round trip is unknown, and no answer is waited for.
-        Some(Source { address: stand_in.or_else(|| in_turn(&view.neighbours, tries))?, round_trip: BEAT })
+        Some(PullSource { address: stand_in.or_else(|| in_turn(&view.neighbours, tries))?, round_trip: BEAT })
     }
 }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::timing::BEAT;
-use larkspur_push::{Direct, PullReason, Source};
+use larkspur_push::{Direct, PullReason, PullSource};
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 use larkspur_wire::{CityId, Join, NEIGHBOURS, OverlayRole, Rank};
@@ -79,7 +79,7 @@ impl Overlay {
     }
 
     /// Whom to ask on each try: for a gap a parent, then a stand-in, and so on.
-    pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<Source> {
+    pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<PullSource> {
         let turn = usize::from(tries);
         match need {
             PullReason::Gap { stream, .. } => {
@@ -91,7 +91,7 @@ impl Overlay {
     }
 
     /// The best has rank zero.
-    pub(crate) fn stand_in(&self, now: Time, stream: u8, rank: usize) -> Option<Source> {
+    pub(crate) fn stand_in(&self, now: Time, stream: u8, rank: usize) -> Option<PullSource> {
         let ranked = self.stand_ins(now, stream);
         ranked.get(rank).or(ranked.first()).map(|it| it.0)
     }
@@ -99,7 +99,7 @@ impl Overlay {
     /// The peers from which to pull a frame that has failed to come, each with how soon it would then be here.
     ///
     /// One that is fed through this city lacks the same frames, and so may one that is fed through the parent's.
-    pub(super) fn stand_ins(&self, now: Time, stream: u8) -> Vec<(Source, Duration)> {
+    pub(super) fn stand_ins(&self, now: Time, stream: u8) -> Vec<(PullSource, Duration)> {
         let own = self.choices[usize::from(stream)][0].route();
         let missed = own.map_or(Duration::ZERO, |it| Duration::from_micros(it.cost_us.into()) + 3 * BEAT);
         let parents_city = own.and_then(|it| it.transit.iter().nth_back(1));

@@ -17,7 +17,7 @@ use larkspur_base::Config;
 use larkspur_base::timing::{
     BEAT, GOSSIP_BURST, LATE_AFTER, LOAD_INTERVAL, PEAK_LOAD_FADES_OVER, PEER_STALE_AFTER, TICK,
 };
-use larkspur_push::{Overflow, Source, Spacing, Subscription};
+use larkspur_push::{Overflow, PullSource, Spacing, Subscription};
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, widen};
 use larkspur_types::{Time, TokenBucket};
 use larkspur_wire::{CityId, CityView, MemberReport, NearestSites, Profile, Route, WAYS, Way};
@@ -184,12 +184,12 @@ impl Overlay {
     }
 
     /// A peer that answers.
-    pub(crate) fn reach(&self, now: Time, address: SocketAddr) -> Option<(Source, &Profile)> {
+    pub(crate) fn reach(&self, now: Time, address: SocketAddr) -> Option<(PullSource, &Profile)> {
         let peer = self.peers.all.get(&address)?;
         Some((peer.contact.source(), peer.live_profile(now)?))
     }
 
-    pub fn source(&self, now: Time, address: SocketAddr) -> Option<Source> {
+    pub fn source(&self, now: Time, address: SocketAddr) -> Option<PullSource> {
         self.reach(now, address).map(|(source, _)| source)
     }
 

@@ -15,7 +15,7 @@ use larkspur_base::timing::{
     PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
 };
 use larkspur_base::{Event, RouteCause, Tuning};
-use larkspur_push::{Feed, Source, Spacing, Subscription};
+use larkspur_push::{Feed, PullSource, Spacing, Subscription};
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
 use larkspur_wire::{Context, OverlayRole, Profile, Route, WAYS, Way};
@@ -308,7 +308,7 @@ impl Overlay {
     /// How long a stream's frames may wait at this node's parent, on the site's first way and on its second.
     fn spacings(&self, now: Time, stream: u8) -> [Duration; WAYS] {
         let in_city = self.city_spacings[usize::from(stream)].duration();
-        let is_near = |intake: Source| intake.round_trip < PATIENT_ROUND_TRIP;
+        let is_near = |intake: PullSource| intake.round_trip < PATIENT_ROUND_TRIP;
         let own = match in_city {
             // An intake reads them on the beat on which it commits. Beside a short round trip a beat is long.
             _ if self.own_stream.is_some() => {

@@ -14,8 +14,8 @@ pub fn check(path: &Path) -> Result<()> {
         check_role(path, |settings: &larkspur_intake::IntakeSettings| settings.tls.as_ref())
     } else if table.contains_key(larkspur_agent::AgentSettings::SECTION) {
         check_role(path, |_: &larkspur_agent::AgentSettings| None)
-    } else if table.contains_key(larkspur_proxy::Settings::SECTION) {
-        check_role(path, |settings: &larkspur_proxy::Settings| settings.tls.as_ref())
+    } else if table.contains_key(larkspur_proxy::EdgeSettings::SECTION) {
+        check_role(path, |settings: &larkspur_proxy::EdgeSettings| settings.tls.as_ref())
     } else {
         bail!("{} has no [intake], [edge] or [agent] section, so it is no node's config", path.display())
     }

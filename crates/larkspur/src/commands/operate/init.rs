@@ -153,7 +153,8 @@ impl InitArgs {
             configs.push(match index < self.edges.len() {
                 true => {
                     let data = Some(place.data_folder("edge", &name));
-                    let role = larkspur_proxy::Settings { data, ..self.proxy_settings(place, tls.clone()) };
+                    let role =
+                        larkspur_proxy::EdgeSettings { data, ..self.proxy_settings(place, tls.clone()) };
                     self.edge_config(place, &name, role)?
                 }
                 false => self.edge_config(place, &name, larkspur_agent::AgentSettings::default())?,
@@ -162,8 +163,8 @@ impl InitArgs {
         Ok(configs)
     }
 
-    fn proxy_settings(&self, place: &PlannedNode, tls: Option<TlsFiles>) -> larkspur_proxy::Settings {
-        let mut role = larkspur_proxy::Settings { tls, ..Default::default() };
+    fn proxy_settings(&self, place: &PlannedNode, tls: Option<TlsFiles>) -> larkspur_proxy::EdgeSettings {
+        let mut role = larkspur_proxy::EdgeSettings { tls, ..Default::default() };
         role.listen.set_ip(place.ip);
         role.purge_intakes = self.intakes.iter().filter_map(|intake| self.api_url(intake)).collect();
         if self.tls {

@@ -40,7 +40,7 @@ impl JoinArgs {
             return self.join(|_| larkspur_agent::AgentSettings::default());
         }
         self.join(|any| {
-            let mut role = larkspur_proxy::Settings::default();
+            let mut role = larkspur_proxy::EdgeSettings::default();
             role.listen.set_ip(any);
             role.data = Some(format!("{STATE_FOLDER}/edge").into());
             role.purge_intakes.clone_from(&self.access.intakes);

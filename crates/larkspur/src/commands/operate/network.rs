@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use larkspur_client::publishers::{Intakes, Unanswered};
 use larkspur_intake::publishers::messages::{Changed, FileQuery, MAX_TIMEOUT_S};
 use larkspur_publishers::{Operation, Publishers, PublishersFile};
-use larkspur_service::files::{self, Watch};
+use larkspur_service::files::{self, FileWatch};
 use larkspur_service::publishers_file;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -85,7 +85,7 @@ impl EditOptions {
             Remove { .. } | RevokeToken { .. } | RevokeOperator { .. } | RevokeEdges { .. }
         );
         let saved = self.required(intakes.change(vec![operation.clone()], self.wait_s())?)?;
-        let (seconds, lock, watch) = (began.elapsed().as_secs_f64(), self.lock(), Watch::new(&path));
+        let (seconds, lock, watch) = (began.elapsed().as_secs_f64(), self.lock(), FileWatch::new(&path));
         let file = publishers_file::read(&path);
         match &saved {
             None => lock.and_then(|_lock| self.edit_file(&file?, operation))?,
@@ -193,7 +193,7 @@ impl EditOptions {
     pub fn push(&self, force: bool) -> Result<ExitCode> {
         let (intakes, began, path, _lock) =
             (self.intakes()?, Instant::now(), self.operator.file(), self.lock()?);
-        let (watch, file) = (Watch::new(&path), publishers_file::read(&path)?);
+        let (watch, file) = (FileWatch::new(&path), publishers_file::read(&path)?);
         let (version, changes) = self.print_changes(&intakes, &file)?;
         let advice = if force { "" } else { PUSH_ADVICE };
         let saved = (intakes.push(&file, force.then_some(version), self.wait_s()))
@@ -237,7 +237,7 @@ impl EditOptions {
         FileQuery { version: Some(saved.version), watched: self.is_watched(), ..FileQuery::default() }
     }
 
-    fn refresh_file(&self, intakes: &Intakes, query: Result<FileQuery>, mut watch: Watch) {
+    fn refresh_file(&self, intakes: &Intakes, query: Result<FileQuery>, mut watch: FileWatch) {
         let write = |query| {
             let text = intakes.text(&query)?.with_context(|| self.no_intake())?;
             ensure!(!watch.changed(), "it has been edited meanwhile");
