@@ -1,11 +1,55 @@
-//! The protocol as a state machine without sockets, clocks, threads or disks.
+//! Larkspur's protocol, as state machines without sockets, clocks, threads or disks.
 //!
-//! A driver gives an [`Edge`] or an [`Intake`] each message as it arrives, and calls `poll` after
-//! each batch of input and at the deadline that the last `poll` returned.
+//! A publisher sends a *purge* to one of a few [`Intake`]s, and every cache must then stop serving its old copy. Beside
+//! each cache runs an [`Edge`]. A *host*, which is a daemon or the simulator, gives either machine each message as it
+//! arrives. It calls `poll` after each batch of input, and at the deadline that the last `poll` returned. The machine
+//! acts through [`IntakeHost`] or [`EdgeHost`].
 //!
-//! Those two only compose the parts, and each part keeps one guarantee: `replication` loses no acknowledged
-//! purge, `lease` bounds staleness and makes receipts true, `multicast` is fast, `catch_up` spares caches after a
-//! split, and `table` agrees on the publishers. docs/developers/protocol.md argues each, and docs/glossary.md has the words.
+//! # The parts
+//!
+//! This crate joins the parts below. None of the first four can name the last, so safety cannot come to rest on speed.
+//!
+//! | Crate | Guarantee |
+//! |---|---|
+//! | [`larkspur_replication`] | An acknowledged purge is never lost |
+//! | [`larkspur_lease`] | No edge serves a copy that is too stale, and receipts are true |
+//! | [`larkspur_streams`] | No relay can pass off a false frame as a true one |
+//! | [`larkspur_table`] | Every node has the same table of publishers |
+//! | [`larkspur_delivery`] | Purges arrive fast |
+//!
+//! [`larkspur_wire`] has their messages, and [`larkspur_base`] their config and timeouts.
+//!
+//! # The life of a purge
+//!
+//! Read these functions in order.
+//!
+//! 1. **Taken.** The daemon (`crates/intake`) checks the publisher's token, hashes each URL or tag to an 8-byte
+//!    fingerprint, and calls [`Intake::submit`].
+//! 2. **Sealed.** Within about 2 ms, [`Intake::poll`] calls [`Replication::seal`]. That packs the waiting purges into a
+//!    [`Frame`], at the next [`Position`] of this intake's own *stream*.
+//! 3. **Pushed.** `Node::accept` in `node/frames.rs` gives the frame to [`Multicast::pass_on`] before it is saved, since
+//!    an early purge does no harm. Every node that gets it does the same: from city to city, and down a tree in each.
+//! 4. **Acknowledged.** Meanwhile every intake writes the frame to its log, and reports how far it has synced. Once
+//!    [`Quorum::saved`] shows a majority, [`Replication::settle`] gives the publisher a [`PurgeId`].
+//! 5. **Applied.** On each edge, [`Edge::handle_message`] ends in [`EdgeHost::apply`]. That tells the *gate*
+//!    (`crates/gate`), which the cache asks before it serves any copy. Purges commute, so none waits behind a gap.
+//! 6. **Repaired.** A later frame or a peer's gossip shows a gap, and [`Multicast::send`] pulls it. An edge that is far
+//!    behind has its [`ChunkWorker`] read the gap from the intakes' logs.
+//! 7. **Enforced.** An edge that is cut off gets none of that, so it may serve copies unchecked only on a *lease* of
+//!    about 7 s. `Intake::confirm` in `intake/leases.rs` makes each lease demand all that was acknowledged before its
+//!    date. [`Lease::adopt`] takes it only when the edge holds that much, and [`EdgeHost::confirm`] tells the gate.
+//! 8. **Done.** Each ask for a lease says how far its edge has come. [`Receipts`] calls the purge *done* when every
+//!    leaseholder has applied it, or every lease from before it has run out. [`Intake::receipt`] tells the publisher.
+//!
+//! `docs/developers/README.md` leads to the arguments for each guarantee.
+//!
+//! [`Replication::seal`]: larkspur_replication::Replication::seal
+//! [`Replication::settle`]: larkspur_replication::Replication::settle
+//! [`Quorum::saved`]: larkspur_replication::Quorum::saved
+//! [`Multicast::pass_on`]: larkspur_delivery::Multicast::pass_on
+//! [`Multicast::send`]: larkspur_delivery::Multicast::send
+//! [`Lease::adopt`]: larkspur_lease::Lease::adopt
+//! [`Receipts`]: larkspur_lease::Receipts
 
 mod catch_up;
 mod edge;

@@ -11,7 +11,7 @@ use larkspur_types::position::Position;
 
 use crate::memo::RequestId;
 
-/// As [`crate::lease::PeerClocks::horizon`], at the present time.
+/// Given a wait, returns the time before which everything lies at least that far back, on this clock and a peer's.
 pub(crate) type Horizon<'a> = &'a dyn Fn(Duration) -> Time;
 
 #[derive(Default)]

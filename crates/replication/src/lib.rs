@@ -1,7 +1,19 @@
 //! Replication: why an acknowledged purge is never lost. Only intakes take part.
 //!
-//! The [`Framer`] seals requests into frames, the [`GroupCommit`] syncs the frames of every stream, and the [`Quorum`]
-//! counts the reports in which intakes tell each other what they have synced.
+//! There is no leader. Each intake writes a stream of its own, and saves every stream. In [`Replication`], the `Framer`
+//! seals publishers' requests into frames, the `GroupCommit` syncs frames to the log, and the [`Quorum`] counts the
+//! reports in which intakes tell each other what they have synced.
+//!
+//! Each process claims a new *epoch*, and *recovers* by copying what its peers hold before it votes. If it must go on
+//! while others are missing, it opens its epoch with a *sweep*: a purge that has every edge check every copy with its
+//! origin once, and so stands in for any purges that only the missing intakes hold.
+//!
+//! Invariants:
+//!
+//! 1. A request is acknowledged only once a majority of voters has reported its frames synced.
+//! 2. What an intake has reported synced never falls while it runs, and neither does any epoch that it knows.
+//! 3. An intake seals frames only in an epoch that it has recovered in.
+//! 4. Every request is settled exactly once, with an ID or a [`Refusal`].
 
 mod backfill;
 mod birth;
