@@ -3,6 +3,7 @@
 import re
 import subprocess
 import unittest
+from collections import Counter
 from pathlib import Path
 
 from imports import Sources, find_circle, read_sources
@@ -85,6 +86,17 @@ class Alerts(unittest.TestCase):
             with self.subTest(name := alert.split()[0]):
                 [anchor] = re.findall(r"runbook: docs/operators/alerts\.md#(\S+)", alert)
                 self.assertIn(f"`{name}`", by_anchor[anchor])
+
+
+class Names(unittest.TestCase):
+    def test_no_two_types_of_the_product_share_one(self) -> None:
+        # An indented `type` is a trait's associated type, whose name the trait chooses.
+        definition = re.compile(r"(?:\b(?:struct|enum|trait)|^(?:pub\S* )?type) ([A-Z]\w*)", re.MULTILINE)
+        folders = [*ROOT.glob("crates/*/src"), *ROOT.glob("modules/*/src")]
+        files = [code for folder in folders for code in read_sources(folder).values()]
+        names = Counter(name for code in files for name in definition.findall(code))
+        self.assertLessEqual({"Gate", "Verdict", "Storage", "FrameRef"}, set(names), "it must see each kind")
+        self.assertEqual([name for name, count in names.items() if count > 1], [])
 
 
 class Files(unittest.TestCase):

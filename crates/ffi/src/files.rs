@@ -1,7 +1,7 @@
 //! For a cache such as nginx, which keeps each copy in a file, with the headers as they first came.
 
 use larkspur_policy::note::FileNote;
-use larkspur_policy::{Gate, Joint, Likeness, Occasion, Refill, changes, unkept, vary};
+use larkspur_policy::{Joint, Likeness, Occasion, Refill, SharedGate, changes, unkept, vary};
 
 use crate::handles::{CRequest, Header, Lines, Pool, Text};
 use crate::visit::{CVisit, Ruling};
@@ -43,7 +43,7 @@ pub unsafe extern "C" fn larkspur_note_bytes(note: CNote, pool: Pool) -> Text {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_judge_file(
     visit: &mut CVisit,
-    gate: &Gate,
+    gate: &SharedGate,
     request: &CRequest,
     note: &mut CNote,
     head: Text,
@@ -59,7 +59,7 @@ pub unsafe extern "C" fn larkspur_judge_file(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_stands_in(
     visit: &mut CVisit,
-    gate: &Gate,
+    gate: &SharedGate,
     request: &CRequest,
     head: Text,
     ttl_left_s: f64,
@@ -77,7 +77,7 @@ pub unsafe extern "C" fn larkspur_stands_in(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_show(
     visit: &mut CVisit,
-    gate: &Gate,
+    gate: &SharedGate,
     request: &CRequest,
     head: Text,
     status: u16,
@@ -156,7 +156,7 @@ pub extern "C" fn larkspur_is_unkept(hash: u64) -> bool {
 /// For a file that is stored in slices. Give the stamps of a download's first slice and of its next, if that has one.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_check_joint(
-    gate: &Gate,
+    gate: &SharedGate,
     request: &CRequest,
     first: Text,
     next: Text,

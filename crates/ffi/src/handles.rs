@@ -46,7 +46,7 @@ impl Pool {
 }
 
 #[repr(C)]
-pub struct Url {
+pub struct CUrl {
     host: Text,
     path_and_query: Text,
 }
@@ -75,7 +75,7 @@ impl Lines {
 #[repr(C)]
 pub struct CRequest {
     /// As the reader sent it, and as the config has rewritten it. Repeats do no harm.
-    urls: *const Url,
+    urls: *const CUrl,
     url_count: usize,
     /// Stands in for those hosts if none has a publisher, as X-Forwarded-Host does. Up to 3, with commas.
     front_host: Text,
@@ -93,7 +93,7 @@ impl CRequest {
         // SAFETY: each pointer is null where the header allows that, and otherwise valid during the call.
         unsafe {
             let spelling =
-                |url: &Url| Spelling { host: url.host.bytes(), target: url.path_and_query.bytes() };
+                |url: &CUrl| Spelling { host: url.host.bytes(), target: url.path_and_query.bytes() };
             let mut all = SmallVec::<[_; 4]>::new();
             for url in slice(urls, url_count).iter().map(spelling) {
                 // It goes before its own URL, so that the last stays last.

@@ -10,44 +10,44 @@ mod visit;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use larkspur_policy::{self as policy, Gate};
+use larkspur_policy::{self as policy, SharedGate};
 
 use crate::handles::{CRequest, Pool, Text};
 
 /// Never fails. Until an agent has made the file, every copy reads as purged.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_open(path: Text) -> Box<Gate> {
-    Box::new(Gate::new(OsStr::from_bytes(unsafe { path.bytes() }).into()))
+pub unsafe extern "C" fn larkspur_open(path: Text) -> Box<SharedGate> {
+    Box::new(SharedGate::new(OsStr::from_bytes(unsafe { path.bytes() }).into()))
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_close(gate: Option<Box<Gate>>) {
+pub extern "C" fn larkspur_close(gate: Option<Box<SharedGate>>) {
     drop(gate);
 }
 
 /// Why the file cannot be used, for the cache's log. It is empty if it can.
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_trouble(gate: &Gate, pool: Pool) -> Text {
+pub extern "C" fn larkspur_trouble(gate: &SharedGate, pool: Pool) -> Text {
     pool.keep(gate.trouble().unwrap_or_default().as_bytes())
 }
 
 /// Tells the agent that this process takes readers, and consults the gate for all of them. Without that, its server
 /// counts in no receipt. Call it only after any fork, and again after as many milliseconds as it returns.
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_attend(gate: &Gate) -> u32 {
+pub extern "C" fn larkspur_attend(gate: &SharedGate) -> u32 {
     gate.attend(None);
     policy::ATTEND_INTERVAL.subsec_millis()
 }
 
 /// This process takes no new readers. Its end says so too.
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_leave(gate: &Gate) {
+pub extern "C" fn larkspur_leave(gate: &SharedGate) {
     gate.leave();
 }
 
 /// For the reply header Larkspur-Edge. It is empty if no agent has run.
 #[unsafe(no_mangle)]
-pub extern "C" fn larkspur_name(gate: &Gate, pool: Pool) -> Text {
+pub extern "C" fn larkspur_name(gate: &SharedGate, pool: Pool) -> Text {
     let mut name = [0; policy::NAME_BYTES];
     let length = gate.name(&mut name);
     pool.keep(&name[..length])
@@ -64,7 +64,7 @@ pub struct CAnswer {
 /// Call it before any rule of the config, with the request as it was sent. It answers health checks, and refuses demands.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_own_answer(
-    gate: &Gate,
+    gate: &SharedGate,
     method: Text,
     request: &CRequest,
     has_demand: bool,
@@ -83,7 +83,12 @@ pub unsafe extern "C" fn larkspur_is_purge(method: Text) -> bool {
 
 /// For the header Larkspur-Sender, on such a request.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_sender(gate: &Gate, host: Text, ip_address: Text, pool: Pool) -> Text {
+pub unsafe extern "C" fn larkspur_sender(
+    gate: &SharedGate,
+    host: Text,
+    ip_address: Text,
+    pool: Pool,
+) -> Text {
     pool.keep(unsafe { policy::sender(gate, host.bytes(), ip_address.bytes()) }.as_bytes())
 }
 

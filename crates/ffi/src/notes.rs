@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use larkspur_policy::note::FileNote;
-use larkspur_policy::{Gate, Refill};
+use larkspur_policy::{Refill, SharedGate};
 
 use crate::files::CNote;
 use crate::handles::{CRequest, Text};
@@ -38,7 +38,7 @@ fn write(file: &File, head: &[u8], note: FileNote<'_>) -> Option<()> {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_superseded(
     refill: &Refill,
-    gate: &Gate,
+    gate: &SharedGate,
     request: &CRequest,
     file: CacheFile,
 ) -> bool {

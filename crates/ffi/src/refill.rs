@@ -1,10 +1,10 @@
-use larkspur_policy::{Fate, Gate, OldCopy, Refill, Sent, StoragePlan, Usable, Wishes};
+use larkspur_policy::{Fate, OldCopy, Refill, Sent, SharedGate, StoragePlan, Usable, Wishes};
 
 use crate::handles::{CRequest, Lines, Text, slice};
 
 /// Call it before the origin request is sent. One thread at a time may use the result.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_refill_begin(gate: &Gate, request: &CRequest) -> Box<Refill> {
+pub unsafe extern "C" fn larkspur_refill_begin(gate: &SharedGate, request: &CRequest) -> Box<Refill> {
     Box::new(unsafe { request.lend(|request| Refill::begin(gate, request)) })
 }
 
@@ -12,7 +12,7 @@ pub unsafe extern "C" fn larkspur_refill_begin(gate: &Gate, request: &CRequest) 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_refill_replaces(
     refill: &mut Refill,
-    gate: &Gate,
+    gate: &SharedGate,
     request: &CRequest,
     stamp: Text,
     head: Text,

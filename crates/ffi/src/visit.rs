@@ -1,7 +1,7 @@
 use std::mem::MaybeUninit;
 use std::time::Duration;
 
-use larkspur_policy::{Gate, Served, Visit};
+use larkspur_policy::{Served, SharedGate, Visit};
 
 use crate::handles::{CRequest, Pool, Text};
 
@@ -53,7 +53,7 @@ pub extern "C" fn larkspur_arrive() -> CVisit {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_judge(
     visit: &mut CVisit,
-    gate: &Gate,
+    gate: &SharedGate,
     request: &CRequest,
     stamp: Text,
 ) -> Ruling {

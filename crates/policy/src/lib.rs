@@ -10,9 +10,9 @@
 //! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`], [`Visit::show`] |
 //!
 //! ```
-//! use larkspur_policy::{Gate, HeaderLine, Refill, CacheRequest, Spelling, Visit};
+//! use larkspur_policy::{SharedGate, HeaderLine, Refill, CacheRequest, Spelling, Visit};
 //!
-//! let gate = Gate::new("/nowhere/gate".into());
+//! let gate = SharedGate::new("/nowhere/gate".into());
 //! let request = CacheRequest { urls: &[Spelling { host: b"news.example", target: b"/a" }], ..CacheRequest::default() };
 //!
 //! let mut refill = Refill::begin(&gate, &request);
@@ -42,7 +42,7 @@ pub use delivery::{is_tag_header, reader_has_date};
 pub use directives::Directives;
 pub use larkspur_gate::validators::Usable;
 pub use larkspur_keys::is_purge_method;
-pub use larkspur_shm::{CacheRequest, Gate, HeaderLine, Joint, Likeness, Spelling, Wishes};
+pub use larkspur_shm::{CacheRequest, HeaderLine, Joint, Likeness, SharedGate, Spelling, Wishes};
 pub use refill::{Fate, OldCopy, Refill, Sent, StoragePlan};
 pub use request::{
     ATTEND_INTERVAL, DEFAULT_GATE, NAME_BYTES, OwnAnswer, is_health_check, own_answer, sender, settles_purge,

@@ -2,7 +2,7 @@
 //!
 //! The spare room lets a 304 rewrite it in place. Neither a read nor a power cut is atomic against that, so it has a checksum.
 
-use larkspur_shm::{CacheRequest, Gate, HeaderLine};
+use larkspur_shm::{CacheRequest, HeaderLine, SharedGate};
 
 use crate::visit::Visit;
 use crate::{changes, head};
@@ -69,7 +69,13 @@ impl<'a> FileNote<'a> {
 
     /// As [`Visit::judge`], for the file whose `head` ends in this note. An earlier release may have stored a reply that
     /// this one would not, or under fewer tags. Such a note loses its stamp.
-    pub fn judge(&mut self, visit: &mut Visit, gate: &Gate, request: &CacheRequest<'_>, head: &[u8]) -> bool {
+    pub fn judge(
+        &mut self,
+        visit: &mut Visit,
+        gate: &SharedGate,
+        request: &CacheRequest<'_>,
+        head: &[u8],
+    ) -> bool {
         let is_allowed = visit.judge(gate, request, self.stamp);
         let stored = || head::lines(&head[..head.len() - FOOTER_BYTES - self.room]);
         if visit.found.is_some_and(|found| found.is_inherited)

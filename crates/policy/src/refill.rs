@@ -3,7 +3,7 @@
 use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_shm::{CacheRequest, Gate, HeaderLine, Renewal, SharedFetch, Spelling, Wishes};
+use larkspur_shm::{CacheRequest, HeaderLine, Renewal, SharedFetch, SharedGate, Spelling, Wishes};
 use larkspur_tier::LABEL_HEADER;
 use larkspur_types::Time;
 
@@ -77,7 +77,7 @@ pub enum Fate {
 
 impl Refill {
     /// Call it before the request is sent.
-    pub fn begin(gate: &Gate, request: &CacheRequest<'_>) -> Self {
+    pub fn begin(gate: &SharedGate, request: &CacheRequest<'_>) -> Self {
         Self {
             fetch: gate.begin_fetch(request),
             began: boot_time(),
@@ -98,7 +98,7 @@ impl Refill {
 
     /// Returns which of the copy's validators may be sent. It judges the copy anew, since a purge may have come
     /// between the lookup and the start of the refill.
-    pub fn replaces(&mut self, gate: &Gate, request: &CacheRequest<'_>, old: OldCopy<'_>) -> Usable {
+    pub fn replaces(&mut self, gate: &SharedGate, request: &CacheRequest<'_>, old: OldCopy<'_>) -> Usable {
         let finding = gate.check(request, old.stamp);
         self.fetch.replaces(old.stamp);
         let needs_body = old.growth > MOST_GROWTH_BYTES
@@ -207,7 +207,7 @@ impl Refill {
     }
 
     /// Whether a fetch that began later has made this stamp. The reply must then not take that copy's place.
-    pub fn is_superseded_by(&self, gate: &Gate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
+    pub fn is_superseded_by(&self, gate: &SharedGate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
         gate.check(request, stamp).is_newer_than(self.began)
     }
 

@@ -3,12 +3,12 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use larkspur_shm::{CacheRequest, Gate, Readiness};
+use larkspur_shm::{CacheRequest, Readiness, SharedGate};
 
 pub const DEFAULT_GATE: &str = "/run/larkspur/gate";
-/// Room for [`Gate::name`], which each reply gets as `Larkspur-Edge`.
+/// Room for [`SharedGate::name`], which each reply gets as `Larkspur-Edge`.
 pub const NAME_BYTES: usize = 160;
-/// How often each process that takes readers calls [`Gate::attend`].
+/// How often each process that takes readers calls [`SharedGate::attend`].
 pub const ATTEND_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Send it as `text/plain`, with `Cache-Control: no-store`.
@@ -25,7 +25,7 @@ pub fn is_health_check(method: &[u8], target: &[u8]) -> bool {
 
 /// Call it before any rule of the config, with the request as it was sent. `has_demand` if that has `Larkspur-Demand`.
 pub fn own_answer(
-    gate: &Gate,
+    gate: &SharedGate,
     method: &[u8],
     request: &CacheRequest<'_>,
     has_demand: bool,
@@ -44,7 +44,7 @@ pub fn own_answer(
 }
 
 /// The value of `Larkspur-Sender`, for a purge that is passed to an intake.
-pub fn sender(gate: &Gate, host: &[u8], address: &[u8]) -> String {
+pub fn sender(gate: &SharedGate, host: &[u8], address: &[u8]) -> String {
     let address = str::from_utf8(address).ok().and_then(|text| text.parse::<IpAddr>().ok());
     // Without any text, the intake would take the cache itself for the sender.
     address.and_then(|address| gate.vouch(host, address.to_canonical())).unwrap_or_else(|| "unknown".into())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_shm::{CacheRequest, Gate};
+use larkspur_shm::{CacheRequest, SharedGate};
 
 use crate::directives::Directives;
 use crate::head;
@@ -24,7 +24,7 @@ impl Occasion {
     /// The detail for that, if the copy may be served. See [`crate::Visit::stands_in`].
     pub(crate) fn allows(
         self,
-        gate: &Gate,
+        gate: &SharedGate,
         request: &CacheRequest<'_>,
         stamp: &[u8],
         head: &[u8],

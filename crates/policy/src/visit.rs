@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_keys::Tag;
-use larkspur_shm::{CacheRequest, Gate, GateFinding, HeaderLine, ServedCopy};
+use larkspur_shm::{CacheRequest, GateFinding, HeaderLine, ServedCopy, SharedGate};
 use larkspur_types::Time;
 
 use crate::stale::Occasion;
@@ -96,7 +96,7 @@ impl Visit {
 
     /// Whether this reader may have the copy. Call it before every use of one: a hit, a stale fallback, or another
     /// reader's fetch. A missing or malformed stamp reads as purged.
-    pub fn judge(&mut self, gate: &Gate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
+    pub fn judge(&mut self, gate: &SharedGate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
         let finding = gate.check(request, stamp);
         (self.found, self.is_refused, self.stand_in) = (Some(finding), !self.allows(finding), None);
         !self.is_refused
@@ -106,7 +106,7 @@ impl Visit {
     /// it. `head` has the stored headers, each ended by a line feed or a zero. `ttl_left_s` is negative once it has expired.
     pub fn stands_in(
         &mut self,
-        gate: &Gate,
+        gate: &SharedGate,
         request: &CacheRequest<'_>,
         stamp: &[u8],
         head: &[u8],
@@ -133,7 +133,13 @@ impl Visit {
     }
 
     /// As [`Self::judge`], for each entry that one lookup meets, newest first.
-    pub fn choose(&mut self, gate: &Gate, request: &CacheRequest<'_>, stamp: &[u8], met: Candidate) -> Pick {
+    pub fn choose(
+        &mut self,
+        gate: &SharedGate,
+        request: &CacheRequest<'_>,
+        stamp: &[u8],
+        met: Candidate,
+    ) -> Pick {
         let is_newest = !std::mem::replace(&mut self.has_met_any, true);
         if met == Candidate::FailureMarker {
             return if is_newest { Pick::Hurry } else { Pick::Discard };
@@ -179,7 +185,7 @@ impl Visit {
     /// Whether this reader's own fetch, which made this stamp, brought headers from another reader's: a shield's copy
     /// answered it, or only the module revalidated. A config may give a header only to the reader who fetched it, so
     /// it must see such a read as a hit.
-    pub fn is_reuse(&self, gate: &Gate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
+    pub fn is_reuse(&self, gate: &SharedGate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
         let fetched = gate.check(request, stamp);
         let was_in_doubt = self.found.is_none_or(|found| matches!(found.verdict, Verdict::Revalidate(_)));
         fetched.is_shared || was_in_doubt && fetched.is_second_hand
@@ -194,7 +200,7 @@ impl Visit {
     /// headers, and is seldom called.
     pub fn show<'a, Lines: IntoIterator<Item = HeaderLine<'a>>>(
         &self,
-        gate: &Gate,
+        gate: &SharedGate,
         request: &CacheRequest<'_>,
         copy: impl FnOnce() -> (&'a [u8], u16, Lines),
     ) {

@@ -4,7 +4,8 @@ use larkspur_clock::boot_time;
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Url};
 use larkspur_policy::Candidate::{FailureMarker, PassMarker, Reply};
 use larkspur_policy::{
-    CacheRequest, Candidate, Fate, Gate, OldCopy, Pick, Refill, Sent, Served, Spelling, Usable, Visit, head,
+    CacheRequest, Candidate, Fate, OldCopy, Pick, Refill, Sent, Served, SharedGate, Spelling, Usable, Visit,
+    head,
 };
 use larkspur_shm::{GateWriter, Layout};
 use larkspur_types::Purge;
@@ -19,7 +20,7 @@ const TAGGED: &str = "ETag: \"1\"\nCache-Tag: red";
 
 struct Rig {
     agent: GateWriter,
-    gate: Gate,
+    gate: SharedGate,
     keys: PublisherKeys,
     _folder: tempfile::TempDir,
 }
@@ -32,7 +33,7 @@ impl Rig {
         let (mut agent, _) = GateWriter::open(&path, layout, None).unwrap();
         assert!(agent.set_owner(&Host::parse("news.example").unwrap(), keys, 1));
         agent.confirm(boot_time() + std::time::Duration::from_hours(1));
-        Self { agent, gate: Gate::new(path), keys, _folder: folder }
+        Self { agent, gate: SharedGate::new(path), keys, _folder: folder }
     }
 
     fn fetch(&self, reply: &str) -> Vec<u8> {

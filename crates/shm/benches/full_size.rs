@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use larkspur_clock::boot_time;
 use larkspur_gate::{Quota, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
-use larkspur_shm::{CacheRequest, Gate, GateWriter, HeaderLine, Layout, Spelling};
+use larkspur_shm::{CacheRequest, GateWriter, HeaderLine, Layout, SharedGate, Spelling};
 use larkspur_types::{Fingerprint, Purge};
 use rustc_hash::FxHashMap;
 
@@ -25,12 +25,12 @@ fn owner() -> PublisherKeys {
     Fingerprinter::new([7; 32]).publisher("news")
 }
 
-fn open(gate: &Path, checkpoint: &Path) -> (GateWriter, Gate) {
+fn open(gate: &Path, checkpoint: &Path) -> (GateWriter, SharedGate) {
     let layout = Layout { quota: Quota::default(), network: 1, former_network: 1 };
     let mut agent = GateWriter::open(gate, layout, Some(checkpoint)).unwrap().0;
     assert!(agent.set_owner(&Host::parse(HOST).unwrap(), owner(), 1));
     agent.confirm(boot_time() + Duration::from_secs(3600));
-    (agent, Gate::new(gate.into()))
+    (agent, SharedGate::new(gate.into()))
 }
 
 /// The cache's config drops the query.
@@ -40,7 +40,7 @@ fn asking<T>(object: u64, query: &str, ask: impl FnOnce(&CacheRequest<'_>) -> T)
     ask(&CacheRequest { urls: &urls, ..CacheRequest::default() })
 }
 
-fn fetch(cache: &Gate, object: u64) -> String {
+fn fetch(cache: &SharedGate, object: u64) -> String {
     let mut fetch = asking(object, "", |request| cache.begin_fetch(request));
     let tags = format!("0-{object} 1-{object} 2-{object} 3-{object} 4-{object}");
     fetch.add_header(HeaderLine { name: b"Surrogate-Key", value: tags.as_bytes() });
@@ -49,7 +49,7 @@ fn fetch(cache: &Gate, object: u64) -> String {
 
 struct Server {
     agent: GateWriter,
-    cache: Gate,
+    cache: SharedGate,
     objects: u64,
     /// Only of the objects that will be read. Each has its stamp, and whether it has been purged.
     copies: FxHashMap<u64, (Box<str>, bool)>,

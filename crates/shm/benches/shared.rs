@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
 use larkspur_keys::{Fingerprinter, Host};
-use larkspur_shm::{CacheRequest, Gate, GateWriter, HeaderLine, Layout, Spelling};
+use larkspur_shm::{CacheRequest, GateWriter, HeaderLine, Layout, SharedGate, Spelling};
 use larkspur_types::{Fingerprint, Purge};
 
 const HOST: &[u8] = b"news.example";
@@ -22,7 +22,8 @@ fn main() {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
     let path = folder.path().join("gate");
     let layout = Layout { quota: Default::default(), network: 1, former_network: 1 };
-    let (mut agent, cache) = (GateWriter::open(&path, layout, None).unwrap().0, Gate::new(path.clone()));
+    let (mut agent, cache) =
+        (GateWriter::open(&path, layout, None).unwrap().0, SharedGate::new(path.clone()));
     assert!(agent.set_owner(&Host::parse(HOST).unwrap(), Fingerprinter::new([7; 32]).publisher("news"), 1));
     agent.confirm(boot_time() + Duration::from_secs(3600));
     let pages = Vec::from_iter((0..OBJECTS).map(|page| format!("/pages/{page}?utm=1")));

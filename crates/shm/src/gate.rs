@@ -29,7 +29,7 @@ use crate::stamp::StoredStamp;
 const REOPEN_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Follows whichever agent has the path. It has no threads, so it may be made before a fork.
-pub struct Gate {
+pub struct SharedGate {
     path: PathBuf,
     region: PerCore<Option<Arc<Region>>>,
     next_look: AtomicU64,
@@ -44,13 +44,13 @@ pub struct GateFinding {
     pub validators: Usable,
     /// No purge can reach the copy.
     pub lacks_publisher: bool,
-    /// An earlier release stamped it, so the verdict holds only if [`Gate::reads_alike`].
+    /// An earlier release stamped it, so the verdict holds only if [`SharedGate::reads_alike`].
     pub is_inherited: bool,
     /// Its last fetch was answered by a 304, or from a shield's copy.
     pub is_second_hand: bool,
     /// It was answered from a shield's copy.
     pub is_shared: bool,
-    /// The agent may want to be shown the copy. See [`Gate::show`].
+    /// The agent may want to be shown the copy. See [`SharedGate::show`].
     pub is_watched: bool,
     /// When its last fetch began. Zero if that is not known, or proves nothing to this reader.
     pub began: Time,
@@ -64,7 +64,7 @@ impl GateFinding {
     }
 }
 
-impl Gate {
+impl SharedGate {
     pub fn new(path: PathBuf) -> Self {
         Self { path, region: PerCore::default(), next_look: AtomicU64::new(0), seat: CacheSeat::default() }
     }

@@ -1,6 +1,6 @@
 //! The purge gate in shared memory, for a cache in another process. Its tables and rules are `larkspur_gate`'s.
 //!
-//! The agent has the one [`GateWriter`]. A cache's workers each use a [`Gate`], and keep a stamp, which is text, in
+//! The agent has the one [`GateWriter`]. A cache's workers each use a [`SharedGate`], and keep a stamp, which is text, in
 //! each copy. No process waits for another, and the state is sound after every atomic write. So any
 //! process can be killed or frozen at any instruction. The file holds no pointers.
 //!
@@ -9,7 +9,7 @@
 //! ```
 //! use larkspur_gate::Verdict;
 //! use larkspur_keys::{Fingerprinter, Host};
-//! use larkspur_shm::{Gate, Layout, CacheRequest, Spelling, GateWriter};
+//! use larkspur_shm::{SharedGate, Layout, CacheRequest, Spelling, GateWriter};
 //! # use larkspur_clock::boot_time;
 //! # let folder = tempfile::tempdir()?;
 //! # let path = folder.path().join("gate");
@@ -20,7 +20,7 @@
 //! assert!(agent.set_owner(&host, keys, 1));
 //! agent.confirm(boot_time());
 //!
-//! let cache = Gate::new(path);
+//! let cache = SharedGate::new(path);
 //! let request = CacheRequest { urls: &[Spelling { host: b"news.example", target: b"/a" }], ..CacheRequest::default() };
 //! let stamp = cache.begin_fetch(&request).stamp(None);
 //! assert_eq!(cache.check(&request, stamp.as_bytes()).verdict, Verdict::Serve);
@@ -64,7 +64,7 @@ pub use checkpoint::Checkpoints;
 pub use child::Wishes;
 pub use commit::CheckpointCommit;
 pub use fetch::{Renewal, SharedFetch, parse_date};
-pub use gate::{Gate, GateFinding};
+pub use gate::{GateFinding, SharedGate};
 pub use purger::Purger;
 pub use readiness::Readiness;
 pub use region::Layout;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use larkspur_clock::boot_time;
 
-use crate::gate::Gate;
+use crate::gate::SharedGate;
 use crate::request::CacheRequest;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +17,7 @@ pub enum Readiness {
     Draining,
 }
 
-impl Gate {
+impl SharedGate {
     /// `None` if the request is for a publisher's site, whose paths are all its own.
     pub fn readiness(&self, request: &CacheRequest<'_>) -> Option<Readiness> {
         let now = boot_time();

@@ -4,7 +4,7 @@ use larkspur_clock::boot_time;
 use larkspur_gate::validators::Trust;
 use larkspur_gate::{Doubt, Verdict};
 
-use crate::gate::Gate;
+use crate::gate::SharedGate;
 use crate::request::CacheRequest;
 use crate::stamp::StoredStamp;
 
@@ -29,7 +29,7 @@ pub enum Likeness {
     ReplyDiffers,
 }
 
-impl Gate {
+impl SharedGate {
     /// Takes the stamps of a download's first slice and of its next, which has none if it is not stored yet.
     pub fn check_joint(&self, request: &CacheRequest<'_>, stamps: [&[u8]; 2], likeness: Likeness) -> Joint {
         match likeness {

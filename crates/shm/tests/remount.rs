@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Quota;
-use larkspur_shm::{CacheRequest, Gate, GateWriter, Layout};
+use larkspur_shm::{CacheRequest, GateWriter, Layout, SharedGate};
 
 const LAYOUT: Layout =
     Layout { quota: Quota { index_bytes: 1 << 20, ledger_bytes: 1 << 20 }, network: 1, former_network: 1 };
@@ -25,7 +25,7 @@ fn a_cache_follows_its_agent_to_a_new_file_system_where_the_gate_has_the_same_in
         .unwrap();
     mounts.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
     let run = folder.path().join("run");
-    let cache = Gate::new(run.join("gate"));
+    let cache = SharedGate::new(run.join("gate"));
     for mount in [1, 2] {
         std::os::unix::fs::symlink(format!("/proc/{}/cwd/{mount}", mounts.id()), &run).unwrap();
         let mut agent = GateWriter::open(&run.join("gate"), LAYOUT, None).unwrap().0;

@@ -1,7 +1,7 @@
 //! What the plugin does to the upstream request and reply of a read that may be stored.
 
 use larkspur_policy::{
-    Fate, Gate, HeaderLine, OldCopy, Refill, Sent, Served, Spelling, StoragePlan, Usable, Wishes,
+    Fate, HeaderLine, OldCopy, Refill, Sent, Served, SharedGate, Spelling, StoragePlan, Usable, Wishes,
     is_tag_header, vary,
 };
 
@@ -28,7 +28,7 @@ pub struct OriginFetch {
 }
 
 impl OriginFetch {
-    pub fn begin(gate: &Gate, transaction: &Transaction, names: &RequestNames) -> Self {
+    pub fn begin(gate: &SharedGate, transaction: &Transaction, names: &RequestNames) -> Self {
         let mut refill = names.lend(|request| Refill::begin(gate, request));
         let cache_key = transaction.cache_key().unwrap_or_default();
         let generation = transaction.setting("http.cache.generation").to_le_bytes();
@@ -71,7 +71,7 @@ impl OriginFetch {
     }
 
     /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
-    pub fn limit_validators(&mut self, gate: &Gate, transaction: &Transaction, names: &RequestNames) {
+    pub fn limit_validators(&mut self, gate: &SharedGate, transaction: &Transaction, names: &RequestNames) {
         self.sent = Sent::Nothing;
         let (Some(copy), Some(mut request)) = (transaction.copy(), transaction.upstream_request()) else {
             return;
@@ -104,7 +104,7 @@ impl OriginFetch {
     }
 
     /// Stamps the reply, which the config has had its turn at. `None` if it must not be used.
-    pub fn finish(&mut self, gate: &Gate, transaction: &Transaction) -> Option<Served> {
+    pub fn finish(&mut self, gate: &SharedGate, transaction: &Transaction) -> Option<Served> {
         let mut reply = transaction.upstream_reply()?;
         let old_vary = transaction.copy().map(|copy| vary::of(copy.lines()));
         let (new_vary, fate) = (vary::of(reply.lines()), self.refill.fate(reply.status(), self.sent));

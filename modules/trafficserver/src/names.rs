@@ -1,7 +1,7 @@
 //! The URLs by which one request's page can be purged.
 
 use larkspur_keys::Host;
-use larkspur_policy::{CacheRequest, Gate, Spelling};
+use larkspur_policy::{CacheRequest, SharedGate, Spelling};
 use smallvec::SmallVec;
 
 use crate::head::MessageHead;
@@ -14,7 +14,7 @@ const MAX_HOSTS: usize = 3;
 
 /// The config changes the request in place, so they are copied. Most need no allocation.
 pub struct RequestNames {
-    gate: &'static Gate,
+    gate: &'static SharedGate,
     text: SmallVec<[u8; 256]>,
     /// Of `X-Forwarded-Host`, and then of each URL's host and target.
     ends: SmallVec<[usize; 5]>,
@@ -29,7 +29,7 @@ fn with_query_of(cache_key: &[u8], target: &[u8]) -> Vec<u8> {
 }
 
 impl RequestNames {
-    pub fn new(gate: &'static Gate) -> Self {
+    pub fn new(gate: &'static SharedGate) -> Self {
         Self { gate, text: SmallVec::new(), ends: SmallVec::new(), other_targets: Vec::new() }
     }
 

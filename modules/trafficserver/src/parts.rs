@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use larkspur_policy::Gate;
+use larkspur_policy::SharedGate;
 
 /// The number of no transaction, for a request whose reply is discarded.
 pub const NOBODY: u64 = 0;
@@ -28,7 +28,7 @@ struct PartsState {
 }
 
 /// Call it before an internal request is answered.
-pub fn note(gate: &Gate, whole: Option<u64>) {
+pub fn note(gate: &SharedGate, whole: Option<u64>) {
     let mut open = OPEN.lock().unwrap();
     if whole.is_none() {
         UNNAMED.fetch_add(1, SeqCst);

@@ -3,7 +3,7 @@
 //! That cache marks its upstream request. A Traffic Server which gets the mark only relays, and leaves the reply its tags.
 //! The mark is signed, or any reader could pass the cache and read tags. No answer's being right rests on it.
 
-use larkspur_policy::Gate;
+use larkspur_policy::SharedGate;
 
 use crate::head::MessageHead;
 use crate::transaction::Transaction;
@@ -11,14 +11,14 @@ use crate::transaction::Transaction;
 /// A host of the reader's publisher, a space, and that publisher's signature of the request's URL.
 pub const MARK: &str = "Larkspur-Relay";
 
-fn mark_for(gate: &Gate, signer: &[u8], request: &MessageHead<'_>) -> Option<Vec<u8>> {
+fn mark_for(gate: &SharedGate, signer: &[u8], request: &MessageHead<'_>) -> Option<Vec<u8>> {
     let host = request.effective_host();
     let host = host.as_ref().map_or(&[][..], |host| host.as_bytes());
     let signature = gate.sign(signer, &[MARK.as_bytes(), host, &request.target()])?;
     Some([signer, format!(" {signature:016x}").as_bytes()].concat())
 }
 
-pub fn mark(gate: &Gate, signer: &[u8], request: &mut MessageHead<'_>) -> Option<()> {
+pub fn mark(gate: &SharedGate, signer: &[u8], request: &mut MessageHead<'_>) -> Option<()> {
     let mark = mark_for(gate, signer, request)?;
     request.set(MARK, mark);
     Some(())
@@ -35,7 +35,7 @@ pub struct Relay {
 
 impl Relay {
     /// A plugin's own request has the mark of the one that it copies.
-    pub fn of(gate: &Gate, request: &mut MessageHead<'_>, is_internal: bool) -> Option<Self> {
+    pub fn of(gate: &SharedGate, request: &mut MessageHead<'_>, is_internal: bool) -> Option<Self> {
         let mark = request.get(MARK)?;
         let signer = mark.split(|&byte| byte == b' ').next()?.to_vec();
         if !is_internal && mark_for(gate, &signer, request).is_none_or(|true_mark| true_mark != mark) {
@@ -47,7 +47,7 @@ impl Relay {
         Some(Self { signer, accept_encoding, has_other_pages: false })
     }
 
-    pub fn ask(&self, gate: &Gate, request: &mut MessageHead<'_>) -> Option<()> {
+    pub fn ask(&self, gate: &SharedGate, request: &mut MessageHead<'_>) -> Option<()> {
         self.accept_encoding.iter().for_each(|codings| request.set("Accept-Encoding", codings));
         mark(gate, &self.signer, request)
     }

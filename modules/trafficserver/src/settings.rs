@@ -4,13 +4,13 @@ use std::ffi::CStr;
 use std::fs;
 use std::path::Path;
 
-use larkspur_policy::{DEFAULT_GATE, Gate};
+use larkspur_policy::{DEFAULT_GATE, SharedGate};
 
 use crate::route::Upstream;
 use crate::sys::*;
 
 pub struct PluginSettings {
-    pub gate: Gate,
+    pub gate: SharedGate,
     pub intakes: Vec<Upstream>,
 }
 
@@ -35,7 +35,7 @@ impl PluginSettings {
                 }
             }
         }
-        Ok(Self { gate: Gate::new(gate.into()), intakes })
+        Ok(Self { gate: SharedGate::new(gate.into()), intakes })
     }
 }
 

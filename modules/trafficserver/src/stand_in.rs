@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use larkspur_policy::{Directives, Gate, Occasion, Visit, unkept};
+use larkspur_policy::{Directives, Occasion, SharedGate, Visit, unkept};
 
 use crate::head::MessageHead;
 use crate::names::{READER, RequestNames};
@@ -26,7 +26,7 @@ pub struct StandInCopy {
 
 impl StandInCopy {
     /// While the origin was asked, a hard purge may have come, or the cap run out.
-    pub fn still_holds(&self, gate: &Gate, names: &RequestNames) -> bool {
+    pub fn still_holds(&self, gate: &SharedGate, names: &RequestNames) -> bool {
         let mut visit = self.visit;
         names.lend(|request| {
             gate.grace(request, &self.stamp).is_some() || visit.judge(gate, request, &self.stamp)
@@ -36,7 +36,7 @@ impl StandInCopy {
 
 /// Call it at the lookup, since no hook runs between a failed connection and the choice of a reply.
 pub fn choose(
-    gate: &Gate,
+    gate: &SharedGate,
     transaction: &Transaction,
     names: &RequestNames,
     visit: &mut Visit,

@@ -4,7 +4,7 @@ use std::ffi::{OsStr, c_char, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use larkspur_policy::{DEFAULT_GATE, Gate};
+use larkspur_policy::{DEFAULT_GATE, SharedGate};
 use larkspur_tier::vcl::VclInputs;
 
 use crate::sys::*;
@@ -12,7 +12,7 @@ use crate::task::{Ctx, Ptr, StateKind, some, text};
 use crate::watch;
 
 pub struct VclSettings {
-    pub gate: Arc<Gate>,
+    pub gate: Arc<SharedGate>,
     pub reading: VclInputs,
     pub default_backend: Ptr<VCL_BACKEND>,
     pub intakes: Vec<VCL_BACKEND>,
@@ -51,7 +51,7 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
         let compiled = vcl.compiled();
         let sources = unsafe { std::slice::from_raw_parts(compiled.srcbody, compiled.nsrc as usize) };
         let settings = Box::new(VclSettings {
-            gate: Gate::new(DEFAULT_GATE.into()).into(),
+            gate: SharedGate::new(DEFAULT_GATE.into()).into(),
             reading: VclInputs::of(&Vec::from_iter(sources.iter().copied().map(text))),
             default_backend: Ptr(compiled.default_director),
             intakes: Vec::new(),
@@ -68,7 +68,7 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_use_gate(ctx: Ctx, vcl: Vcl, path: *const c_char) {
     if ctx.is_in(VCL_MET_INIT) {
-        vcl.settings().gate = Gate::new(OsStr::from_bytes(text(path)).into()).into();
+        vcl.settings().gate = SharedGate::new(OsStr::from_bytes(text(path)).into()).into();
     }
 }
 

@@ -9,7 +9,7 @@ use std::ptr::null_mut;
 use std::sync::{Arc, Once};
 use std::thread;
 
-use larkspur_policy::{ATTEND_INTERVAL, Gate};
+use larkspur_policy::{ATTEND_INTERVAL, SharedGate};
 use parking_lot::Mutex;
 
 use crate::object::StoredObject;
@@ -21,7 +21,7 @@ const FAULT: &[u8] =
 
 /// A VCL is named by its address, which is only ever compared.
 struct Strays {
-    warm: Vec<(usize, Arc<Gate>)>,
+    warm: Vec<(usize, Arc<SharedGate>)>,
     /// When the origin sent the oldest. It is zero if some may have come unseen.
     oldest: Option<f64>,
     /// A VCL has been made active, or loaded for a label, since they were last banned.
@@ -102,7 +102,7 @@ extern "C" fn note_object(worker: *mut worker, _: *mut c_void, core: *mut objcor
     strays.is_vcl_new |= some(unsafe { THR_GetBusyobj() }).is_some_and(|bo| bo.vcl.addr() == strays.former);
 }
 
-pub fn add(vcl: *mut vcl, gate: Arc<Gate>) {
+pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>) {
     // The module is never unloaded, so the watch need never end.
     static START: Once = Once::new();
     START.call_once(|| {

@@ -15,7 +15,7 @@ use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Quota, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
 use larkspur_shm::{
-    CacheRequest, Gate, GateWriter, HeaderLine, Inheritance, Layout, Renewal, SharedFetch, Spelling,
+    CacheRequest, GateWriter, HeaderLine, Inheritance, Layout, Renewal, SharedFetch, SharedGate, Spelling,
 };
 use larkspur_types::{Purge, Time};
 use tempfile::TempDir;
@@ -69,7 +69,7 @@ struct Site {
     _folder: TempDir,
 }
 
-struct Cache(Gate);
+struct Cache(SharedGate);
 
 impl Site {
     fn unconfirmed(index_bytes: usize) -> Self {
@@ -77,7 +77,7 @@ impl Site {
         let path = folder.path().join("gate");
         let mut agent = open(&path, index_bytes, None).unwrap().0;
         assert!(agent.set_owner(&host(), keys("news"), 1));
-        Self { agent, cache: Cache(Gate::new(path.clone())), path, _folder: folder }
+        Self { agent, cache: Cache(SharedGate::new(path.clone())), path, _folder: folder }
     }
 
     fn new(index_bytes: usize) -> Self {
@@ -303,7 +303,7 @@ fn a_file_that_is_foreign_short_or_from_another_boot_vouches_for_nothing() {
     ] {
         let path = site.path.with_file_name("copy");
         std::fs::write(&path, bytes).unwrap();
-        let cache = Cache(Gate::new(path));
+        let cache = Cache(SharedGate::new(path));
         assert!(cache.0.trouble().unwrap().contains(trouble));
         assert_eq!(cache.verdict(&copy), Verdict::Refetch);
     }

@@ -145,7 +145,7 @@ impl Run {
         drop(self.site.agent);
         if is_reboot {
             fs::remove_file(&self.site.path).unwrap();
-            (self.site.cache, self.fetches) = (Cache(Gate::new(self.site.path.clone())), Vec::new());
+            (self.site.cache, self.fetches) = (Cache(SharedGate::new(self.site.path.clone())), Vec::new());
         }
         self.site.agent = open(&self.site.path, size, Some(&checkpoint)).unwrap().0;
         self.site.agent.confirm(far_ahead());

@@ -250,7 +250,7 @@ fn only_a_validator_that_shows_every_change_answers_a_soft_purge() {
 #[test]
 fn the_agent_knows_whether_a_cache_consults_the_gate() {
     let Site { agent, cache, path, _folder } = Site::new(ROOMY);
-    let second = Gate::new(path.clone());
+    let second = SharedGate::new(path.clone());
     assert_eq!(agent.attendance(), Attendance::Absent);
     cache.0.attend(None);
     second.attend(None);

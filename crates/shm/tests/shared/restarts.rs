@@ -59,7 +59,7 @@ impl Machine {
         agent.retain_hosts([host()]);
         assert!(agent.set_owner(&host(), keys("news"), 1));
         agent.confirm(far_ahead());
-        let (checkpoints, cache) = (agent.checkpoints(checkpoint), Cache(Gate::new(site.path.clone())));
+        let (checkpoints, cache) = (agent.checkpoints(checkpoint), Cache(SharedGate::new(site.path.clone())));
         Self { site: Site { agent, cache, ..site }, index_bytes, checkpoints, stream }
     }
 

@@ -14,7 +14,7 @@ fn take_over(folder: TempDir) -> (Site, Inheritance) {
     assert_eq!(agent.bookmark(), Some(vec![2]));
     assert!(agent.set_owner(&host(), keys("news"), 1));
     agent.confirm(far_ahead());
-    (Site { agent, cache: Cache(Gate::new(path.clone())), path, _folder: folder }, inheritance)
+    (Site { agent, cache: Cache(SharedGate::new(path.clone())), path, _folder: folder }, inheritance)
 }
 
 fn from_the_old_checkpoint() -> Site {
